@@ -15,7 +15,7 @@ use crate::settle::SettleMessage;
 use crate::sign::SignMessage;
 
 /// The version of the encoding of [`Frame`]. The transport agrees on it for each link.
-pub const WIRE_FORMAT_VERSION: u8 = 1;
+pub const WIRE_FORMAT_VERSION: u8 = 2;
 
 /// What one node sends to another.
 #[derive(Debug, Serialize, Deserialize)]

@@ -178,7 +178,7 @@ pub(super) mod tests {
 
     #[tokio::test]
     async fn rejects_another_wire_format_version() {
-        for protocols in [vec![b"keymend/2".to_vec()], Vec::new()] {
+        for protocols in [vec![b"keymend/1".to_vec()], Vec::new()] {
             let mut client = create_connector(1);
             let mut config = rustls::ClientConfig::clone(client.client.config());
             config.alpn_protocols = protocols;
