@@ -8,8 +8,10 @@ use std::time::{Duration, Instant};
 use hyper_util::server::graceful::GracefulShutdown;
 use keymend_crypto::identity::SigningKey;
 use keymend_protocol::api::NodeState;
-use keymend_protocol::{Node, NodeConfig, NodeId};
-use rand::RngExt;
+use keymend_protocol::{EntropySource, Limits, Node, NodeConfig, NodeId};
+use rand::Rng;
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::JoinSet;
@@ -81,10 +83,14 @@ impl NodeServer {
         };
         let node_id = config.node_id;
         let (public_key, key_count) = (const_hex::encode(key.get_public_key().0), entries.len());
-        let node_config =
-            NodeConfig { node_id, max_repair_rate: config.max_repair_rate.map(u32::from) };
+        let node_config = NodeConfig {
+            node_id,
+            max_repair_rate: config.max_repair_rate.map(u32::from),
+            limits: Limits::default(),
+        };
         let time = clock.get_time(Instant::now());
-        let node = Node::new(node_config, key, cluster, entries, rand::rng().random(), time);
+        let entropy = EntropySource::new(|bytes| UnwrapErr(SysRng).fill_bytes(bytes));
+        let node = Node::new(node_config, key, cluster, entries, entropy, time);
 
         // Until here connections are refused, so that no client waits for a loading node.
         let peer_listener = bind_listener("peer_listen", config.peer_listen)?;

@@ -10,10 +10,11 @@ mod authorize;
 pub mod cluster;
 pub mod deal;
 pub mod encoding;
-mod generator;
+mod entropy;
 mod id;
 pub mod key;
 mod keyring;
+mod limits;
 pub mod link;
 pub mod list;
 pub mod message;
@@ -31,10 +32,12 @@ mod time;
 pub use action::{
     Action, Alarm, AuditEvent, Completion, Job, LinkId, Priority, RequestHandle, WriteId,
 };
+pub use entropy::EntropySource;
 pub use id::{
     BootId, ChangeDigest, ClusterId, DealingId, IncarnationDigest, KeyId, LayoutDigest, Namespace,
     NodeId, ParseError, RecordDigest, RequestId, Seed, StateDigest,
 };
+pub use limits::Limits;
 pub use link::LinkInfo;
 pub use node::{Node, NodeConfig};
 pub use time::{Instant, Time};

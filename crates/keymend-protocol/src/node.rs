@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use chacha20::ChaCha12Rng;
 use keymend_crypto::identity::SigningKey;
-use rand::{RngExt, SeedableRng};
+use rand::RngExt;
 
 use crate::api::NodeState;
 use crate::authorize::Verifiers;
 use crate::cluster::ClusterState;
 use crate::deal::Dealings;
-use crate::generator::{Generator, fork_generator};
+use crate::entropy::{EntropySource, Purpose};
 use crate::key::KeyEntry;
 use crate::keyring::Keyring;
 use crate::link::{Gossip, Links};
@@ -23,7 +24,9 @@ use crate::schedule::Timers;
 use crate::settle::Settlements;
 use crate::sign::Signing;
 use crate::sweep::Sweep;
-use crate::{Action, Alarm, AuditEvent, BootId, IncarnationDigest, Instant, KeyId, NodeId, Time};
+use crate::{
+    Action, Alarm, AuditEvent, BootId, IncarnationDigest, Instant, KeyId, Limits, NodeId, Time,
+};
 
 /// S6: refusals and peers' faults need no credential, and must not rotate the audit log away or
 /// fill its queue, which stops signing. This many of each are logged per heartbeat interval.
@@ -36,6 +39,8 @@ pub struct NodeConfig {
     pub node_id: NodeId,
     /// The most shares that the node repairs per second; `None` for no limit.
     pub max_repair_rate: Option<u32>,
+    /// The capacities of its queues.
+    pub limits: Limits,
 }
 
 /// The whole logic of one node.
@@ -50,9 +55,12 @@ pub struct Node {
     pub(crate) incarnation: Option<IncarnationDigest>,
     pub(crate) state: NodeState,
     pub(crate) cluster: ClusterState,
+    pub(crate) limits: Limits,
     pub(crate) time: Time,
     pub(crate) started_at: Instant,
-    pub(crate) rng: Generator,
+    /// Yields no secret: each of those has its own generator from `entropy` (S9).
+    pub(crate) rng: ChaCha12Rng,
+    pub(crate) entropy: EntropySource,
     pub(crate) is_audit_available: bool,
     pub(crate) alarm_count: u64,
     /// The refusals and the peers' faults that were logged in this heartbeat interval.
@@ -79,22 +87,23 @@ pub struct Node {
 }
 
 impl Node {
-    /// Starts a node from its stored state. `seed` must be secret, and new for every start.
+    /// Starts a node from its stored state.
     pub fn new(
         config: NodeConfig,
         identity: SigningKey,
         cluster: ClusterState,
         entries: impl IntoIterator<Item = (KeyId, KeyEntry)>,
-        seed: [u8; 32],
+        entropy: EntropySource,
         time: Time,
     ) -> Self {
-        let mut rng = Generator::from_seed(seed);
+        let mut rng = entropy.create_generator(Purpose::Scheduling);
         let mut node = Self {
             id: config.node_id,
             boot_id: BootId(rng.random()),
             identity: identity.into(),
             incarnation: None,
             state: NodeState::AwaitingApproval,
+            limits: config.limits,
             time,
             started_at: time.monotonic,
             is_audit_available: true,
@@ -112,12 +121,13 @@ impl Node {
             listings: Listings::default(),
             routes: Routes::default(),
             dealings: Dealings::default(),
-            settlements: Settlements::new(&mut rng),
+            settlements: Settlements::new(&entropy),
             reconciler: Reconciler::new(config.max_repair_rate),
             repairs: Repairs::default(),
             sweep: Sweep::default(),
             cluster,
             rng,
+            entropy,
         };
         for (key_id, entry) in entries {
             node.reconciler.clear_blank();
@@ -200,11 +210,6 @@ impl Node {
 
     pub(crate) fn get_now(&self) -> Instant {
         self.time.monotonic
-    }
-
-    /// Returns an independent generator for a job. It is boxed, so that moves leave no copies.
-    pub(crate) fn fork_rng(&mut self) -> Box<Generator> {
-        Box::new(fork_generator(&mut self.rng))
     }
 
     pub(crate) fn record_event(&mut self, event: AuditEvent) {

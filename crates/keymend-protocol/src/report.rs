@@ -11,9 +11,6 @@ use crate::encoding::hash_parts;
 use crate::key::{HeldVersion, Stage};
 use crate::{KeyId, Node, NodeId, RecordDigest};
 
-/// R9: bounds the work for one page.
-const MAX_SCANNED_KEYS: usize = 10_000;
-
 impl Node {
     /// Returns the node's status. The cost does not depend on the number of keys.
     pub fn get_status(&self) -> NodeStatus {
@@ -171,7 +168,7 @@ impl Node {
             else {
                 break;
             };
-            if keys.len() >= limit || scanned_count >= MAX_SCANNED_KEYS {
+            if keys.len() >= limit || scanned_count >= self.limits.inspection_scanned_keys {
                 return Ok(InspectionPage {
                     keys,
                     next_cursor: Bytes::copy_from_slice(&key_id.0),

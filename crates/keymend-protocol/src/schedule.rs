@@ -5,9 +5,6 @@ use std::time::Duration;
 
 use crate::{Action, Completion, Instant, Job, Node, NodeId, Priority};
 
-/// S6: exceeds the windows of one peer's dealings and of this node's queries together.
-const MAX_JOBS_PER_PEER: usize = 2048;
-
 type Callback = Box<dyn FnOnce(&mut Node) + Send>;
 
 /// Identifies a timer.
@@ -85,7 +82,7 @@ impl Node {
         continuation: impl FnOnce(&mut Self, T) + Send + 'static,
     ) {
         let job_count = self.peer_job_counts.entry(peer).or_default();
-        if *job_count < MAX_JOBS_PER_PEER {
+        if *job_count < self.limits.jobs_per_peer {
             *job_count += 1;
             self.compute(Priority::Background, work, move |node, output| {
                 node.peer_job_counts.entry(peer).and_modify(|count| *count -= 1);

@@ -12,7 +12,6 @@ use crate::key::{HeldVersion, KeyEntry, KeyRecord};
 use crate::schedule::RateLimiter;
 use crate::{Alarm, Instant, KeyId, Node, NodeId, Priority};
 
-const SLICE_SIZE: usize = 256;
 const SLICE_INTERVAL: Duration = Duration::from_millis(5);
 const PASS_INTERVAL: Duration = Duration::from_secs(2);
 /// Normally only one live holder of a key moves it. The others help after this long without progress.
@@ -105,11 +104,11 @@ impl Node {
             .keys
             .get_entries()
             .range(start..)
-            .take(SLICE_SIZE + 1)
+            .take(self.limits.swept_keys_per_slice + 1)
             .map(|(key_id, entry)| (*key_id, entry.clone()))
             .collect();
         for (offset, (key_id, entry)) in entries.into_iter().enumerate() {
-            if offset == SLICE_SIZE {
+            if offset == self.limits.swept_keys_per_slice {
                 self.schedule(SLICE_INTERVAL, move |node| node.sweep_slice(key_id));
                 return;
             }
@@ -153,7 +152,7 @@ impl Node {
     }
 
     fn start_queued_moves(&mut self) {
-        for _ in 0..SLICE_SIZE {
+        for _ in 0..self.limits.swept_keys_per_slice {
             match self.sweep.move_queue.front().copied() {
                 None => return,
                 Some(key_id) if self.move_key(key_id) => drop(self.sweep.move_queue.pop_front()),

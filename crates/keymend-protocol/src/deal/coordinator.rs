@@ -19,13 +19,6 @@ use crate::route::Requester;
 use crate::settle::Waiters;
 use crate::{DealingId, Instant, KeyId, Node, NodeId, Priority};
 
-/// Dealings and settlements that a node coordinates at once. They share frames and fsyncs.
-const WINDOW: usize = 256;
-/// S6: two full batches.
-const MAX_WAITING_REQUESTS: usize = 2 * crate::api::MAX_BATCH_SIZE;
-/// S6: refreshes of one key that wait for their predecessor.
-const MAX_DEFERRED_REFRESHES: usize = 32;
-
 pub(super) struct Coordination {
     plan: Arc<Plan>,
     recipients: Holders,
@@ -56,9 +49,12 @@ impl Node {
             request,
             namespace,
             move |node, request| {
-                if node.dealings.waiting.len() >= MAX_WAITING_REQUESTS {
-                    let message =
-                        format!("node_id {} has {MAX_WAITING_REQUESTS} dealings queued", node.id);
+                if node.dealings.waiting.len() >= node.limits.queued_dealings {
+                    let message = format!(
+                        "node_id {} has {} dealings queued",
+                        node.id,
+                        node.dealings.waiting.len()
+                    );
                     return node.respond(
                         requester,
                         Err(RequestError::new(ErrorCode::Overloaded, message)),
@@ -72,11 +68,13 @@ impl Node {
 
     /// Returns whether the window has room for a dealing that no client waits for.
     pub(crate) fn has_spare_dealing_capacity(&self) -> bool {
-        self.dealings.coordinated.len() + self.settlements.count_sessions() < WINDOW / 2
+        self.dealings.coordinated.len() + self.settlements.count_sessions()
+            < self.limits.dealing_window.div_ceil(2)
     }
 
     pub(crate) fn start_waiting_dealings(&mut self) {
-        while self.dealings.coordinated.len() + self.settlements.count_sessions() < WINDOW
+        while self.dealings.coordinated.len() + self.settlements.count_sessions()
+            < self.limits.dealing_window
             && let Some((requester, request)) = self.dealings.waiting.pop_front()
         {
             let result = match request.item.operation {
@@ -132,9 +130,8 @@ impl Node {
             || self.settlements.find_highest(&key_id) > entry.get_floor()
         {
             let deferred = self.dealings.deferred.entry(key_id).or_default();
-            if deferred.len() >= MAX_DEFERRED_REFRESHES {
-                let message =
-                    format!("key_id {key_id} has {MAX_DEFERRED_REFRESHES} refreshes queued");
+            if deferred.len() >= self.limits.deferred_refreshes_per_key {
+                let message = format!("key_id {key_id} has {} refreshes queued", deferred.len());
                 return Err(RequestError::new(ErrorCode::Overloaded, message));
             }
             deferred.push((requester, request));

@@ -14,7 +14,6 @@ const MIN_DIAL_DELAY_MS: u64 = 25;
 const MAX_DIAL_DELAY_MS: u64 = 400;
 /// After a failed dial, a node outside the cell counts as unreachable for this long.
 const ON_DEMAND_BACKOFF: Duration = Duration::from_millis(500);
-const MAX_QUEUED_MESSAGES: usize = 1024;
 /// The links of a node that no layout contains yet.
 const SPARE_NODE_PEER_COUNT: usize = 4;
 
@@ -134,7 +133,7 @@ impl Node {
             return;
         }
         let dialer = &mut self.links.peers.entry(node_id).or_default().dialer;
-        if dialer.queue.len() < MAX_QUEUED_MESSAGES {
+        if dialer.queue.len() < self.limits.queued_messages_per_peer {
             dialer.queue.push(message);
         }
         if !std::mem::replace(&mut dialer.is_active, true) {

@@ -28,15 +28,10 @@ use crate::route::Requester;
 use crate::schedule::TimerId;
 use crate::{Namespace, Node, NodeId, Priority};
 
-/// Keeps one scan within about a millisecond of the event loop (R9).
-const MAX_SCANNED_ENTRIES: usize = 4096;
-/// Keeps the result of one scan near 250 KB.
-const MAX_KEYS_PER_SCAN: usize = 320;
 /// The scans of a page arrive together, and delay the entry node's signing while it merges them (R9).
 const MAX_MERGED_KEYS: usize = 768;
 /// Keeps one job within about a millisecond (R9).
 const CERTIFICATES_PER_JOB: usize = 8;
-const MAX_OPEN_LISTINGS: usize = 32;
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a page that is already complete waits for the remaining nodes.
 const GRACE_PERIOD: Duration = Duration::from_millis(50);
@@ -94,13 +89,19 @@ struct Listing {
 
 impl Listing {
     /// Merges `scan`, or returns false if a correct node would not have sent it.
-    fn add_scan(&mut self, cluster: &ClusterState, sender: NodeId, scan: Scan) -> bool {
+    fn add_scan(
+        &mut self,
+        cluster: &ClusterState,
+        sender: NodeId,
+        scan: Scan,
+        max_key_count: usize,
+    ) -> bool {
         let Scan { keys, frontier } = scan;
         let is_valid_key = |key: &CertifiedRecord| {
             self.filter.is_match(&key.record) && self.candidates.is_plausible(cluster, key)
         };
         let is_valid = self.filter.is_progress(frontier)
-            && keys.len() <= MAX_KEYS_PER_SCAN
+            && keys.len() <= max_key_count
             && keys.is_sorted_by(|left, right| left.record.key_id < right.record.key_id)
             && keys.iter().all(is_valid_key);
         if is_valid {
@@ -177,8 +178,9 @@ impl Node {
     ) -> Result<(), RequestError> {
         let (namespace, cursor, limit) = self.authorize_listing(request)?;
         // S6
-        if self.listings.open.len() >= MAX_OPEN_LISTINGS {
-            let message = format!("node_id {} has {MAX_OPEN_LISTINGS} open listings", self.id);
+        if self.listings.open.len() >= self.limits.open_listings {
+            let message =
+                format!("node_id {} has {} open listings", self.id, self.limits.open_listings);
             return Err(RequestError::new(ErrorCode::Overloaded, message));
         }
         let cursor = Cursor::decode(&self.cluster, &cursor)?;
@@ -232,8 +234,8 @@ impl Node {
         let entries = self.keys.get_entries().range((start, Bound::Unbounded));
         for (scanned_count, (&key_id, entry)) in (1..).zip(entries) {
             keys.extend(find_settled_record(entry).filter(|key| filter.is_match(&key.record)));
-            if keys.len() >= max_key_count.min(MAX_KEYS_PER_SCAN)
-                || scanned_count == MAX_SCANNED_ENTRIES
+            if keys.len() >= max_key_count.min(self.limits.listing_keys_per_scan)
+                || scanned_count == self.limits.listing_scanned_keys
             {
                 return Some(Scan { keys, frontier: Frontier::Key(key_id) });
             }
@@ -246,7 +248,9 @@ impl Node {
         if !listing.awaited.remove(&sender) {
             return;
         }
-        let is_valid = scan.is_none_or(|scan| listing.add_scan(&self.cluster, sender, scan));
+        let is_valid = scan.is_none_or(|scan| {
+            listing.add_scan(&self.cluster, sender, scan, self.limits.listing_keys_per_scan)
+        });
         if listing.awaited.is_empty() {
             self.finish_listing(listing_id);
         } else if !listing.is_in_grace_period && listing.find_frontier(&self.cluster).is_some() {

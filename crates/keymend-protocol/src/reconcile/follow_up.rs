@@ -15,8 +15,6 @@ const PREPARED_TIMEOUT: Duration = Duration::from_secs(60);
 const PREPARED_RETRY_SECONDS: u64 = 8;
 /// Holders take the initiative one after another, in the order of their indexes.
 const STAGGER: Duration = Duration::from_millis(300);
-/// R9: the stalled keys that one tick takes up.
-const MAX_STALLED_KEYS_PER_TICK: usize = 512;
 
 /// The progress of a key that has an unsettled version.
 pub(super) struct UnsettledKey {
@@ -54,7 +52,7 @@ impl Node {
             })
         };
         let stalled =
-            self.reconciler.unsettled.iter().filter(is_due).take(MAX_STALLED_KEYS_PER_TICK);
+            self.reconciler.unsettled.iter().filter(is_due).take(self.limits.stalled_keys_per_tick);
         let ages: Vec<_> = stalled.map(|(key_id, key)| (*key_id, now - key.changed_at)).collect();
         for (key_id, age) in ages {
             let Some(top) =

@@ -17,9 +17,6 @@ use crate::key::{KeyEntry, Stage};
 use crate::{BootId, Instant, KeyId, Node, NodeId};
 
 const BUCKET_COUNT: usize = 256;
-/// R9: these two limits keep the work for one page below about 1 ms on either side.
-const MAX_PAGE_KEYS: usize = 384;
-const MAX_SCANNED_KEYS: usize = 8192;
 /// Digests differ all the time while keys are being created, so periodic pulls are spaced.
 const PULL_INTERVAL: Duration = Duration::from_secs(3);
 /// During a rebuild at full speed, a periodic pull mostly lists the queued keys again.
@@ -27,8 +24,6 @@ const REBUILD_PULL_INTERVAL: Duration = Duration::from_secs(12);
 const PAGE_TIMEOUT: Duration = Duration::from_millis(700);
 /// Lets the peers that start together share one repetition of a pull.
 const REPEATED_PULL_DELAY: Duration = Duration::from_millis(15);
-/// S6: a pull pauses while this many keys that this peer listed first are unconfirmed.
-const MAX_UNCONFIRMED_KEYS: usize = 100_000;
 
 /// Asks for a peer's keys from `start` to the end of the last bucket in `digests`.
 #[derive(Debug, Serialize, Deserialize)]
@@ -228,16 +223,19 @@ impl Node {
     fn request_page(&mut self, peer: NodeId) {
         let unconfirmed_count = self.reconciler.queue.count_tasks(Source::CellPeer(peer));
         let Some(inventory) = self.reconciler.inventories.get_mut(&peer) else { return };
-        let Some(pull) =
-            inventory.pull.as_mut().filter(|_| unconfirmed_count < MAX_UNCONFIRMED_KEYS)
+        let Some(pull) = inventory
+            .pull
+            .as_mut()
+            .filter(|_| unconfirmed_count < self.limits.unconfirmed_keys_per_peer)
         else {
             return;
         };
         pull.requested_at = self.time.monotonic;
         let (pull_id, start) = (pull.pull_id, pull.start);
         // This node scans the same range when the page arrives.
-        let bucket_count =
-            (BUCKET_COUNT * MAX_SCANNED_KEYS / self.keys.get_entries().len().max(1)).max(1);
+        let bucket_count = (BUCKET_COUNT * self.limits.inventory_scanned_keys
+            / self.keys.get_entries().len().max(1))
+        .max(1);
         let digests = (usize::from(start.0[0])..BUCKET_COUNT)
             .take(bucket_count)
             .map(|bucket| inventory.get_bucket_digest(bucket))
@@ -259,7 +257,9 @@ impl Node {
         for (scanned_count, (key_id, entry)) in
             self.scan_buckets(&differing_buckets, *start).enumerate()
         {
-            if scanned_count >= MAX_SCANNED_KEYS || keys.len() >= MAX_PAGE_KEYS {
+            if scanned_count >= self.limits.inventory_scanned_keys
+                || keys.len() >= self.limits.inventory_page_keys
+            {
                 next = Some(*key_id);
                 break;
             }
@@ -310,7 +310,7 @@ impl Node {
         let is_expected = inventory
             .and_then(|inventory| inventory.pull.as_ref())
             .is_some_and(|pull| (pull.pull_id, pull.start) == (pull_id, start));
-        let is_oversized = keys.len() > MAX_PAGE_KEYS
+        let is_oversized = keys.len() > self.limits.inventory_page_keys
             || keys.iter().any(|(_, versions)| versions.len() > super::view::MAX_VIEW_VERSIONS);
         if !is_expected || next.is_some_and(|next| next <= start) || is_oversized {
             return;

@@ -18,8 +18,6 @@ use crate::{KeyId, Node, NodeId};
 const LISTING_WAIT: Duration = Duration::from_millis(150);
 /// P6: the limit of that wait while listings are outstanding, which a holder can prolong.
 const MAX_LISTING_WAIT: Duration = Duration::from_secs(3);
-/// R9: the listed tasks that one slice examines.
-const MAX_PROMOTIONS_PER_SLICE: usize = 1536;
 /// A listing without a certificate is refuted when this many other holders lack its version.
 const REFUTING_HOLDER_COUNT: usize = 2;
 /// After this many refuted listings, all listings of that incarnation count as refuted.
@@ -139,7 +137,7 @@ impl Node {
     /// Queues the listed keys for which no further listing can be expected.
     pub(super) fn promote_listed_tasks(&mut self) {
         let now = self.get_now();
-        for _ in 0..MAX_PROMOTIONS_PER_SLICE {
+        for _ in 0..self.limits.promoted_tasks_per_slice {
             let Some(&(listed_at, key_id)) = self.reconciler.listed.front() else { return };
             let is_listed = self
                 .reconciler

@@ -8,14 +8,7 @@ use crate::api::KeyState;
 use crate::schedule::RateLimiter;
 use crate::{KeyId, Node, NodeId};
 
-/// Tasks between their first message and their fsync.
-const WINDOW: usize = 1536;
-/// The part of the window for one remote source. Two corrupt peers cannot fill the whole.
-const SOURCE_WINDOW: usize = WINDOW / 4;
-/// A full window refills from this count, so that the new tasks' requests share packets.
-const REFILL_THRESHOLD: usize = WINDOW * 2 / 3;
-/// Tasks that start in one slice of about 1 ms, and the time between slices.
-const SLICE_SIZE: usize = 192;
+/// The time between two slices that start tasks.
 const SLICE_INTERVAL: Duration = Duration::from_millis(1);
 
 /// S6: whose quotas a task counts against.
@@ -41,7 +34,7 @@ pub(super) struct TaskQueue {
     /// Contains only sources that have tasks.
     sources: BTreeMap<Source, SourceTasks>,
     is_slice_scheduled: bool,
-    /// Whether the window has filled, and has not yet fallen to [`REFILL_THRESHOLD`].
+    /// Whether the window has filled, and has not yet fallen to its refill threshold.
     is_draining: bool,
     rate_limiter: RateLimiter,
 }
@@ -82,14 +75,18 @@ impl TaskQueue {
     }
 
     /// Returns the first queued key that the windows admit.
-    fn find_next_key(&mut self) -> Option<KeyId> {
+    fn find_next_key(&mut self, window: usize) -> Option<KeyId> {
+        // The part of the window for one remote source. Two corrupt peers cannot fill the whole.
+        let source_window = window.div_ceil(4);
+        // A full window refills from this count, so that the new tasks' requests share packets.
+        let refill_threshold = (window * 2).div_ceil(3);
         let active_count: usize = self.sources.values().map(|tasks| tasks.active_count).sum();
-        self.is_draining = active_count >= if self.is_draining { REFILL_THRESHOLD } else { WINDOW };
+        self.is_draining = active_count >= if self.is_draining { refill_threshold } else { window };
         if self.is_draining {
             return None;
         }
         let admitted = self.sources.iter().filter(|(source, tasks)| {
-            **source == Source::Local || tasks.active_count < SOURCE_WINDOW
+            **source == Source::Local || tasks.active_count < source_window
         });
         admitted.filter_map(|(_, tasks)| tasks.queued.first()).min().map(|first| first.key_id)
     }
@@ -130,8 +127,11 @@ impl Node {
 
     fn start_task_slice(&mut self) {
         self.promote_listed_tasks();
-        for _ in 0..SLICE_SIZE {
-            let Some(key_id) = self.reconciler.queue.find_next_key() else { break };
+        for _ in 0..self.limits.started_tasks_per_slice {
+            let Some(key_id) = self.reconciler.queue.find_next_key(self.limits.recovery_window)
+            else {
+                break;
+            };
             if let Some(rate) = self.reconciler.max_repair_rate
                 && self.get_key_state(&key_id) == KeyState::Pending
                 && self

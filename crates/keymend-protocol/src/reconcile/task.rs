@@ -16,11 +16,6 @@ use crate::key::{CertifiedRecord, HeldVersion, VersionId};
 use crate::schedule::TimerId;
 use crate::{Instant, KeyId, Node, NodeId};
 
-/// S6: no check opens a task while this many tasks have the source [`Source::Local`].
-const MAX_LOCAL_TASKS: usize = 16_384;
-/// S6: no message opens a task while this many tasks count against its sender.
-const MAX_SUGGESTED_TASKS: usize = 2048;
-
 /// [`Node::update_task`] must follow a change to a field that [`Task::get_category`] reads.
 pub(super) struct Task {
     pub(super) state: KeyState,
@@ -92,8 +87,11 @@ impl Node {
         } else {
             Source::OtherCells
         };
-        let max_task_count =
-            if source == Source::Local { MAX_LOCAL_TASKS } else { MAX_SUGGESTED_TASKS };
+        let max_task_count = if source == Source::Local {
+            self.limits.local_tasks
+        } else {
+            self.limits.suggested_tasks_per_peer
+        };
         if self.reconciler.queue.count_tasks(source) < max_task_count
             && self.can_hold_key(&key_id)
             && self.open_task(key_id, source)

@@ -6,13 +6,10 @@ use super::queue::QueuedRequest;
 use super::{Contribution, RepairMessage, RepairTarget};
 use crate::{AuditEvent, Node, NodeId};
 
-/// R9: contributions per second for all requesters together. Each costs a few microseconds.
-const HELPER_RATE: u32 = 20_000;
-
 impl Node {
     pub(super) fn admit_repair_request(&mut self, request: QueuedRequest) {
         if let Some(QueuedRequest { requester, target, .. }) =
-            self.repairs.request_queue.push_request(request)
+            self.repairs.request_queue.push_request(request, self.limits.queued_repair_requests)
         {
             self.send(requester, RepairMessage::Response { target, contribution: None });
         } else if self.repairs.request_queue.count_requests() == 1 {
@@ -22,8 +19,10 @@ impl Node {
 
     fn answer_repair_requests(&mut self) {
         while self.repairs.request_queue.count_requests() > 0 {
-            if let Err(delay) =
-                self.repairs.helper_budget.try_acquire(self.time.monotonic, HELPER_RATE)
+            if let Err(delay) = self
+                .repairs
+                .helper_budget
+                .try_acquire(self.time.monotonic, self.limits.contributions_per_second)
             {
                 self.schedule(delay, Self::answer_repair_requests);
                 return;

@@ -6,9 +6,6 @@ use std::ops::Bound::{Excluded, Unbounded};
 use super::RepairTarget;
 use crate::NodeId;
 
-/// S6: several requesters' windows.
-const MAX_REQUEST_COUNT: usize = 8192;
-
 /// The fields of a [`super::RepairMessage::Request`], and its sender.
 pub(super) struct QueuedRequest {
     pub(super) requester: NodeId,
@@ -30,11 +27,15 @@ impl RequestQueue {
         self.request_count
     }
 
-    /// Adds `request`. On overflow, evicts the newest request of the requester that has the most.
-    pub(super) fn push_request(&mut self, request: QueuedRequest) -> Option<QueuedRequest> {
+    /// Adds `request`. Beyond `capacity`, evicts the newest request of the requester that has the most.
+    pub(super) fn push_request(
+        &mut self,
+        request: QueuedRequest,
+        capacity: usize,
+    ) -> Option<QueuedRequest> {
         self.by_requester.entry(request.requester).or_default().push_back(request);
         self.request_count += 1;
-        if self.request_count <= MAX_REQUEST_COUNT {
+        if self.request_count <= capacity {
             return None;
         }
         let (&requester, _) = self.by_requester.iter().max_by_key(|(_, queue)| queue.len())?;

@@ -14,8 +14,6 @@ use crate::schedule::TimerId;
 use crate::sign::SignMessage;
 use crate::{Instant, Node, NodeId, Priority, RequestHandle, StateDigest};
 
-/// S6: two full batches.
-const MAX_ROUTES: usize = 2 * crate::api::MAX_BATCH_SIZE;
 /// With 3 round trips, the time after which a holder counts as silent.
 const HEDGE_DELAY: Duration = Duration::from_millis(40);
 const READ_TIMEOUT: Duration = Duration::from_secs(4);
@@ -57,9 +55,9 @@ impl Node {
             .admit_request(&request)
             .and_then(|_| self.check_key_status(operation))
             .and_then(|()| match self.routes.forwarded.len() {
-                MAX_ROUTES.. => Err(RequestError::new(
+                count if count >= self.limits.forwarded_requests => Err(RequestError::new(
                     ErrorCode::Overloaded,
-                    format!("node_id {} is forwarding {MAX_ROUTES} requests", self.id),
+                    format!("node_id {} is forwarding {count} requests", self.id),
                 )),
                 _ => Ok(()),
             });

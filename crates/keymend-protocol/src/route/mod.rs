@@ -73,9 +73,6 @@ impl Routes {
     }
 }
 
-/// S6: two full batches.
-const MAX_UNVERIFIED_REQUESTS: usize = 2 * crate::api::MAX_BATCH_SIZE;
-
 impl Node {
     /// Handles a client's request. Exactly one [`Action::Respond`] follows.
     pub fn handle_request(&mut self, handle: RequestHandle, request: Request) {
@@ -186,9 +183,11 @@ impl Node {
         continuation: impl FnOnce(&mut Self, Request) + Send + 'static,
     ) {
         let check = match self.authorize_request(&request, namespace) {
-            Ok(_) if self.routes.unverified_count >= MAX_UNVERIFIED_REQUESTS => {
-                let message =
-                    format!("node_id {} has {MAX_UNVERIFIED_REQUESTS} requests queued", self.id);
+            Ok(_) if self.routes.unverified_count >= self.limits.unverified_requests => {
+                let message = format!(
+                    "node_id {} has {} requests queued",
+                    self.id, self.routes.unverified_count
+                );
                 return self
                     .respond(requester, Err(RequestError::new(ErrorCode::Overloaded, message)));
             }

@@ -12,9 +12,6 @@ use crate::reconcile::ReconcileMessage;
 use crate::route::Requester;
 use crate::{Instant, KeyId, Node, NodeId, Priority};
 
-/// S6: retries of one request that wait for the same version.
-const MAX_WAITERS: usize = 16;
-
 /// Who is told when a version has settled.
 #[derive(Default)]
 pub(crate) struct Waiters {
@@ -51,12 +48,15 @@ impl Node {
     ) {
         let id = (record.key_id, record.compute_version_id());
         if let Some(settlement) = self.settlements.driven.get_mut(&id) {
-            if settlement.waiters.requesters.len() < MAX_WAITERS {
+            if settlement.waiters.requesters.len() < self.limits.waiters_per_settlement {
                 return settlement.waiters.requesters.extend(waiters.requesters);
             }
             let error = RequestError::new(
                 ErrorCode::Overloaded,
-                format!("{MAX_WAITERS} copies of this request are in progress"),
+                format!(
+                    "{} copies of this request are in progress",
+                    self.limits.waiters_per_settlement
+                ),
             );
             return waiters
                 .requesters

@@ -17,6 +17,7 @@ use zeroize::Zeroizing;
 pub(crate) use driver::Waiters;
 
 use crate::api::RequestError;
+use crate::entropy::{EntropySource, Purpose};
 use crate::key::{Certificate, Claim, Endorsement, Stage, VersionId};
 use crate::{KeyId, Node, NodeId};
 
@@ -60,9 +61,13 @@ pub(crate) struct Settlements {
     acknowledgement_key: Zeroizing<[u8; 32]>,
 }
 
+fn create_acknowledgement_key(entropy: &EntropySource) -> Zeroizing<[u8; 32]> {
+    Zeroizing::new(entropy.create_generator(Purpose::Acknowledgements).random())
+}
+
 impl Settlements {
-    pub(crate) fn new(rng: &mut impl rand::CryptoRng) -> Self {
-        Self { driven: BTreeMap::new(), acknowledgement_key: Zeroizing::new(rng.random()) }
+    pub(crate) fn new(entropy: &EntropySource) -> Self {
+        Self { driven: BTreeMap::new(), acknowledgement_key: create_acknowledgement_key(entropy) }
     }
 
     pub(crate) fn count_sessions(&self) -> usize {
@@ -96,6 +101,6 @@ impl Node {
 
     /// Voids the acknowledgements given so far, because the node has lost a share while running.
     pub(crate) fn revoke_acknowledgements(&mut self) {
-        self.settlements.acknowledgement_key = Zeroizing::new(self.rng.random());
+        self.settlements.acknowledgement_key = create_acknowledgement_key(&self.entropy);
     }
 }

@@ -8,24 +8,20 @@ use super::Protocol;
 use super::coordinator::SIGNING_TIMEOUT;
 use super::queue::BatchQueue;
 use super::signer::{get_payload_length, verify_request};
-use crate::api::{ErrorCode, MAX_BATCH_SIZE, Request, RequestError};
+use crate::api::{ErrorCode, Request, RequestError};
 use crate::key::KeyRecord;
 use crate::route::Requester;
-use crate::{Instant, Node, NodeId};
+use crate::{Instant, Limits, Node, NodeId};
 
 /// Requests stay queued while the node's jobs need this much CPU time. It is far below the limit
 /// of a signer, so that under overload the attempts in progress finish and new ones wait.
 const MAX_COORDINATOR_BACKLOG: Duration = Duration::from_millis(8);
-/// Includes the requests that have released their slot because their holders are silent.
-const MAX_COORDINATION_COUNT: usize = 8192;
 
 /// Shorter than the silence after which a client hedges, so a lost coordinator is always replaced.
 const MAX_COMPETITOR_SILENCE: Duration = Duration::from_millis(25);
 
 const MAX_SCALED_ROUND_TRIP_MS: u128 = 64;
 const BYTES_PER_SLOT: usize = 2048;
-/// One forwarding node cannot fill the queue.
-const MAX_FORWARDED_SLOT_COUNT: usize = 2 * MAX_BATCH_SIZE;
 
 /// The queue and the concurrency window of one protocol.
 #[derive(Default)]
@@ -54,16 +50,29 @@ impl Lane {
     }
 
     /// Queues a request, and returns false if there is no room for it.
-    fn push_request(&mut self, now: Instant, requester: Requester, request: Request) -> bool {
+    fn push_request(
+        &mut self,
+        limits: &Limits,
+        now: Instant,
+        requester: Requester,
+        request: Request,
+    ) -> bool {
         let (batch, slot_count) = (request.authorization.signature, count_slots(&request));
         let forwarder = get_forwarder(requester);
         let forwarded_count =
             forwarder.and_then(|node_id| self.forwarded_slot_counts.get(&node_id));
         let payload_bytes = get_payload_length(&request);
-        let is_queued = forwarded_count.is_none_or(|count| *count < MAX_FORWARDED_SLOT_COUNT)
+        let is_queued = forwarded_count
+            .is_none_or(|count| *count < limits.forwarded_slots_per_peer)
             && self
                 .queue
-                .push_item(now, batch, QueuedRequest { requester, request }, payload_bytes)
+                .push_item(
+                    now,
+                    batch,
+                    QueuedRequest { requester, request },
+                    payload_bytes,
+                    limits.queued_signing_items,
+                )
                 .is_ok();
         if is_queued && let Some(node_id) = forwarder {
             *self.forwarded_slot_counts.entry(node_id).or_default() += slot_count;
@@ -132,7 +141,7 @@ impl Node {
         };
         let now = self.get_now();
         let lane = &mut self.signing.lanes[Protocol::from(record.descriptor.scheme) as usize];
-        if !lane.push_request(now, requester, request) {
+        if !lane.push_request(&self.limits, now, requester, request) {
             let message = format!(
                 "node_id {} is overloaded: {} requests are queued ahead",
                 self.id,
@@ -146,7 +155,7 @@ impl Node {
     /// Starts queued requests while there is capacity, and serves the older turn of the two lanes first.
     pub(super) fn activate_requests(&mut self) {
         while self.signing.backlog < MAX_COORDINATOR_BACKLOG
-            && self.signing.coordinations.len() < MAX_COORDINATION_COUNT
+            && self.signing.coordinations.len() < self.limits.coordinated_signatures
         {
             let now = self.get_now();
             let find_turn = |protocol: Protocol| {

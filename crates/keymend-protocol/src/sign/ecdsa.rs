@@ -20,14 +20,12 @@ use super::signer::{build_signed_event, get_arguments, verify_request};
 use super::{AttemptId, Proposal, Protocol, Refusal, SessionId, SignMessage};
 use crate::api::RequestError;
 use crate::encoding::hash_parts;
+use crate::entropy::Purpose;
 use crate::key::{HeldVersion, KeyRecord};
 use crate::{Instant, Node, NodeId};
 
 /// The estimated CPU time of one round.
 const ROUND_COST: Duration = Duration::from_micros(150);
-/// S6: the sessions that one peer can open here. It exceeds a correct coordinator's window.
-const MAX_SESSIONS_PER_COORDINATOR: usize = 384;
-const MAX_SESSION_COUNT: usize = 1024;
 const MAX_EARLY_MESSAGE_COUNT: usize = 256;
 /// Exceeds the extension message of round 1, and the VOLE message of round 2.
 const MAX_EXTENSION_BYTES: usize = 32 * 1024;
@@ -151,8 +149,9 @@ impl Node {
         }
         let now = self.get_now();
         self.get_peer(coordinator).record_coordination(now, proposal.request.item.request_id);
-        let is_full = self.get_peer(coordinator).session_count >= MAX_SESSIONS_PER_COORDINATOR
-            || self.signing.ecdsa_sessions.len() >= MAX_SESSION_COUNT;
+        let is_full = self.get_peer(coordinator).session_count
+            >= self.limits.ecdsa_sessions_per_peer
+            || self.signing.ecdsa_sessions.len() >= self.limits.ecdsa_sessions;
         let admitted = match is_full {
             true => Err(Refusal::Busy),
             false => self.admit_proposal(coordinator, &proposal, Protocol::Ecdsa),
@@ -275,13 +274,14 @@ impl Node {
         };
         self.signing.ecdsa_sessions.insert(id, Box::new(session));
         self.get_peer(id.coordinator).session_count += 1;
-        let (proposal, mut rng) = (proposal.clone(), self.fork_rng());
+        let (proposal, entropy) = (proposal.clone(), self.entropy.clone());
         let work = move || {
             let request = build_request(
                 &proposal,
                 &version.record,
                 authorize().map_err(RoundError::Rejected)?,
             );
+            let mut rng = entropy.create_generator(Purpose::EcdsaRound1);
             start_signing(&request, &version.share, [first, second], &mut rng)
                 .map_err(RoundError::Failed)
         };
@@ -299,8 +299,9 @@ impl Node {
         ) {
             (Stage::Round1(signer), messages @ [Some(_), Some(_)], _) => {
                 let [first, second] = take_pair(messages);
-                let mut rng = self.fork_rng();
+                let entropy = self.entropy.clone();
                 let work = move || {
+                    let mut rng = entropy.create_generator(Purpose::EcdsaRound2);
                     signer.run_round2([&first, &second], &mut rng).map_err(RoundError::Failed)
                 };
                 self.run_round(id, work, Self::send_round2);

@@ -7,6 +7,7 @@ use keymend_crypto::frost::{NonceCommitment, generate_nonces};
 
 use super::SignMessage;
 use super::pool::CommitmentPool;
+use crate::entropy::Purpose;
 use crate::{Node, NodeId};
 
 const NONCE_COST: Duration = Duration::from_micros(20);
@@ -38,10 +39,13 @@ impl Node {
         let total = process.nonces[curve as usize].reserve_nonces(count.into());
         for offset in (0..total).step_by(NONCES_PER_JOB) {
             let count = NONCES_PER_JOB.min(total - offset);
-            let mut rng = self.fork_rng();
+            let entropy = self.entropy.clone();
             self.compute_for_signing(
                 NONCE_COST * count as u32,
-                move || generate_nonces(curve, count, &mut rng).into_iter().unzip(),
+                move || {
+                    let mut rng = entropy.create_generator(Purpose::FrostNonces);
+                    generate_nonces(curve, count, &mut rng).into_iter().unzip()
+                },
                 move |node, (nonces, commitments)| {
                     let process = &mut node.get_peer(coordinator).process;
                     if process.serial == serial {

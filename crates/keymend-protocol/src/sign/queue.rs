@@ -6,11 +6,9 @@ use std::time::Duration;
 use keymend_crypto::identity::Signature;
 
 use crate::Instant;
-use crate::api::MAX_BATCH_SIZE;
 
 /// New batches are refused while a queued batch has waited this long for its turn.
 const MAX_TURN_DELAY: Duration = Duration::from_millis(100);
-const MAX_ITEM_COUNT: usize = 4 * MAX_BATCH_SIZE;
 const MAX_PAYLOAD_BYTES: usize = 64 << 20;
 
 /// A bounded queue that serves batches round-robin. A single request is a batch of one item.
@@ -49,11 +47,12 @@ impl<T> BatchQueue<T> {
         batch: Signature,
         item: T,
         payload_bytes: usize,
+        max_item_count: usize,
     ) -> Result<(), T> {
         let is_new = !self.batches.contains_key(&batch);
         let is_delayed = self.get_waiting_since().is_some_and(|since| now - since > MAX_TURN_DELAY);
         if (is_new && is_delayed)
-            || self.item_count >= MAX_ITEM_COUNT
+            || self.item_count >= max_item_count
             || self.payload_bytes + payload_bytes > MAX_PAYLOAD_BYTES
         {
             return Err(item);
@@ -87,6 +86,7 @@ impl<T> BatchQueue<T> {
 mod tests {
     use super::*;
 
+    const MAX_ITEM_COUNT: usize = 64;
     const START: Instant = Instant(0);
     const BATCHES: [Signature; 2] = [Signature([1; 64]), Signature([2; 64])];
 
@@ -94,7 +94,7 @@ mod tests {
     fn serves_single_request_between_batch_items() {
         let mut queue = BatchQueue::default();
         for (batch, item) in [(0, 'a'), (0, 'b'), (0, 'c'), (1, 'x')] {
-            assert_eq!(queue.push_item(START, BATCHES[batch], item, 0), Ok(()));
+            assert_eq!(queue.push_item(START, BATCHES[batch], item, 0, MAX_ITEM_COUNT), Ok(()));
         }
         assert_eq!(std::iter::from_fn(|| queue.pop_item(START)).collect::<String>(), "axbc");
         assert_eq!(queue.get_item_count(), 0);
@@ -104,12 +104,12 @@ mod tests {
     #[test]
     fn refuses_only_new_batches_while_delayed() {
         let mut queue = BatchQueue::default();
-        assert_eq!(queue.push_item(START, BATCHES[0], 'a', 0), Ok(()));
+        assert_eq!(queue.push_item(START, BATCHES[0], 'a', 0, MAX_ITEM_COUNT), Ok(()));
         let later = START + 2 * MAX_TURN_DELAY;
-        assert_eq!(queue.push_item(later, BATCHES[1], 'x', 0), Err('x'));
-        assert_eq!(queue.push_item(later, BATCHES[0], 'b', 0), Ok(()));
+        assert_eq!(queue.push_item(later, BATCHES[1], 'x', 0, MAX_ITEM_COUNT), Err('x'));
+        assert_eq!(queue.push_item(later, BATCHES[0], 'b', 0, MAX_ITEM_COUNT), Ok(()));
         assert_eq!(queue.pop_item(later), Some('a'));
-        assert_eq!(queue.push_item(later, BATCHES[1], 'x', 0), Ok(()));
+        assert_eq!(queue.push_item(later, BATCHES[1], 'x', 0, MAX_ITEM_COUNT), Ok(()));
     }
 
     /// S6
@@ -117,8 +117,9 @@ mod tests {
     fn bounds_item_count_and_payload_bytes() {
         for (payload_bytes, expected_count) in [(0, MAX_ITEM_COUNT), (MAX_PAYLOAD_BYTES / 8, 8)] {
             let mut queue = BatchQueue::default();
-            let accepted = (0..2 * MAX_ITEM_COUNT)
-                .filter(|_| queue.push_item(START, BATCHES[0], (), payload_bytes).is_ok());
+            let accepted = (0..2 * MAX_ITEM_COUNT).filter(|_| {
+                queue.push_item(START, BATCHES[0], (), payload_bytes, MAX_ITEM_COUNT).is_ok()
+            });
             assert_eq!(accepted.count(), expected_count);
         }
     }

@@ -14,6 +14,7 @@ use keymend_crypto::ecdsa::{
 
 use super::{SetupStep, SignMessage};
 use crate::encoding::hash_parts;
+use crate::entropy::Purpose;
 use crate::{Instant, Node, NodeId, Priority};
 
 /// A job takes several milliseconds, and others must not queue behind dozens of them (R9).
@@ -250,8 +251,10 @@ impl Node {
         }
         self.signing.setups.background_job_count += usize::from(!is_urgent);
         let priority = if is_urgent { Priority::Signing } else { Priority::Background };
-        let mut rng = self.fork_rng();
-        self.compute(priority, move || work.run(&context, &mut rng), move |node, result| {
+        let entropy = self.entropy.clone();
+        let run_step =
+            move || work.run(&context, &mut entropy.create_generator(Purpose::EcdsaSetup));
+        self.compute(priority, run_step, move |node, result| {
             node.signing.setups.background_job_count -= usize::from(!is_urgent);
             if matches!(node.get_pairing(peer_id).stage, Stage::Computing(running) if running == serial) {
                 node.finish_setup_step(peer_id, result);

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use keymend_protocol::{
-    Action, AuditEvent, Instant, Job, Node, NodeConfig, NodeId, Priority, Time,
+    Action, AuditEvent, EntropySource, Instant, Job, Node, NodeConfig, NodeId, Priority, Time,
 };
 use rand::RngExt;
 
@@ -107,11 +107,15 @@ impl Cluster {
         assert!(!machine.is_destroyed, "the disk of node_id {} is destroyed", machine.node_id);
         (machine.process_id, machine.has_power) = (Some(process_id), true);
         let node = Node::new(
-            NodeConfig { node_id: machine.node_id, max_repair_rate: self.options.max_repair_rate },
+            NodeConfig {
+                node_id: machine.node_id,
+                max_repair_rate: self.options.max_repair_rate,
+                limits: self.options.limits,
+            },
             machine.disk.identity.clone(),
             machine.disk.load_cluster_state(self.operators.state.get_cluster_id()),
             machine.disk.load_entries(),
-            self.rng.random(),
+            EntropySource::from_test_seed(self.rng.random()),
             Time {
                 monotonic: Instant(0),
                 unix_ms: unix_ms.saturating_add_signed(machine.clock_skew_ms),

@@ -16,7 +16,7 @@ use std::time::Duration;
 use keymend_crypto::identity::SigningKey;
 use keymend_protocol::cluster::{ClusterState, Holders};
 use keymend_protocol::key::KeyEntry;
-use keymend_protocol::{Alarm, AuditEvent, KeyId, Node, NodeId};
+use keymend_protocol::{Alarm, AuditEvent, KeyId, Limits, Node, NodeId};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -52,6 +52,8 @@ pub struct ClusterOptions {
     pub worker_count: usize,
     /// As in [`keymend_protocol::NodeConfig`].
     pub max_repair_rate: Option<u32>,
+    /// The limits of every node.
+    pub limits: Limits,
 }
 
 impl Default for ClusterOptions {
@@ -66,6 +68,7 @@ impl Default for ClusterOptions {
             job_time: Duration::ZERO,
             worker_count: 2,
             max_repair_rate: None,
+            limits: Limits::default(),
         }
     }
 }

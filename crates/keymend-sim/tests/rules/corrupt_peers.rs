@@ -19,7 +19,8 @@ use keymend_protocol::repair::{RepairMessage, RepairTarget};
 use keymend_protocol::route::{Answer, RouteMessage};
 use keymend_protocol::settle::{SettleMessage, Step};
 use keymend_protocol::{
-    AuditEvent, KeyId, LinkId, LinkInfo, Node, NodeConfig, NodeId, RecordDigest, Time,
+    AuditEvent, EntropySource, KeyId, Limits, LinkId, LinkInfo, Node, NodeConfig, NodeId,
+    RecordDigest, Time,
 };
 use keymend_sim::{Cluster, Verdict, create_sign_arguments};
 
@@ -355,10 +356,18 @@ fn unapproved_link_holds_a_bounded_number_of_bytes() {
     arguments.payload = Payload::Message(vec![0; 15_000].into());
     let purpose = Purpose::Create(cluster.create_request(Operation::Sign(arguments)).into());
     let plan = Arc::new(Plan { attempt: [0; 16], layout: key.record.layout, purpose });
-    let config = NodeConfig { node_id: NodeId(1), max_repair_rate: None };
+    let config =
+        NodeConfig { node_id: NodeId(1), max_repair_rate: None, limits: Limits::default() };
     let (identity, state) =
         (cluster.get_incarnation_key(NodeId(1)).clone(), cluster.get_cluster_state().clone());
-    let mut node = Node::new(config, identity, state, [], [1; 32], Time::default());
+    let mut node = Node::new(
+        config,
+        identity,
+        state,
+        [],
+        EntropySource::from_test_seed([1; 32]),
+        Time::default(),
+    );
     let public_key = SigningKey::from_seed(&[2; 32]).get_public_key();
     node.handle_link_opened(
         LinkId(1),

@@ -8,7 +8,7 @@ use keymend_crypto::ecdsa::{Fragment, Round1Message, Round2Message};
 use keymend_crypto::{PointBytes, Scheme};
 use keymend_protocol::key::{HeldVersion, KeyEntry};
 use keymend_protocol::sign::{Refusal, SignMessage};
-use keymend_protocol::{Node, NodeConfig, NodeId, Time};
+use keymend_protocol::{EntropySource, Limits, Node, NodeConfig, NodeId, Time};
 
 use crate::fixture::{DEADLINE, Fixture, WIDE_AREA_DELAY};
 
@@ -229,11 +229,11 @@ fn substitute_share(fixture: &mut Fixture, node_id: NodeId, other: HeldVersion) 
     // With the matching record, the node's scrubber does not notice and repair the share.
     (entry.versions[0].share, entry.versions[0].record) = (other.share, other.record);
     let node = Node::new(
-        NodeConfig { node_id, max_repair_rate: None },
+        NodeConfig { node_id, max_repair_rate: None, limits: Limits::default() },
         cluster.get_incarnation_key(node_id).clone(),
         cluster.get_cluster_state().clone(),
         [(key_id, entry)],
-        [node_id.0 as u8; 32],
+        EntropySource::from_test_seed([node_id.0 as u8; 32]),
         Time { unix_ms: cluster.get_unix_ms(), ..Time::default() },
     );
     cluster.restart_node(node_id);

@@ -1,0 +1,72 @@
+//! The source of a node's secrets (S9).
+
+use std::sync::Arc;
+
+use chacha20::ChaCha12Rng;
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng};
+use zeroize::Zeroizing;
+
+type FillEntropy = dyn Fn(&mut [u8]) + Send + Sync;
+
+/// Yields fresh entropy on any thread. The node keeps no state from which a secret follows, so its
+/// memory reveals no past secret.
+#[derive(Clone)]
+pub struct EntropySource(Arc<FillEntropy>);
+
+/// What a generator's output becomes. If a restored machine repeats its entropy, a value that one
+/// kind of job publishes is still not the secret of another kind.
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    /// Jitter, selections and message IDs. None of them protects a share.
+    Scheduling,
+    Acknowledgements,
+    Dealing,
+    FrostNonces,
+    EcdsaSetup,
+    EcdsaRound1,
+    EcdsaRound2,
+}
+
+impl EntropySource {
+    /// Returns a source that calls `fill`, which must read the operating system's generator.
+    pub fn new(fill: impl Fn(&mut [u8]) + Send + Sync + 'static) -> Self {
+        Self(Arc::new(fill))
+    }
+
+    /// Returns a deterministic source for tests. Every secret follows from `seed`.
+    pub fn from_test_seed(seed: [u8; 32]) -> Self {
+        let generator = Mutex::new(ChaCha12Rng::from_seed(seed));
+        Self::new(move |bytes| generator.lock().fill_bytes(bytes))
+    }
+
+    /// Returns a generator for one job. The job calls this itself, so that no other thread's stack
+    /// holds the seed.
+    pub(crate) fn create_generator(&self, purpose: Purpose) -> ChaCha12Rng {
+        let mut entropy = Zeroizing::new([0; 32]);
+        (self.0)(&mut *entropy);
+        let mut generator = ChaCha12Rng::from_seed(*entropy);
+        generator.set_stream(purpose as u64);
+        generator
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn draw_bytes(source: &EntropySource, purpose: Purpose) -> [u8; 32] {
+        let mut bytes = [0; 32];
+        source.create_generator(purpose).fill_bytes(&mut bytes);
+        bytes
+    }
+
+    /// S9: round 2 transmits the first bytes of its generator, which are round 1's nonce share.
+    #[test]
+    fn repeated_entropy_gives_different_output_for_each_purpose() {
+        let source = EntropySource::new(|bytes| bytes.fill(7));
+        let nonce_share = draw_bytes(&source, Purpose::EcdsaRound1);
+        assert_eq!(nonce_share, draw_bytes(&source, Purpose::EcdsaRound1));
+        assert_ne!(nonce_share, draw_bytes(&source, Purpose::EcdsaRound2));
+    }
+}

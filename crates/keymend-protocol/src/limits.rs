@@ -1,0 +1,116 @@
+//! The capacities of a node's queues, windows, pages and slices.
+
+use crate::api::MAX_BATCH_SIZE;
+
+/// How much work a node holds, or does at once (R9, S6).
+///
+/// Production uses the defaults. The simulator draws values down to 1, so that a run with a few keys
+/// fills each queue and needs several pages. No promise about a share may depend on a value. All
+/// nodes of a cluster need the same page sizes, since a receiver refuses a larger page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// Keys in one inventory page. With the next limit, it keeps a page's work below about 1 ms.
+    pub inventory_page_keys: usize,
+    /// Entries that a node examines for one inventory page.
+    pub inventory_scanned_keys: usize,
+    /// A pull pauses while this many keys that its peer listed first are unconfirmed.
+    pub unconfirmed_keys_per_peer: usize,
+    /// No check opens a recovery task while the node has this many of its own.
+    pub local_tasks: usize,
+    /// No message opens a recovery task while this many count against its sender.
+    pub suggested_tasks_per_peer: usize,
+    /// Recovery tasks between their first message and their fsync.
+    pub recovery_window: usize,
+    /// Recovery tasks that start in one slice of about 1 ms.
+    pub started_tasks_per_slice: usize,
+    /// Listed tasks that one slice examines.
+    pub promoted_tasks_per_slice: usize,
+    /// Keys with a stalled version that one tick takes up.
+    pub stalled_keys_per_tick: usize,
+    /// Repair requests that wait at a helper. The default holds several requesters' windows.
+    pub queued_repair_requests: usize,
+    /// A helper's contributions per second, for all requesters together.
+    pub contributions_per_second: u32,
+    /// Entries that one slice of the sweep examines.
+    pub swept_keys_per_slice: usize,
+    /// Dealings and settlements that a node coordinates at once. They share frames and fsyncs.
+    pub dealing_window: usize,
+    /// Creations and refreshes that wait for that window.
+    pub queued_dealings: usize,
+    /// Refreshes of one key that wait for their predecessor.
+    pub deferred_refreshes_per_key: usize,
+    /// Dealings that one peer can open here. The default exceeds the windows of a whole cell.
+    pub participations_per_peer: usize,
+    /// Retries of one request that wait for the same version.
+    pub waiters_per_settlement: usize,
+    /// Prepared versions of one key. It bounds an entry while a holder withholds its votes.
+    pub prepared_versions_per_key: usize,
+    /// Committed versions of one key.
+    pub committed_versions_per_key: usize,
+    /// Signing requests that wait for a coordinator, per protocol.
+    pub queued_signing_items: usize,
+    /// The part of that queue that one forwarding node can fill.
+    pub forwarded_slots_per_peer: usize,
+    /// Signing requests in progress, including those whose holders are silent.
+    pub coordinated_signatures: usize,
+    /// ECDSA sessions that one peer can open here. The default exceeds a coordinator's window.
+    pub ecdsa_sessions_per_peer: usize,
+    /// ECDSA sessions of all coordinators.
+    pub ecdsa_sessions: usize,
+    /// Requests that this node has forwarded to a holder.
+    pub forwarded_requests: usize,
+    /// Requests that wait for the verification of their client's signature.
+    pub unverified_requests: usize,
+    /// Pages of keys that this node assembles for clients.
+    pub open_listings: usize,
+    /// Entries that one scan for such a page examines, within about 1 ms.
+    pub listing_scanned_keys: usize,
+    /// Keys in the result of one scan. The default is about 250 KB.
+    pub listing_keys_per_scan: usize,
+    /// Entries that one page of key reports examines.
+    pub inspection_scanned_keys: usize,
+    /// Messages that wait for a link to open.
+    pub queued_messages_per_peer: usize,
+    /// Unfinished jobs that one peer's messages caused. The default exceeds the windows of its
+    /// dealings and of this node's queries together.
+    pub jobs_per_peer: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            inventory_page_keys: 384,
+            inventory_scanned_keys: 8192,
+            unconfirmed_keys_per_peer: 100_000,
+            local_tasks: 16_384,
+            suggested_tasks_per_peer: 2048,
+            recovery_window: 1536,
+            started_tasks_per_slice: 192,
+            promoted_tasks_per_slice: 1536,
+            stalled_keys_per_tick: 512,
+            queued_repair_requests: 8192,
+            contributions_per_second: 20_000,
+            swept_keys_per_slice: 256,
+            dealing_window: 256,
+            queued_dealings: 2 * MAX_BATCH_SIZE,
+            deferred_refreshes_per_key: 32,
+            participations_per_peer: 8192,
+            waiters_per_settlement: 16,
+            prepared_versions_per_key: 8,
+            committed_versions_per_key: 40,
+            queued_signing_items: 4 * MAX_BATCH_SIZE,
+            forwarded_slots_per_peer: 2 * MAX_BATCH_SIZE,
+            coordinated_signatures: 8192,
+            ecdsa_sessions_per_peer: 384,
+            ecdsa_sessions: 1024,
+            forwarded_requests: 2 * MAX_BATCH_SIZE,
+            unverified_requests: 2 * MAX_BATCH_SIZE,
+            open_listings: 32,
+            listing_scanned_keys: 4096,
+            listing_keys_per_scan: 320,
+            inspection_scanned_keys: 10_000,
+            queued_messages_per_peer: 1024,
+            jobs_per_peer: 2048,
+        }
+    }
+}
