@@ -1,5 +1,7 @@
 //! The capacities of a node's queues, windows, pages and slices.
 
+use std::time::Duration;
+
 use crate::api::MAX_BATCH_SIZE;
 
 /// How much work a node holds, or does at once (R9, S6).
@@ -74,6 +76,10 @@ pub struct Limits {
     /// Unfinished jobs that one peer's messages caused. The default exceeds the windows of its
     /// dealings and of this node's queries together.
     pub jobs_per_peer: usize,
+    /// Bytes in one page of cluster state between nodes. A larger change has a page of its own.
+    pub state_page_bytes: usize,
+    /// No link, and so no TLS session between nodes, lasts longer (S9).
+    pub link_lifetime: Duration,
 }
 
 impl Default for Limits {
@@ -111,6 +117,8 @@ impl Default for Limits {
             inspection_scanned_keys: 10_000,
             queued_messages_per_peer: 1024,
             jobs_per_peer: 2048,
+            state_page_bytes: 256 * 1024,
+            link_lifetime: Duration::from_secs(3600),
         }
     }
 }

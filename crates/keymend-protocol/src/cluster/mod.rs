@@ -2,6 +2,7 @@
 
 mod change;
 mod layout;
+mod paging;
 mod planner;
 mod proposal;
 mod record;
@@ -13,9 +14,10 @@ pub use layout::{
     Cell, Holders, Layout, LayoutId, MAX_CELL_SIZE, MAX_HOLDERS_PER_ZONE, Member, Placement,
     count_placeable,
 };
+pub use paging::{ChangeCursor, ChangePage};
 pub use planner::{estimate_moved_fraction, plan_layout};
 pub use record::{
     ClientRecord, Grant, Incarnation, KeyStatus, KeyStatusRecord, MoveRate, NodeRecord, Permission,
-    Record,
+    Record, StateConfirmation,
 };
 pub use state::{ClusterState, MergeOutcome};

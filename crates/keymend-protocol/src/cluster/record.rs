@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Layout, LayoutId};
 use crate::encoding::{hash_parts, hex_array};
-use crate::{IncarnationDigest, KeyId, Namespace, NodeId};
+use crate::{BootId, IncarnationDigest, KeyId, Namespace, NodeId, StateDigest};
 
 /// One statement of the operator quorum.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +25,20 @@ pub enum Record {
     Client(ClientRecord),
     /// Enables, disables or destroys a key.
     KeyStatus(KeyStatusRecord),
+    /// Lets one process serve although it cannot reach a majority of its cell (T3).
+    ConfirmState(StateConfirmation),
+}
+
+/// The operators' word that a process has the newest cluster state. It affects no other process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StateConfirmation {
+    /// The node.
+    pub node_id: NodeId,
+    /// Its process.
+    pub boot_id: BootId,
+    /// The state that the process must have merged.
+    pub state_digest: StateDigest,
 }
 
 /// Where a node runs. The highest `sequence` per node wins; in a tie, removal wins.

@@ -222,6 +222,11 @@ impl ClusterState {
         *self.operator_chain.last().expect("the chain starts with the genesis")
     }
 
+    /// Returns the digests of the genesis and the rotations, oldest first.
+    pub fn get_operator_chain(&self) -> &[ChangeDigest] {
+        &self.operator_chain
+    }
+
     /// Returns the newest record of every node, removed ones included.
     pub fn get_nodes(&self) -> &BTreeMap<NodeId, NodeRecord> {
         &self.records.nodes
@@ -257,6 +262,12 @@ impl ClusterState {
         layouts
             .filter(|(age, (id, _))| *age == 0 || !self.records.retired_layouts.contains(id))
             .map(|(_, (_, placement))| placement)
+    }
+
+    /// Returns the layouts that are not active, newest first.
+    pub fn get_retired_layouts(&self) -> impl Iterator<Item = &Arc<Placement>> {
+        let layouts = self.records.layouts.values().rev().skip(1);
+        layouts.filter(|placement| self.records.retired_layouts.contains(&placement.get_id()))
     }
 
     /// Returns the limit on moves.
@@ -302,7 +313,7 @@ impl Records {
         }
         for record in records {
             match record {
-                Record::Layout(_) => {}
+                Record::Layout(_) | Record::ConfirmState(_) => {}
                 Record::Node(node) => keep_greater(&mut self.nodes, node.node_id, node, Ord::cmp),
                 Record::Incarnation(incarnation) => {
                     let digest = incarnation.compute_digest();

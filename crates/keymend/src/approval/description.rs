@@ -88,6 +88,11 @@ fn describe_record(record: &Record, state: &ClusterState) -> Vec<String> {
                 layout_id.number
             )
         }
+        Record::ConfirmState(confirmation) => format!(
+            "Let the process {} of node {} serve with the cluster state {}, without a majority of \
+             its cell. It ignores any revocation or disabled key that this state lacks.",
+            confirmation.boot_id, confirmation.node_id, confirmation.state_digest
+        ),
         Record::MoveRate(rate) if rate.keys_per_second == 0 => "Pause the movement of keys.".into(),
         Record::MoveRate(rate) => {
             format!("Let each node start {} key moves per second.", rate.keys_per_second)

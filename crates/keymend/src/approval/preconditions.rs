@@ -89,7 +89,7 @@ fn find_problem(record: &Record, records: &[Record], state: &ClusterState) -> Op
                 state.get_newest_layout().map_or(0, |layout| layout.get_id().number);
             return (layout.number != newest_number + 1).then(|| describe_staleness("the layout"));
         }
-        Record::RetireLayout(_) => return None,
+        Record::RetireLayout(_) | Record::ConfirmState(_) => return None,
     };
     if expected != *record {
         return Some(describe_staleness(&subject));
