@@ -117,9 +117,8 @@ def test_invocation_id_is_the_request_id(cluster, gateway):
 
     kms.meta.events.register("before-send.kms", repeat_invocation)
     key_id = create_key(kms)
-    assert create_key(kms) == key_id
-    assert create_key(kms, ED25519) != key_id
-    assert create_key(gateway.create_client()) != key_id
+    # Unrelated calls can have one invocation ID, and must not share a deposit address.
+    assert create_key(kms) != key_id
     response = kms.sign(KeyId=key_id, Message=b"a", SigningAlgorithm=ECDSA)
     assert response["ResponseMetadata"]["RequestId"] == str(invocation_id)
 

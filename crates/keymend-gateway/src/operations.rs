@@ -9,7 +9,6 @@ use keymend_crypto::ecdsa::encode_der;
 use keymend_protocol::cluster::KeyStatus;
 use keymend_protocol::key::KeyDescriptor;
 use serde_json::{Value, json};
-use sha2::{Digest, Sha256};
 
 use crate::encode_public_key;
 use crate::error::{Exception, KmsError, Result};
@@ -48,13 +47,8 @@ impl Call<'_> {
 
     async fn create_key(&self, request: CreateKeyRequest) -> Result<Value> {
         let spec = request.parse_key_spec()?;
-        let token = Sha256::new()
-            .chain_update(self.request_id.0)
-            .chain_update(self.namespace.as_padded_bytes())
-            .chain_update(spec.name)
-            .finalize();
-        let key =
-            self.client.create_key_with_fallback(self.namespace, spec.scheme, token.into()).await;
+        // `request_id` is no idempotency token: callers restored from one snapshot repeat it.
+        let key = self.client.create_key(self.namespace, spec.scheme).await;
         let key = key.map_err(|error| KmsError::from_client(error, Exception::Validation))?;
         Ok(self.describe_metadata(&key.record.key_id.into(), spec))
     }
