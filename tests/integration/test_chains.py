@@ -15,6 +15,8 @@ from cryptography.hazmat.primitives.serialization import (
     load_pem_public_key,
 )
 from embit import bip32, hashes, networks, script
+from embit.descriptor import Descriptor
+from embit.descriptor.checksum import add_checksum
 from embit.transaction import Transaction, TransactionInput, TransactionOutput
 from eth_keys.datatypes import PublicKey
 from ethereum_transfer import send_ether
@@ -158,8 +160,8 @@ def test_key_show_agrees_with_wallet_libraries(wallet, path):
         assert expected.sec() == derive_with_embit(key, path).sec()
         for network, embit_name in ("bitcoin", "main"), ("testnet", "test"), ("regtest", "regtest"):
             shown = show_key(wallet, key, "--derivation-path", path, "--network", network)
-            assert shown["xpub"] == expected.to_base58()
             prefixes = networks.NETWORKS[embit_name]
+            assert shown["xpub"] == expected.to_base58(prefixes["xpub"])
             if key.scheme == "bip340":
                 addresses = {"bitcoin_taproot": script.p2tr(expected.key).address(prefixes)}
             else:
@@ -167,6 +169,23 @@ def test_key_show_agrees_with_wallet_libraries(wallet, path):
                 segwit = script.p2wpkh(expected.key).address(prefixes)
                 addresses = {"ethereum": ethereum, "bitcoin_segwit": segwit}
             assert shown["addresses"] == addresses
+        tpub = show_key(wallet, key, "--network", "regtest")["xpub"]
+        assert key.export_xpub(is_testnet=True) == tpub
+
+
+@pytest.mark.parametrize("path", PATHS)
+def test_output_descriptor_yields_spendable_addresses(wallet, path):
+    for key in wallet.ecdsa_key, wallet.taproot_keys[0]:
+        for network, embit_name, prefix in ("bitcoin", "main", "xpub"), ("signet", "test", "tpub"):
+            shown = show_key(wallet, key, "--derivation-path", path, "--network", network)
+            text = shown["output_descriptor"]
+            assert f"({prefix}" in text
+            assert text == add_checksum(text.partition("#")[0])
+            address = Descriptor.from_string(text).derive(7).address(networks.NETWORKS[embit_name])
+            assert_spendable(wallet, key, address, f"{path}/0/7")
+    tweak = "--tweak", "taproot", "--merkle-root", MERKLE_ROOT.hex()
+    assert "output_descriptor" not in show_key(wallet, wallet.taproot_keys[0], *tweak)
+    assert "output_descriptor" not in show_key(wallet, wallet.ed25519_key)
 
 
 def test_exported_public_keys_agree_with_openssl(wallet):

@@ -1,6 +1,7 @@
 //! The forms in which wallets and other tools take a public key.
 
 use anyhow::Result;
+use bitcoin::bip32::Xpub;
 use bitcoin::key::TweakedPublicKey;
 use bitcoin::{CompressedPublicKey, Network, XOnlyPublicKey};
 use k256::pkcs8::LineEnding;
@@ -8,6 +9,7 @@ use keymend_crypto::Scheme;
 use keymend_crypto::derivation::{SigningTarget, Tweak, derive_target};
 use keymend_gateway::encode_public_key;
 use keymend_protocol::key::KeyDescriptor;
+use miniscript::{Descriptor, DescriptorPublicKey};
 
 /// Returns the name and value of each address that the key at `path` and `tweak` controls.
 ///
@@ -45,6 +47,29 @@ pub fn derive_addresses(
             ]
         }
     })
+}
+
+/// Gives `xpub` the version bytes of `network`. Wallets on test networks accept only a `tpub`.
+pub fn convert_xpub(xpub: &str, network: Network) -> Result<String> {
+    Ok(Xpub { network: network.into(), ..xpub.parse()? }.to_string())
+}
+
+/// Returns the BIP-380 descriptor, with its checksum, of the children `0/*` of `xpub`.
+///
+/// A key signs in one scheme only, so it can spend only this output type. There is no descriptor
+/// for a `tweak` with a Merkle root, because it would have to list the scripts.
+pub fn format_output_descriptor(
+    scheme: Scheme,
+    xpub: &str,
+    tweak: Tweak,
+) -> Result<Option<String>> {
+    let function = match (scheme, tweak) {
+        (Scheme::EcdsaSecp256k1, _) => "wpkh",
+        (Scheme::Bip340, Tweak::None | Tweak::TaprootKeyPath) => "tr",
+        _ => return Ok(None),
+    };
+    let descriptor: Descriptor<DescriptorPublicKey> = format!("{function}({xpub}/0/*)").parse()?;
+    Ok(Some(descriptor.to_string()))
 }
 
 /// Encodes the key at `path` and `tweak` as a PEM `SubjectPublicKeyInfo`.

@@ -16,6 +16,7 @@ Scheme = Literal["ed25519", "bip340", "ecdsa-secp256k1"]
 
 _MAX_PATH_LENGTH = 255
 _XPUB_VERSION = bytes.fromhex("0488b21e")
+_TPUB_VERSION = bytes.fromhex("043587cf")
 
 
 @dataclass(frozen=True)
@@ -98,12 +99,16 @@ class KeyDescriptor:
             point = coincurve.PublicKey(b"\2" + point[1:]).add(scalar).format()
         return point[1:] if self.scheme == "bip340" else point
 
-    def export_xpub(self) -> str:
-        """Return the BIP-32 extended public key, from which a wallet can derive addresses."""
+    def export_xpub(self, *, is_testnet: bool = False) -> str:
+        """Return the BIP-32 extended public key, as a `tpub` if `is_testnet`.
+
+        An ECDSA key cannot spend its Taproot addresses, and a `bip340` key can spend no others.
+        """
         if self.scheme == "ed25519":
             raise InvalidInputError("scheme ed25519 has no xpub")
         # The depth, the parent's fingerprint and the child number of a root key are zero.
-        payload = _XPUB_VERSION + bytes(9) + self.chain_code + self.group_public_key
+        version = _TPUB_VERSION if is_testnet else _XPUB_VERSION
+        payload = version + bytes(9) + self.chain_code + self.group_public_key
         return base58.b58encode_check(payload).decode()
 
 

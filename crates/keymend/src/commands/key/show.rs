@@ -10,7 +10,7 @@ use keymend_api::KeyBody;
 use keymend_protocol::KeyId;
 use serde::Serialize;
 
-use crate::addresses::{derive_addresses, encode_pem};
+use crate::addresses::{convert_xpub, derive_addresses, encode_pem, format_output_descriptor};
 use crate::commands::payload::DerivationArguments;
 use crate::context::Context;
 use crate::output::{format_fields, format_list};
@@ -21,7 +21,7 @@ pub struct Arguments {
     key_id: KeyId,
     #[command(flatten)]
     derivation: DerivationArguments,
-    /// The network of Bitcoin addresses: bitcoin, testnet, testnet4, signet or regtest
+    /// The network of Bitcoin addresses and the xpub: bitcoin, testnet, testnet4, signet or regtest
     #[arg(long, default_value = "bitcoin", value_parser = |text: &str| text.to_ascii_lowercase().parse::<Network>())]
     network: Network,
     /// Print only the public key, as PEM
@@ -34,6 +34,8 @@ struct KeyReport {
     #[serde(flatten)]
     key: KeyBody,
     addresses: BTreeMap<&'static str, String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    output_descriptor: Option<String>,
     pem: String,
 }
 
@@ -42,8 +44,15 @@ impl Arguments {
         let (path, tweak) = self.derivation.parse_derivation()?;
         let key = context.create_client()?.get_key(self.key_id).await?;
         let descriptor = &key.record.descriptor;
+        let mut body = KeyBody::new(&key, &path, &tweak)?;
+        body.xpub = body.xpub.map(|xpub| convert_xpub(&xpub, self.network)).transpose()?;
+        let output_descriptor = match &body.xpub {
+            Some(xpub) => format_output_descriptor(descriptor.scheme, xpub, tweak)?,
+            None => None,
+        };
         let report = KeyReport {
-            key: KeyBody::new(&key, &path, &tweak)?,
+            key: body,
+            output_descriptor,
             addresses: derive_addresses(descriptor, &path, tweak, self.network)?
                 .into_iter()
                 .collect(),
@@ -67,6 +76,7 @@ impl fmt::Display for KeyReport {
             ("public_key", key.public_key.to_string()),
         ];
         fields.extend(key.xpub.clone().map(|xpub| ("xpub", xpub)));
+        fields.extend(self.output_descriptor.clone().map(|text| ("output_descriptor", text)));
         fields.extend(self.addresses.clone());
         fields
             .extend([("version", key.version.to_string()), ("holders", format_list(key.holders))]);
