@@ -52,6 +52,8 @@ impl Client {
     ///
     /// The token fixes the holders, so this fails while one of them is unreachable. After
     /// [`ErrorCode::CreationConflict`], the token has no key: use a new one.
+    ///
+    /// The token is bound to the client key: with another client key, it creates another key.
     pub async fn create_key_with_token(
         &self,
         namespace: Namespace,
@@ -96,7 +98,8 @@ impl Client {
     /// Creates one key for each of `request_ids`, or returns the key that an earlier call created.
     ///
     /// Store the IDs first to make creation idempotent across crashes. An ID fails while one of its
-    /// holders is unreachable, and after [`ErrorCode::CreationConflict`] it never succeeds.
+    /// holders is unreachable, and after [`ErrorCode::CreationConflict`] it never succeeds. Like a
+    /// token, it is bound to the client key.
     pub async fn create_keys_with_ids(
         &self,
         namespace: Namespace,

@@ -91,11 +91,10 @@ impl Client {
             .map_err(Error::from_invalid_response)?;
         if let Operation::CreateKey { .. } = request.item.operation {
             // V2: the stolen keys of fenced incarnations or retired nodes must not certify a new key.
-            let newest_layout = state.get_newest_layout().map(|placement| placement.get_id());
-            require(
-                newest_layout == Some(key.record.layout),
-                "the key's layout is not the newest",
-            )?;
+            // A key whose holders do not change keeps its layout. See journal/creation-tokens.md.
+            let placement = state.get_newest_layout().ok_or(Error::MissingLayout)?;
+            let is_placed = placement.select_holders(request.derive_seed()) == key.record.holders;
+            require(is_placed, "the key has not moved to its holders in the newest layout")?;
             let is_current = key.certificate.has_current_signers(&key.record.holders, state);
             require(is_current, "a signer of the certificate is not a current incarnation")?;
         }

@@ -23,6 +23,21 @@ class LocalCluster:
         command = [BINARY, "local", "--directory", self.directory, *map(str, arguments)]
         subprocess.run(command, check=True, timeout=2 * TIMEOUT_S)
 
+    def run_keymend(self, *arguments):
+        """Run a command with this cluster's files, and return its standard output."""
+        return subprocess.run(
+            [BINARY, *map(str, arguments)],
+            cwd=self.directory,
+            stdout=subprocess.PIPE,
+            text=True,
+            check=True,
+            timeout=2 * TIMEOUT_S,
+        ).stdout
+
+    def approve_change(self, *arguments):
+        approval = "--operator-key", "operator-1.key", "--operator-key", "operator-2.key"
+        self.run_keymend(*arguments, *approval)
+
     def create_client(self, timeout_s=TIMEOUT_S):
         paths = self.directory / "cluster.json", self.directory / "client.key"
         return Client.from_files(*paths, timeout_s)

@@ -88,27 +88,44 @@ async fn rejects_a_new_key_that_is_not_the_requested_and_settled_one() {
     }
 }
 
-/// V2: old keys and old holders still sign validly, but cannot certify a new key.
+/// V2: fenced incarnations still sign validly, but cannot certify a new key.
 #[tokio::test]
-async fn rejects_a_new_key_from_fenced_incarnations_or_an_old_layout() {
-    let replacements =
-        (1..=NODE_COUNT).map(|id| Record::Incarnation(build_incarnation(NodeId(id), 2)));
-    for records in [replacements.collect(), vec![build_layout(2)]] {
-        let mut cluster = MockCluster::start().await;
-        let old = cluster.get_state();
-        cluster
-            .shared
-            .state
-            .lock()
-            .merge_changes(&[approve_records(old.get_cluster_id(), records)]);
-        for node_id in (1..=NODE_COUNT).map(NodeId) {
-            let (current, _) = cluster.get_state().get_current_incarnation(node_id).unwrap();
-            cluster.restart_node(node_id, current.number).await;
-        }
-        let forge = move |record: KeyRecord| {
-            certify_record(&old, build_record(&old, record.descriptor, record.origin), SETTLE)
-        };
-        assert_rejects(&cluster, forge).await;
+async fn rejects_a_new_key_from_fenced_incarnations() {
+    let mut cluster = MockCluster::start().await;
+    let old = cluster.get_state();
+    let records = (1..=NODE_COUNT).map(|id| Record::Incarnation(build_incarnation(NodeId(id), 2)));
+    let change = approve_records(old.get_cluster_id(), records.collect());
+    cluster.shared.state.lock().merge_changes(&[change]);
+    for node_id in (1..=NODE_COUNT).map(NodeId) {
+        cluster.restart_node(node_id, 2).await;
+    }
+    let forge = move |record: KeyRecord| {
+        certify_record(&old, build_record(&old, record.descriptor, record.origin), SETTLE)
+    };
+    assert_rejects(&cluster, forge).await;
+}
+
+/// V2: a certificate of an old layout counts only if the newest layout has the same 5 holders.
+#[tokio::test]
+async fn accepts_a_key_of_an_old_layout_only_from_the_newest_holders() {
+    let create_key = async |cluster: &MockCluster| {
+        let client = cluster.create_client();
+        client.create_key_with_token(get_namespace(), Scheme::Ed25519, [1; 32]).await.unwrap()
+    };
+    for drains_holder in [false, true] {
+        let cluster = MockCluster::start().await;
+        let key = create_key(&cluster).await;
+        let is_drained = |node_id: &NodeId| key.record.holders.contains(node_id) == drains_holder;
+        let drained = (1..=NODE_COUNT).map(NodeId).find(is_drained).unwrap();
+        let layout = build_layout_without(2, &[drained]);
+        let change = approve_records(cluster.get_state().get_cluster_id(), vec![layout]);
+        cluster.shared.state.lock().merge_changes(&[change]);
+        let old_key = key.clone();
+        cluster.set_script(move |index, _, response| {
+            Reply::Answer(if index == 0 { Response::Key(old_key.clone()) } else { response })
+        });
+        let expected_layout = if drains_holder { 2 } else { 1 };
+        assert_eq!(create_key(&cluster).await.record.layout.number, expected_layout);
     }
 }
 

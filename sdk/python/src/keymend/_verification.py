@@ -96,7 +96,12 @@ def verify_key(state: ClusterState, body: Json, *, is_new: bool) -> Key:
     claim = parse_hex("claim", certificate["claim"]["settle"], 16)
     message = label_parts("settle", record_digest, claim)
     # V2: the stolen keys of fenced incarnations or retired nodes must not certify a new key.
-    require(not is_new or layout_id == max(state.layouts), "the key's layout is not the newest")
+    # A key whose holders do not change keeps its layout. See journal/creation-tokens.md.
+    if is_new:
+        newest_holders = state.active_layouts[0].select_holders(key_id[:SEED_BYTES])
+        require(
+            holders == newest_holders, "the key has not moved to its holders in the newest layout"
+        )
     for node_id, endorsement in zip(holders, certificate["endorsements"], strict=True):
         signer = state.incarnations.get(parse_hex("incarnation", endorsement["incarnation"], 16))
         signature = parse_hex("signature", endorsement["signature"], 64)
