@@ -1,6 +1,6 @@
 //! Copies plaintext to files, for the leak scan. Exists only with the feature `plaintext-tap`.
 //!
-//! If `KEYMEND_TAP_DIRECTORY` names a directory, the process appends to three files in it, named
+//! If `KEYMEND_TAP_DIRECTORY` names a directory, the process appends to four files in it, named
 //! `node-ID-PID.EXTENSION`. Each record is a 32-bit little-endian length and that many bytes.
 
 use std::fs::File;
@@ -10,7 +10,9 @@ use std::sync::OnceLock;
 
 use axum::body::{Body, to_bytes};
 use axum::response::Response;
-use keymend_protocol::NodeId;
+use keymend_crypto::identity::PublicKey;
+use keymend_protocol::message::Frame;
+use keymend_protocol::{LinkId, NodeId};
 use keymend_store::RecordKey;
 use zeroize::Zeroizing;
 
@@ -19,7 +21,9 @@ use crate::NodeError;
 static TAP: OnceLock<Tap> = OnceLock::new();
 
 struct Tap {
-    /// Extension `frames`: every peer frame, sent or received.
+    /// Extension `links`: the 64-bit little-endian ID of every link, and its peer's public key.
+    links: File,
+    /// Extension `frames`: the link ID and the bytes of every peer frame, sent or received.
     frames: File,
     /// Extension `http`: every response body.
     responses: File,
@@ -36,15 +40,25 @@ pub(crate) fn open_tap(node_id: NodeId) -> Result<(), NodeError> {
         let result = File::options().create(true).append(true).open(&path);
         result.map_err(|cause| NodeError::from_file("KEYMEND_TAP_DIRECTORY", &path, cause))
     };
-    let (frames, responses, shares) =
-        (open_file("frames")?, open_file("http")?, open_file("shares")?);
-    TAP.get_or_init(|| Tap { frames, responses, shares });
+    let (links, frames) = (open_file("links")?, open_file("frames")?);
+    let (responses, shares) = (open_file("http")?, open_file("shares")?);
+    TAP.get_or_init(|| Tap { links, frames, responses, shares });
     tracing::warn!(?directory, "the plaintext tap writes shares to disk; use it only in tests");
     Ok(())
 }
 
-pub(crate) fn record_frame(frame: &[u8]) {
-    append_record(|tap| &tap.frames, &[], frame);
+pub(crate) fn record_link(link_id: LinkId, peer_key: &PublicKey) {
+    append_record(|tap| &tap.links, &link_id.0.to_le_bytes(), &peer_key.0);
+}
+
+pub(crate) fn record_frame(link_id: LinkId, frame: &[u8]) {
+    append_record(|tap| &tap.frames, &link_id.0.to_le_bytes(), frame);
+}
+
+pub(crate) fn record_sent_frame(link_id: LinkId, frame: &Frame) {
+    let mut bytes = Zeroizing::new(Vec::new());
+    frame.encode_into(&mut bytes);
+    record_frame(link_id, &bytes);
 }
 
 pub(crate) fn record_stored_value(key: &RecordKey, value: &[u8]) {

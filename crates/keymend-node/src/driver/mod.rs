@@ -261,8 +261,9 @@ impl Driver {
         if let AuditEvent::Alarm { alarm } = &event
             && self.admit_alarm()
         {
+            let fields = serde_json::to_value(alarm).expect("audit events are valid JSON");
             // The debug form escapes text that a peer chose.
-            tracing::error!(alarm = ?alarm.to_string(), "alarm");
+            tracing::error!(kind = fields["kind"].as_str(), alarm = ?alarm.to_string(), "alarm");
         }
         self.services.audit.record_event(self.unix_ms, event);
     }

@@ -34,8 +34,6 @@ impl SendQueue {
         self.byte_count += segment.len() - start;
         let (header, body) = segment[start..].split_at_mut(HEADER_LENGTH);
         header.copy_from_slice(&u32::try_from(body.len()).unwrap_or(u32::MAX).to_le_bytes());
-        #[cfg(feature = "plaintext-tap")]
-        crate::tap::record_frame(body);
         self.segments.push_back(segment);
         true
     }

@@ -92,6 +92,8 @@ impl LinkSet {
     pub fn add_link(&mut self, connection: Connection) -> LinkId {
         self.opened_count += 1;
         let link_id = LinkId(self.opened_count);
+        #[cfg(feature = "plaintext-tap")]
+        crate::tap::record_link(link_id, &connection.public_key);
         let waker = Waker::from(Arc::new(LinkWaker(link_id, self.events.clone())));
         waker.wake_by_ref();
         let state = LinkState { link: Link::new(connection), waker, flush: Flush::NotNeeded };
@@ -117,7 +119,7 @@ impl LinkSet {
         let context = &mut Context::from_waker(&state.waker);
         state.link.receive_frames(context, &mut self.read_buffer, max_frame_length, |bytes| {
             #[cfg(feature = "plaintext-tap")]
-            crate::tap::record_frame(bytes);
+            crate::tap::record_frame(link_id, bytes);
             self.metrics.received_frames.inc();
             self.metrics.received_bytes.inc_by(bytes.len() as u64);
             let result = Frame::decode(bytes);
@@ -129,6 +131,8 @@ impl LinkSet {
     /// Queues `frame`, or drops it if the link's queue is full.
     pub fn send_frame(&mut self, link_id: LinkId, frame: &Frame) {
         let Some(state) = self.links.get_mut(&link_id) else { return };
+        #[cfg(feature = "plaintext-tap")]
+        crate::tap::record_sent_frame(link_id, frame);
         let priority = frame.get_priority();
         let queue = state.link.get_queue(priority);
         if !queue.push_frame(|buffer| frame.encode_into(buffer)) {
