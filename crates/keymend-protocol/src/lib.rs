@@ -12,6 +12,7 @@ pub mod deal;
 pub mod encoding;
 mod entropy;
 mod id;
+mod invariant;
 pub mod key;
 mod keyring;
 mod limits;
@@ -37,6 +38,7 @@ pub use id::{
     BootId, ChangeDigest, ClusterId, DealingId, IncarnationDigest, KeyId, LayoutDigest, Namespace,
     NodeId, ParseError, RecordDigest, RequestId, Seed, StateDigest,
 };
+pub use invariant::InvariantError;
 pub use limits::Limits;
 pub use link::LinkInfo;
 pub use node::{Node, NodeConfig};

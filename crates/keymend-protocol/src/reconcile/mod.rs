@@ -7,6 +7,7 @@
 
 mod decide;
 mod follow_up;
+mod invariant;
 mod inventory;
 mod listing;
 mod queue;

@@ -5,14 +5,15 @@ use std::time::Duration;
 
 use super::task::Phase;
 use crate::api::KeyState;
+use crate::invariant::{InvariantResult, require_at_most, require_equal};
 use crate::schedule::RateLimiter;
-use crate::{KeyId, Node, NodeId};
+use crate::{KeyId, Limits, Node, NodeId};
 
 /// The time between two slices that start tasks.
 const SLICE_INTERVAL: Duration = Duration::from_millis(1);
 
 /// S6: whose quotas a task counts against.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Source {
     /// This node opened the task, or 3 listings or a certificate have confirmed the key.
     Local,
@@ -22,7 +23,7 @@ pub(super) enum Source {
 }
 
 /// The fewest live holders first, then the keys that requests are waiting for.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct QueuePosition {
     live_holder_count: usize,
     pub(super) is_unrequested: bool,
@@ -39,7 +40,7 @@ pub(super) struct TaskQueue {
     rate_limiter: RateLimiter,
 }
 
-#[derive(Default)]
+#[derive(Debug, Default, PartialEq)]
 struct SourceTasks {
     task_count: usize,
     active_count: usize,
@@ -89,6 +90,20 @@ impl TaskQueue {
             **source == Source::Local || tasks.active_count < source_window
         });
         admitted.filter_map(|(_, tasks)| tasks.queued.first()).min().map(|first| first.key_id)
+    }
+
+    /// Compares the counts with those of `expected`, and checks that waiting tasks will start.
+    pub(super) fn check_invariants(
+        &self,
+        expected: &Self,
+        limits: &Limits,
+        has_listed_tasks: bool,
+    ) -> InvariantResult {
+        require_equal("the task queue", &self.sources, &expected.sources)?;
+        let active_count = self.sources.values().map(|tasks| tasks.active_count).sum();
+        require_at_most("the active task count", active_count, limits.recovery_window)?;
+        let is_stuck = (has_listed_tasks || self.has_queued_tasks()) && !self.is_slice_scheduled;
+        require_equal("whether tasks wait without a scheduled slice", is_stuck, false)
     }
 
     pub(super) fn has_queued_tasks(&self) -> bool {

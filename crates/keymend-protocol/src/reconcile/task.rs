@@ -29,7 +29,7 @@ pub(super) struct Task {
     pub(super) was_recovered: bool,
     /// Only [`Node::set_task_phase`] replaces it.
     pub(super) phase: Phase,
-    source: Source,
+    pub(super) source: Source,
     pub(super) opened_at: Instant,
     pub(super) round_count: u32,
     /// Set when something changes during a round, so that another round follows at once.
@@ -67,7 +67,7 @@ impl Phase {
 
 impl Task {
     /// Returns the state, and whether the key can delay a recovery (R8).
-    fn get_category(&self) -> (KeyState, bool) {
+    pub(super) fn get_category(&self) -> (KeyState, bool) {
         (self.state, self.is_settled && !self.is_refuted())
     }
 }

@@ -15,9 +15,10 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use requester::RepairOrder;
 
+use crate::invariant::{InvariantResult, require_equal};
 use crate::key::CertifiedRecord;
 use crate::schedule::{AdaptiveTimeout, RateLimiter};
-use crate::{Instant, KeyId, Node, NodeId, RecordDigest};
+use crate::{Instant, KeyId, Limits, Node, NodeId, RecordDigest};
 
 /// A message of a repair.
 #[derive(Debug, Serialize, Deserialize)]
@@ -87,6 +88,17 @@ impl Default for Repairs {
 impl Repairs {
     pub(crate) fn count_sessions(&self) -> usize {
         self.running.len() + self.request_queue.count_requests()
+    }
+
+    /// Checks the helper's queue, and that each running repair belongs to one of `working_keys`.
+    pub(crate) fn check_invariants<'a>(
+        &self,
+        limits: &Limits,
+        working_keys: impl Iterator<Item = &'a KeyId>,
+    ) -> InvariantResult {
+        let owned_count = working_keys.filter(|key_id| self.running.contains_key(key_id)).count();
+        require_equal("the count of running repairs", self.running.len(), owned_count)?;
+        self.request_queue.check_invariants(limits.queued_repair_requests)
     }
 }
 

@@ -5,6 +5,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use super::RepairTarget;
 use crate::NodeId;
+use crate::invariant::{InvariantResult, require_at_most, require_equal};
 
 /// The fields of a [`super::RepairMessage::Request`], and its sender.
 pub(super) struct QueuedRequest {
@@ -25,6 +26,12 @@ pub(super) struct RequestQueue {
 impl RequestQueue {
     pub(super) fn count_requests(&self) -> usize {
         self.request_count
+    }
+
+    pub(super) fn check_invariants(&self, capacity: usize) -> InvariantResult {
+        let expected = self.by_requester.values().map(VecDeque::len).sum();
+        require_equal("the helper's request_count", self.request_count, expected)?;
+        require_at_most("the helper's request_count", self.request_count, capacity)
     }
 
     /// Adds `request`. Beyond `capacity`, evicts the newest request of the requester that has the most.

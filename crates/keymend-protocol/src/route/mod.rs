@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{ErrorCode, Operation, Request, RequestError, Response};
+use crate::invariant::{InvariantResult, require_at_most};
 use crate::key::HeldVersion;
-use crate::{Action, KeyId, Namespace, Node, NodeId, Priority, RequestHandle};
+use crate::{Action, KeyId, Limits, Namespace, Node, NodeId, Priority, RequestHandle};
 
 /// A forwarded request or its answer.
 #[derive(Debug, Serialize, Deserialize)]
@@ -70,6 +71,16 @@ pub(crate) struct Routes {
 impl Routes {
     pub(crate) fn count_sessions(&self) -> usize {
         self.forwarded.len()
+    }
+
+    pub(crate) fn check_invariants(&self, limits: &Limits, has_jobs: bool) -> InvariantResult {
+        let max_unverified_count = if has_jobs { limits.unverified_requests } else { 0 };
+        require_at_most("unverified_count", self.unverified_count, max_unverified_count)?;
+        require_at_most(
+            "the forwarded request count",
+            self.forwarded.len(),
+            limits.forwarded_requests,
+        )
     }
 }
 

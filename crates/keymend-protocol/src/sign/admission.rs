@@ -9,6 +9,7 @@ use super::coordinator::SIGNING_TIMEOUT;
 use super::queue::BatchQueue;
 use super::signer::{get_payload_length, verify_request};
 use crate::api::{ErrorCode, Request, RequestError};
+use crate::invariant::{InvariantResult, require_at_most, require_equal};
 use crate::key::KeyRecord;
 use crate::route::Requester;
 use crate::{Instant, Limits, Node, NodeId};
@@ -93,6 +94,33 @@ impl Lane {
     pub(super) fn release_slots(&mut self, request: &Request) {
         self.used_slot_count -= count_slots(request);
     }
+
+    /// Checks the counters against the queue and the `coordinated_slot_count` of open requests.
+    pub(super) fn check_invariants(
+        &self,
+        limits: &Limits,
+        coordinated_slot_count: usize,
+        has_jobs: bool,
+    ) -> InvariantResult {
+        self.queue.check_invariants(limits.queued_signing_items)?;
+        for (node_id, slot_count) in &self.forwarded_slot_counts {
+            let forwarded = self
+                .queue
+                .list_items()
+                .filter(|queued| get_forwarder(queued.requester) == Some(*node_id));
+            let expected = forwarded.map(|queued| count_slots(&queued.request)).sum();
+            require_equal("forwarded_slot_counts", *slot_count, expected)?;
+        }
+        // A request whose signature a job is verifying has its slots already.
+        match has_jobs {
+            true => require_at_most(
+                "the open requests' slot count",
+                coordinated_slot_count,
+                self.used_slot_count,
+            ),
+            false => require_equal("used_slot_count", self.used_slot_count, coordinated_slot_count),
+        }
+    }
 }
 
 fn get_forwarder(requester: Requester) -> Option<NodeId> {
@@ -103,7 +131,7 @@ fn get_forwarder(requester: Requester) -> Option<NodeId> {
 }
 
 /// A long message takes several slots, so that the window bounds the bytes in transit too.
-fn count_slots(request: &Request) -> usize {
+pub(super) fn count_slots(request: &Request) -> usize {
     1 + get_payload_length(request) / BYTES_PER_SLOT
 }
 

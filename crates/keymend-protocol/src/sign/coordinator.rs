@@ -54,7 +54,7 @@ pub(super) struct Coordination {
     /// Whether the last failure was a signer's [`super::Refusal::Busy`].
     pub(super) is_overloaded: bool,
     has_rechecked_versions: bool,
-    has_slot: bool,
+    pub(super) has_slot: bool,
     /// The chosen signers whose nonces or setups are missing, and when they are overdue.
     awaited: Option<(Vec<NodeId>, Instant)>,
 }

@@ -11,6 +11,7 @@ mod coordinator;
 mod ecdsa;
 mod frost;
 mod health;
+mod invariant;
 mod message;
 mod nonce;
 mod peer;

@@ -26,7 +26,7 @@ pub(super) struct NoncePool {
     /// Nonces with a lower ID may have been evicted.
     eviction_limit: u64,
     /// The nonces that jobs are generating.
-    pending_count: usize,
+    pub(super) pending_count: usize,
 }
 
 /// Why [`NoncePool::take_nonce`] failed.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use keymend_crypto::identity::Signature;
 
 use crate::Instant;
+use crate::invariant::{InvariantResult, require_at_most, require_equal};
 
 /// New batches are refused while a queued batch has waited this long for its turn.
 const MAX_TURN_DELAY: Duration = Duration::from_millis(100);
@@ -33,6 +34,18 @@ impl<T> Default for BatchQueue<T> {
 impl<T> BatchQueue<T> {
     pub(super) fn get_item_count(&self) -> usize {
         self.item_count
+    }
+
+    pub(super) fn list_items(&self) -> impl Iterator<Item = &T> {
+        self.batches.values().flatten().map(|(item, _)| item)
+    }
+
+    pub(super) fn check_invariants(&self, max_item_count: usize) -> InvariantResult {
+        let payload_bytes = self.batches.values().flatten().map(|(_, length)| length).sum();
+        require_equal("the queue's payload_bytes", self.payload_bytes, payload_bytes)?;
+        require_equal("the queue's turn count", self.turns.len(), self.batches.len())?;
+        require_equal("the queue's item_count", self.item_count, self.list_items().count())?;
+        require_at_most("the queue's item_count", self.item_count, max_item_count)
     }
 
     /// Returns when the batch whose turn is next began to wait.

@@ -100,7 +100,7 @@ pub(super) struct Quarantine {
 /// Limits the setup jobs that no request waits for.
 #[derive(Default)]
 pub(super) struct Scheduler {
-    background_job_count: usize,
+    pub(super) background_job_count: usize,
 }
 
 impl Node {

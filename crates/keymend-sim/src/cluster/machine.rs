@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use keymend_protocol::{
-    Action, AuditEvent, EntropySource, Instant, Job, Node, NodeConfig, NodeId, Priority, Time,
+    Action, AuditEvent, EntropySource, Instant, InvariantError, Job, Node, NodeConfig, NodeId,
+    Priority, Time,
 };
 use rand::RngExt;
 
@@ -62,6 +63,12 @@ impl Cluster {
     /// Returns the state machine on `machine_id`, if its process exists. It may be a zombie.
     pub fn find_machine_node(&self, machine_id: MachineId) -> Option<&Node> {
         self.find_process(machine_id).map(|process| &process.node)
+    }
+
+    /// Checks the invariants of the node on `machine_id`, if its process exists.
+    pub fn check_invariants(&self, machine_id: MachineId) -> Result<(), InvariantError> {
+        let Some(process) = self.find_process(machine_id) else { return Ok(()) };
+        process.node.check_invariants(process.busy_worker_count > 0)
     }
 
     /// Returns the wall clock of a machine without skew, in milliseconds since the Unix epoch.

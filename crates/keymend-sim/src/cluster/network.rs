@@ -54,6 +54,8 @@ pub(super) struct Network {
     faults: FrameFaults,
     held_frames: Vec<(LinkId, Vec<u8>)>,
     spare_buffers: Vec<Vec<u8>>,
+    /// When the last frame that the hook has delayed arrives.
+    last_delayed_arrival: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -238,7 +240,11 @@ impl Cluster {
         );
         let delay = match verdict {
             Verdict::Deliver => Duration::ZERO,
-            Verdict::Delay(delay) => delay,
+            Verdict::Delay(delay) => {
+                let arrival = self.get_time() + delay;
+                self.network.last_delayed_arrival = self.network.last_delayed_arrival.max(arrival);
+                delay
+            }
             Verdict::Drop => return,
             Verdict::Hold => return self.network.held_frames.push((link_id, bytes)),
         };
@@ -253,6 +259,11 @@ impl Cluster {
         if !self.draw_fault(faults.loss_probability) {
             self.transmit(link_id, delay, |link_id| Event::Frame(link_id, bytes));
         }
+    }
+
+    /// Returns the time until every frame that the hook has delayed so far has arrived.
+    pub(crate) fn get_remaining_frame_delay(&self) -> Duration {
+        self.network.last_delayed_arrival.saturating_sub(self.get_time())
     }
 
     fn draw_fault(&mut self, probability: f64) -> bool {

@@ -1,0 +1,51 @@
+//! The consistency of a node's counters and indexes with the state that they summarize.
+
+use std::fmt::Debug;
+
+use crate::Node;
+
+/// A counter or an index differs from the value that its state implies. That is a bug.
+#[derive(Debug, thiserror::Error)]
+#[error("{name} is {actual}, expected {expected}")]
+pub struct InvariantError {
+    name: &'static str,
+    actual: String,
+    expected: String,
+}
+
+pub(crate) type InvariantResult = Result<(), InvariantError>;
+
+pub(crate) fn require_equal<T: Debug + PartialEq>(
+    name: &'static str,
+    actual: T,
+    expected: T,
+) -> InvariantResult {
+    if actual == expected {
+        return Ok(());
+    }
+    Err(InvariantError { name, actual: format!("{actual:?}"), expected: format!("{expected:?}") })
+}
+
+pub(crate) fn require_at_most(name: &'static str, actual: usize, limit: usize) -> InvariantResult {
+    if actual <= limit {
+        return Ok(());
+    }
+    Err(InvariantError { name, actual: actual.to_string(), expected: format!("at most {limit}") })
+}
+
+impl Node {
+    /// Recomputes what the node counts incrementally, in time linear in its state. A leaked slot
+    /// would otherwise reduce its capacity unnoticed.
+    ///
+    /// Call it once [`Self::poll_action`] has returned `None`. `has_jobs` says whether the driver
+    /// still has an unfinished job of this node, since those occupy slots too.
+    pub fn check_invariants(&self, has_jobs: bool) -> InvariantResult {
+        if !has_jobs {
+            require_equal("the peers' job count", self.peer_job_counts.values().sum(), 0usize)?;
+        }
+        self.signing.check_invariants(&self.limits, has_jobs)?;
+        self.routes.check_invariants(&self.limits, has_jobs)?;
+        self.reconciler.check_invariants(&self.limits)?;
+        self.repairs.check_invariants(&self.limits, self.reconciler.list_working_keys())
+    }
+}

@@ -1,0 +1,33 @@
+//! The invariants of the reconciler's tasks.
+
+use std::collections::BTreeMap;
+
+use super::Reconciler;
+use super::queue::TaskQueue;
+use super::task::Phase;
+use crate::invariant::{InvariantResult, require_equal};
+use crate::{KeyId, Limits};
+
+impl Reconciler {
+    pub(crate) fn check_invariants(&self, limits: &Limits) -> InvariantResult {
+        let (mut expected_counts, mut expected_queue) = (BTreeMap::new(), TaskQueue::default());
+        for (key_id, task) in &self.tasks {
+            *expected_counts.entry(task.get_category()).or_default() += 1;
+            expected_queue.add_task(task.source, &task.phase);
+            if matches!(task.phase, Phase::Listed) {
+                let is_indexed = self.listed.iter().any(|(_, listed)| listed == key_id);
+                require_equal("the presence of a listed task in `listed`", is_indexed, true)?;
+            }
+        }
+        let counts = self.get_task_counts().map(|(state, delays, count)| ((state, delays), count));
+        require_equal("task_counts", counts.collect(), expected_counts)?;
+        self.queue.check_invariants(&expected_queue, limits, !self.listed.is_empty())
+    }
+
+    /// Returns the keys whose task may have a running repair.
+    pub(crate) fn list_working_keys(&self) -> impl Iterator<Item = &KeyId> {
+        let is_working =
+            |phase: &Phase| matches!(phase, Phase::RepairingListed(_) | Phase::Working);
+        self.tasks.iter().filter(move |(_, task)| is_working(&task.phase)).map(|(key_id, _)| key_id)
+    }
+}
