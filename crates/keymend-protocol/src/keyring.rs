@@ -42,6 +42,11 @@ impl Keyring {
         self.staged.get(key_id).map(|(_, entry)| entry.as_ref()).or_else(|| self.get_entry(key_id))
     }
 
+    /// Returns the latest entry of each key that has a write in flight.
+    pub(crate) fn list_staged(&self) -> impl Iterator<Item = (&KeyId, &KeyEntry)> {
+        self.staged.iter().map(|(key_id, (_, entry))| (key_id, entry.as_ref()))
+    }
+
     /// Returns whether a write of `key_id` is in flight.
     pub(crate) fn is_writing(&self, key_id: &KeyId) -> bool {
         self.staged.contains_key(key_id)
@@ -159,6 +164,7 @@ impl Node {
             self.keys.held_count + count_held(&entry) - previous.as_deref().map_or(0, count_held);
         self.update_inventories(key_id, previous.as_deref(), &entry);
         self.update_unsettled_key(key_id, &entry);
+        self.sweep.backlog.update_key(key_id, &entry);
     }
 
     /// Returns the error for a step whose write failed.

@@ -7,6 +7,7 @@
 mod action;
 pub mod api;
 mod authorize;
+mod backlog;
 pub mod cluster;
 pub mod deal;
 pub mod encoding;

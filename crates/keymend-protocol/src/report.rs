@@ -40,10 +40,7 @@ impl Node {
                 held: self.keys.count_held(),
                 unsettled: self.reconciler.list_unsettled_keys().filter(is_unsettled).count(),
                 by_holder_count: tally.by_holder_count,
-                awaiting_move: (tally.layout
-                    == self.cluster.get_newest_layout().map(|placement| placement.get_id()))
-                .then_some(tally.awaiting_move)
-                .filter(|count| *count > 0 || tally.is_complete),
+                awaiting_move: self.count_awaiting_move(),
             },
             recovery,
             peers,

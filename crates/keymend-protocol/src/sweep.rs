@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use keymend_crypto::{HOLDER_COUNT, verify_share};
 
+use crate::backlog::{MoveBacklog, is_misplaced};
 use crate::cluster::LayoutId;
 use crate::deal::Reason;
 use crate::key::{HeldVersion, KeyEntry, KeyRecord};
@@ -24,6 +25,7 @@ pub(crate) struct Sweep {
     /// The counts of the last finished pass.
     pub(crate) finished: Tally,
     current: Tally,
+    pub(crate) backlog: MoveBacklog,
     is_running: bool,
     finished_at: Instant,
     /// When `awaiting_move` last changed, or moves were last paused.
@@ -41,9 +43,8 @@ pub(crate) struct Sweep {
 pub(crate) struct Tally {
     pub(crate) layout: Option<LayoutId>,
     pub(crate) by_holder_count: [usize; HOLDER_COUNT + 1],
-    pub(crate) awaiting_move: usize,
-    /// L4: whether the node knew all its keys when the pass began. Otherwise a count of 0 proves nothing.
-    pub(crate) is_complete: bool,
+    /// It shows whether the moves progress. A retirement needs [`Node::count_awaiting_move`].
+    awaiting_move: usize,
 }
 
 impl Node {
@@ -56,8 +57,8 @@ impl Node {
         {
             self.sweep.is_running = true;
             self.sweep.is_queueing_moves = self.sweep.move_queue.is_empty();
-            self.sweep.current =
-                Tally { layout, is_complete: self.is_recovery_complete(), ..Tally::default() };
+            self.sweep.current = Tally { layout, ..Tally::default() };
+            self.sweep.backlog.set_target(self.cluster.get_newest_layout());
             self.erase_destroyed_keys();
             self.scrub_shares();
             self.sweep_slice(KeyId::MIN);
@@ -93,10 +94,22 @@ impl Node {
 
     /// Returns whether the newest layout has other holders than `record`. Otherwise a key stays.
     pub(crate) fn needs_move(&self, record: &KeyRecord) -> bool {
-        self.cluster.get_newest_layout().is_some_and(|placement| {
-            placement.get_id() != record.layout
-                && placement.select_holders(record.key_id.get_seed()) != record.holders
-        })
+        self.cluster.get_newest_layout().is_some_and(|newest| is_misplaced(record, newest))
+    }
+
+    /// L4: counts the keys that await a move at this instant, writes in flight included.
+    ///
+    /// Returns `None` while the count is unknown. A count of 0 proves nothing before the node knows
+    /// all its keys. An abandoned creation is not counted, since it never moves.
+    pub(crate) fn count_awaiting_move(&self) -> Option<usize> {
+        let backlog = &self.sweep.backlog;
+        let durable = backlog.get_keys(self.cluster.get_newest_layout()?.get_id())?;
+        let staged = (self.keys.list_staged())
+            .filter(|(key_id, entry)| !durable.contains(key_id) && backlog.is_awaiting_move(entry));
+        let abandoned = (self.reconciler.list_unsettled_keys())
+            .filter(|key_id| durable.contains(key_id) && self.is_abandoned(key_id));
+        Some(durable.len() + staged.count() - abandoned.count())
+            .filter(|count| *count > 0 || self.is_recovery_complete())
     }
 
     fn sweep_slice(&mut self, start: KeyId) {
@@ -115,6 +128,7 @@ impl Node {
             self.sweep_key(key_id, &entry);
         }
         let (now, sweep) = (self.get_now(), &mut self.sweep);
+        sweep.backlog.mark_complete();
         let is_paused = self.cluster.get_move_rate().keys_per_second == 0;
         if is_paused
             || (sweep.current.layout, sweep.current.awaiting_move)
@@ -127,12 +141,14 @@ impl Node {
     }
 
     fn sweep_key(&mut self, key_id: KeyId, entry: &KeyEntry) {
+        self.sweep.backlog.update_key(key_id, entry);
         let Some(settled) = entry.get_settled() else {
             return self.drop_stale_forwarding_record(key_id, entry);
         };
         let verified_holders: BTreeSet<_> = self.list_verified_holders(settled).collect();
         let is_first_holder = verified_holders.first() == Some(&self.id);
         if self.needs_move(&settled.record) {
+            self.sweep.current.awaiting_move += 1;
             let is_stalled = self.sweep.finished.layout == self.sweep.current.layout
                 && self.sweep.finished_at - self.sweep.progressed_at > MOVE_STALL_TIMEOUT;
             // The seed spreads the moves, and so their rate limit, evenly over the holders.
@@ -145,9 +161,6 @@ impl Node {
                 self.sweep.move_queue.push_back(key_id);
             }
         }
-        // L4: an unsettled version can still take the key to the holders of an old layout.
-        self.sweep.current.awaiting_move +=
-            usize::from(entry.get_committed().any(|version| self.needs_move(&version.record)));
         self.sweep.current.by_holder_count[verified_holders.len()] += usize::from(is_first_holder);
     }
 

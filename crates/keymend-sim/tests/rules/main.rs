@@ -7,6 +7,7 @@ mod moves;
 mod recovery;
 mod regressions;
 mod repair;
+mod retirement;
 mod routing;
 mod support;
 mod trust;

@@ -1,0 +1,63 @@
+//! L4: the keys that still have a version outside the placement of the newest layout.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use crate::KeyId;
+use crate::cluster::{LayoutId, Placement};
+use crate::key::{KeyEntry, KeyRecord};
+
+/// The keys whose durable entry awaits a move.
+///
+/// One pass of the sweep fills it for a new layout. Every write updates it, so from then on it
+/// describes the present state, which a retirement needs.
+#[derive(Default)]
+pub(crate) struct MoveBacklog {
+    /// The layout to which the keys move.
+    target: Option<Arc<Placement>>,
+    key_ids: BTreeSet<KeyId>,
+    /// Whether every entry has been examined since `target` was set.
+    is_complete: bool,
+}
+
+impl MoveBacklog {
+    /// Empties the backlog if `target` is another layout than before.
+    pub(crate) fn set_target(&mut self, target: Option<&Arc<Placement>>) {
+        if self.get_target_id() != target.map(|target| target.get_id()) {
+            *self = Self { target: target.cloned(), ..Self::default() };
+        }
+    }
+
+    pub(crate) fn update_key(&mut self, key_id: KeyId, entry: &KeyEntry) {
+        match self.is_awaiting_move(entry) {
+            true => self.key_ids.insert(key_id),
+            false => self.key_ids.remove(&key_id),
+        };
+    }
+
+    pub(crate) fn mark_complete(&mut self) {
+        self.is_complete = true;
+    }
+
+    /// Returns the keys, unless the backlog is incomplete or has another target than `layout_id`.
+    pub(crate) fn get_keys(&self, layout_id: LayoutId) -> Option<&BTreeSet<KeyId>> {
+        (self.is_complete && self.get_target_id() == Some(layout_id)).then_some(&self.key_ids)
+    }
+
+    /// A version in any stage counts: it can still settle, and then replace the key's other versions.
+    pub(crate) fn is_awaiting_move(&self, entry: &KeyEntry) -> bool {
+        self.target.as_ref().is_some_and(|target| {
+            entry.versions.iter().any(|version| is_misplaced(&version.record, target))
+        })
+    }
+
+    fn get_target_id(&self) -> Option<LayoutId> {
+        self.target.as_ref().map(|target| target.get_id())
+    }
+}
+
+/// Returns whether `target` has other holders for the key than `record`.
+pub(crate) fn is_misplaced(record: &KeyRecord, target: &Placement) -> bool {
+    target.get_id() != record.layout
+        && target.select_holders(record.key_id.get_seed()) != record.holders
+}

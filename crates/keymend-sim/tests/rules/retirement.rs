@@ -1,0 +1,204 @@
+//! L4: the nodes' counts permit a retirement only when it can neither lose nor expose a key.
+
+use keymend_crypto::Scheme;
+use keymend_protocol::NodeId;
+use keymend_protocol::api::Response;
+use keymend_protocol::cluster::{Cell, Layout, Record};
+use keymend_protocol::deal::{DealMessage, Purpose};
+use keymend_protocol::key::Stage::{Committed, Prepared};
+use keymend_protocol::message::Message;
+use keymend_protocol::settle::Step;
+use keymend_sim::{Cluster, Verdict};
+
+use crate::support::*;
+
+/// Applies the rule of `keymend layout retire` to the statuses of the running nodes.
+pub fn can_retire(cluster: &Cluster) -> bool {
+    let get_status = |node_id| (node_id, cluster.get_node(node_id).get_status());
+    let statuses = cluster.list_running_nodes().into_iter().map(get_status).collect();
+    let state = cluster.get_cluster_state();
+    (state.get_active_layouts().skip(1))
+        .all(|layout| state.list_retirement_blockers(layout.get_id(), &statuses).is_empty())
+}
+
+pub fn publish_layout(cluster: &mut Cluster, number: u32, node_ids: &[NodeId]) {
+    let members = node_ids.iter().map(|node_id| cluster.create_member(*node_id)).collect();
+    let cells = vec![Cell { cell_id: 0, members }];
+    cluster.publish_records(vec![Record::Layout(Layout { number, cells })]);
+}
+
+/// Retires the old layouts and removes `drained` at the first instant at which that is permitted.
+fn retire_when_permitted(cluster: &mut Cluster, drained: &[NodeId]) {
+    cluster.wait_until("nothing blocks the retirement", can_retire);
+    cluster.retire_old_layouts();
+    drained.iter().for_each(|node_id| cluster.remove_node(*node_id));
+}
+
+fn add_nodes<const COUNT: usize>(cluster: &mut Cluster) -> [NodeId; COUNT] {
+    let added = [(); COUNT].map(|()| cluster.add_node());
+    cluster.run_for(SECOND);
+    added
+}
+
+fn get_awaiting_count(cluster: &Cluster, node_id: NodeId) -> Option<usize> {
+    cluster.get_node(node_id).get_status().keys.awaiting_move
+}
+
+fn is_confirmation(message: &Message) -> bool {
+    matches!(get_step(message), Some(Step::Confirm(_)))
+}
+
+fn is_resharing_plan(message: &Message) -> bool {
+    matches!(message, Message::Deal(DealMessage::Start(plan)) if matches!(plan.purpose, Purpose::Reshare(_)))
+}
+
+/// P7: the move is committed when the operators roll it back, and can settle afterwards.
+#[test]
+fn rollback_of_a_migration_loses_no_confirmed_key() {
+    let (mut cluster, key, key_id, old_holders) = start_with_key(5);
+    let added = add_nodes::<5>(&mut cluster);
+    drop_messages(&mut cluster, move |sender, recipient, message| {
+        [sender, recipient].contains(&added[4]) && is_confirmation(message)
+    });
+    publish_layout(&mut cluster, 2, &added);
+    cluster.run_for(3 * SECOND);
+    assert!(list_versions(&cluster, added[0], key_id).contains(&(2, Committed)));
+    publish_layout(&mut cluster, 3, &old_holders);
+    let _ = cluster.run_until(10 * SECOND, can_retire);
+    cluster.clear_frame_hook();
+    let _ = cluster.run_until(10 * SECOND, |cluster| {
+        old_holders.iter().all(|holder| list_versions(cluster, *holder, key_id).is_empty())
+    });
+    retire_when_permitted(&mut cluster, &added);
+    cluster.run_for(60 * SECOND);
+    cluster.sign_with_key(old_holders[0], &key).unwrap();
+}
+
+/// P7: the client receives the key after the layout that drains 3 of its holders.
+#[test]
+fn creation_that_settles_just_before_a_retirement_is_not_lost() {
+    let mut cluster = Cluster::with_node_count(5);
+    let added = add_nodes::<3>(&mut cluster);
+    cluster.set_frame_hook(|_, _, frame| match get_step(&frame.message) {
+        Some(Step::Store(certificate)) if certificate.get_stage() > Committed => {
+            Verdict::Delay(2 * SECOND)
+        }
+        _ => Verdict::Deliver,
+    });
+    let request = cluster.create_key_request(Scheme::Ed25519);
+    let handle = cluster.send_request(NodeId(1), request);
+    cluster.run_for(SECOND / 10);
+    cluster.clear_frame_hook();
+    let drained = [3, 4, 5].map(NodeId);
+    cluster.change_layout(&added, &drained);
+    let Ok(Response::Key(key)) = cluster.wait_for_reply(handle).result else {
+        panic!("the creation failed")
+    };
+    retire_when_permitted(&mut cluster, &drained);
+    cluster.run_for(60 * SECOND);
+    cluster.sign_with_key(NodeId(1), &key).unwrap();
+}
+
+/// P6: the creation stalls while it is only prepared, and a holder can finish it later (V3).
+#[test]
+fn stalled_creation_leaves_no_share_on_the_removed_nodes() {
+    let mut cluster = Cluster::with_node_count(5);
+    let added = add_nodes::<3>(&mut cluster);
+    drop_messages(&mut cluster, |_, _, message| {
+        matches!(message, Message::Deal(DealMessage::Prepared { .. }))
+    });
+    let request = cluster.create_key_request(Scheme::Ed25519);
+    cluster.send_request(NodeId(1), request.clone());
+    cluster.run_for(SECOND / 10);
+    cluster.clear_frame_hook();
+    let key_id = *cluster.get_disk(NodeId(1)).entries.keys().next().unwrap();
+    let drained = [3, 4, 5].map(NodeId);
+    assert_eq!(list_versions(&cluster, drained[0], key_id), [(1, Prepared)]);
+    cluster.change_layout(&added, &drained);
+    retire_when_permitted(&mut cluster, &drained);
+    cluster.run_for(10 * SECOND);
+    for node_id in drained {
+        assert_eq!(list_versions(&cluster, node_id, key_id), []);
+    }
+    let key = cluster.execute_key_request(NodeId(1), request).unwrap();
+    assert_eq!(key.record.key_id, key_id);
+    cluster.sign_with_key(NodeId(1), &key).unwrap();
+}
+
+/// P3: any 3 prepared shares of the failed move interpolate to the private key.
+#[test]
+fn removed_nodes_keep_no_prepared_shares() {
+    let (mut cluster, _, key_id, old_holders) = start_with_key(5);
+    let added = add_nodes::<5>(&mut cluster);
+    drop_messages(&mut cluster, move |_, recipient, message| {
+        recipient == added[4] && matches!(message, Message::Deal(_))
+    });
+    publish_layout(&mut cluster, 2, &added);
+    cluster.run_for(20 * SECOND);
+    assert!(list_versions(&cluster, added[0], key_id).contains(&(2, Prepared)));
+    publish_layout(&mut cluster, 3, &old_holders);
+    retire_when_permitted(&mut cluster, &added);
+    cluster.run_for(120 * SECOND);
+    for node_id in added {
+        assert_eq!(list_versions(&cluster, node_id, key_id), []);
+    }
+}
+
+/// L2: after a retirement, nobody asks the old holders whether the seed is unused.
+#[test]
+fn one_request_id_yields_one_key_across_a_retirement() {
+    let mut cluster = Cluster::with_node_count(5);
+    let request = cluster.create_key_request(Scheme::Ed25519);
+    drop_messages(&mut cluster, |_, _, message| is_confirmation(message));
+    cluster.execute_key_request(NodeId(1), request.clone()).unwrap_err();
+    let key_id = *cluster.get_disk(NodeId(1)).entries.keys().next().unwrap();
+    cluster.crash_node(NodeId(5));
+    drop_messages(&mut cluster, |_, _, message| is_resharing_plan(message));
+    let added = add_nodes::<5>(&mut cluster);
+    publish_layout(&mut cluster, 2, &added);
+    assert!(!cluster.run_until(30 * SECOND, can_retire));
+    cluster.clear_frame_hook();
+    retire_when_permitted(&mut cluster, &[]);
+    let key = cluster.execute_key_request(added[0], request).unwrap();
+    assert_eq!(key.record.key_id, key_id);
+}
+
+/// The sub-shares arrive after the recipients have reported that they hold nothing.
+#[test]
+fn no_version_is_stored_in_a_superseded_layout() {
+    let (mut cluster, _, key_id, old_holders) = start_with_key(5);
+    let added = add_nodes::<5>(&mut cluster);
+    cluster.set_frame_hook(|_, _, frame| match frame.message {
+        Message::Deal(DealMessage::SubShare { .. }) => Verdict::Hold,
+        _ => Verdict::Deliver,
+    });
+    publish_layout(&mut cluster, 2, &added);
+    cluster.wait_until("3 dealers have dealt", |cluster| cluster.count_held_frames() == 15);
+    cluster.run_for(SECOND / 10);
+    publish_layout(&mut cluster, 3, &old_holders);
+    cluster.wait_until("nothing blocks the retirement", can_retire);
+    cluster.release_held_frames();
+    cluster.run_for(SECOND);
+    for node_id in added {
+        assert_eq!(list_versions(&cluster, node_id, key_id), []);
+    }
+}
+
+/// The write begins before the layout changes, and is durable only after the next sweep.
+#[test]
+fn count_includes_a_version_from_the_start_of_its_write() {
+    let mut cluster = Cluster::with_node_count(5);
+    let added = add_nodes::<5>(&mut cluster);
+    cluster.set_disk_step_time(NodeId(5), SECOND);
+    let request = cluster.create_key_request(Scheme::Ed25519);
+    cluster.send_request(NodeId(1), request);
+    cluster.run_for(SECOND / 10);
+    publish_layout(&mut cluster, 2, &added);
+    cluster.run_for(SECOND);
+    assert!(cluster.get_disk(NodeId(5)).entries.is_empty());
+    assert_eq!(get_awaiting_count(&cluster, NodeId(5)), Some(1));
+    cluster.wait_until("the share is committed", |cluster| {
+        assert_eq!(get_awaiting_count(cluster, NodeId(5)), Some(1));
+        cluster.get_node(NodeId(5)).get_status().keys.held == 1
+    });
+}
