@@ -154,9 +154,9 @@ pub enum AuditEvent {
 #[allow(missing_docs, reason = "the messages describe the variants")]
 pub enum Alarm {
     #[error(
-        "the contributions of helpers {suspects:?} for key_id {key_id} failed the commitment check"
+        "at least one of the helpers {suspects:?} sent a wrong contribution for key_id {key_id}; if only one did, and did so in every attempt, it is among {likeliest:?}"
     )]
-    CommitmentCheckFailed { key_id: KeyId, suspects: Vec<NodeId> },
+    CommitmentCheckFailed { key_id: KeyId, suspects: [NodeId; 3], likeliest: Vec<NodeId> },
     #[error("node_id {node_id} sent an invalid message: {problem}")]
     PeerMisbehaved { node_id: NodeId, problem: String },
     #[error("a sub-share from dealers {dealers:?} is invalid: {problem}")]

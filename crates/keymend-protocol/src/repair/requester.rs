@@ -34,8 +34,16 @@ pub(super) struct Repair {
     attempts: Vec<Attempt>,
     timer: Option<TimerId>,
     failure: BlockReason,
-    /// The helpers that were in every set that failed the commitment check.
-    pub(super) suspects: Option<Vec<NodeId>>,
+    pub(super) suspicion: Option<Suspicion>,
+}
+
+/// R5: what the failed commitment checks of one repair show.
+pub(super) struct Suspicion {
+    /// The first set that failed. Only this is proof: one of its members is faulty.
+    suspects: [NodeId; THRESHOLD],
+    /// The helpers that were in every set that failed, and not in the one that succeeded. A helper
+    /// that lies only sometimes, or two that lie, can leave just honest ones here.
+    pub(super) likeliest: Vec<NodeId>,
 }
 
 struct Attempt {
@@ -59,7 +67,7 @@ impl Node {
             attempts: Vec::with_capacity(1),
             timer: None,
             failure: BlockReason::VersionLacksHelpers,
-            suspects: None,
+            suspicion: None,
         };
         self.repairs.running.insert(key_id, Box::new(repair));
         self.try_next_helpers(key_id);
@@ -205,8 +213,9 @@ impl Node {
         if reason == BlockReason::CommitmentCheckFailed {
             let members = repair.order.get_members(target.helpers);
             repair
-                .suspects
-                .get_or_insert_with(|| members.to_vec())
+                .suspicion
+                .get_or_insert_with(|| Suspicion { suspects: members, likeliest: members.to_vec() })
+                .likeliest
                 .retain(|suspect| members.contains(suspect));
         }
         if repair.failure != BlockReason::CommitmentCheckFailed {
@@ -225,14 +234,14 @@ impl Node {
         result: Result<HeldVersion, BlockReason>,
     ) {
         let Some(repair) = self.repairs.running.remove(&key_id) else { return };
-        let Repair { order, timer, suspects, .. } = *repair;
+        let Repair { order, timer, suspicion, .. } = *repair;
         if let Some(timer) = timer {
             self.cancel_timer(timer);
         }
-        if let Some(suspects) = suspects {
+        if let Some(Suspicion { suspects, likeliest }) = suspicion {
             let until = self.get_now() + SUSPECT_DURATION;
-            self.repairs.suspects.extend(suspects.iter().map(|suspect| (*suspect, until)));
-            self.raise_alarm(Alarm::CommitmentCheckFailed { key_id, suspects });
+            self.repairs.suspects.extend(likeliest.iter().map(|suspect| (*suspect, until)));
+            self.raise_alarm(Alarm::CommitmentCheckFailed { key_id, suspects, likeliest });
         }
         self.handle_repair_result(key_id, order.version, result);
     }

@@ -47,10 +47,9 @@ impl Node {
                 return node.fail_helper_set(target, BlockReason::CommitmentCheckFailed);
             };
             let correct_helpers = repair.order.get_members(target.helpers);
-            repair
-                .suspects
-                .iter_mut()
-                .for_each(|suspects| suspects.retain(|suspect| !correct_helpers.contains(suspect)));
+            if let Some(suspicion) = &mut repair.suspicion {
+                suspicion.likeliest.retain(|suspect| !correct_helpers.contains(suspect));
+            }
             node.finish_repair(target.key_id, Ok(version));
         });
     }

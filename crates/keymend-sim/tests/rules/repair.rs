@@ -146,7 +146,7 @@ fn wrong_contribution_is_routed_around_and_its_helper_is_named() {
         assert_eq!(list_shares(&cluster, holders[0], key_id), expected);
         for alarm in cluster.list_alarms(holders[0]) {
             assert!(
-                matches!(alarm, Alarm::CommitmentCheckFailed { suspects, .. } if suspects.contains(&holders[offset])),
+                matches!(alarm, Alarm::CommitmentCheckFailed { suspects, likeliest, .. } if suspects.contains(&holders[offset]) && *likeliest == [holders[offset]]),
                 "{alarm}"
             );
             named.insert(offset);
@@ -154,6 +154,29 @@ fn wrong_contribution_is_routed_around_and_its_helper_is_named() {
     }
     // The first helper set omits one of the 4.
     assert!(named.len() >= 3);
+}
+
+/// R5: the second set succeeds with the liar in it, so elimination alone would name an honest helper.
+#[test]
+fn helper_that_lies_once_cannot_shift_the_suspicion() {
+    let mut alarm_count = 0;
+    for offset in 1..5 {
+        let (mut cluster, _, _, holders) = start_with_key(5);
+        let has_lied = std::cell::Cell::new(false);
+        edit_contributions(&mut cluster, vec![holders[offset]], move |contribution| {
+            if !has_lied.replace(true) {
+                add_scalar(contribution, Scalar::ONE);
+            }
+        });
+        cluster.replace_node(holders[0]);
+        cluster.wait_until_ready();
+        for alarm in cluster.list_alarms(holders[0]) {
+            let Alarm::CommitmentCheckFailed { suspects, .. } = alarm else { panic!("{alarm}") };
+            assert!(suspects.contains(&holders[offset]), "{alarm}");
+            alarm_count += 1;
+        }
+    }
+    assert_eq!(alarm_count, 3);
 }
 
 /// R5
