@@ -133,25 +133,32 @@ fn parse_filter(text: &str) -> Result<InspectFilter, RequestError> {
         None if lowercase == "repaired" => Some(InspectFilter::Repaired),
         Some(("key", key_id)) => key_id.parse::<KeyId>().ok().map(InspectFilter::Key),
         Some(("at_risk_without", list)) => parse_node_ids(list).map(InspectFilter::AtRiskWithout),
+        Some(("few_shares_without", list)) => {
+            parse_node_ids(list).map(InspectFilter::FewSharesWithout)
+        }
         _ => None,
     };
     filter.ok_or_else(|| {
         reject(format!(
-            "filter {}: expected all, unrecovered, repaired, key:KEY_ID or at_risk_without:1,2",
+            "filter {}: expected all, unrecovered, repaired, key:KEY_ID, at_risk_without:1,2 or few_shares_without:1,2",
             quote_value(text)
         ))
     })
 }
 
 fn format_filter(filter: &InspectFilter) -> String {
+    let join_node_ids =
+        |node_ids: &[NodeId]| node_ids.iter().map(NodeId::to_string).collect::<Vec<_>>().join(",");
     match filter {
         InspectFilter::All => "all".into(),
         InspectFilter::Unrecovered => "unrecovered".into(),
         InspectFilter::Repaired => "repaired".into(),
         InspectFilter::Key(key_id) => format!("key:{key_id}"),
         InspectFilter::AtRiskWithout(node_ids) => {
-            let node_ids: Vec<String> = node_ids.iter().map(NodeId::to_string).collect();
-            format!("at_risk_without:{}", node_ids.join(","))
+            format!("at_risk_without:{}", join_node_ids(node_ids))
+        }
+        InspectFilter::FewSharesWithout(node_ids) => {
+            format!("few_shares_without:{}", join_node_ids(node_ids))
         }
     }
 }

@@ -96,7 +96,13 @@ impl Node {
                 "expires_at_ms {expires_at_ms} is not within {MAX_EXPIRY_MS} ms after the time of node_id {}, {now_ms}",
                 self.id
             );
-            return Err(RequestError::new(ErrorCode::InvalidExpiry, message));
+            // D3: the request may be valid, so another node must get to serve it.
+            let code = if self.has_wrong_clock() {
+                ErrorCode::Unavailable
+            } else {
+                ErrorCode::InvalidExpiry
+            };
+            return Err(RequestError::new(code, message));
         }
         let key = &request.authorization.client;
         let is_enrolled =

@@ -10,7 +10,7 @@ use keymend_crypto::Scheme;
 
 use crate::api::{ErrorCode, RequestError};
 use crate::key::KeyEntry;
-use crate::{Action, AuditEvent, KeyId, Node, Seed, WriteId};
+use crate::{Action, AuditEvent, Instant, KeyId, Node, Seed, WriteId};
 
 type WriteCallback = Box<dyn FnOnce(&mut Node, bool) + Send>;
 
@@ -19,7 +19,8 @@ pub(crate) struct Keyring {
     durable: BTreeMap<KeyId, Arc<KeyEntry>>,
     /// The entry of each key's newest unfinished write.
     staged: BTreeMap<KeyId, (WriteId, Arc<KeyEntry>)>,
-    writes: BTreeMap<WriteId, WriteCallback>,
+    /// The unfinished writes, with the times at which they started.
+    writes: BTreeMap<WriteId, (Instant, WriteCallback)>,
     write_count: u64,
     held_count: usize,
     /// The schemes of the keys that the node has held since it started.
@@ -52,6 +53,11 @@ impl Keyring {
         self.staged.contains_key(key_id)
     }
 
+    /// Returns when the oldest unfinished write started.
+    pub(crate) fn get_oldest_write_time(&self) -> Option<Instant> {
+        self.writes.values().next().map(|(started_at, _)| *started_at)
+    }
+
     /// Returns a key with `seed` that is durable or being written, preferring a certified one.
     pub(crate) fn find_by_seed(&self, seed: Seed) -> Option<KeyId> {
         let range = KeyId::new(seed, [0; 24])..=KeyId::new(seed, [0xff; 24]);
@@ -80,7 +86,8 @@ impl Keyring {
 impl Node {
     /// Continues after a write. `is_durable` is false if the write or its fsync failed.
     pub fn handle_write_finished(&mut self, write_id: WriteId, is_durable: bool) {
-        if let Some(callback) = self.keys.writes.remove(&write_id) {
+        if let Some((_, callback)) = self.keys.writes.remove(&write_id) {
+            self.record_write_outcome(is_durable);
             callback(self, is_durable);
         }
     }
@@ -144,7 +151,10 @@ impl Node {
         let write_id = WriteId(self.keys.write_count);
         self.keys.writes.insert(
             write_id,
-            Box::new(move |node, is_durable| callback(node, write_id, is_durable)),
+            (
+                self.time.monotonic,
+                Box::new(move |node, is_durable| callback(node, write_id, is_durable)),
+            ),
         );
         write_id
     }
@@ -164,6 +174,7 @@ impl Node {
             self.keys.held_count + count_held(&entry) - previous.as_deref().map_or(0, count_held);
         self.update_inventories(key_id, previous.as_deref(), &entry);
         self.update_unsettled_key(key_id, &entry);
+        self.count_holders(key_id);
         self.sweep.backlog.update_key(key_id, &entry);
     }
 

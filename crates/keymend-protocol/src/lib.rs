@@ -12,6 +12,7 @@ pub mod cluster;
 pub mod deal;
 pub mod encoding;
 mod entropy;
+pub mod health;
 mod id;
 mod invariant;
 pub mod key;

@@ -12,6 +12,7 @@ use crate::authorize::Verifiers;
 use crate::cluster::ClusterState;
 use crate::deal::Dealings;
 use crate::entropy::{EntropySource, Purpose};
+use crate::health::Health;
 use crate::key::KeyEntry;
 use crate::keyring::Keyring;
 use crate::link::{Gossip, Links};
@@ -84,6 +85,7 @@ pub struct Node {
     pub(crate) reconciler: Reconciler,
     pub(crate) repairs: Repairs,
     pub(crate) sweep: Sweep,
+    pub(crate) health: Health,
 }
 
 impl Node {
@@ -125,6 +127,7 @@ impl Node {
             reconciler: Reconciler::new(config.max_repair_rate),
             repairs: Repairs::default(),
             sweep: Sweep::default(),
+            health: Health::default(),
             cluster,
             rng,
             entropy,
@@ -164,7 +167,9 @@ impl Node {
 
     /// While the audit log cannot be written, the node neither signs, deals nor contributes.
     pub fn set_audit_available(&mut self, is_available: bool) {
-        self.is_audit_available = is_available;
+        if std::mem::replace(&mut self.is_audit_available, is_available) != is_available {
+            self.announce_condition();
+        }
     }
 
     /// Handles a message from the current incarnation of `sender`, whose cluster state is merged.
@@ -205,6 +210,7 @@ impl Node {
         self.expire_settlements();
         self.exchange_inventories();
         self.watch_unsettled_keys();
+        self.review_health();
         self.start_sweep();
     }
 

@@ -1,11 +1,10 @@
 //! What a node reports about itself: its status, and its state per key.
 
 use bytes::Bytes;
-use keymend_crypto::THRESHOLD;
 
 use crate::api::{
     ErrorCode, InspectFilter, InspectionPage, KeyCounts, KeyPresence, KeyReport, KeyState,
-    NodeStatus, PeerStatus, RecoveryStatus, RequestError, VersionReport,
+    NodeStatus, PeerStatus, RecoveryStatus, RequestError, Requirement, VersionReport,
 };
 use crate::encoding::hash_parts;
 use crate::key::{HeldVersion, Stage};
@@ -22,7 +21,6 @@ impl Node {
                 entry.get_committed().any(|version| version.get_stage() == Stage::Committed)
             })
         };
-        let tally = &self.sweep.finished;
         NodeStatus {
             cluster_id: self.cluster.get_cluster_id(),
             node_id: self.id,
@@ -31,15 +29,14 @@ impl Node {
                 .and_then(|digest| self.cluster.get_incarnations().get(&digest))
                 .map(|incarnation| incarnation.number),
             state: self.state,
-            is_ready: recovery.is_complete
-                && self.is_audit_available
-                && !self.has_startup_backlog()
-                && peers.iter().all(|peer| peer.can_sign || !peer.is_responsive),
+            is_ready: self.is_ready(),
+            faults: self.list_faults(),
+            clock_offset_ms: self.health.get_clock_offset_ms(),
             stored_state_digest: self.get_stored_digest(),
             keys: KeyCounts {
                 held: self.keys.count_held(),
                 unsettled: self.reconciler.list_unsettled_keys().filter(is_unsettled).count(),
-                by_holder_count: tally.by_holder_count,
+                by_holder_count: self.health.get_holder_counts(),
                 awaiting_move: self.count_awaiting_move(),
             },
             recovery,
@@ -184,13 +181,11 @@ impl Node {
             InspectFilter::Unrecovered => {
                 !matches!(self.get_key_state(key_id), KeyState::Recovered | KeyState::Moved)
             }
-            InspectFilter::AtRiskWithout(stopped) => {
-                self.find_settled(key_id).is_some_and(|version| {
-                    self.list_verified_holders(version)
-                        .filter(|holder| !stopped.contains(holder))
-                        .count()
-                        < THRESHOLD
-                })
+            InspectFilter::AtRiskWithout(node_ids) => {
+                self.is_key_at_risk(key_id, node_ids, Requirement::Signing)
+            }
+            InspectFilter::FewSharesWithout(node_ids) => {
+                self.is_key_at_risk(key_id, node_ids, Requirement::Share)
             }
             InspectFilter::All | InspectFilter::Key(_) | InspectFilter::Repaired => true,
         }

@@ -4,14 +4,14 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keymend_crypto::{HOLDER_COUNT, verify_share};
+use keymend_crypto::verify_share;
 
 use crate::backlog::{MoveBacklog, is_misplaced};
 use crate::cluster::LayoutId;
 use crate::deal::Reason;
 use crate::key::{HeldVersion, KeyEntry, KeyRecord};
 use crate::schedule::RateLimiter;
-use crate::{Alarm, Instant, KeyId, Node, NodeId, Priority};
+use crate::{Alarm, Instant, KeyId, Node, Priority};
 
 const SLICE_INTERVAL: Duration = Duration::from_millis(5);
 const PASS_INTERVAL: Duration = Duration::from_secs(2);
@@ -42,7 +42,6 @@ pub(crate) struct Sweep {
 #[derive(Default)]
 pub(crate) struct Tally {
     pub(crate) layout: Option<LayoutId>,
-    pub(crate) by_holder_count: [usize; HOLDER_COUNT + 1],
     /// It shows whether the moves progress. A retirement needs [`Node::count_awaiting_move`].
     awaiting_move: usize,
 }
@@ -79,17 +78,6 @@ impl Node {
         for key_id in destroyed.filter(is_stored).collect::<Vec<_>>() {
             self.rewrite_key(key_id);
         }
-    }
-
-    /// Returns the holders of `version` that are live and, as far as this node knows, have their share.
-    pub(crate) fn list_verified_holders(
-        &self,
-        version: &HeldVersion,
-    ) -> impl Iterator<Item = NodeId> {
-        let key_id = version.record.key_id;
-        version.record.holders.into_iter().filter(move |holder| {
-            self.is_responsive(*holder) && !self.is_key_missing_at(*holder, &key_id)
-        })
     }
 
     /// Returns whether the newest layout has other holders than `record`. Otherwise a key stays.
@@ -146,7 +134,6 @@ impl Node {
             return self.drop_stale_forwarding_record(key_id, entry);
         };
         let verified_holders: BTreeSet<_> = self.list_verified_holders(settled).collect();
-        let is_first_holder = verified_holders.first() == Some(&self.id);
         if self.needs_move(&settled.record) {
             self.sweep.current.awaiting_move += 1;
             let is_stalled = self.sweep.finished.layout == self.sweep.current.layout
@@ -161,7 +148,6 @@ impl Node {
                 self.sweep.move_queue.push_back(key_id);
             }
         }
-        self.sweep.current.by_holder_count[verified_holders.len()] += usize::from(is_first_holder);
     }
 
     fn start_queued_moves(&mut self) {

@@ -137,6 +137,9 @@ pub enum InspectFilter {
     Repaired,
     /// The keys that would have fewer than 3 live, verified holders without these nodes.
     AtRiskWithout(Vec<NodeId>),
+    /// The keys that would have fewer than 3 shares on live nodes without these nodes, whether or
+    /// not the others can sign at present.
+    FewSharesWithout(Vec<NodeId>),
 }
 
 impl Operation {
@@ -205,6 +208,9 @@ impl Item {
                     InspectFilter::Repaired => (3, Vec::new()),
                     InspectFilter::AtRiskWithout(node_ids) => {
                         (4, join_integers(&mut node_ids.iter().map(|node_id| node_id.0)))
+                    }
+                    InspectFilter::FewSharesWithout(node_ids) => {
+                        (5, join_integers(&mut node_ids.iter().map(|node_id| node_id.0)))
                     }
                 };
                 let salt = salt.as_ref().map_or(&[][..], |salt| salt);

@@ -1,5 +1,7 @@
 //! What a node reports about itself.
 
+use std::collections::BTreeSet;
+
 use keymend_crypto::{HOLDER_COUNT, Scheme};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -19,9 +21,15 @@ pub struct NodeStatus {
     pub incarnation: Option<u64>,
     /// Whether the node serves requests.
     pub state: NodeState,
-    /// Whether the node serves requests, has completed its recovery, and can sign in every scheme
-    /// with every responsive cell peer.
+    /// Whether the node serves requests, has its shares, has finished its start and has no fault.
+    /// Its peers' faults do not affect this.
     pub is_ready: bool,
+    /// What the node has found wrong with itself (D3). It recovers from each fault by itself.
+    #[serde(default)]
+    pub faults: BTreeSet<NodeFault>,
+    /// How far the node's clock is ahead of the median of its cell peers' clocks, in milliseconds.
+    #[serde(default)]
+    pub clock_offset_ms: i64,
     /// The digest of the cluster state that the node has stored durably.
     pub stored_state_digest: StateDigest,
     /// The node's keys.
@@ -34,6 +42,96 @@ pub struct NodeStatus {
     pub open_session_count: usize,
     /// Alarms raised since the node started.
     pub alarm_count: u64,
+}
+
+impl NodeStatus {
+    /// Returns whether the node says of itself that it can take part in a creation.
+    pub fn can_deal(&self) -> bool {
+        self.state == NodeState::Serving && self.faults.is_empty()
+    }
+
+    /// Returns whether the node is ready, and can sign in every scheme with every responsive peer.
+    pub fn is_ready_with_all_peers(&self) -> bool {
+        self.is_ready
+            && self.recovery.is_complete
+            && self.peers.iter().all(|peer| peer.can_sign || !peer.is_responsive)
+    }
+
+    /// Returns why the node is not ready, or `None` if it is ready.
+    pub fn describe_unreadiness(&self) -> Option<String> {
+        let RecoveryStatus { is_complete, pending, blocked, unheard_peers, .. } = &self.recovery;
+        let phase = match self.state {
+            _ if self.is_ready => return None,
+            NodeState::AwaitingApproval => Some("state is awaiting_approval".into()),
+            NodeState::Merging => Some("state is merging".into()),
+            NodeState::Fenced => Some("state is fenced".into()),
+            NodeState::Serving if !is_complete => Some(format!(
+                "recovery is incomplete: {pending} pending keys, {blocked} blocked keys, {} unheard peers",
+                unheard_peers.len()
+            )),
+            NodeState::Serving if self.faults.is_empty() => {
+                Some("starting: ECDSA setups or queued requests remain".into())
+            }
+            NodeState::Serving => None,
+        };
+        let reasons: Vec<_> = self.faults.iter().map(NodeFault::to_string).chain(phase).collect();
+        Some(reasons.join(", and "))
+    }
+}
+
+/// A fault that a node has found in itself (D3). Each keeps it from dealing.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    thiserror::Error,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeFault {
+    /// A write to the data directory has failed, and no probe has succeeded since.
+    #[error("writes to the data directory fail")]
+    StoreFailing,
+    /// A write to the data directory has been pending for more than 3 s.
+    #[error("writes to the data directory are stalled")]
+    StoreStalled,
+    /// The audit log cannot be written, or is too far behind.
+    #[error("the audit log cannot be written")]
+    AuditUnavailable,
+    /// The clock differs by more than 10 s from those of most cell peers, and of at least 3.
+    #[error("the clock differs from the peers' clocks")]
+    WrongClock,
+}
+
+impl NodeFault {
+    /// Every fault.
+    pub const ALL: [Self; 4] =
+        [Self::StoreFailing, Self::StoreStalled, Self::AuditUnavailable, Self::WrongClock];
+
+    /// Returns whether the node cannot be relied on to sign. Signing reads only memory.
+    pub fn prevents_signing(self) -> bool {
+        matches!(self, Self::AuditUnavailable | Self::WrongClock)
+    }
+
+    /// Returns whether the node cannot store a share.
+    pub fn prevents_storing(self) -> bool {
+        matches!(self, Self::StoreFailing | Self::StoreStalled)
+    }
+}
+
+/// What a holder needs in order to count toward a key's redundancy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Requirement {
+    /// It is live and has its share of the current version.
+    Share,
+    /// It could also sign with that share now, which makes it a verified holder (R10).
+    Signing,
 }
 
 /// Whether a node serves requests.
@@ -57,8 +155,8 @@ pub struct KeyCounts {
     pub held: usize,
     /// Those of them that have a committed version which has not settled.
     pub unsettled: usize,
-    /// Settled keys by their number of live, verified holders (0 to 5), as of the last sweep. Each
-    /// key is counted by its first such holder only, so the nodes' counts add up to the cluster's.
+    /// Settled keys by their number of verified holders (0 to 5): those that could sign with the
+    /// current version now. One holder counts each key, so the nodes' counts add up to the cluster's.
     pub by_holder_count: [usize; HOLDER_COUNT + 1],
     /// Settled keys held here whose holders differ from those in the newest layout, as of the last
     /// sweep; `None` until a sweep has finished with the newest layout.

@@ -10,7 +10,7 @@ use rand::seq::IteratorRandom;
 use super::participant::create_conflict;
 use super::plan::get_creation_arguments;
 use super::{DealMessage, Plan, Purpose, Reason, Resharing};
-use crate::api::{ErrorCode, Operation, Request, RequestError};
+use crate::api::{ErrorCode, Operation, Request, RequestError, Requirement};
 use crate::cluster::Holders;
 use crate::key::{
     Certificate, CertifiedRecord, Claim, Endorsement, HeldVersion, KeyRecord, find_index,
@@ -163,12 +163,7 @@ impl Node {
                 Waiters::from_requester(Some(requester)),
             );
         } else {
-            let candidates = parent
-                .record
-                .holders
-                .into_iter()
-                .filter(|holder| self.is_verified_holder(*holder, &key_id))
-                .collect();
+            let candidates = self.list_holders(&parent.record, Requirement::Signing).collect();
             return self.start_resharing(
                 parent,
                 highest,
@@ -240,6 +235,7 @@ impl Node {
             plan.get_dealers(&recipients).into_iter().chain(recipients).collect();
         // V4
         self.check_reachable(participants.iter().copied())?;
+        self.check_stores(recipients)?;
         let outsiders =
             earlier_holders.iter().flatten().filter(|holder| !participants.contains(holder));
         for outsider in outsiders.copied().collect::<BTreeSet<_>>() {
@@ -363,7 +359,10 @@ impl Node {
                     format!("the dealing did not finish within {} ms", timeout.as_millis()),
                 )
             };
-            let error = self.check_reachable(coordination.participants.iter().copied()).err();
+            let error = self
+                .check_reachable(coordination.participants.iter().copied())
+                .and_then(|()| self.check_stores(coordination.recipients))
+                .err();
             Some((*dealing_id, error.or_else(|| is_late(coordination).then(timed_out))?))
         };
         for (dealing_id, error) in

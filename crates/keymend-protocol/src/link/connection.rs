@@ -6,6 +6,7 @@ use keymend_crypto::repair::MaskSeed;
 
 use super::{HEARTBEAT_INTERVAL, Heartbeat, Link, LinkInfo, LinkMessage};
 use crate::api::NodeState;
+use crate::health::{PeerReport, measure_clock_offset};
 use crate::message::{Frame, Message};
 use crate::{Action, Alarm, BootId, Instant, LinkId, Node, NodeId};
 
@@ -31,6 +32,7 @@ impl Node {
             claim: None,
             is_authenticated: false,
             last_heartbeat: None,
+            report: PeerReport::default(),
             sync: Default::default(),
         };
         self.links.links.insert(link_id, link);
@@ -99,14 +101,25 @@ impl Node {
         self.links.links.keys().copied().collect()
     }
 
+    /// Sends a heartbeat on every link, ahead of the interval.
+    pub(crate) fn broadcast_heartbeat(&mut self) {
+        self.list_links().into_iter().for_each(|link_id| self.send_heartbeat(link_id));
+    }
+
     pub(super) fn send_heartbeat(&mut self, link_id: LinkId) {
         let Some(link) = self.links.links.get(&link_id) else { return };
         let now = self.get_now();
         let echo_us = link
             .last_heartbeat
             .map(|(sent_us, received_at)| (Instant(sent_us) + (now - received_at)).0);
-        let heartbeat =
-            Heartbeat { node_id: self.id, boot_id: self.boot_id, sent_us: now.0, echo_us };
+        let heartbeat = Heartbeat {
+            node_id: self.id,
+            boot_id: self.boot_id,
+            sent_us: now.0,
+            echo_us,
+            unix_ms: self.time.unix_ms,
+            condition: self.health.get_announced_condition().clone(),
+        };
         self.send_on_link(link_id, Message::Link(LinkMessage::Heartbeat(heartbeat)));
     }
 
@@ -114,11 +127,19 @@ impl Node {
         let now = self.get_now();
         let Some(link) = self.links.links.get_mut(&link_id) else { return };
         link.last_heartbeat = Some((heartbeat.sent_us, now));
+        let has_changed = link.is_authenticated && link.report.condition != heartbeat.condition;
+        let clock_offset_ms = heartbeat.echo_us.map(|echo_us| {
+            measure_clock_offset(self.time.unix_ms, heartbeat.unix_ms, now - Instant(echo_us))
+        });
+        link.report = PeerReport { condition: heartbeat.condition.clone(), clock_offset_ms };
         if link.claim.is_none() {
             link.claim = Some((heartbeat.node_id, heartbeat.boot_id));
             // The reply gives the other end its first round-trip sample.
             self.send_heartbeat(link_id);
             self.review_link(link_id);
+        }
+        if has_changed {
+            self.review_holder_counts();
         }
         let sender = self.links.links.get(&link_id).and_then(Link::get_sender);
         if let Some((peer, echo_us)) =

@@ -192,12 +192,24 @@ impl Node {
 
     fn persist_cluster_state(&mut self) {
         let digest = self.cluster.get_digest();
+        self.write_cluster_state(move |node, is_durable| {
+            if !is_durable && digest == node.cluster.get_digest() {
+                node.schedule(WRITE_RETRY_DELAY, Self::persist_cluster_state);
+            }
+        });
+    }
+
+    /// Writes the cluster state once, and tells `continuation` whether it is durable.
+    pub(crate) fn write_cluster_state(
+        &mut self,
+        continuation: impl FnOnce(&mut Self, bool) + Send + 'static,
+    ) {
+        let digest = self.cluster.get_digest();
         let write_id = self.register_write(move |node, _, is_durable| {
             if is_durable {
                 node.gossip.stored_digest = digest;
-            } else if digest == node.cluster.get_digest() {
-                node.schedule(WRITE_RETRY_DELAY, Self::persist_cluster_state);
             }
+            continuation(node, is_durable);
         });
         self.actions.push_back(Action::PersistCluster {
             write_id,

@@ -19,6 +19,7 @@ use zeroize::Zeroizing;
 pub(crate) use gossip::Gossip;
 
 use crate::cluster::SignedChange;
+use crate::health::{Condition, PeerReport};
 use crate::message::{Frame, Message};
 use crate::{Action, BootId, ChangeDigest, Instant, LinkId, Node, NodeId};
 
@@ -57,7 +58,7 @@ pub enum LinkMessage {
     },
 }
 
-/// Identifies the sender, and measures the round trip.
+/// Identifies the sender, carries its condition, and measures the round trip and the clock offset.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     /// The sender.
@@ -68,6 +69,10 @@ pub struct Heartbeat {
     pub sent_us: u64,
     /// The receiver's latest `sent_us`, plus the time since it arrived.
     pub echo_us: Option<u64>,
+    /// The sender's wall clock, in milliseconds since the Unix epoch.
+    pub unix_ms: u64,
+    /// What the sender says about itself (D3).
+    pub condition: Condition,
 }
 
 #[derive(Default)]
@@ -91,6 +96,7 @@ struct Link {
     is_authenticated: bool,
     /// The other end's latest `sent_us`, and when it arrived.
     last_heartbeat: Option<(u64, Instant)>,
+    report: PeerReport,
     sync: gossip::LinkSync,
 }
 
@@ -127,6 +133,11 @@ impl Links {
     /// Returns when the current link with `peer` last delivered a frame.
     pub(crate) fn get_last_received(&self, peer: NodeId) -> Option<Instant> {
         self.find_link(peer).map(|link| link.last_received_at)
+    }
+
+    /// Returns what the latest heartbeat on the current link with `peer` has shown.
+    pub(crate) fn get_report(&self, peer: NodeId) -> Option<&PeerReport> {
+        self.find_link(peer).map(|link| &link.report)
     }
 
     /// Returns the smoothed round trip of heartbeats with `peer`.

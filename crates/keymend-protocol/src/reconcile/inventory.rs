@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use super::queue::Source;
 use super::{ReconcileMessage, Reconciler, VersionList};
+use crate::api::KeyState;
 use crate::cluster::Holders;
-use crate::key::{KeyEntry, Stage};
+use crate::key::{KeyEntry, Stage, VersionId};
 use crate::{BootId, Instant, KeyId, Node, NodeId};
 
 const BUCKET_COUNT: usize = 256;
@@ -72,8 +73,10 @@ pub(super) struct PeerInventory {
     /// This node's and the peer's digest when the last periodic pull started.
     pulled_digests: Option<(u128, u128)>,
     pub(super) may_lack_keys: bool,
-    /// The keys that the peer should have listed in the latest pull and did not.
+    /// The keys of which the peer listed neither this node's settled version nor a higher settled one.
     missing_keys: BTreeSet<KeyId>,
+    /// Whether `missing_keys` describes the peer's latest process.
+    is_compared: bool,
 }
 
 struct Pull {
@@ -93,6 +96,28 @@ impl PeerInventory {
 
     fn compute_digest(&self) -> u128 {
         self.bucket_digests.iter().fold(0, |sum, digest| sum.wrapping_add(*digest))
+    }
+}
+
+impl Reconciler {
+    /// Returns whether `holder` had its current share of `key_id` in the latest comparison, or `None`
+    /// if none has finished with its present process.
+    pub(crate) fn has_listed_share(&self, holder: NodeId, key_id: &KeyId) -> Option<bool> {
+        let inventory = self.inventories.get(&holder).filter(|inventory| inventory.is_compared)?;
+        Some(!inventory.missing_keys.contains(key_id))
+    }
+
+    /// Returns whether a holder has shown a settled version of `key_id` above `version`.
+    pub(crate) fn is_superseded(&self, key_id: &KeyId, version: VersionId) -> bool {
+        let higher = self.tasks.get(key_id).into_iter().flat_map(|task| task.records.iter());
+        higher
+            .filter(|(other, _)| **other > version)
+            .any(|(_, known)| known.certificate.get_stage() == Stage::Settled)
+    }
+
+    /// Returns whether this node has found `key_id` unrecoverable (R6).
+    pub(crate) fn is_unrecoverable(&self, key_id: &KeyId) -> bool {
+        self.tasks.get(key_id).is_some_and(|task| task.state == KeyState::Unrecoverable)
     }
 }
 
@@ -166,6 +191,7 @@ impl Node {
         let digests = (inventory.compute_digest(), digest);
         if digests.0 == digest {
             inventory.missing_keys.clear();
+            inventory.is_compared = true;
             inventory.pulled_digests = None;
         } else if inventory.pull.is_none()
             && inventory.pulled_digests != Some(digests)
@@ -183,6 +209,7 @@ impl Node {
     /// and each new process of a peer voids them.
     pub(crate) fn note_peer_boot(&mut self, peer: NodeId, boot_id: BootId) {
         let inventory = self.reconciler.inventories.entry(peer).or_default();
+        inventory.is_compared &= inventory.boot_id == Some(boot_id);
         if inventory.boot_id.replace(boot_id) == Some(boot_id) || self.update_has_recovered() {
             return;
         }
@@ -319,8 +346,14 @@ impl Node {
         let is_in_page =
             |key_id: &KeyId| *key_id >= start && next.is_none_or(|next| *key_id < next);
         let is_missing = |(key_id, entry): &(&KeyId, &KeyEntry)| {
-            entry.get_settled().is_some_and(|version| version.record.holders.contains(&peer))
-                && keys.binary_search_by_key(*key_id, |(listed, _)| *listed).is_err()
+            let index = keys.binary_search_by_key(*key_id, |(listed, _)| *listed);
+            let listed = index.map_or(&[][..], |index| &keys[index].1);
+            entry.get_settled().is_some_and(|own| {
+                let is_current = |&(version, stage): &(VersionId, Stage)| {
+                    version == own.id || (version > own.id && stage == Stage::Settled)
+                };
+                own.record.holders.contains(&peer) && !listed.iter().any(is_current)
+            })
         };
         let scanned = self
             .scan_buckets(&differing_buckets, start)
@@ -334,6 +367,7 @@ impl Node {
         inventory.may_lack_keys = may_lack_keys;
         inventory.missing_keys.retain(|key_id| !is_in_page(key_id));
         inventory.missing_keys.extend(missing_keys);
+        inventory.is_compared |= next.is_none();
         if is_first_pull && !has_recovered && !self.reconciler.has_recovered {
             if pull_id <= self.reconciler.last_boot_round {
                 return self.start_pull(peer);
@@ -386,22 +420,6 @@ impl Node {
             .map(|placement| placement.select_holders(key_id.get_seed()))
             .filter(|holders| holders.contains(&self.id))
             .all(has_quorum)
-    }
-
-    /// Returns whether `holder` is reachable and, as far as this node knows, has its share of `key_id`.
-    pub(crate) fn is_verified_holder(&self, holder: NodeId, key_id: &KeyId) -> bool {
-        self.is_reachable(holder)
-            && !self.reconciler.inventories.get(&holder).is_some_and(|inventory| {
-                inventory.missing_keys.contains(key_id) && inventory.may_lack_keys
-            })
-    }
-
-    /// Returns whether the latest pull showed that `holder` lacks `key_id`.
-    pub(crate) fn is_key_missing_at(&self, holder: NodeId, key_id: &KeyId) -> bool {
-        self.reconciler
-            .inventories
-            .get(&holder)
-            .is_some_and(|inventory| inventory.missing_keys.contains(key_id))
     }
 }
 

@@ -126,7 +126,8 @@ impl Reconciler {
         self.tasks.contains_key(key_id)
     }
 
-    fn has_unrecovered_keys(&self) -> bool {
+    /// Returns whether a settled key is pending or blocked.
+    pub(crate) fn has_unrecovered_keys(&self) -> bool {
         self.get_task_counts().any(|(state, can_delay, _)| {
             can_delay && matches!(state, KeyState::Pending | KeyState::Blocked(_))
         })

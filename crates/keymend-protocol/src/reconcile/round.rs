@@ -206,6 +206,7 @@ impl Node {
             _ => (MIN_RETRY_DELAY * (1 << task.round_count.min(8))).min(MAX_RETRY_DELAY),
         };
         self.update_task(key_id, |task| task.state = state);
+        self.count_holders(key_id);
         if !needs_retry {
             return self.close_task(key_id);
         }

@@ -91,7 +91,8 @@ impl LocalCluster {
         }
     }
 
-    /// Waits until each of `node_ids` reports that it is ready. Fails at once if one has exited.
+    /// Waits until each of `node_ids` is ready and can sign with all its responsive peers. Fails at
+    /// once if one has exited.
     pub async fn wait_until_ready(
         &self,
         node_ids: &[NodeId],
@@ -100,7 +101,7 @@ impl LocalCluster {
         let deadline = Instant::now() + timeout;
         let wait_for_node = async |node_id: NodeId| loop {
             let detail = match self.client.get_node_status(node_id).await {
-                Ok(status) if status.is_ready => return Ok(()),
+                Ok(status) if status.is_ready_with_all_peers() => return Ok(()),
                 Ok(status) => format!("state {:?}, {:?}", status.state, status.recovery),
                 Err(error) => error.to_string(),
             };

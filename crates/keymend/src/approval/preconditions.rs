@@ -177,6 +177,8 @@ mod tests {
             incarnation: Some(1),
             state: NodeState::Serving,
             is_ready: true,
+            faults: Default::default(),
+            clock_offset_ms: 0,
             stored_state_digest: state.get_digest(),
             keys: KeyCounts { awaiting_move: Some(0), ..KeyCounts::default() },
             recovery: RecoveryStatus { is_complete: true, ..RecoveryStatus::default() },

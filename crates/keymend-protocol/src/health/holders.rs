@@ -1,0 +1,73 @@
+//! R10: the definition of a verified holder. Every count, check and choice of dealers uses it.
+
+use keymend_crypto::THRESHOLD;
+
+use super::ShareState;
+use crate::api::Requirement;
+use crate::key::{HeldVersion, KeyRecord};
+use crate::{KeyId, Node, NodeId};
+
+impl Node {
+    /// Returns the holders of this node's settled version `record` that meet `requirement` now.
+    ///
+    /// A holder that announces a complete recovery has every share. Its inventory is consulted only
+    /// otherwise, because a page lags behind creations, refreshes and moves.
+    pub(crate) fn list_holders(
+        &self,
+        record: &KeyRecord,
+        requirement: Requirement,
+    ) -> impl Iterator<Item = NodeId> {
+        let key_id = record.key_id;
+        record.holders.into_iter().filter(move |holder| {
+            let Some(condition) = self.find_condition(*holder) else { return false };
+            let has_share = *holder == self.id
+                || condition.shares == ShareState::Complete
+                || self.reconciler.has_listed_share(*holder, &key_id) == Some(true);
+            has_share && (requirement == Requirement::Share || condition.can_sign())
+        })
+    }
+
+    /// Returns the holders of `version` that could sign with it now.
+    pub(crate) fn list_verified_holders(
+        &self,
+        version: &HeldVersion,
+    ) -> impl Iterator<Item = NodeId> {
+        self.list_holders(&version.record, Requirement::Signing)
+    }
+
+    /// Returns the record of this node's settled version, unless it knows a higher settled one.
+    pub(super) fn find_current_record(&self, key_id: &KeyId) -> Option<&KeyRecord> {
+        let version = self.find_settled(key_id)?;
+        (!self.reconciler.is_superseded(key_id, version.id)).then_some(&version.record)
+    }
+
+    /// Returns whether fewer than 3 holders of `key_id` outside `excluded` meet `requirement`.
+    pub(crate) fn is_key_at_risk(
+        &self,
+        key_id: &KeyId,
+        excluded: &[NodeId],
+        requirement: Requirement,
+    ) -> bool {
+        let Some(record) = self.find_current_record(key_id) else {
+            return self.reconciler.is_unrecoverable(key_id);
+        };
+        let holders = self.list_holders(record, requirement);
+        holders.filter(|holder| !excluded.contains(holder)).count() < THRESHOLD
+    }
+
+    /// Returns whether this node, or each of 3 other holders, has failed to repair `key_id` for good.
+    ///
+    /// The answer can be seconds old. A request fails only on 3 holders' answers to it (S7).
+    pub fn is_key_unrecoverable(&self, key_id: &KeyId) -> bool {
+        let has_lost_share = |holder: &&NodeId| {
+            self.reconciler.has_listed_share(**holder, key_id) == Some(false)
+                && self.find_condition(**holder).is_some_and(|condition| {
+                    condition.shares == ShareState::CompleteExceptUnrecoverable
+                })
+        };
+        self.reconciler.is_unrecoverable(key_id)
+            || self.find_current_record(key_id).is_some_and(|record| {
+                record.holders.iter().filter(has_lost_share).count() >= THRESHOLD
+            })
+    }
+}
