@@ -5,7 +5,8 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use keymend_protocol::NodeId;
+use keymend_protocol::key::EntryError;
+use keymend_protocol::{KeyId, NodeId};
 use keymend_store::StoreError;
 
 /// Why a node refused to start or stopped. Each message includes its cause.
@@ -33,6 +34,17 @@ pub enum NodeError {
     /// A later release wrote the shares.
     #[error("a stored key entry has format version {0}, which this release does not support")]
     UnsupportedEntryFormat(u8),
+    /// A record that this node sealed does not decode or verify (D1).
+    #[error(
+        "the stored entry of key_id {key_id} is authentic but invalid ({cause}); nothing was \
+         changed. Start the previous release, or replace the node and run `keymend node salvage`"
+    )]
+    InvalidEntry {
+        /// The key.
+        key_id: KeyId,
+        /// Why the entry cannot be used.
+        cause: EntryError,
+    },
     /// A listening socket could not be bound.
     #[error("cannot listen on {parameter} = {address}: {cause}")]
     Listen {

@@ -91,11 +91,11 @@ async fn acknowledged_change_survives_a_restart() {
     assert!(cluster.get_handle(1).get_cluster_changes().await.unwrap().contains(&change));
 }
 
-/// R7: a correctly sealed share that fails its commitment check is never loaded.
+/// R7, D1: a correctly sealed share that fails its commitment check is neither loaded nor erased.
 #[tokio::test]
-async fn invalid_stored_share_is_repaired() {
+async fn invalid_stored_share_prevents_the_start_and_is_kept() {
     let mut cluster = TestCluster::start().await;
-    let key_ids = cluster.create_keys(3).await;
+    cluster.create_keys(3).await;
     drop(cluster.remove_node(1));
     open_store(&cluster, 1, |store, mut values| {
         let (key_id, mut value) = values.remove(0);
@@ -104,10 +104,11 @@ async fn invalid_stored_share_is_repaired() {
         value[index] ^= 1;
         store.write_batch(&[WriteOperation::Put { key: key_id.0, value: &value }]).unwrap();
     });
-    cluster.start_node(1);
-    cluster.wait_for_status(1, |status| status.is_ready && status.recovery.repaired == 1).await;
-    drop((cluster.remove_node(2), cluster.remove_node(3)));
-    cluster.sign_with_keys(1, &key_ids).await.unwrap();
+    let path = cluster.configs[&1].data_directory.join(SHARE_FILE_NAME);
+    let expected_bytes = fs::read(&path).unwrap();
+    let result = TestNode::start(&cluster.configs[&1]);
+    assert!(matches!(result, Err(NodeError::InvalidEntry { .. })));
+    assert!(fs::read(&path).unwrap() == expected_bytes);
 }
 
 #[tokio::test]
@@ -126,9 +127,13 @@ async fn scrubber_rewrites_damaged_records() {
     let mut cluster = TestCluster::start().await;
     cluster.create_keys(4).await;
     let path = cluster.configs[&1].data_directory.join(SHARE_FILE_NAME);
-    let file = fs::File::options().write(true).open(path).unwrap();
-    let length = file.metadata().unwrap().len();
-    file.write_all_at(&vec![0xff; length as usize - 512], 512).unwrap();
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    // A device fault leaves the modification time unchanged. The node is idle after its last erasure.
+    let uptime_ms = cluster.get_handle(1).get_status().await.unwrap().recovery.uptime_ms;
+    cluster.wait_for_status(1, |status| status.recovery.uptime_ms > uptime_ms + 2500).await;
+    let metadata = file.metadata().unwrap();
+    file.write_all_at(&vec![0xff; metadata.len() as usize - 512], 512).unwrap();
+    file.set_modified(metadata.modified().unwrap()).unwrap();
     wait_until("the scrubber reports 4 records", async || {
         cluster.fetch_path(1, "/metrics").await.contains("keymend_damaged_records_total 4\n")
     })

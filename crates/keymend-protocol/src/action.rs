@@ -167,4 +167,13 @@ pub enum Alarm {
     OperatorFork { change: ChangeDigest },
     #[error("the share of key_id {key_id} in memory failed the commitment check")]
     ShareCorrupted { key_id: KeyId },
+    #[error("another process removed, replaced or modified {path}")]
+    FileChanged { path: String },
+}
+
+impl Node {
+    /// D2: raises the alarm for a file that has changed under the driver.
+    pub fn report_changed_file(&mut self, path: String) {
+        self.raise_alarm(Alarm::FileChanged { path });
+    }
 }

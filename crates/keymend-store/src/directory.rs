@@ -1,9 +1,10 @@
 //! A node's data directory: its lock, its identity file and its cluster state file.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::{fmt, io};
 
 use zeroize::Zeroizing;
@@ -12,6 +13,7 @@ use crate::cipher::{Cipher, SEAL_OVERHEAD};
 use crate::error::IoContext;
 use crate::file::{create_private_directory, list_directory, lock_file, write_atomically};
 use crate::header::{FileHeader, HEADER_LENGTH};
+use crate::watched_file::FileStamp;
 use crate::{SealingKey, StoreError};
 
 const IDENTITY_FILE_NAME: &str = "identity";
@@ -28,6 +30,10 @@ pub struct DataDirectory {
     pub(crate) header: FileHeader,
     pub(crate) share_cipher: Cipher,
     pub(crate) lock: Arc<File>,
+    identity_cipher: Cipher,
+    identity_content: Vec<u8>,
+    /// D2: the stamp of each small file when it was last read or written; `None` if it was absent.
+    expected_stamps: Mutex<BTreeMap<&'static str, Option<FileStamp>>>,
 }
 
 impl DataDirectory {
@@ -77,11 +83,17 @@ impl DataDirectory {
         sealing_key: &SealingKey,
         lock: File,
     ) -> Result<Self, StoreError> {
+        let names = ClusterStatePart::ALL.map(ClusterStatePart::get_file_name);
+        let stamps = (names.into_iter().chain([IDENTITY_FILE_NAME]))
+            .map(|name| (name, FileStamp::read(&path.join(name))));
+        let expected_stamps = Mutex::new(stamps.collect());
+        let identity = IdentityFile::read(path)?;
         Ok(Self {
             path: path.to_owned(),
-            incarnation_seed: Box::new(
-                IdentityFile::read(path)?.unseal_seed(&header, sealing_key)?,
-            ),
+            incarnation_seed: Box::new(identity.unseal_seed(&header, sealing_key)?),
+            identity_cipher: derive_identity_cipher(&header, sealing_key),
+            identity_content: identity.content,
+            expected_stamps,
             header,
             share_cipher: derive_share_cipher(&header, sealing_key),
             lock: Arc::new(lock),
@@ -114,7 +126,56 @@ impl DataDirectory {
         state: &[u8],
     ) -> Result<(), StoreError> {
         let content = [&self.header.encode(), &blake3::hash(state).as_bytes()[..], state].concat();
-        write_atomically(&self.path.join(part.get_file_name()), &content)
+        self.write_file(part.get_file_name(), &content)
+    }
+
+    /// D2: returns the directory, identity file or cluster state file that another process has
+    /// removed, replaced or modified, if there is one.
+    pub fn find_changed_file(&self) -> Option<PathBuf> {
+        if !self.is_path_locked() {
+            return Some(self.path.clone());
+        }
+        let stamps = self.lock_stamps();
+        let mut files = stamps.iter().map(|(name, stamp)| (self.path.join(name), stamp));
+        files.find(|(path, stamp)| FileStamp::read(path) != **stamp).map(|(path, _)| path)
+    }
+
+    /// D2: creates and locks the directory again if needed, and writes the identity file again.
+    /// The caller then writes both parts of the cluster state.
+    ///
+    /// A directory that another process has locked, or that has another intact identity, is refused.
+    pub fn restore_identity(&mut self) -> Result<(), StoreError> {
+        let new_lock = (!self.is_path_locked()).then(|| {
+            create_private_directory(&self.path)?;
+            lock_directory(&self.path)
+        });
+        let new_lock = new_lock.transpose()?;
+        if let Ok(identity) = IdentityFile::read(&self.path)
+            && identity.is_foreign_to(self)
+        {
+            return Err(StoreError::ForeignIdentity { path: identity.path });
+        }
+        if let Some(lock) = new_lock {
+            self.lock = Arc::new(lock);
+        }
+        self.write_file(IDENTITY_FILE_NAME, &self.identity_content)
+    }
+
+    /// Returns whether the path still names the locked directory.
+    fn is_path_locked(&self) -> bool {
+        let locked = self.lock.metadata().map(|metadata| FileStamp::from_metadata(&metadata));
+        locked.ok().zip(FileStamp::read(&self.path)).is_some_and(|(a, b)| a.inode == b.inode)
+    }
+
+    fn write_file(&self, name: &'static str, content: &[u8]) -> Result<(), StoreError> {
+        let path = self.path.join(name);
+        write_atomically(&path, content)?;
+        self.lock_stamps().insert(name, FileStamp::read(&path));
+        Ok(())
+    }
+
+    fn lock_stamps(&self) -> MutexGuard<'_, BTreeMap<&'static str, Option<FileStamp>>> {
+        self.expected_stamps.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -134,6 +195,8 @@ pub enum ClusterStatePart {
 }
 
 impl ClusterStatePart {
+    const ALL: [Self; 2] = [Self::Base, Self::Recent];
+
     fn get_file_name(self) -> &'static str {
         match self {
             Self::Base => "cluster-state",
@@ -158,6 +221,14 @@ impl IdentityFile {
             Some(header) => Ok(Self { header, path, content }),
             None => Err(StoreError::DamagedIdentity { path }),
         }
+    }
+
+    /// Returns whether this file belongs to another incarnation than that of `directory`.
+    fn is_foreign_to(&self, directory: &DataDirectory) -> bool {
+        let (header_bytes, sealed_seed) = self.content.split_at(HEADER_LENGTH);
+        let seed = directory.identity_cipher.unseal_message(header_bytes, sealed_seed);
+        self.header.check_matches(&directory.header, &self.path).is_err()
+            || seed.is_some_and(|seed| seed.as_slice() != directory.get_incarnation_seed())
     }
 
     pub(crate) fn unseal_seed(

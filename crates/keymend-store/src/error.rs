@@ -77,6 +77,12 @@ pub enum StoreError {
         /// The identity file.
         path: PathBuf,
     },
+    /// The identity file of a running node was replaced by that of another node or incarnation.
+    #[error("{path} now belongs to another incarnation; this process does not overwrite it")]
+    ForeignIdentity {
+        /// The identity file.
+        path: PathBuf,
+    },
     /// A value exceeds [`MAX_VALUE_LENGTH`].
     #[error("value length is {length} bytes; the limit is {MAX_VALUE_LENGTH}")]
     ValueTooLarge {

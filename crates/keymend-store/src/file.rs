@@ -19,6 +19,10 @@ pub(crate) trait StorageFile: Send {
     fn sync_writes(&self) -> io::Result<()>;
     /// Advises the kernel to drop cached pages, so that the next read reaches the device.
     fn evict_cache(&self, _range: Range<u64>) {}
+    /// Returns whether another process has removed, replaced or modified the file (D2).
+    fn has_changed(&self) -> bool {
+        false
+    }
 }
 
 impl StorageFile for File {

@@ -26,12 +26,13 @@ mod header;
 pub mod inspect;
 mod sealing_key;
 mod shares;
+mod watched_file;
 
 pub use directory::{ClusterStatePart, DataDirectory};
 pub use error::StoreError;
 pub use header::FORMAT_VERSION;
 pub use sealing_key::{SealingKey, SealingKeyError};
 pub use shares::{
-    MAX_VALUE_LENGTH, OpenReport, RecordKey, SET_ASIDE_RETENTION, SHARE_FILE_NAME, ScrubReport,
+    DamageReport, MAX_VALUE_LENGTH, OpenReport, RecordKey, SHARE_FILE_NAME, ScrubReport,
     ShareStore, WriteOperation,
 };

@@ -3,10 +3,10 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::thread;
-use std::time::SystemTime;
 
 use keymend_store::ClusterStatePart::Base;
 use keymend_store::inspect::DirectoryReader;
@@ -187,6 +187,7 @@ fn replaced_deleted_and_damaged_values_are_unreadable_with_the_sealing_key() {
     assert_eq!(unseal_all_values(&path), [b"First share"]);
     let (mut store, report) = open_store(&directory);
     assert_eq!(report, OpenReport { damaged_record_count: 1, ..OpenReport::default() });
+    store.erase_damage().unwrap();
     assert!(unseal_all_values(&path).is_empty());
 
     store.write_batch(&[create_put(0, b"old"), create_put(1, b"deleted")]).unwrap();
@@ -195,23 +196,70 @@ fn replaced_deleted_and_damaged_values_are_unreadable_with_the_sealing_key() {
     assert_eq!(unseal_all_values(&path), [b"new"]);
 }
 
-/// V5.
+/// D1, V5.
 #[test]
-fn unreadable_file_is_set_aside_and_removed_after_its_retention() {
+fn file_without_an_intact_header_or_record_is_kept_until_the_recovery() {
     let (path, directory, share_path) = create_populated_directory();
     modify_file(&share_path, |bytes| {
         [0, 512 + 80].into_iter().for_each(|offset| bytes[offset] ^= 0x20)
     });
-    let (mut store, report) = open_store(&directory);
+    let mut store = open_store(&directory).0;
     store.write_batch(&[create_put(0, b"new")]).unwrap();
     store.sync_erasures().unwrap();
-    assert_eq!(unseal_all_values(&path), [&b"new"[..], b"First share"]);
-    drop(store);
-
-    let set_aside_file = File::open(report.set_aside_path.unwrap()).unwrap();
-    set_aside_file.set_modified(SystemTime::now() - SET_ASIDE_RETENTION).unwrap();
-    open_store(&directory).0.sync_erasures().unwrap();
+    assert_eq!(unseal_all_values(&path), [&b"First share"[..], b"new"]);
+    store.erase_damage().unwrap();
     assert_eq!(unseal_all_values(&path), [b"new"]);
+}
+
+/// D1, V5.
+#[test]
+fn set_aside_file_is_removed_only_when_the_store_has_its_keys() {
+    let (path, directory, share_path) = create_populated_directory();
+    let set_aside_path = share_path.with_extension("unreadable");
+    fs::rename(&share_path, &set_aside_path).unwrap();
+    File::open(&set_aside_path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    let mut store = open_store(&directory).0;
+    store.sync_erasures().unwrap();
+    assert_eq!(store.erase_damage().unwrap().unloaded_record_count, 1);
+    assert!(store.has_damage() && set_aside_path.exists());
+
+    store.write_batch(&[create_put(0, b"new")]).unwrap();
+    store.erase_damage().unwrap();
+    assert!(!store.has_damage());
+    assert_eq!(unseal_all_values(&path), [b"new"]);
+}
+
+/// D2.
+#[test]
+fn changed_share_file_acknowledges_nothing_until_it_is_rewritten() {
+    let changes: [fn(&Path); 5] = [
+        |path| fs::remove_file(path).unwrap(),
+        |path| fs::rename(path, path.with_extension("moved")).unwrap(),
+        |path| {
+            fs::copy(path, path.with_extension("copy")).unwrap();
+            fs::rename(path.with_extension("copy"), path).unwrap();
+        },
+        |path| File::options().write(true).open(path).unwrap().set_len(512).unwrap(),
+        |path| File::options().write(true).open(path).unwrap().write_all(&[0; 8192]).unwrap(),
+    ];
+    for (index, change_file) in changes.into_iter().enumerate() {
+        let (_path, directory, share_path) = create_populated_directory();
+        let mut store = open_store(&directory).0;
+        store.write_batch(&[create_put(1, b"b")]).unwrap();
+        assert_eq!(store.find_changed_file(), None);
+        change_file(&share_path);
+        for _ in 0..2 {
+            assert!(store.write_batch(&[create_put(2, b"refused")]).is_err(), "change {index}");
+        }
+        assert_eq!(store.find_changed_file(), Some(&*share_path));
+
+        store.rewrite_file(&directory, [([0; 40], b"a"), ([1; 40], b"b")].into_iter()).unwrap();
+        store.write_batch(&[create_put(3, b"c")]).unwrap();
+        drop(store);
+        let mut values = Vec::new();
+        ShareStore::open(&directory, |_, value| values.push(value.to_vec())).unwrap();
+        assert_eq!(values, [b"a", b"b", b"c"], "change {index}");
+    }
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! The inputs of the event loop.
 
-use keymend_protocol::{Completion, KeyId, LinkId, NodeId, WriteId};
+use std::path::PathBuf;
+
+use keymend_protocol::{Completion, LinkId, NodeId, WriteId};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
 use crate::handle::Command;
@@ -21,8 +23,10 @@ pub(crate) enum Event {
         /// False if a write of the cluster state failed.
         is_cluster_stored: bool,
     },
-    /// The scrubber found the key's stored record damaged.
-    RecordDamaged(KeyId),
+    /// The store keeps damaged records, and asks whether every key is recovered (D1).
+    DamageRetained,
+    /// Another process removed, replaced or modified this file (D2).
+    FileChanged(PathBuf),
     Stop,
 }
 

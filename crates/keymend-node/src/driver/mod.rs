@@ -170,7 +170,10 @@ impl Driver {
                 }
                 self.answer_merges(is_cluster_stored);
             }
-            Event::RecordDamaged(key_id) => self.node.rewrite_key(key_id),
+            Event::DamageRetained => {
+                self.services.store.report_recovery(&self.node.get_status().recovery);
+            }
+            Event::FileChanged(path) => self.node.report_changed_file(path.display().to_string()),
             Event::Stop => self.is_stopping = true,
         }
     }

@@ -44,6 +44,17 @@ impl ClusterStore {
         (store, state)
     }
 
+    /// D2: writes both files again, whatever they contain.
+    pub fn rewrite_state(
+        &mut self,
+        directory: &DataDirectory,
+        changes: &[SignedChange],
+    ) -> Result<(), StoreError> {
+        self.base_bodies.clear();
+        self.write_state(directory, changes)?;
+        directory.write_cluster_state(ClusterStatePart::Recent, b"[]")
+    }
+
     /// Durably stores `changes`, which are the whole state.
     pub fn write_state(
         &mut self,

@@ -6,7 +6,7 @@ use std::thread;
 
 use keymend_protocol::KeyId;
 use keymend_protocol::key::{EntryError, KeyEntry};
-use keymend_store::{DataDirectory, ShareStore, WriteOperation};
+use keymend_store::{DataDirectory, ShareStore};
 use zeroize::Zeroizing;
 
 use crate::NodeError;
@@ -19,7 +19,8 @@ type DecodedEntry = (KeyId, Result<KeyEntry, EntryError>);
 
 /// Opens the share store, and verifies every share against its commitments (R7).
 ///
-/// An invalid entry is deleted and left to repair. An entry of a later format is an error.
+/// D1: an entry that authenticates but is invalid shows a software or processor fault, which the
+/// other holders may share. It is an error, and the store stays unchanged.
 pub(crate) fn load_entries(
     directory: &DataDirectory,
     max_thread_count: NonZeroUsize,
@@ -52,27 +53,20 @@ pub(crate) fn load_entries(
         (result, entries)
     });
     let (mut store, report) = result?;
-    if report.damaged_record_count > 0 || report.set_aside_path.is_some() {
-        tracing::warn!(?report, "the share file is damaged; peers will repair the missing shares");
-    }
-
-    let (mut entries, mut deletions) = (Vec::with_capacity(decoded_entries.len()), Vec::new());
-    for (key_id, result) in decoded_entries {
-        match result {
-            Ok(entry) => entries.push((key_id, entry)),
-            Err(EntryError::UnsupportedFormat(version)) => {
-                return Err(NodeError::UnsupportedEntryFormat(version));
-            }
-            Err(error) => {
-                tracing::error!(%key_id, %error, "dropped a stored entry; peers will repair it");
-                deletions.push(WriteOperation::Delete { key: key_id.0 });
-            }
+    let check_entry = |(key_id, result)| match result {
+        Ok(entry) => Ok((key_id, entry)),
+        Err(EntryError::UnsupportedFormat(version)) => {
+            Err(NodeError::UnsupportedEntryFormat(version))
         }
+        Err(cause) => Err(NodeError::InvalidEntry { key_id, cause }),
+    };
+    let entries = decoded_entries.into_iter().map(check_entry).collect::<Result<_, _>>()?;
+    if store.has_damage() {
+        tracing::warn!(?report, "damaged records are kept until peers have repaired every key");
     }
-    // V5: no later refresh would erase an entry that the node does not know.
-    if let Err(error) = store.write_batch(&deletions) {
-        tracing::error!(%error, "cannot delete the invalid entries");
-    }
+    // V5. A disk that refuses writes can still serve its shares: the storage thread retries this
+    // and reports the error.
+    let _ = store.sync_erasures();
     Ok((store, entries))
 }
 

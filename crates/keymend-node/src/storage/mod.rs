@@ -2,6 +2,7 @@
 
 mod audit;
 mod cluster;
+mod data;
 mod load;
 mod writer;
 
@@ -9,6 +10,7 @@ use std::thread::{self, JoinHandle};
 
 pub(crate) use audit::AuditWriter;
 pub(crate) use cluster::{ClusterStore, list_changes};
+pub(crate) use data::StoredData;
 pub(crate) use load::load_entries;
 pub(crate) use writer::{StoreWriter, Write};
 

@@ -2,16 +2,17 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
+use keymend_protocol::api::RecoveryStatus;
 use keymend_protocol::cluster::SignedChange;
 use keymend_protocol::key::KeyEntry;
 use keymend_protocol::{KeyId, WriteId};
-use keymend_store::{DataDirectory, ShareStore, StoreError, WriteOperation};
+use keymend_store::{DamageReport, StoreError};
 
-use super::ClusterStore;
-use super::JoinGuard;
+use super::{JoinGuard, StoredData};
 use crate::NodeError;
 use crate::driver::{Event, EventSender};
 use crate::metrics::Metrics;
@@ -25,6 +26,7 @@ const SCRUB_SLICE_BYTES: usize = 256 * 1024;
 /// Sends writes to the storage thread. Dropping it waits for the submitted writes.
 pub(crate) struct StoreWriter {
     sender: Sender<Vec<(WriteId, Write)>>,
+    is_recovered: Arc<AtomicBool>,
     _thread: JoinGuard,
 }
 
@@ -37,13 +39,17 @@ pub(crate) enum Write {
 }
 
 struct StorageThread {
-    directory: DataDirectory,
-    store: ShareStore,
-    cluster_store: ClusterStore,
+    data: StoredData,
     events: EventSender,
     metrics: Arc<Metrics>,
     scrub_interval: Duration,
     last_scrub_end: Instant,
+    /// The answer to the latest [`Event::DamageRetained`].
+    is_recovered: Arc<AtomicBool>,
+    /// Reading a bad sector can take seconds, so damage is examined once per scrub pass.
+    has_examined_damage: bool,
+    /// Whether a changed file has raised its alarm and is not restored yet.
+    is_restoring: bool,
     /// Limits the log to one failure per maintenance interval.
     has_logged_failure: bool,
 }
@@ -51,18 +57,18 @@ struct StorageThread {
 impl StoreWriter {
     /// Starts the thread. Loading has verified every record, so the first scrub waits an interval.
     pub fn start_thread(
-        directory: DataDirectory,
-        store: ShareStore,
-        cluster_store: ClusterStore,
+        data: StoredData,
         scrub_interval: Duration,
         events: EventSender,
         metrics: Arc<Metrics>,
     ) -> Result<Self, NodeError> {
         let (sender, receiver) = mpsc::channel();
+        let is_recovered = Arc::new(AtomicBool::new(false));
         let thread = StorageThread {
-            directory,
-            store,
-            cluster_store,
+            data,
+            is_recovered: Arc::clone(&is_recovered),
+            has_examined_damage: false,
+            is_restoring: false,
             events,
             metrics,
             scrub_interval,
@@ -70,7 +76,16 @@ impl StoreWriter {
             has_logged_failure: false,
         };
         let _thread = JoinGuard::spawn_thread("storage", move || thread.run_loop(&receiver))?;
-        Ok(Self { sender, _thread })
+        Ok(Self { sender, is_recovered, _thread })
+    }
+
+    /// Answers an [`Event::DamageRetained`].
+    pub fn report_recovery(&self, recovery: &RecoveryStatus) {
+        // D1: a silent peer may be the only one that lists a key whose record is damaged here.
+        let is_recovered = recovery.is_complete
+            && recovery.pending + recovery.blocked + recovery.unrecoverable == 0
+            && recovery.unheard_peers.is_empty();
+        self.is_recovered.store(is_recovered, Ordering::Relaxed);
     }
 
     /// Queues `writes`. Each one is reported by an [`Event::WritesFinished`].
@@ -100,6 +115,7 @@ impl StorageThread {
                 self.has_logged_failure = false;
                 self.sync_erasures();
                 self.advance_scrub();
+                self.erase_damage();
                 next_maintenance = Instant::now() + MAINTENANCE_INTERVAL;
             }
         }
@@ -111,15 +127,20 @@ impl StorageThread {
         let (mut entries, mut changes) = (HashMap::with_capacity(batch.len()), None);
         for (_, write) in batch {
             match write {
-                Write::Key(key_id, entry) => drop(entries.insert(key_id, entry.as_deref())),
+                Write::Key(key_id, entry) => drop(entries.insert(*key_id, entry.clone())),
                 Write::Cluster(newer_changes) => changes = Some(newer_changes),
             }
         }
-        let is_cluster_stored = changes.is_none_or(|changes| {
-            let result = self.cluster_store.write_state(&self.directory, changes);
-            self.check_result(result).is_some()
+        let is_intact = self.restore_files();
+        let has_written_cluster = changes.is_none_or(|changes| {
+            let result = is_intact.then(|| self.data.write_changes(changes));
+            result.and_then(|result| self.check_result(result)).is_some()
         });
-        let are_keys_stored = entries.is_empty() || self.write_entries(entries);
+        let has_written_keys = entries.is_empty() || (is_intact && self.write_entries(entries));
+        // D2: a restart needs every file, so an acknowledgement does too.
+        let is_intact = is_intact && self.restore_files();
+        let is_cluster_stored = has_written_cluster && (is_intact || changes.is_none());
+        let are_keys_stored = has_written_keys && is_intact;
         let outcomes = batch.iter().map(|(write_id, write)| match write {
             Write::Key(..) => (*write_id, are_keys_stored),
             Write::Cluster(_) => (*write_id, is_cluster_stored),
@@ -128,31 +149,52 @@ impl StorageThread {
         self.events.send_event(Event::WritesFinished { outcomes, is_cluster_stored });
     }
 
-    fn write_entries(&mut self, entries: HashMap<&KeyId, Option<&KeyEntry>>) -> bool {
-        let values: Vec<_> = entries
-            .into_iter()
-            .map(|(key_id, entry)| (key_id.0, entry.map(KeyEntry::encode)))
-            .collect();
-        let operations: Vec<_> = values
-            .iter()
-            .map(|(key, value)| match value {
-                Some(value) => {
-                    #[cfg(feature = "plaintext-tap")]
-                    crate::tap::record_stored_value(key, value);
-                    WriteOperation::Put { key: *key, value }
-                }
-                None => WriteOperation::Delete { key: *key },
-            })
-            .collect();
+    fn write_entries(&mut self, entries: HashMap<KeyId, Option<Arc<KeyEntry>>>) -> bool {
         let start = Instant::now();
-        let result = self.store.write_batch(&operations);
+        let result = self.data.write_entries(entries);
         self.metrics.commit_duration.observe(start.elapsed().as_secs_f64());
         self.check_result(result).is_some()
     }
 
+    /// D2: raises an alarm if a file has changed, and writes it again. Returns whether the data
+    /// directory now holds everything that was acknowledged.
+    fn restore_files(&mut self) -> bool {
+        let Some(path) = self.data.find_changed_file() else { return true };
+        if !self.is_restoring {
+            self.events.send_event(Event::FileChanged(path));
+        }
+        let result = self.data.restore_files();
+        self.is_restoring = self.check_result(result).is_none();
+        self.has_examined_damage = false;
+        !self.is_restoring
+    }
+
     fn sync_erasures(&mut self) {
-        let result = self.store.sync_erasures();
-        self.check_result(result);
+        if self.restore_files() {
+            let result = self.data.store.sync_erasures();
+            self.check_result(result);
+        }
+    }
+
+    /// D1, V5: erases damaged records and set-aside files once every key is recovered.
+    fn erase_damage(&mut self) {
+        let is_recovered = self.is_recovered.swap(false, Ordering::Relaxed);
+        if self.has_examined_damage || self.is_restoring || !self.data.store.has_damage() {
+            return;
+        }
+        if !is_recovered {
+            return self.events.send_event(Event::DamageRetained);
+        }
+        self.has_examined_damage = true;
+        let result = self.data.store.erase_damage();
+        match self.check_result(result) {
+            Some(report) if report != DamageReport::default() => tracing::warn!(
+                ?report,
+                "kept unreadable blocks, or intact records of keys that this node lacks; a restart \
+                 loads those of the share file, and `keymend node salvage` those of other files"
+            ),
+            _ => {}
+        }
     }
 
     /// R7: the node rewrites a damaged record from its verified copy in memory.
@@ -160,15 +202,19 @@ impl StorageThread {
         if self.last_scrub_end.elapsed() < self.scrub_interval {
             return;
         }
-        let result = self.store.scrub_slice(SCRUB_SLICE_BYTES);
+        let result = self.data.store.scrub_slice(SCRUB_SLICE_BYTES);
         let Some(report) = self.check_result(result) else { return };
-        for key_id in report.damaged_keys.into_iter().map(KeyId) {
-            tracing::warn!(%key_id, "the scrubber found a damaged record; rewriting it");
+        let key_ids: Vec<_> = report.damaged_keys.into_iter().map(KeyId).collect();
+        if !key_ids.is_empty() {
+            let result = self.data.rewrite_entries(&key_ids);
+            self.check_result(result);
+        }
+        for key_id in key_ids {
+            tracing::warn!(%key_id, "the scrubber found a damaged record");
             self.metrics.damaged_records.inc();
-            self.events.send_event(Event::RecordDamaged(key_id));
         }
         if report.is_pass_complete {
-            self.last_scrub_end = Instant::now();
+            (self.last_scrub_end, self.has_examined_damage) = (Instant::now(), false);
         }
     }
 

@@ -1,6 +1,7 @@
 //! Block ranges of the share file, and the allocator of its free space.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 /// The allocation unit in bytes: one disk sector, so that no two records share a sector.
 pub(crate) const BLOCK_SIZE: usize = 512;
@@ -15,6 +16,14 @@ pub(crate) struct Extent {
 impl Extent {
     pub(crate) fn get_end_block(self) -> u32 {
         self.first_block + self.block_count
+    }
+
+    pub(crate) fn get_blocks(self) -> Range<u32> {
+        self.first_block..self.get_end_block()
+    }
+
+    pub(crate) fn get_byte_range(self) -> Range<u64> {
+        get_block_offset(self.first_block)..get_block_offset(self.get_end_block())
     }
 }
 

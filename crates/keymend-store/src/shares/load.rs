@@ -1,10 +1,10 @@
-//! Rebuilds the index from the share file, and completes the erasures that a crash interrupted.
+//! Rebuilds the index from the share file, and finds the erasures that a crash interrupted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use super::RecordKey;
-use super::extent::{Extent, append_extent};
+use super::extent::Extent;
 use super::record::RecordHeader;
 use super::scanner::{DamageCounter, ExtentContent, Scanner};
 use super::slot_file::{IndexEntry, SlotFile};
@@ -17,18 +17,20 @@ impl SlotFile {
         let mut damage_counter = DamageCounter::default();
         let mut tombstone_sequences = BTreeMap::<RecordKey, u64>::new();
         let mut obsolete_extents = Vec::<Extent>::new();
+        let mut damaged_extents = Vec::new();
         let mut scanner = Scanner::from_file(&*self.file, &self.cipher)?;
         while let Some((extent, content)) = scanner.read_next_extent()? {
+            let follows_damage = damage_counter.is_previous_block_damaged;
             damage_counter.observe_content(&content);
             let header = match content {
                 ExtentContent::Record(header, _) => header,
-                ExtentContent::Empty => {
+                // The last block of a damaged record can hold a few bytes that are all zero.
+                ExtentContent::Empty if !follows_damage => {
                     self.free_space.release_extent(extent);
                     continue;
                 }
-                // V5: the sealing key still decrypts the intact parts of a damaged record.
-                ExtentContent::Damaged(_) => {
-                    append_extent(&mut obsolete_extents, extent);
+                ExtentContent::Damaged(_) | ExtentContent::Empty => {
+                    damaged_extents.push(extent);
                     continue;
                 }
             };
@@ -36,7 +38,7 @@ impl SlotFile {
             if header.is_tombstone() {
                 let sequence = tombstone_sequences.entry(header.key).or_default();
                 *sequence = header.sequence.max(*sequence);
-                self.tombstones.push(extent);
+                self.tombstones.insert(extent, header.key);
                 continue;
             }
             let mut entry = IndexEntry { extent, sequence: header.sequence };
@@ -55,10 +57,11 @@ impl SlotFile {
             }
         }
         obsolete_extents.into_iter().for_each(|extent| self.discard_extent(extent));
+        damaged_extents.into_iter().for_each(|extent| self.quarantine_extent(extent));
         Ok(damage_counter.record_count)
     }
 
-    /// Makes the loaded records durable, erases all others, and passes each to `on_record`.
+    /// Makes the loaded records durable, and passes each to `on_record`.
     pub(super) fn recover_records(
         &mut self,
         on_record: &mut dyn FnMut(&RecordKey, &[u8]),
@@ -66,17 +69,22 @@ impl SlotFile {
         // A killed process can leave a record in the page cache only. It must be durable before
         // its predecessor is erased and before the caller relies on it.
         self.file.sync_writes()?;
-        // V5. A disk that refuses writes can still serve its shares: the caller's periodic
-        // `sync_erasures` retries this and reports the error.
-        let _ = self.sync_erasures();
+        let mut loaded_extents = BTreeSet::new();
         let mut scanner = Scanner::from_file(&*self.file, &self.cipher)?;
         while let Some((extent, content)) = scanner.read_next_extent()? {
             if let ExtentContent::Record(header, value) = content
                 && self.is_current_record(&header, extent)
             {
+                loaded_extents.insert(extent);
                 on_record(&header.key, &value);
             }
         }
+        // D1: a record that only the first scan could read is damaged too. If it stayed in the
+        // index, the caller would never load it and a later write would erase it.
+        let unloaded =
+            self.index.extract_if(.., |_, entry| !loaded_extents.contains(&entry.extent));
+        let unloaded_extents: Vec<_> = unloaded.map(|(_, entry)| entry.extent).collect();
+        unloaded_extents.into_iter().for_each(|extent| self.quarantine_extent(extent));
         Ok(())
     }
 

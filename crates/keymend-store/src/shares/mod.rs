@@ -2,9 +2,11 @@
 
 pub(crate) mod extent;
 mod load;
+mod quarantine;
 mod record;
 pub(crate) mod scanner;
 mod scrub;
+pub(crate) mod set_aside;
 mod slot_file;
 #[cfg(test)]
 mod tests;
@@ -12,20 +14,21 @@ mod tests;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
 
+pub use self::quarantine::DamageReport;
 pub use self::scrub::ScrubReport;
+use self::set_aside::{REWRITTEN_FILE_NAME, list_set_aside_files, set_file_aside};
 use self::slot_file::SlotFile;
 use crate::error::IoContext;
 use crate::file::{StorageFile, lock_file, open_writable, sync_parent_directory, write_atomically};
 use crate::header::{FileHeader, HEADER_LENGTH};
+use crate::watched_file::WatchedFile;
 use crate::{DataDirectory, StoreError};
 
 /// The name of the share file in the data directory.
 pub const SHARE_FILE_NAME: &str = "shares";
-const SET_ASIDE_FILE_NAME: &str = "shares.unreadable";
-/// How long an unreadable share file is kept for diagnosis.
-pub const SET_ASIDE_RETENTION: Duration = Duration::from_secs(600);
+/// Bounds the memory of [`ShareStore::rewrite_file`].
+const REWRITE_BATCH_LENGTH: usize = 4096;
 /// The maximum length of a value in bytes.
 pub const MAX_VALUE_LENGTH: usize = 64 * 1024;
 
@@ -38,8 +41,7 @@ pub type RecordKey = [u8; 40];
 pub struct ShareStore {
     slot_file: SlotFile,
     path: PathBuf,
-    /// When the set-aside file is due for removal, if there is one.
-    set_aside_expiry: Option<SystemTime>,
+    has_set_aside_files: bool,
     _directory_lock: Arc<File>,
 }
 
@@ -65,46 +67,33 @@ pub enum WriteOperation<'a> {
 pub struct OpenReport {
     /// The number of intact records.
     pub record_count: usize,
-    /// The number of records that failed authentication and were erased. After a power loss this
+    /// The number of records that are unreadable or fail authentication. After a power loss this
     /// includes torn writes that were never acknowledged.
     pub damaged_record_count: usize,
-    /// Where the previous share file was moved, if it was unreadable.
-    pub set_aside_path: Option<PathBuf>,
 }
 
 impl ShareStore {
     /// Opens or creates the share file, and passes each key and its current value to `on_record`.
     ///
-    /// An unreadable file is set aside and replaced by an empty one. An intact file of another
-    /// node, cluster, sealing key or format version is refused and left unchanged.
+    /// This loads every readable record and erases nothing (D1). An intact file of another node,
+    /// cluster, sealing key or format version is refused.
     pub fn open(
         directory: &DataDirectory,
         mut on_record: impl FnMut(&RecordKey, &[u8]),
     ) -> Result<(Self, OpenReport), StoreError> {
         let path = directory.get_path().join(SHARE_FILE_NAME);
-        let set_aside_path = path.with_file_name(SET_ASIDE_FILE_NAME);
-        let mut report = OpenReport::default();
-        let mut slot_file = open_slot_file(directory, &path)?;
-        if let Some(damaged_count) = load_slot_file(&mut slot_file, &directory.header, &path)? {
-            report.damaged_record_count = damaged_count;
-        } else {
-            // The modification time starts the retention period.
-            open_writable(&path)?
-                .set_modified(SystemTime::now())
-                .and_then(|()| fs::rename(&path, &set_aside_path))
-                .add_context("set aside", &path)?;
-            report.set_aside_path = Some(set_aside_path.clone());
-            slot_file = open_slot_file(directory, &path)?;
+        if !path.try_exists().add_context("open", &path)? {
+            write_atomically(&path, &directory.header.encode())?;
         }
+        let mut slot_file = open_slot_file(directory, &path)?;
+        let damaged_record_count = load_slot_file(&mut slot_file, &directory.header, &path)?;
         // R7: an earlier process may have ended between a rename and the sync of the directory.
         sync_parent_directory(&path)?;
         slot_file.recover_records(&mut on_record).add_context("load", &path)?;
-        report.record_count = slot_file.index.len();
-        let set_aside_time = fs::metadata(set_aside_path).and_then(|metadata| metadata.modified());
-        let set_aside_expiry =
-            set_aside_time.ok().map(|time| time.min(SystemTime::now()) + SET_ASIDE_RETENTION);
+        let report = OpenReport { record_count: slot_file.index.len(), damaged_record_count };
+        let has_set_aside_files = !list_set_aside_files(directory.get_path())?.is_empty();
         let _directory_lock = Arc::clone(&directory.lock);
-        Ok((Self { slot_file, path, set_aside_expiry, _directory_lock }, report))
+        Ok((Self { slot_file, path, has_set_aside_files, _directory_lock }, report))
     }
 
     /// Applies `operations` durably with one `fdatasync`. The last operation on a key wins.
@@ -125,18 +114,63 @@ impl ShareStore {
         self.slot_file.write_batch(operations).add_context("write", &self.path)
     }
 
-    /// Makes all erasures durable (V5), and removes a set-aside file that is older than
-    /// [`SET_ASIDE_RETENTION`]. Does no I/O when nothing is pending.
+    /// Makes all erasures durable (V5). Does no I/O when none is pending.
     pub fn sync_erasures(&mut self) -> Result<(), StoreError> {
-        self.slot_file.sync_erasures().add_context("erase records in", &self.path)?;
-        if self.set_aside_expiry.is_some_and(|expiry| expiry <= SystemTime::now()) {
-            let path = self.path.with_file_name(SET_ASIDE_FILE_NAME);
-            if path.exists() {
+        self.slot_file.sync_erasures().add_context("erase records in", &self.path)
+    }
+
+    /// Returns whether damaged records or set-aside files await [`ShareStore::erase_damage`].
+    pub fn has_damage(&self) -> bool {
+        self.has_set_aside_files || !self.slot_file.quarantine.is_empty()
+    }
+
+    /// V5: erases the damaged records and the set-aside files, whose readable parts still reveal
+    /// old shares. Call it only when every key is recovered (D1).
+    ///
+    /// It keeps what is unreadable, and the intact records of keys that the store lacks.
+    pub fn erase_damage(&mut self) -> Result<DamageReport, StoreError> {
+        let mut report = self.slot_file.release_quarantine().add_context("read", &self.path)?;
+        self.sync_erasures()?;
+        let directory_path = self.path.parent().expect("the path was joined to a directory");
+        let mut has_kept_file = false;
+        for path in list_set_aside_files(directory_path)? {
+            let kept = self.slot_file.compare_set_aside_file(&path).add_context("read", &path)?;
+            if kept == DamageReport::default() {
                 fs::remove_file(&path).add_context("remove", &path)?;
+                sync_parent_directory(&path)?;
+            } else {
+                has_kept_file = true;
+                report.unreadable_block_count += kept.unreadable_block_count;
+                report.unloaded_record_count += kept.unloaded_record_count;
             }
-            sync_parent_directory(&path)?;
-            self.set_aside_expiry = None;
         }
+        self.has_set_aside_files = has_kept_file;
+        Ok(report)
+    }
+
+    /// D2: returns the path of the share file if another process has removed, replaced or modified
+    /// it. Every batch then fails until [`ShareStore::rewrite_file`] succeeds.
+    pub fn find_changed_file(&self) -> Option<&Path> {
+        self.slot_file.file.has_changed().then_some(&self.path)
+    }
+
+    /// Atomically replaces the share file by one that holds `records`. The file that the path
+    /// named is set aside.
+    pub fn rewrite_file<V: AsRef<[u8]>>(
+        &mut self,
+        directory: &DataDirectory,
+        records: impl Iterator<Item = (RecordKey, V)>,
+    ) -> Result<(), StoreError> {
+        let new_path = self.path.with_file_name(REWRITTEN_FILE_NAME);
+        self.has_set_aside_files = true;
+        set_file_aside(&new_path)?;
+        let (mut slot_file, file) = create_slot_file(directory, &new_path, records)
+            .inspect_err(|_| drop(fs::remove_file(&new_path)))?;
+        set_file_aside(&self.path)?;
+        fs::rename(&new_path, &self.path).add_context("replace", &self.path)?;
+        sync_parent_directory(&self.path)?;
+        slot_file.file = Box::new(WatchedFile::new(file, &self.path));
+        (self.slot_file, self._directory_lock) = (slot_file, Arc::clone(&directory.lock));
         Ok(())
     }
 
@@ -166,36 +200,48 @@ impl<'a> WriteOperation<'a> {
     }
 }
 
-/// Opens and locks the share file, creating it if it is absent.
+/// Opens and locks the share file.
 fn open_slot_file(directory: &DataDirectory, path: &Path) -> Result<SlotFile, StoreError> {
-    if !path.try_exists().add_context("open", path)? {
-        write_atomically(path, &directory.header.encode())?;
-    }
-    let file = lock_file(open_writable(path)?, path)?;
+    let file = WatchedFile::new(lock_file(open_writable(path)?, path)?, path);
     Ok(SlotFile::new(Box::new(file), directory.share_cipher.clone()))
 }
 
-/// Checks the header and loads the index. Returns the number of damaged records, or `None` if the
-/// file is unreadable: the device fails, or neither the header nor any record is intact.
+/// Durably writes a share file with `records`, and returns it with a duplicate of its descriptor.
+fn create_slot_file<V: AsRef<[u8]>>(
+    directory: &DataDirectory,
+    path: &Path,
+    records: impl Iterator<Item = (RecordKey, V)>,
+) -> Result<(SlotFile, File), StoreError> {
+    write_atomically(path, &directory.header.encode())?;
+    let file = lock_file(open_writable(path)?, path)?;
+    let duplicate = file.try_clone().add_context("open", path)?;
+    let mut slot_file = SlotFile::new(Box::new(file), directory.share_cipher.clone());
+    let mut records = records.peekable();
+    while records.peek().is_some() {
+        let batch: Vec<_> = records.by_ref().take(REWRITE_BATCH_LENGTH).collect();
+        let operations: Vec<_> = (batch.iter())
+            .map(|(key, value)| WriteOperation::Put { key: *key, value: value.as_ref() })
+            .collect();
+        slot_file.write_batch(&operations).add_context("write", path)?;
+    }
+    Ok((slot_file, duplicate))
+}
+
+/// Checks the header and loads the index. Returns the number of damaged records.
 fn load_slot_file(
     slot_file: &mut SlotFile,
     expected_header: &FileHeader,
     path: &Path,
-) -> Result<Option<usize>, StoreError> {
+) -> Result<usize, StoreError> {
     let header = read_header(&*slot_file.file);
     header.map(|header| header.check_matches(expected_header, path)).transpose()?;
-    let damaged_record_count = match slot_file.load_index() {
-        Err(error) if scanner::is_device_error(&error) => return Ok(None),
-        result => result.add_context("read", path)?,
-    };
-    if header.is_none() {
-        if slot_file.index.is_empty() {
-            return Ok(None);
-        }
+    let damaged_record_count = slot_file.load_index().add_context("read", path)?;
+    // D1: only an intact record, or the absence of damaged ones, shows whose file this is.
+    if header.is_none() && (!slot_file.index.is_empty() || damaged_record_count == 0) {
         // Records do not depend on the header, so a failed repair can wait for the next open.
         let _ = slot_file.file.write_bytes(0, &expected_header.encode());
     }
-    Ok(Some(damaged_record_count))
+    Ok(damaged_record_count)
 }
 
 fn read_header(file: &dyn StorageFile) -> Option<FileHeader> {

@@ -1,5 +1,6 @@
 //! A sequential reader of the share file that resynchronizes at the block after any damage.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 
@@ -14,8 +15,6 @@ use crate::file::StorageFile;
 /// Block 0 holds the file header.
 pub(crate) const FIRST_RECORD_BLOCK: u32 = 1;
 const READ_AHEAD_BLOCK_COUNT: u32 = 512;
-/// A scan fails when more reads of single blocks than this return `EIO`.
-const MAX_UNREADABLE_BLOCK_COUNT: u32 = 256;
 
 /// What a scan found in one extent.
 pub(crate) enum ExtentContent {
@@ -33,7 +32,7 @@ pub(crate) struct Scanner<'a> {
     remaining_blocks: Range<u32>,
     buffer: Vec<u8>,
     buffered_blocks: Range<u32>,
-    unreadable_block_count: u32,
+    unreadable_blocks: BTreeSet<u32>,
 }
 
 impl<'a> Scanner<'a> {
@@ -45,7 +44,7 @@ impl<'a> Scanner<'a> {
             remaining_blocks: blocks,
             buffer: Vec::new(),
             buffered_blocks: 0..0,
-            unreadable_block_count: 0,
+            unreadable_blocks: BTreeSet::new(),
         }
     }
 
@@ -59,6 +58,11 @@ impl<'a> Scanner<'a> {
     /// Returns the block at which the next extent starts.
     pub(super) fn get_position(&self) -> u32 {
         self.remaining_blocks.start
+    }
+
+    /// Counts the blocks of `extent` that the device failed to read in this scan.
+    pub(super) fn count_unreadable_blocks(&self, extent: Extent) -> usize {
+        self.unreadable_blocks.range(extent.get_blocks()).count()
     }
 
     pub(crate) fn read_next_extent(&mut self) -> io::Result<Option<(Extent, ExtentContent)>> {
@@ -108,30 +112,31 @@ impl<'a> Scanner<'a> {
             result => return result,
         }
         for (block, bytes) in blocks.zip(self.buffer.chunks_mut(BLOCK_SIZE)) {
-            if let Err(error) = self.file.read_bytes(get_block_offset(block), bytes) {
-                self.unreadable_block_count += 1;
-                if !is_device_error(&error)
-                    || self.unreadable_block_count > MAX_UNREADABLE_BLOCK_COUNT
-                {
-                    return Err(error);
+            match self.file.read_bytes(get_block_offset(block), bytes) {
+                Err(error) if is_device_error(&error) => {
+                    self.unreadable_blocks.insert(block);
+                    bytes.fill(0xff);
                 }
-                bytes.fill(0xff);
+                result => result?,
             }
         }
         Ok(())
     }
 }
 
-/// Returns whether `error` is `EIO`, which is how a bad sector reads.
-pub(super) fn is_device_error(error: &io::Error) -> bool {
-    Errno::from_io_error(error) == Some(Errno::IO)
+/// Returns whether `error` is how a bad sector, or a block with a wrong checksum, reads.
+fn is_device_error(error: &io::Error) -> bool {
+    matches!(
+        Errno::from_io_error(error),
+        Some(Errno::IO | Errno::BADMSG | Errno::ILSEQ | Errno::NODATA)
+    )
 }
 
 /// Counts damaged records in a scan: each run of damaged blocks, split at record headers.
 #[derive(Default)]
 pub(crate) struct DamageCounter {
     pub(crate) record_count: usize,
-    is_previous_block_damaged: bool,
+    pub(super) is_previous_block_damaged: bool,
 }
 
 impl DamageCounter {

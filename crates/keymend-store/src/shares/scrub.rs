@@ -31,7 +31,7 @@ impl SlotFile {
         let mut scanner = Scanner::new(&*self.file, &self.cipher, first_block..end_block);
         while let Some((extent, content)) = scanner.read_next_extent()? {
             if let ExtentContent::Record(header, _) = &content
-                && (self.is_current_record(header, extent) || self.tombstones.contains(&extent))
+                && (self.is_current_record(header, extent) || self.tombstones.contains_key(&extent))
             {
                 continue;
             }

@@ -31,8 +31,13 @@ pub(super) struct SlotFile {
     pub(super) free_space: FreeSpace,
     pub(super) block_count: u32,
     pub(super) next_sequence: u64,
-    /// Tombstones that must outlive the pending erasures, or a crash could restore a deleted value.
-    pub(super) tombstones: Vec<Extent>,
+    /// Tombstones that must outlive the pending erasures and the quarantine, or a deleted value
+    /// could return.
+    pub(super) tombstones: BTreeMap<Extent, RecordKey>,
+    /// D1: the extents that were damaged at the start. They are neither free nor written.
+    pub(super) quarantine: Vec<Extent>,
+    /// Whether a quarantined record may have a sequence number of at least `next_sequence`.
+    pub(super) has_unknown_sequences: bool,
     pub(super) scrub_position: u32,
     /// Free extents that are not yet durably zero.
     pending_erasures: Vec<Extent>,
@@ -50,7 +55,9 @@ impl SlotFile {
             free_space: FreeSpace::default(),
             block_count: FIRST_RECORD_BLOCK,
             next_sequence: 0,
-            tombstones: Vec::new(),
+            tombstones: BTreeMap::new(),
+            quarantine: Vec::new(),
+            has_unknown_sequences: false,
             scrub_position: FIRST_RECORD_BLOCK,
             pending_erasures: Vec::new(),
             are_erasures_written: true,
@@ -76,10 +83,14 @@ impl SlotFile {
     }
 
     pub(super) fn sync_erasures(&mut self) -> io::Result<()> {
-        while !self.pending_erasures.is_empty() || !self.tombstones.is_empty() {
+        while !self.pending_erasures.is_empty() || self.has_obsolete_tombstones() {
             self.write_batch(&[])?;
         }
         Ok(())
+    }
+
+    fn has_obsolete_tombstones(&self) -> bool {
+        self.quarantine.is_empty() && !self.tombstones.is_empty()
     }
 
     /// Frees `extent` and schedules its erasure.
@@ -101,7 +112,11 @@ impl SlotFile {
         new_records: &mut Vec<(RecordHeader, Extent)>,
     ) -> io::Result<()> {
         let mut values: BTreeMap<_, _> = operations.iter().map(WriteOperation::get_entry).collect();
-        values.retain(|key, value| value.is_some() || self.index.contains_key(*key));
+        let may_have_value = |key| self.index.contains_key(key) || !self.quarantine.is_empty();
+        values.retain(|key, value| value.is_some() || may_have_value(*key));
+        if !values.is_empty() {
+            self.skip_unknown_sequences()?;
+        }
         let mut records = Vec::with_capacity(values.len());
         for (key, value) in values {
             records.push((
@@ -135,12 +150,14 @@ impl SlotFile {
     /// Updates the index after a successful sync, which also made the pending erasures durable.
     fn commit_records(&mut self, new_records: Vec<(RecordHeader, Extent)>) {
         self.pending_erasures.clear();
-        for extent in mem::take(&mut self.tombstones) {
-            self.discard_extent(extent);
+        if self.has_obsolete_tombstones() {
+            mem::take(&mut self.tombstones)
+                .into_keys()
+                .for_each(|extent| self.discard_extent(extent));
         }
         for (header, extent) in new_records {
             let previous_entry = if header.is_tombstone() {
-                self.tombstones.push(extent);
+                self.tombstones.insert(extent, header.key);
                 self.index.remove(&header.key)
             } else {
                 self.index.insert(header.key, IndexEntry { extent, sequence: header.sequence })
@@ -178,7 +195,7 @@ impl SlotFile {
 
     /// Appends free space. Written zeros, unlike `fallocate`, leave no extent conversion for later
     /// syncs to record in the file's metadata.
-    fn grow_file(&mut self) -> io::Result<()> {
+    pub(super) fn grow_file(&mut self) -> io::Result<()> {
         let growth = (self.block_count / 4).clamp(MIN_GROWTH_BLOCK_COUNT, MAX_GROWTH_BLOCK_COUNT);
         let extent = Extent { first_block: self.block_count, block_count: growth };
         self.write_zeros(extent)?;

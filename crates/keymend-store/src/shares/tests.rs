@@ -1,6 +1,6 @@
 //! Crashes, torn writes, full disks and corruption, on a simulated file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -8,7 +8,7 @@ use zeroize::Zeroizing;
 
 use super::extent::{BLOCK_SIZE, get_block_offset};
 use super::slot_file::SlotFile;
-use super::{RecordKey, WriteOperation};
+use super::{DamageReport, RecordKey, WriteOperation};
 use crate::cipher::Cipher;
 use crate::faulty_file::FaultyFile;
 use crate::file::StorageFile;
@@ -25,7 +25,20 @@ fn try_open_store(file: &FaultyFile) -> std::io::Result<(SlotFile, Values, usize
     store.recover_records(&mut |key, value| {
         assert!(values.insert(*key, value.to_vec()).is_none())
     })?;
+    // A node does this too, and ignores a disk that refuses writes.
+    let _ = store.sync_erasures();
     Ok((store, values, damaged_count))
+}
+
+/// Erases what a node erases after its recovery.
+fn erase_damage(store: &mut SlotFile) -> DamageReport {
+    let report = store.release_quarantine().unwrap();
+    store.sync_erasures().unwrap();
+    report
+}
+
+fn list_record_sectors(store: &SlotFile, key_byte: u8) -> BTreeSet<usize> {
+    store.index[&[key_byte; 40]].extent.get_blocks().map(|block| block as usize).collect()
 }
 
 fn open_store(file: &FaultyFile) -> (SlotFile, Values, usize) {
@@ -160,8 +173,9 @@ fn power_loss_at_every_operation_keeps_old_or_new_values() {
     run_fault_positions(1 << 30, true, |file, acknowledged, failed_batches, context| {
         for _ in 0..16 {
             let file = file.simulate_power_loss(&mut rng);
-            let (store, values, _) = open_store(&file);
+            let (mut store, values, _) = open_store(&file);
             assert_atomic(&values, acknowledged, failed_batches, context);
+            erase_damage(&mut store);
             assert_erased(&file, &store);
         }
         false
@@ -221,7 +235,7 @@ fn open_ignores_a_cached_record_that_a_failed_sync_discarded() {
     assert_eq!(open_store(&FaultyFile::from_bytes(durable_bytes)).1, expected);
 }
 
-/// V5: the remains of a damaged record are erased too.
+/// D1, V5: the remains of a damaged record are erased, but only after the recovery.
 #[test]
 fn corruption_at_every_offset_loses_only_its_record() {
     let (file, store, values) = create_populated_store();
@@ -237,8 +251,12 @@ fn corruption_at_every_offset_loses_only_its_record() {
         damaged_bytes[offset] ^= 1 << (offset % 8);
 
         let file = FaultyFile::from_bytes(damaged_bytes.clone());
-        let (store, actual, damaged_count) = open_store(&file);
+        let (mut store, actual, damaged_count) = open_store(&file);
         assert_eq!((&actual, damaged_count), (&expected, 1), "offset {offset}");
+        scrub_file(&mut store, 4096);
+        store.sync_erasures().unwrap();
+        assert!(file.lock_state().durable_bytes == damaged_bytes, "offset {offset}");
+        erase_damage(&mut store);
         assert_erased(&file, &store);
 
         let file = FaultyFile::from_bytes(bytes.clone());
@@ -282,13 +300,67 @@ fn bad_sector_loses_only_its_record() {
     assert_eq!((actual, damaged_count), (expected, 1));
 }
 
+/// D1
 #[test]
-fn failing_device_is_an_error_that_erases_nothing() {
-    let bytes = vec![1; 1000 * BLOCK_SIZE];
-    let file = FaultyFile::from_bytes(bytes.clone());
-    file.lock_state().bad_sectors = (0..1000).collect();
-    assert!(try_open_store(&file).is_err_and(|error| super::scanner::is_device_error(&error)));
-    assert!(file.lock_state().cached_bytes == bytes);
+fn any_number_of_read_errors_hides_only_the_affected_records_until_they_end() {
+    let file = FaultyFile::default();
+    let (mut store, mut expected, _) = open_store(&file);
+    let batch = (0..=255).map(|index| ([index; 40], Some(vec![index; 1400]))).collect();
+    write_batch(&mut store, &batch).unwrap();
+    apply_batch(&mut expected, &batch);
+    file.lock_state().bad_sectors = (100..500).collect();
+    let is_readable = |key_byte: &u8| {
+        list_record_sectors(&store, *key_byte).is_disjoint(&file.lock_state().bad_sectors)
+    };
+    let readable_count = (0..=255).filter(is_readable).count();
+
+    let (mut store, values, _) = open_store(&file);
+    assert_eq!(values.len(), readable_count);
+    let batch = values.into_iter().map(|(key, value)| (key, Some(value))).collect();
+    write_batch(&mut store, &batch).unwrap();
+    scrub_file(&mut store, 4096);
+    assert_eq!(erase_damage(&mut store).unreadable_block_count, 400);
+    file.lock_state().bad_sectors.clear();
+    assert_eq!(erase_damage(&mut store).unloaded_record_count, 256 - readable_count);
+    assert!(open_store(&file).1 == expected);
+}
+
+/// V5: each start reads none of the earlier records, so it cannot know their sequence numbers.
+#[test]
+fn record_that_becomes_readable_again_undoes_no_later_write() {
+    for last_value in [Some(vec![8; 700]), None] {
+        let (file, mut store, mut expected) = create_populated_store();
+        for value in [Some(vec![6; 700]), Some(vec![7; 700]), last_value] {
+            let hidden_keys = store.index.keys().map(|key| key[0]);
+            let sectors: Vec<_> =
+                hidden_keys.flat_map(|key_byte| list_record_sectors(&store, key_byte)).collect();
+            file.lock_state().bad_sectors.extend(sectors);
+            store = open_store(&file).0;
+            assert!(store.index.is_empty());
+            let batch = vec![([3; 40], value)];
+            write_batch(&mut store, &batch).unwrap();
+            store.sync_erasures().unwrap();
+            apply_batch(&mut expected, &batch);
+        }
+        file.lock_state().bad_sectors.clear();
+        let (store, values, _) = open_store(&file);
+        assert!(values == expected);
+        assert_erased(&file, &store);
+    }
+}
+
+/// V5
+#[test]
+fn replaced_record_is_erased_when_it_becomes_readable_again() {
+    let (file, store, _) = create_populated_store();
+    file.lock_state().bad_sectors =
+        &list_record_sectors(&store, 1) | &list_record_sectors(&store, 2);
+    let mut store = open_store(&file).0;
+    write_batch(&mut store, &vec![([1; 40], Some(vec![7; 928])), ([2; 40], None)]).unwrap();
+    erase_damage(&mut store);
+    file.lock_state().bad_sectors.clear();
+    assert_eq!(erase_damage(&mut store), DamageReport::default());
+    assert_erased(&file, &store);
 }
 
 /// V5: the scrub repeats an erasure that the device lost.

@@ -1,0 +1,102 @@
+//! The files that a restart needs, and the copy in memory from which they are written again.
+
+use std::collections::{BTreeMap, HashMap};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use keymend_protocol::KeyId;
+use keymend_protocol::cluster::SignedChange;
+use keymend_protocol::key::KeyEntry;
+use keymend_store::{DataDirectory, ShareStore, StoreError, WriteOperation};
+
+use super::ClusterStore;
+
+/// The content of the data directory, without the audit log.
+pub(crate) struct StoredData {
+    directory: DataDirectory,
+    pub(super) store: ShareStore,
+    cluster_store: ClusterStore,
+    /// The durable entries. They share their records and shares with the node.
+    entries: BTreeMap<KeyId, Arc<KeyEntry>>,
+    changes: Vec<SignedChange>,
+}
+
+impl StoredData {
+    /// `entries` and `changes` are what was loaded from `store` and `cluster_store`.
+    pub fn new(
+        directory: DataDirectory,
+        store: ShareStore,
+        entries: &[(KeyId, KeyEntry)],
+        cluster_store: ClusterStore,
+        changes: Vec<SignedChange>,
+    ) -> Self {
+        let entries = entries.iter().map(|(key_id, entry)| (*key_id, Arc::new(entry.clone())));
+        Self { directory, store, cluster_store, entries: entries.collect(), changes }
+    }
+
+    /// Durably replaces the cluster state.
+    pub(super) fn write_changes(&mut self, changes: &[SignedChange]) -> Result<(), StoreError> {
+        self.cluster_store.write_state(&self.directory, changes)?;
+        self.changes = changes.to_vec();
+        Ok(())
+    }
+
+    /// Durably replaces or deletes `entries`.
+    pub(super) fn write_entries(
+        &mut self,
+        entries: HashMap<KeyId, Option<Arc<KeyEntry>>>,
+    ) -> Result<(), StoreError> {
+        let values: Vec<_> = entries
+            .iter()
+            .map(|(key_id, entry)| (key_id.0, entry.as_deref().map(KeyEntry::encode)))
+            .collect();
+        let operations: Vec<_> = values
+            .iter()
+            .map(|(key, value)| match value {
+                Some(value) => {
+                    #[cfg(feature = "plaintext-tap")]
+                    crate::tap::record_stored_value(key, value);
+                    WriteOperation::Put { key: *key, value }
+                }
+                None => WriteOperation::Delete { key: *key },
+            })
+            .collect();
+        self.store.write_batch(&operations)?;
+        for (key_id, entry) in entries {
+            match entry {
+                Some(entry) => self.entries.insert(key_id, entry),
+                None => self.entries.remove(&key_id),
+            };
+        }
+        Ok(())
+    }
+
+    /// Writes the records of `key_ids` again from memory.
+    pub(super) fn rewrite_entries(&mut self, key_ids: &[KeyId]) -> Result<(), StoreError> {
+        // D1: a record that is unreadable for the moment is better than an invalid share.
+        let is_valid = |entry: &&Arc<KeyEntry>| KeyEntry::decode(&entry.encode()).is_ok();
+        let entries = key_ids.iter().filter_map(|key_id| {
+            Some((*key_id, Some(Arc::clone(self.entries.get(key_id).filter(is_valid)?))))
+        });
+        self.write_entries(entries.collect())
+    }
+
+    /// D2: returns a file that another process has removed, replaced or modified, if there is one.
+    pub(super) fn find_changed_file(&self) -> Option<PathBuf> {
+        (self.directory.find_changed_file())
+            .or_else(|| self.store.find_changed_file().map(PathBuf::from))
+    }
+
+    /// D2: writes the changed files again from memory.
+    pub(super) fn restore_files(&mut self) -> Result<(), StoreError> {
+        if self.directory.find_changed_file().is_some() {
+            self.directory.restore_identity()?;
+            self.cluster_store.rewrite_state(&self.directory, &self.changes)?;
+        }
+        if self.store.find_changed_file().is_some() {
+            let records = self.entries.iter().map(|(key_id, entry)| (key_id.0, entry.encode()));
+            self.store.rewrite_file(&self.directory, records)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,175 @@
+//! D1 and D2 on real nodes: damaged records, and files that change under a running node.
+#![allow(clippy::unwrap_used, reason = "test helpers fail by panicking")]
+
+mod support;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use keymend_protocol::cluster::{MoveRate, Record};
+use keymend_store::SHARE_FILE_NAME;
+use keymend_store::inspect::DirectoryReader;
+use support::{NODE_IDS, TestCluster, wait_until};
+
+const KEY_COUNT: usize = 6;
+/// The first byte of a record's ciphertext.
+const CIPHERTEXT_OFFSET: usize = 80;
+
+fn get_share_path(cluster: &TestCluster, node_id: u32) -> PathBuf {
+    cluster.configs[&node_id].data_directory.join(SHARE_FILE_NAME)
+}
+
+/// Flips one bit of the record at each of `offsets`. A second call repairs the records.
+fn flip_records(path: &Path, offsets: &[usize]) {
+    let mut bytes = fs::read(path).unwrap();
+    offsets.iter().for_each(|offset| bytes[offset + CIPHERTEXT_OFFSET] ^= 1);
+    fs::write(path, bytes).unwrap();
+}
+
+fn damage_all_records(path: &Path) -> Vec<usize> {
+    let bytes = fs::read(path).unwrap();
+    let offsets = (0..bytes.len()).step_by(512);
+    let offsets: Vec<_> = offsets.filter(|offset| bytes[*offset..].starts_with(b"kmsr")).collect();
+    assert_eq!(offsets.len(), KEY_COUNT);
+    flip_records(path, &offsets);
+    offsets
+}
+
+fn count_damaged_values(cluster: &TestCluster, node_id: u32) -> usize {
+    let config = &cluster.configs[&node_id];
+    let reader = DirectoryReader::open(&config.data_directory, &config.load_sealing_key().unwrap());
+    let values = reader.unwrap().unseal_all_values().unwrap();
+    values.iter().filter(|value| !value.is_authentic).count()
+}
+
+fn stop_all_nodes(cluster: &mut TestCluster) {
+    NODE_IDS.into_iter().for_each(|node_id| drop(cluster.remove_node(node_id)));
+}
+
+/// D1: with 2 disks lost, the third holder's records fail to read at one start only.
+#[tokio::test]
+async fn damaged_records_of_unrecoverable_keys_are_kept_and_return() {
+    let mut cluster = TestCluster::start().await;
+    let key_ids = cluster.create_keys(KEY_COUNT).await;
+    stop_all_nodes(&mut cluster);
+    for node_id in [1, 2] {
+        fs::remove_file(get_share_path(&cluster, node_id)).unwrap();
+    }
+    let offsets = damage_all_records(&get_share_path(&cluster, 3));
+    NODE_IDS.into_iter().for_each(|node_id| cluster.start_node(node_id));
+    cluster.wait_for_status(3, |status| status.recovery.unrecoverable == KEY_COUNT).await;
+    // The storage thread asks for the state of the recovery once a second.
+    let uptime_ms = cluster.get_handle(3).get_status().await.unwrap().recovery.uptime_ms;
+    cluster.wait_for_status(3, |status| status.recovery.uptime_ms > uptime_ms + 4000).await;
+    drop(cluster.remove_node(3));
+    assert_eq!(count_damaged_values(&cluster, 3), KEY_COUNT);
+
+    flip_records(&get_share_path(&cluster, 3), &offsets);
+    cluster.start_node(3);
+    for node_id in NODE_IDS {
+        cluster.wait_for_status(node_id, |status| status.keys.held == KEY_COUNT).await;
+    }
+    cluster.sign_with_keys(1, &key_ids).await.unwrap();
+}
+
+/// V5
+#[tokio::test]
+async fn damaged_records_are_erased_after_the_recovery() {
+    let mut cluster = TestCluster::start().await;
+    cluster.create_keys(KEY_COUNT).await;
+    drop(cluster.remove_node(3));
+    damage_all_records(&get_share_path(&cluster, 3));
+    cluster.start_node(3);
+    wait_until("no damaged record remains", async || count_damaged_values(&cluster, 3) == 0).await;
+    assert_eq!(cluster.get_handle(3).get_status().await.unwrap().keys.held, KEY_COUNT);
+}
+
+/// Applies `change_directory` to the data directory of every running node, and checks that a
+/// restart keeps everything that was acknowledged before and, if `is_writing`, after that.
+async fn check_restoration(is_writing: bool, change_directory: impl Fn(&Path)) {
+    let mut cluster = TestCluster::new();
+    for (node_id, config) in &mut cluster.configs {
+        config.scrub_interval_s = None;
+        config.audit.directory = Some(cluster.directory.path().join(format!("audit-{node_id}")));
+    }
+    cluster.start_all().await;
+    let mut key_ids = cluster.create_keys(KEY_COUNT).await;
+    let record = Record::MoveRate(MoveRate { sequence: 1, keys_per_second: 7 });
+    let change = cluster.sign_records(vec![record]);
+    for node_id in NODE_IDS {
+        cluster.get_handle(node_id).submit_changes(vec![change.clone()]).await.unwrap();
+    }
+    cluster.configs.values().for_each(|config| change_directory(&config.data_directory));
+    if is_writing {
+        key_ids.extend(cluster.create_keys(1).await);
+    }
+    for node_id in NODE_IDS {
+        cluster.wait_for_status(node_id, |status| status.alarm_count > 0).await;
+    }
+    stop_all_nodes(&mut cluster);
+
+    cluster.start_node(1);
+    let handle = cluster.get_handle(1);
+    assert_eq!(handle.get_status().await.unwrap().keys.held, key_ids.len());
+    assert!(handle.get_cluster_changes().await.unwrap().contains(&change));
+    drop(cluster.remove_node(1));
+    cluster.start_all().await;
+    cluster.sign_with_keys(1, &key_ids).await.unwrap();
+}
+
+/// D2
+#[tokio::test]
+async fn removed_share_file_is_written_again() {
+    check_restoration(true, |path| fs::remove_file(path.join(SHARE_FILE_NAME)).unwrap()).await;
+}
+
+/// D2
+#[tokio::test]
+async fn overwritten_share_file_of_an_idle_node_is_written_again() {
+    check_restoration(false, |path| fs::write(path.join(SHARE_FILE_NAME), "text").unwrap()).await;
+}
+
+/// D2
+#[tokio::test]
+async fn removed_directory_is_written_again() {
+    check_restoration(true, |path| {
+        // The rename makes the removal atomic for the node.
+        fs::rename(path, path.with_extension("old")).unwrap();
+        fs::remove_dir_all(path.with_extension("old")).unwrap();
+    })
+    .await;
+}
+
+/// D2
+#[tokio::test]
+async fn truncated_identity_is_written_again() {
+    check_restoration(false, |path| fs::write(path.join("identity"), "").unwrap()).await;
+}
+
+/// D2
+#[tokio::test]
+async fn removed_cluster_state_is_written_again() {
+    check_restoration(false, |path| fs::remove_file(path.join("cluster-state-recent")).unwrap())
+        .await;
+}
+
+/// D2: a directory that was initialized for a replacement is not overwritten.
+#[tokio::test]
+async fn nothing_is_acknowledged_in_the_directory_of_another_incarnation() {
+    let cluster = TestCluster::start().await;
+    let mut other_config = cluster.configs[&1].clone();
+    other_config.data_directory.set_extension("other");
+    keymend_node::initialize_node(&other_config).unwrap();
+    let other_identity = fs::read(other_config.data_directory.join("identity")).unwrap();
+    let path = cluster.configs[&1].data_directory.join("identity");
+    fs::rename(other_config.data_directory.join("identity"), &path).unwrap();
+
+    let record = Record::MoveRate(MoveRate { sequence: 1, keys_per_second: 7 });
+    cluster
+        .get_handle(1)
+        .submit_changes(vec![cluster.sign_records(vec![record])])
+        .await
+        .unwrap_err();
+    assert_eq!(fs::read(path).unwrap(), other_identity);
+    cluster.wait_for_status(1, |status| status.alarm_count == 1).await;
+}
