@@ -202,6 +202,10 @@ impl Node {
         {
             return self.fail_helper_set(target, BlockReason::HelperRefused(helper));
         }
+        // Helpers keep no session, so this can be a late answer to a request that needed no record.
+        if repair.order.certified.is_none() && first.certified.is_none() {
+            return self.fail_helper_set(target, BlockReason::HelperRefused(members[0]));
+        }
         if let Some(timer) = repair.timer.take() {
             self.cancel_timer(timer);
         }

@@ -1,6 +1,7 @@
 //! The promises of `docs/guarantees.md`, as checks on what disks, frames and clients show.
 //!
-//! The checks use no internal state of a node, and never trust what a Byzantine node does.
+//! Apart from its invariants, the checks use no internal state of a node. They
+//! never trust what a Byzantine node does.
 
 mod client;
 mod durability;
@@ -23,7 +24,7 @@ use crate::{Cluster, Coverage, MachineId, RareState};
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{rule}: {description}")]
 pub struct Violation {
-    /// Its identifier in `docs/guarantees.md`, or `panic` or `determinism`.
+    /// Its identifier in `docs/guarantees.md`, or `invariant`, `panic` or `determinism`.
     pub rule: &'static str,
     /// What happened.
     pub description: String,
@@ -86,6 +87,11 @@ impl Checker {
         changes: &mut Vec<StateChange>,
     ) -> CheckResult {
         let node_id = cluster.get_machine_node_id(machine_id);
+        if matches!(observation, Observation::InputHandled)
+            && let Err(error) = cluster.check_invariants(machine_id)
+        {
+            require!(false, "invariant", "node_id {node_id}: {error}");
+        }
         match observation {
             Observation::EntryStored { key_id, old, new } => {
                 let key = self.keys.entry(*key_id).or_default();
@@ -130,8 +136,8 @@ impl Checker {
             AuditEvent::Erased { .. } => self.coverage.mark(RareState::KeyMovedAway),
             AuditEvent::Alarm { alarm } => {
                 let (state, suspects) = match alarm {
-                    Alarm::CommitmentCheckFailed { .. } => {
-                        (RareState::CommitmentCheckFailed, NodeSet::ALL)
+                    Alarm::CommitmentCheckFailed { suspects, .. } => {
+                        (RareState::CommitmentCheckFailed, suspects.iter().copied().collect())
                     }
                     Alarm::InvalidDealing { dealers, .. } => {
                         (RareState::InvalidDealingRejected, dealers.iter().copied().collect())

@@ -28,6 +28,7 @@ impl Simulation {
             Activity::Create => self.send_creation(),
             Activity::Refresh => self.send_refresh(),
             Activity::RepeatRequest => self.repeat_request(),
+            Activity::Burst => self.send_burst(),
             Activity::Crash => self.stop_node(node_id, duration),
             Activity::RestartCluster => self.restart_cluster(),
             Activity::Pause => self.pause_node(node_id, duration),

@@ -5,6 +5,7 @@ mod disk_loss;
 mod fault;
 mod interceptor;
 mod layout;
+mod limits;
 mod phase;
 mod profile;
 mod trace;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keymend_protocol::KeyId;
+use keymend_protocol::{KeyId, Limits};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -27,13 +27,21 @@ impl Simulation {
     }
 
     fn create_initial_keys(&mut self) -> CheckResult {
+        // A full queue may refuse a creation, so with tiny limits they run one at a time.
         let key_count = self.profile.initial_key_count;
-        (0..key_count).for_each(|_| self.send_creation());
-        self.wait_until(RESUMPTION_TIMEOUT, |simulation| {
-            let confirmed_count = simulation.list_confirmed_keys().len();
-            require!(confirmed_count == key_count, "P6", "a creation failed without a fault");
-            Ok(())
-        })
+        let is_concurrent = self.profile.options.limits == Limits::default();
+        for sent_count in 1..=key_count {
+            self.send_creation();
+            if is_concurrent && sent_count < key_count {
+                continue;
+            }
+            self.wait_until(RESUMPTION_TIMEOUT, |simulation| {
+                let confirmed_count = simulation.list_confirmed_keys().len();
+                require!(confirmed_count == sent_count, "P6", "a creation failed without a fault");
+                Ok(())
+            })?;
+        }
+        Ok(())
     }
 
     fn run_faults(&mut self) -> CheckResult {
@@ -94,7 +102,9 @@ impl Simulation {
         }
         self.schedule(RESUMPTION_TIMEOUT, Self::replace_dead_nodes);
         let needs_cleanup = self.profile.needs_cleanup;
-        self.wait_until(CONVERGENCE_TIMEOUT, |simulation| {
+        // A frame that is still delayed is a fault that has not ended: it can open a session.
+        let timeout = self.cluster.get_remaining_frame_delay() + CONVERGENCE_TIMEOUT;
+        self.wait_until(timeout, |simulation| {
             simulation.retire_layouts();
             simulation.checker.check_convergence(&simulation.cluster, needs_cleanup)
         })?;

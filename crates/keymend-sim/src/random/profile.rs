@@ -6,6 +6,7 @@ use keymend_crypto::{Scheme, USES_STAND_IN_ARITHMETIC};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
+use super::limits::draw_limits;
 use crate::{ClusterOptions, FrameFaults};
 
 /// Something that the generator can start.
@@ -16,6 +17,7 @@ pub(super) enum Activity {
     Create,
     Refresh,
     RepeatRequest,
+    Burst,
     Crash,
     RestartCluster,
     Pause,
@@ -69,7 +71,18 @@ impl Profile {
                 (Duration::from_secs(40), Duration::from_secs(200));
             profile.activity_count = profile.activity_count.min(15);
         }
+        if rng.random_bool(0.5) {
+            profile.reduce_limits(rng);
+        }
         profile
+    }
+
+    /// Makes some limits tiny, and adds the keys and the requests that exceed them.
+    fn reduce_limits(&mut self, rng: &mut impl Rng) {
+        let probability = choose(rng, &[0.1, 0.3, 1.0]);
+        self.options.limits = draw_limits(rng, probability);
+        self.initial_key_count = choose(rng, &[1, 2, 3, 6]);
+        self.weights.push((Activity::Burst, choose(rng, &[0, 1, 3])));
     }
 
     fn generate_mixed(rng: &mut impl Rng) -> Self {

@@ -5,13 +5,13 @@ use keymend_protocol::{KeyId, RequestHandle};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use super::profile::choose;
+use super::profile::{Activity, choose};
 use super::{Simulation, note};
 use crate::create_sign_arguments;
 use crate::node_set::NodeSet;
 
 /// Keeps a seed cheap.
-const MAX_KEY_COUNT: usize = 5;
+const MAX_KEY_COUNT: usize = 8;
 
 impl Simulation {
     pub(super) fn list_confirmed_keys(&self) -> Vec<KeyId> {
@@ -38,6 +38,16 @@ impl Simulation {
         for _ in 0..choose(&mut self.rng, &[1, 1, 2]) {
             let request = self.cluster.create_request(Operation::RefreshKey(key_id));
             self.send_dealing(request);
+        }
+    }
+
+    /// Sends many requests at once, so that queues fill.
+    pub(super) fn send_burst(&mut self) {
+        for _ in 0..self.rng.random_range(3..12) {
+            use Activity::*;
+            let activity =
+                choose(&mut self.rng, &[Sign, Sign, Sign, Read, Create, Refresh, RepeatRequest]);
+            self.start_activity(activity);
         }
     }
 

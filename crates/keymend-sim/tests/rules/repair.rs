@@ -131,6 +131,18 @@ fn seed_mismatch_is_a_retry_without_an_alarm() {
     assert!(cluster.list_alarms(requester).is_empty());
 }
 
+/// R5: a late answer to an earlier request, which did not ask for the record, looks like this.
+#[test]
+fn answer_without_the_record_is_a_retry_without_an_alarm() {
+    let (mut cluster, _, key_id, [requester, helpers @ ..]) = start_with_key(5);
+    let expected = list_shares(&cluster, requester, key_id);
+    edit_contributions(&mut cluster, helpers.into(), |contribution| contribution.certified = None);
+    cluster.replace_node(requester);
+    cluster.wait_until_ready();
+    assert_eq!(list_shares(&cluster, requester, key_id), expected);
+    assert_eq!(cluster.list_alarms(requester), [] as [&Alarm; 0]);
+}
+
 /// R5
 #[test]
 fn wrong_contribution_is_routed_around_and_its_helper_is_named() {
