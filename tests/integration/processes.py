@@ -62,18 +62,6 @@ class Cluster(LocalCluster):
         finally:
             cluster.run_command("down", "--delete")
 
-    def get_environment(self):
-        return {"KEYMEND_CLUSTER": str(self.directory / "cluster.json")}
-
-    def run_keymend(self, *arguments):
-        """Return the last JSON result of a command."""
-        output = run_program(BINARY, "--json", *arguments, environment=self.get_environment())
-        return json.loads(output.splitlines()[-1])
-
-    def approve_change(self, *arguments):
-        approvals = [f"--operator-key={self.directory}/operator-{number}.key" for number in (1, 2)]
-        self.run_keymend(*arguments, *approvals)
-
     def run_example(self, name, *arguments):
         command = sys.executable, EXAMPLES_DIRECTORY / name, *arguments
         return run_program(*command, environment=self.get_environment())

@@ -10,7 +10,9 @@ use keymend_protocol::api::{
     SignArguments, SignatureOutput,
 };
 use keymend_protocol::cluster::{Holders, LayoutId};
-use keymend_protocol::key::{Certificate, CertifiedRecord, KeyDescriptor, KeyRecord};
+use keymend_protocol::key::{
+    Certificate, CertifiedRecord, EffectiveStatus, KeyDescriptor, KeyDetails, KeyRecord,
+};
 use keymend_protocol::{KeyId, Namespace, RecordDigest, Seed};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -69,6 +71,10 @@ impl DescriptorBody {
 pub struct KeyBody {
     /// The key.
     pub key_id: KeyId,
+    /// Whether the key can sign. Issue deposit addresses only while it is `enabled`.
+    #[serde(default)]
+    #[schema(required)]
+    pub status: EffectiveStatus,
     /// The key after derivation and tweak, as verifiers take it: 33 bytes for ECDSA, otherwise 32.
     pub public_key: Hex,
     /// The BIP-32 extended public key at the derivation path. Absent for `ed25519`.
@@ -95,7 +101,7 @@ pub struct KeyBody {
 
 impl KeyBody {
     /// Describes `key`, with the public key at `path` and `tweak`.
-    pub fn new(key: &CertifiedRecord, path: &[u32], tweak: &Tweak) -> Result<Self, RequestError> {
+    pub fn new(key: &KeyDetails, path: &[u32], tweak: &Tweak) -> Result<Self, RequestError> {
         let KeyRecord { key_id, descriptor, layout, number, origin, holders, commitments } =
             &*key.record;
         let public_key = derive_public_key(descriptor, path, tweak)?;
@@ -103,6 +109,7 @@ impl KeyBody {
             .then(|| export_xpub(&descriptor.public_key, &descriptor.chain_code, path));
         Ok(Self {
             key_id: *key_id,
+            status: key.status,
             public_key,
             xpub: xpub.transpose().map_err(|error| reject(error.to_string()))?,
             descriptor: DescriptorBody::new(descriptor),
@@ -116,7 +123,7 @@ impl KeyBody {
         })
     }
 
-    fn into_key(self) -> Result<CertifiedRecord, RequestError> {
+    fn into_key(self) -> Result<KeyDetails, RequestError> {
         let descriptor = self.descriptor.to_descriptor()?;
         let [first, second, third] =
             self.commitments.map(|point| parse_point(descriptor.scheme, &point, "commitments"));
@@ -129,7 +136,9 @@ impl KeyBody {
             holders: self.holders,
             commitments: Commitments([first?, second?, third?]),
         };
-        Ok(CertifiedRecord { record: Arc::new(record), certificate: Arc::new(self.certificate) })
+        let certified =
+            CertifiedRecord { record: Arc::new(record), certificate: Arc::new(self.certificate) };
+        Ok(KeyDetails { certified, status: self.status })
     }
 }
 

@@ -46,8 +46,11 @@ pub use keymend_crypto::Scheme;
 pub use keymend_crypto::derivation::Tweak;
 pub use keymend_crypto::identity::SigningKey;
 pub use keymend_protocol::api::{ErrorCode, Payload, SignArguments, SignatureOutput};
+pub use keymend_protocol::key::EffectiveStatus;
 pub use keymend_protocol::{KeyId, Namespace, NodeId, RequestId};
 pub use operator::SubmitReport;
 
-/// A key's settled version with its verified certificate.
-pub type Key = keymend_protocol::key::CertifiedRecord;
+/// A key's settled version with its verified certificate, and its `status`.
+///
+/// It dereferences to the `record` and the `certificate`.
+pub type Key = keymend_protocol::key::KeyDetails;

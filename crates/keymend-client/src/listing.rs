@@ -78,7 +78,9 @@ impl Client {
             frontier: Frontier::End,
         };
         page.collect_pages(deadline).await?;
-        Ok(page.filter.build_page(page.keys.into_values(), page.frontier, limit as usize))
+        let state = self.get_cluster_state();
+        let keys = page.keys.values().map(|key| key.resolve_status(&state));
+        Ok(page.filter.build_page(keys, page.frontier, limit as usize))
     }
 }
 
@@ -167,7 +169,11 @@ impl PageRequest<'_> {
             .ok_or_else(|| Error::from_invalid_response("next_cursor does not follow cursor"))?;
         let is_selected = page.keys.iter().all(|key| self.filter.is_match(&key.record));
         require(is_selected, "a listed key does not match the namespace or the cursor")?;
-        page.keys.retain(|key| !self.keys.contains_key(&key.record.key_id));
+        // A status is checked like a new key, and no later page can clear `unrecoverable`.
+        page.keys.retain(|key| {
+            let known = self.keys.get(&key.record.key_id);
+            known.is_none_or(|known| known.status != key.status && !known.is_unrecoverable())
+        });
         self.client.verify_listed_keys(endpoint, &self.request, &page.keys).await?;
         self.keys.extend(page.keys.into_iter().map(|key| (key.record.key_id, key)));
         self.frontier = self.frontier.min(frontier);

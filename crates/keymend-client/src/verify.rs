@@ -45,11 +45,15 @@ impl Client {
                     "the key is not the requested one",
                 )?;
                 // The certificate may name a layout or an incarnation that this client has not seen.
-                if self.verify_certificate(&cluster.get_state(), request, key).is_err() {
+                let state = cluster.get_state();
+                if !has_known_status(&state, key)
+                    || self.verify_certificate(&state, request, key).is_err()
+                {
                     Box::pin(cluster.sync_with(endpoint)).await?;
                     self.verify_certificate(&cluster.get_state(), request, key)?;
                 }
                 check_origin(request, &key.record)?;
+                return Ok(Response::Key(key.resolve_status(&cluster.get_state())));
             }
             _ => require(false, "the response belongs to another operation")?,
         }
@@ -63,7 +67,10 @@ impl Client {
         request: &Request,
         keys: &[Key],
     ) -> Result<()> {
-        if self.verify_in_parallel(request, keys).await.is_err() {
+        let state = self.shared.cluster.get_state();
+        if !keys.iter().all(|key| has_known_status(&state, key))
+            || self.verify_in_parallel(request, keys).await.is_err()
+        {
             Box::pin(self.shared.cluster.sync_with(endpoint)).await?;
             self.verify_in_parallel(request, keys).await?;
         }
@@ -109,6 +116,11 @@ impl Client {
             Some(prepared)
         })
     }
+}
+
+/// Otherwise the sender of `key` may have a change that this client has not seen.
+fn has_known_status(state: &ClusterState, key: &Key) -> bool {
+    key.resolve_status(state).status == key.status
 }
 
 fn is_requested_key(request: &Request, record: &KeyRecord) -> bool {

@@ -19,8 +19,9 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
-use keymend_client::{Client, ClientOptions, Key, Payload, Scheme, SignArguments, Tweak};
+use keymend_client::{Client, ClientOptions, Payload, Scheme, SignArguments, Tweak};
 use keymend_gateway::AccessKey;
+use keymend_protocol::key::CertifiedRecord;
 use keymend_protocol::key::KeyDescriptor;
 use keymend_testbed::load::{KeySampler, LatencySummary, run_arrivals};
 use keymend_testbed::{
@@ -36,7 +37,7 @@ const ROUND_COUNT: u64 = 3;
 const REGION: &str = "us-east-1";
 
 struct Load {
-    keys: Arc<[Key]>,
+    keys: Arc<[CertifiedRecord]>,
     rate: f64,
     duration: Duration,
 }
@@ -71,7 +72,7 @@ async fn main() -> Result<()> {
     let client = cluster.create_client(ClientOptions::default());
     let mut keys = Vec::new();
     create_keys(&client, "bench".parse()?, &KEY_COUNTS, 1024, |key| keys.push(key)).await?;
-    let keys: Arc<[Key]> = keys.into();
+    let keys: Arc<[CertifiedRecord]> = keys.into();
 
     let mut command = Command::new(binary);
     command.current_dir(directory.path()).arg("--cluster").arg(cluster_path);
@@ -138,7 +139,7 @@ impl Load {
 }
 
 impl Route {
-    async fn sign_payload(&self, key: &Key, bytes: [u8; 32]) -> Result<[u8; 64]> {
+    async fn sign_payload(&self, key: &CertifiedRecord, bytes: [u8; 32]) -> Result<[u8; 64]> {
         let key_id = key.record.key_id;
         let is_ecdsa = key.record.descriptor.scheme == Scheme::EcdsaSecp256k1;
         let (payload, algorithm, message_type) = if is_ecdsa {

@@ -3,7 +3,9 @@
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use keymend_api::quote_value;
-use keymend_client::{Client, KeyId, Namespace, RequestId, Scheme, SignArguments, Tweak};
+use keymend_client::{
+    Client, EffectiveStatus, KeyId, Namespace, RequestId, Scheme, SignArguments, Tweak,
+};
 use keymend_crypto::derivation::{SigningTarget, derive_target};
 use keymend_crypto::ecdsa::encode_der;
 use keymend_protocol::cluster::KeyStatus;
@@ -50,20 +52,20 @@ impl Call<'_> {
         // `request_id` is no idempotency token: callers restored from one snapshot repeat it.
         let key = self.client.create_key(self.namespace, spec.scheme).await;
         let key = key.map_err(|error| KmsError::from_client(error, Exception::Validation))?;
-        Ok(self.describe_metadata(&key.record.key_id.into(), spec))
+        Ok(self.describe_metadata(&key.record.key_id.into(), spec, key.status))
     }
 
     async fn describe_key(&self, request: KeyRequest) -> Result<Value> {
         let reference = request.key_id.parse()?;
-        let (spec, _) = self.fetch_key(&reference).await?;
-        Ok(self.describe_metadata(&reference, spec))
+        let (spec, _, status) = self.fetch_key(&reference).await?;
+        Ok(self.describe_metadata(&reference, spec, status))
     }
 
     async fn get_public_key(&self, request: KeyRequest) -> Result<Value> {
         let reference = request.key_id.parse()?;
-        let (spec, target) = self.fetch_key(&reference).await?;
+        let (spec, target, status) = self.fetch_key(&reference).await?;
         // As in KMS, a key that cannot sign does not yield an address that could receive funds.
-        self.require_enabled(reference.key_id)?;
+        require_enabled(reference.key_id, status)?;
         let public_key = encode_public_key(&target)
             .map_err(|error| Exception::KmsInternal.with_message(error))?;
         let mut response = describe_key_spec(spec);
@@ -102,7 +104,8 @@ impl Call<'_> {
                 let error = KmsError::from_client(error, Exception::InvalidKeyUsage);
                 if error.exception == Exception::Disabled {
                     // The cluster has one error code for the states that KMS distinguishes.
-                    self.require_enabled(key_id)?;
+                    let status = self.client.get_cluster_state().get_key_status(&key_id);
+                    require_enabled(key_id, status.into())?;
                 }
                 return Err(error);
             }
@@ -127,7 +130,10 @@ impl Call<'_> {
     }
 
     /// Returns the derived key, after the SDK has verified the certificate of its root.
-    async fn fetch_key(&self, reference: &KeyReference) -> Result<(KeySpec, SigningTarget)> {
+    async fn fetch_key(
+        &self,
+        reference: &KeyReference,
+    ) -> Result<(KeySpec, SigningTarget, EffectiveStatus)> {
         let key = self.client.get_key(reference.key_id).await.map_err(|error| {
             let error = KmsError::from_client(error, Exception::Validation);
             // The cluster refuses to read a key only once it is destroyed.
@@ -142,7 +148,7 @@ impl Call<'_> {
         let path = &reference.derivation_path;
         let target = derive_target(*scheme, public_key, chain_code, path, &Tweak::None)
             .map_err(|error| Exception::InvalidKeyUsage.with_message(error))?;
-        Ok((spec, target))
+        Ok((spec, target, key.status))
     }
 
     /// Refuses the keys that `ListKeys` omits.
@@ -160,31 +166,24 @@ impl Call<'_> {
         })
     }
 
-    fn require_enabled(&self, key_id: KeyId) -> Result<()> {
-        let (exception, state) = match self.client.get_cluster_state().get_key_status(&key_id) {
-            KeyStatus::Enabled => return Ok(()),
-            KeyStatus::Disabled => (Exception::Disabled, "disabled"),
-            KeyStatus::PendingDestruction { .. } => {
-                (Exception::KmsInvalidState, "pending deletion")
-            }
-            KeyStatus::Destroyed => (Exception::NotFound, "destroyed"),
-        };
-        Err(exception.with_message(format!("key {key_id} is {state}")))
-    }
-
-    fn describe_metadata(&self, reference: &KeyReference, spec: KeySpec) -> Value {
-        let status = self.client.get_cluster_state().get_key_status(&reference.key_id);
+    fn describe_metadata(
+        &self,
+        reference: &KeyReference,
+        spec: KeySpec,
+        status: EffectiveStatus,
+    ) -> Value {
         let state = match status {
-            KeyStatus::Enabled => "Enabled",
-            KeyStatus::Disabled => "Disabled",
-            KeyStatus::PendingDestruction { .. } | KeyStatus::Destroyed => "PendingDeletion",
+            EffectiveStatus::Enabled => "Enabled",
+            EffectiveStatus::Disabled => "Disabled",
+            EffectiveStatus::PendingDestruction | EffectiveStatus::Destroyed => "PendingDeletion",
+            EffectiveStatus::Unrecoverable => "Unavailable",
         };
         let mut metadata = describe_key_spec(spec);
         for (name, value) in [
             ("AWSAccountId", json!(ACCOUNT_ID)),
             ("Arn", json!(reference.format_arn(self.region))),
             ("Description", json!("")),
-            ("Enabled", json!(status == KeyStatus::Enabled)),
+            ("Enabled", json!(status == EffectiveStatus::Enabled)),
             ("KeyId", json!(reference.to_string())),
             ("KeyManager", json!("CUSTOMER")),
             ("KeyState", json!(state)),
@@ -193,11 +192,24 @@ impl Call<'_> {
         ] {
             metadata[name] = value;
         }
-        if let KeyStatus::PendingDestruction { not_before_ms } = status {
+        if let KeyStatus::PendingDestruction { not_before_ms } =
+            self.client.get_cluster_state().get_key_status(&reference.key_id)
+        {
             metadata["DeletionDate"] = (not_before_ms / 1000).into();
         }
         json!({ "KeyMetadata": metadata })
     }
+}
+
+fn require_enabled(key_id: KeyId, status: EffectiveStatus) -> Result<()> {
+    let (exception, state) = match status {
+        EffectiveStatus::Enabled => return Ok(()),
+        EffectiveStatus::Disabled => (Exception::Disabled, "disabled"),
+        EffectiveStatus::PendingDestruction => (Exception::KmsInvalidState, "pending deletion"),
+        EffectiveStatus::Destroyed => (Exception::NotFound, "destroyed"),
+        EffectiveStatus::Unrecoverable => (Exception::KmsInvalidState, "unrecoverable"),
+    };
+    Err(exception.with_message(format!("key {key_id} is {state}")))
 }
 
 /// Returns the fields that `KeyMetadata` and the result of `GetPublicKey` share.

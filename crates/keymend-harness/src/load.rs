@@ -10,7 +10,7 @@ use keymend_client::{Client, ClientOptions};
 use keymend_crypto::Scheme;
 use keymend_crypto::derivation::Tweak;
 use keymend_protocol::api::{Payload, SignArguments};
-use keymend_protocol::key::CertifiedRecord;
+use keymend_protocol::key::KeyDetails;
 use keymend_protocol::{KeyId, Namespace};
 use keymend_testbed::load::{KeySampler, run_arrivals};
 use keymend_testbed::{create_keys, get_creation_concurrency};
@@ -317,7 +317,7 @@ impl Shared {
                 }
                 Some(target) => self.client.get_key(target.id).await,
             };
-            result.map_or_else(describe_error, |key: CertifiedRecord| {
+            result.map_or_else(describe_error, |key: KeyDetails| {
                 Outcome::Key(Box::new(Key::from(&*key.record)))
             })
         };

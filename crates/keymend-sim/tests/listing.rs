@@ -7,7 +7,7 @@ use std::time::Duration;
 use keymend_crypto::Scheme;
 use keymend_protocol::api::{ErrorCode, KeyPage, Operation, RequestError, Response};
 use keymend_protocol::cluster::{KeyStatus, KeyStatusRecord, Record};
-use keymend_protocol::key::{CertifiedRecord, KeyRecord};
+use keymend_protocol::key::{KeyDetails, KeyRecord};
 use keymend_protocol::list::ListMessage;
 use keymend_protocol::message::Message;
 use keymend_protocol::{KeyId, NodeId};
@@ -228,7 +228,7 @@ fn two_faulty_nodes_neither_slow_nor_corrupt_a_listing() {
 fn alter_scans(
     cluster: &mut Cluster,
     sender: NodeId,
-    alter: impl Fn(&mut Vec<CertifiedRecord>) + 'static,
+    alter: impl Fn(&mut Vec<KeyDetails>) + 'static,
 ) {
     cluster.set_frame_hook(move |from, _, frame| {
         if let Message::List(ListMessage::ScanResponse { scan: Some(scan), .. }) =
@@ -248,12 +248,14 @@ fn keys_that_one_node_forges_are_not_listed_and_do_not_shorten_a_page() {
         let (mut cluster, key_ids) = start_cluster(5, 1, 40);
         let cluster_id = cluster.get_cluster_state().get_cluster_id();
         alter_scans(&mut cluster, NodeId(2), move |keys| {
-            let forge_key = |key: &CertifiedRecord| {
+            let forge_key = |key: &KeyDetails| {
                 let mut record = KeyRecord::clone(&key.record);
                 record.descriptor.chain_code[0] ^= 1;
                 record.key_id =
                     record.descriptor.compute_key_id(cluster_id, record.key_id.get_seed());
-                vec![CertifiedRecord { record: Arc::new(record), ..key.clone() }; repetition_count]
+                let mut forged = key.clone();
+                forged.certified.record = Arc::new(record);
+                vec![forged; repetition_count]
             };
             keys.extend(keys.iter().flat_map(forge_key).collect::<Vec<_>>());
             keys.sort_by_key(|key| key.record.key_id);
@@ -272,7 +274,7 @@ fn invalid_certificate_from_one_holder_does_not_replace_a_valid_one() {
     for sender in [NodeId(2), NodeId(3)] {
         alter_scans(&mut cluster, sender, |keys| {
             for key in keys {
-                Arc::make_mut(&mut key.certificate).endorsements[4].signature.0[40] ^= 1;
+                Arc::make_mut(&mut key.certified.certificate).endorsements[4].signature.0[40] ^= 1;
             }
         });
         let page = read_page(&mut cluster, &[], 100).expect("the page is complete");

@@ -174,7 +174,7 @@ async fn create_batch(
             let results = client.create_keys_with_ids(namespace, scheme, &request_ids).await;
             for (request_id, result) in std::mem::take(&mut request_ids).into_iter().zip(results) {
                 match result {
-                    Ok(key) => keys.push(key),
+                    Ok(key) => keys.push(key.certified),
                     Err(error) => {
                         request_ids.extend(error.is_retryable().then_some(request_id));
                         is_refused |= !error.is_retryable()

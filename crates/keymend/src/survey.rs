@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use keymend_client::Client;
 use keymend_protocol::api::{InspectFilter, KeyReport, MAX_PAGE_SIZE, NodeStatus};
 use keymend_protocol::cluster::{ClusterState, NodeRecord};
-use keymend_protocol::key::CertifiedRecord;
+use keymend_protocol::key::KeyDetails;
 use keymend_protocol::{Namespace, NodeId};
 
 /// Bounds the wait for a silent node. A status needs no other node, so a live one answers at once.
@@ -90,7 +90,7 @@ pub fn find_cell_members(state: &ClusterState, node_ids: &[NodeId]) -> BTreeSet<
 pub async fn list_keys(
     client: &Client,
     namespace: Option<Namespace>,
-    mut handle_page: impl FnMut(Vec<CertifiedRecord>) -> Result<bool>,
+    mut handle_page: impl FnMut(Vec<KeyDetails>) -> Result<bool>,
 ) -> Result<()> {
     let request_page = |cursor| {
         let client = client.clone();

@@ -23,20 +23,18 @@ class LocalCluster:
         command = [BINARY, "local", "--directory", self.directory, *map(str, arguments)]
         subprocess.run(command, check=True, timeout=2 * TIMEOUT_S)
 
+    def get_environment(self):
+        return {"KEYMEND_CLUSTER": str(self.directory / "cluster.json")}
+
     def run_keymend(self, *arguments):
-        """Run a command with this cluster's files, and return its standard output."""
-        return subprocess.run(
-            [BINARY, *map(str, arguments)],
-            cwd=self.directory,
-            stdout=subprocess.PIPE,
-            text=True,
-            check=True,
-            timeout=2 * TIMEOUT_S,
-        ).stdout
+        """Return the last JSON result of a command."""
+        command = [BINARY, "--json", *map(str, arguments)]
+        output = subprocess.check_output(command, env=self.get_environment(), timeout=TIMEOUT_S)
+        return json.loads(output.splitlines()[-1])
 
     def approve_change(self, *arguments):
-        approval = "--operator-key", "operator-1.key", "--operator-key", "operator-2.key"
-        self.run_keymend(*arguments, *approval)
+        approvals = [f"--operator-key={self.directory}/operator-{number}.key" for number in (1, 2)]
+        self.run_keymend(*arguments, *approvals)
 
     def create_client(self, timeout_s=TIMEOUT_S):
         paths = self.directory / "cluster.json", self.directory / "client.key"

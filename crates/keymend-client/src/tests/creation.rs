@@ -77,7 +77,7 @@ async fn rejects_a_new_key_that_is_not_the_requested_and_settled_one() {
         },
         |state, record| {
             let mut key = certify_record(state, record, SETTLE);
-            Arc::make_mut(&mut key.certificate).endorsements[4].signature.0[40] ^= 1;
+            Arc::make_mut(&mut key.certified.certificate).endorsements[4].signature.0[40] ^= 1;
             key
         },
     ];

@@ -8,7 +8,9 @@ use keymend_protocol::cluster::{
     Cell, Change, ClusterState, Incarnation, Layout, Member, NodeRecord, OperatorSet, Record,
     SignedChange,
 };
-use keymend_protocol::key::{Certificate, Claim, Endorsement, KeyDescriptor, KeyRecord};
+use keymend_protocol::key::{
+    Certificate, CertifiedRecord, Claim, Endorsement, KeyDescriptor, KeyRecord,
+};
 use keymend_protocol::{ClusterId, Namespace, NodeId, Seed};
 
 use crate::Key;
@@ -116,5 +118,6 @@ pub(super) fn certify_record(state: &ClusterState, record: KeyRecord, claim: Cla
         let signature = derive_node_key(node_id, current.number).sign_message(&message);
         Endorsement { incarnation, signature }
     });
-    Key { record: Arc::new(record), certificate: Arc::new(Certificate { claim, endorsements }) }
+    let certificate = Arc::new(Certificate { claim, endorsements });
+    Key::new(CertifiedRecord { record: Arc::new(record), certificate }, state, false)
 }

@@ -20,7 +20,9 @@ async fn rejects_a_page_with_a_key_that_is_not_certified_or_not_requested() {
     let forgeries: [Forgery; 4] = [
         |state, _, key| {
             let descriptor = build_descriptor(state, &derive_key("entry node", 1));
-            Key { record: build_record(state, descriptor, key.record.origin).into(), ..key.clone() }
+            let mut key = key.clone();
+            key.certified.record = build_record(state, descriptor, key.record.origin).into();
+            key
         },
         |state, _, key| certify_record(state, KeyRecord::clone(&key.record), Claim::Prepare),
         |state, _, key| {

@@ -3,6 +3,7 @@
 mod cluster_state;
 mod creation;
 mod fixture;
+mod key_status;
 mod listing;
 mod mock;
 mod signing;

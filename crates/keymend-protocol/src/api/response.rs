@@ -6,13 +6,13 @@ use serde::{Deserialize, Serialize};
 
 use super::{KeyReport, SignArguments};
 use crate::ClusterId;
-use crate::key::{CertifiedRecord, KeyDescriptor};
+use crate::key::{KeyDescriptor, KeyDetails};
 
 /// The result of an [`super::Operation`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Response {
-    /// A key's record and settle certificate.
-    Key(CertifiedRecord),
+    /// A key's record, settle certificate and status.
+    Key(KeyDetails),
     /// A signature.
     Signature(Box<SignatureOutput>),
     /// Keys of the cluster.
@@ -57,7 +57,7 @@ impl SignatureOutput {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyPage {
     /// A settled version of each key. A page can be short or empty before the end.
-    pub keys: Vec<CertifiedRecord>,
+    pub keys: Vec<KeyDetails>,
     /// Requests the next page; `None` after the last one.
     pub next_cursor: Option<Bytes>,
 }

@@ -1,10 +1,12 @@
 //! Key records, their certificates, and what a holder stores for a key.
 
 mod certificate;
+mod details;
 mod entry;
 mod record;
 
 pub use certificate::{Certificate, CertificateCheck, CertifiedRecord, Claim, Endorsement, Stage};
+pub use details::{EffectiveStatus, KeyDetails};
 pub use entry::{EntryError, HeldVersion, KeyEntry, StoredEntry, StoredVersion};
 pub use record::{KeyDescriptor, KeyRecord, RecordError, VersionId};
 

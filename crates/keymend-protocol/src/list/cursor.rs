@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{ErrorCode, KeyPage, RequestError};
 use crate::cluster::{Cell, ClusterState, LayoutId, Placement};
-use crate::key::{CertifiedRecord, KeyRecord};
+use crate::key::{KeyDetails, KeyRecord};
 use crate::{KeyId, LayoutDigest, Namespace};
 
 /// A position in the order of all keys.
@@ -102,7 +102,7 @@ impl Filter {
     /// Returns the page of the first `limit` of the ascending `keys` up to `frontier`.
     pub fn build_page(
         &self,
-        keys: impl Iterator<Item = CertifiedRecord>,
+        keys: impl Iterator<Item = KeyDetails>,
         frontier: Frontier,
         limit: usize,
     ) -> KeyPage {

@@ -23,10 +23,10 @@ use self::candidates::{Candidate, Candidates};
 pub use self::cursor::{Cursor, Filter, Frontier};
 use crate::api::{ErrorCode, Operation, Request, RequestError, Response};
 use crate::cluster::{ClusterState, count_placeable};
-use crate::key::{CertifiedRecord, HeldVersion, KeyEntry};
+use crate::key::{CertifiedRecord, HeldVersion, KeyDetails, KeyEntry};
 use crate::route::Requester;
 use crate::schedule::TimerId;
-use crate::{Namespace, Node, NodeId, Priority};
+use crate::{KeyId, Namespace, Node, NodeId, Priority};
 
 /// The scans of a page arrive together, and delay the entry node's signing while it merges them (R9).
 const MAX_MERGED_KEYS: usize = 768;
@@ -63,7 +63,7 @@ pub enum ListMessage {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Scan {
     /// In ascending order of their IDs.
-    pub keys: Vec<CertifiedRecord>,
+    pub keys: Vec<KeyDetails>,
     frontier: Frontier,
 }
 
@@ -81,6 +81,8 @@ struct Listing {
     awaited: BTreeSet<NodeId>,
     frontiers: BTreeMap<NodeId, Frontier>,
     candidates: Candidates,
+    /// The keys that one of their holders has reported as unrecoverable.
+    unrecoverable: BTreeSet<KeyId>,
     timer: TimerId,
     is_in_grace_period: bool,
     /// The jobs that verify certificates. They start when no further scan is accepted.
@@ -97,7 +99,7 @@ impl Listing {
         max_key_count: usize,
     ) -> bool {
         let Scan { keys, frontier } = scan;
-        let is_valid_key = |key: &CertifiedRecord| {
+        let is_valid_key = |key: &KeyDetails| {
             self.filter.is_match(&key.record) && self.candidates.is_plausible(cluster, key)
         };
         let is_valid = self.filter.is_progress(frontier)
@@ -107,7 +109,10 @@ impl Listing {
         if is_valid {
             for key in keys {
                 if !cluster.is_key_destroyed(&key.record.key_id, self.started_at_ms) {
-                    self.candidates.insert_report(sender, key);
+                    if key.is_unrecoverable() && key.record.holders.contains(&sender) {
+                        self.unrecoverable.insert(key.record.key_id);
+                    }
+                    self.candidates.insert_report(sender, key.certified);
                 }
             }
             self.frontiers.insert(sender, frontier);
@@ -209,6 +214,7 @@ impl Node {
             awaited,
             frontiers: BTreeMap::new(),
             candidates: Candidates::default(),
+            unrecoverable: BTreeSet::new(),
             timer: self.schedule(LISTING_TIMEOUT, move |node| node.finish_listing(listing_id)),
             is_in_grace_period: false,
             pending_job_count: 0,
@@ -233,7 +239,8 @@ impl Node {
         let mut keys = Vec::new();
         let entries = self.keys.get_entries().range((start, Bound::Unbounded));
         for (scanned_count, (&key_id, entry)) in (1..).zip(entries) {
-            keys.extend(find_settled_record(entry).filter(|key| filter.is_match(&key.record)));
+            let key = find_settled_record(entry).filter(|key| filter.is_match(&key.record));
+            keys.extend(key.map(|key| self.describe_key(key)));
             if keys.len() >= max_key_count.min(self.limits.listing_keys_per_scan)
                 || scanned_count == self.limits.listing_scanned_keys
             {
@@ -322,9 +329,13 @@ impl Node {
         let Some(listing) = self.listings.open.remove(&listing_id) else { return };
         self.cancel_timer(listing.timer);
         let requester = listing.requester;
+        let describe_key = |key: CertifiedRecord| {
+            let is_unrecoverable = listing.unrecoverable.contains(&key.record.key_id);
+            KeyDetails::new(key, &self.cluster, is_unrecoverable)
+        };
         let result = match frontier {
             Some(frontier) => Ok(Response::KeyPage(listing.filter.build_page(
-                listing.candidates.into_genuine(),
+                listing.candidates.into_genuine().map(describe_key),
                 frontier,
                 listing.limit,
             ))),

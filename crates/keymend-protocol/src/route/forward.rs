@@ -254,7 +254,10 @@ impl Node {
                 .then_some(response)
         };
         self.compute(priority, verify, move |node, response| {
-            if let Some(response) = response {
+            if let Some(mut response) = response {
+                if let Response::Key(key) = &mut response {
+                    *key = key.resolve_status(&node.cluster);
+                }
                 return node.finish_route(route_id, Ok(response));
             }
             node.report_misbehavior(holder, "its result for a forwarded request does not verify");

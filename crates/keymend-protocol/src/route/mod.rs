@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{ErrorCode, Operation, Request, RequestError, Response};
 use crate::invariant::{InvariantResult, require_at_most};
-use crate::key::HeldVersion;
+use crate::key::{CertifiedRecord, HeldVersion, KeyDetails};
 use crate::{Action, KeyId, Limits, Namespace, Node, NodeId, Priority, RequestHandle};
 
 /// A forwarded request or its answer.
@@ -134,7 +134,9 @@ impl Node {
                     requester,
                     request,
                     Some(namespace),
-                    move |node, _| node.respond(requester, Ok(Response::Key(certified))),
+                    move |node, _| {
+                        node.respond(requester, Ok(Response::Key(node.describe_key(certified))))
+                    },
                 );
             }
             (Operation::ListKeys { .. }, _) => self.list_keys(requester, request),
@@ -171,6 +173,12 @@ impl Node {
                 .cluster
                 .get_newest_layout()
                 .is_some_and(|placement| placement.select_holders(seed).contains(&self.id))
+    }
+
+    /// Adds the key's status, as this node sees it, to `certified`.
+    pub(crate) fn describe_key(&self, certified: CertifiedRecord) -> KeyDetails {
+        let is_unrecoverable = self.is_key_unrecoverable(&certified.record.key_id);
+        KeyDetails::new(certified, &self.cluster, is_unrecoverable)
     }
 
     /// V2: only a key with a settled version is served.

@@ -218,7 +218,8 @@ impl Node {
     ) {
         let Some(Settlement { waiters, .. }) = self.settlements.driven.remove(&id) else { return };
         for requester in waiters.requesters {
-            self.respond(requester, result.clone().map(Response::Key));
+            let response = result.clone().map(|key| Response::Key(self.describe_key(key)));
+            self.respond(requester, response);
         }
         for holder in waiters.departing_holders {
             self.send(holder, ReconcileMessage::Changed(id.0));

@@ -183,7 +183,7 @@ impl Cluster {
             panic!("the response of node_id {node_id} is not a key");
         };
         key.verify(&self.operators.state).expect("a returned key has a valid certificate");
-        Ok(key)
+        Ok(key.certified)
     }
 
     /// Sends a request to sign a random payload with `key`, and does not wait.

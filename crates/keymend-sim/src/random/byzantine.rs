@@ -141,7 +141,9 @@ impl ByzantineNodes {
     fn edit_answer(&mut self, answer: &mut Answer) {
         match (answer, self.rng.random_range(0..4)) {
             (Answer::Served(Ok(Response::Signature(output))), 0 | 1) => output.signature[40] ^= 1,
-            (Answer::Served(Ok(Response::Key(key))), 0 | 1) => self.edit_certified_record(key),
+            (Answer::Served(Ok(Response::Key(key))), 0 | 1) => {
+                self.edit_certified_record(&mut key.certified)
+            }
             (answer, 2) => *answer = Answer::Absent,
             (answer, _) => *answer = Answer::Served(Err(self.create_error())),
         }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use keymend_crypto::Scheme;
 use keymend_protocol::api::{ErrorCode, Operation, RequestError, Response};
-use keymend_protocol::key::CertifiedRecord;
+use keymend_protocol::key::{CertifiedRecord, KeyDetails};
 use keymend_protocol::message::Message;
 use keymend_protocol::route::{Answer, RouteMessage};
 use keymend_protocol::{KeyId, NodeId, RequestHandle};
@@ -49,6 +49,7 @@ fn two_lying_holders_cannot_change_the_result() {
     let other_key = cluster.create_key(Scheme::Ed25519);
     let entry_node = find_outsider(&cluster, &holders);
     let other_signature = cluster.sign_with_key(entry_node, &other_key).unwrap();
+    let other_key = KeyDetails::new(other_key, cluster.get_cluster_state(), false);
     let lies: [Box<dyn Fn() -> Answer>; 5] = [
         Box::new(|| Answer::Absent),
         Box::new(|| Answer::Served(Err(RequestError::new(ErrorCode::KeyNotFound, "")))),

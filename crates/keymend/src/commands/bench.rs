@@ -10,7 +10,7 @@ use keymend_client::{Client, ClientOptions};
 use keymend_crypto::Scheme;
 use keymend_protocol::Namespace;
 use keymend_protocol::api::{MAX_BATCH_SIZE, MAX_MESSAGE_BYTES};
-use keymend_protocol::key::CertifiedRecord;
+use keymend_protocol::key::{CertifiedRecord, EffectiveStatus, KeyDetails};
 use keymend_testbed::load::{KeySampler, LoadKey, SignLoad, SignRecord, SignSummary};
 use keymend_testbed::{CUSTODY_MIX, create_keys, get_creation_concurrency, split_by_fraction};
 use serde::Serialize;
@@ -121,8 +121,9 @@ impl Arguments {
         let fractions = self.scheme.map_or(CUSTODY_MIX.to_vec(), |scheme| vec![(scheme, 1.0)]);
         let mut missing = split_by_fraction(self.keys as usize, &fractions);
         let mut keys = Vec::new();
-        let take_page = |page: Vec<CertifiedRecord>| {
-            for CertifiedRecord { record: key, .. } in page {
+        let take_page = |page: Vec<KeyDetails>| {
+            let enabled = page.iter().filter(|key| key.status == EffectiveStatus::Enabled);
+            for key in enabled.map(|key| &key.record) {
                 if let Some((_, count)) = missing
                     .iter_mut()
                     .find(|(scheme, count)| *scheme == key.descriptor.scheme && *count > 0)

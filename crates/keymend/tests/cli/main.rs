@@ -6,6 +6,7 @@ mod approval;
 mod docs;
 mod format_1;
 mod input;
+mod key_status;
 mod keys;
 mod layout;
 mod local;

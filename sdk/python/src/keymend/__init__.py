@@ -16,7 +16,7 @@ from keymend.errors import (
     VerificationError,
 )
 from keymend.identity import ClientKey
-from keymend.keys import Key, KeyDescriptor, Scheme, Signature, SignRequest, Taproot
+from keymend.keys import Key, KeyDescriptor, KeyStatus, Scheme, Signature, SignRequest, Taproot
 
 __all__ = [
     "AsyncClient",
@@ -26,6 +26,7 @@ __all__ = [
     "InvalidInputError",
     "Key",
     "KeyDescriptor",
+    "KeyStatus",
     "KeymendError",
     "RefusedError",
     "RequestTimeoutError",

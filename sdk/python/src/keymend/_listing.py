@@ -10,7 +10,7 @@ from concurrent.futures import Executor
 from keymend._encoding import KEY_ID_BYTES, SEED_BYTES, Json, reject_malformed, require
 from keymend._items import Item
 from keymend._transport import Transport
-from keymend._verification import verify_key
+from keymend._verification import parse_status, verify_key
 from keymend.cluster import ClusterState
 from keymend.errors import KeymendError, RequestTimeoutError, VerificationError
 from keymend.keys import Key
@@ -78,7 +78,7 @@ class Listing:
             frontier = bytes.fromhex(page["next_cursor"] or "")[_CURSOR_PREFIX_BYTES:] or _END
             is_valid = frontier == _END or len(frontier) == KEY_ID_BYTES
             require(is_valid and frontier > self._after, "next_cursor does not follow cursor")
-            bodies = [body for body in page["keys"] if body["key_id"] not in keys]
+            bodies = [body for body in page["keys"] if _adds_information(body, keys)]
             try:
                 keys |= await self._verify_keys(bodies)
             except VerificationError:
@@ -107,6 +107,12 @@ class Listing:
             and self._namespace in (None, key.namespace)
             and self._layout.select_cell(key_id[:SEED_BYTES]) == cell_id
         )
+
+
+def _adds_information(body: Json, keys: dict[str, Key]) -> bool:
+    """A key is `enabled` only if all pages say so, so that 2 nodes cannot hide another status."""
+    known = keys.get(body["key_id"])
+    return known is None or (known.status == "enabled" and parse_status(body) != "enabled")
 
 
 def _verify_bodies(state: ClusterState, bodies: list[Json]) -> list[Key]:

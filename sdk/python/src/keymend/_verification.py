@@ -1,5 +1,7 @@
 """The checks that make a response trustworthy whichever node sent it (P1, P8, V2)."""
 
+from typing import get_args
+
 import coincurve
 
 from keymend._encoding import (
@@ -16,7 +18,7 @@ from keymend._encoding import (
 )
 from keymend.cluster import ClusterState
 from keymend.errors import InvalidInputError
-from keymend.keys import Key, KeyDescriptor, Scheme, Signature, SignRequest
+from keymend.keys import Key, KeyDescriptor, KeyStatus, Scheme, Signature, SignRequest
 from keymend.placement import LayoutId
 
 _SCHEME_CODES = {"ed25519": b"\1", "bip340": b"\2", "ecdsa-secp256k1": b"\3"}
@@ -112,7 +114,15 @@ def verify_key(state: ClusterState, body: Json, *, is_new: bool) -> Key:
             and is_valid_ed25519(signer.public_key, message, signature),
             f"the certificate lacks a valid signature of node_id {node_id}",
         )
-    return Key(**vars(descriptor), version=body["version"], holders=holders)
+    return Key(
+        **vars(descriptor), version=body["version"], holders=holders, status=parse_status(body)
+    )
+
+
+def parse_status(body: Json) -> KeyStatus:
+    """Return the status of the key in `body`. No certificate covers it."""
+    status: KeyStatus = body.get("status", "unknown")
+    return status if status in get_args(KeyStatus) else "unknown"
 
 
 def _parse_point(scheme: Scheme, text: str) -> bytes:

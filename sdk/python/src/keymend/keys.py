@@ -13,6 +13,9 @@ from cryptography.hazmat.primitives.asymmetric.utils import encode_dss_signature
 from keymend.errors import InvalidInputError
 
 Scheme = Literal["ed25519", "bip340", "ecdsa-secp256k1"]
+KeyStatus = Literal[
+    "enabled", "disabled", "pending_destruction", "destroyed", "unrecoverable", "unknown"
+]
 
 _MAX_PATH_LENGTH = 255
 _XPUB_VERSION = bytes.fromhex("0488b21e")
@@ -119,10 +122,13 @@ class Key(KeyDescriptor):
     Attributes:
         version: Starts at 1 and increases with each refresh or move.
         holders: The 5 node IDs by share index.
+        status: Whether the key can sign, as the answering node reports it; `unknown` if it reports
+            no known value. Issue deposit addresses only while it is `enabled`.
     """
 
     version: int
     holders: tuple[int, ...]
+    status: KeyStatus = "unknown"
 
 
 def parse_derivation_path(text: str) -> list[int]:

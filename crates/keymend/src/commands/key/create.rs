@@ -7,7 +7,7 @@ use clap::Args;
 use keymend_api::KeySummaryBody;
 use keymend_crypto::Scheme;
 use keymend_protocol::Namespace;
-use keymend_protocol::key::CertifiedRecord;
+use keymend_protocol::key::{CertifiedRecord, KeyDetails};
 use keymend_testbed::{get_creation_concurrency, try_create_keys};
 
 use crate::context::Context;
@@ -35,7 +35,7 @@ impl Arguments {
         let client = context.create_client()?;
         let mut count = self.count as usize;
         if self.count_existing {
-            let count_page = |keys: Vec<CertifiedRecord>| {
+            let count_page = |keys: Vec<KeyDetails>| {
                 count = count.saturating_sub(
                     keys.iter().filter(|key| key.record.descriptor.scheme == self.scheme).count(),
                 );

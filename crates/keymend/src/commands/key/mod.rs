@@ -14,13 +14,14 @@ use keymend_api::KeySummaryBody;
 use keymend_crypto::Scheme;
 use keymend_protocol::api::KeyPresence;
 use keymend_protocol::cluster::KeyStatus;
-use keymend_protocol::key::{CertifiedRecord, KeyRecord};
+use keymend_protocol::key::{EffectiveStatus, KeyDetails};
 use keymend_protocol::{KeyId, Namespace};
+use serde::Serialize;
 
 use crate::approval::{ApprovalArguments, Session, get_unix_time_ms};
 use crate::context::Context;
 use crate::failure::Failure;
-use crate::output::Output;
+use crate::output::{Output, format_variant};
 use crate::parsers::parse_duration;
 use crate::survey::list_keys;
 
@@ -32,7 +33,7 @@ const CONCURRENT_CHECK_COUNT: usize = 256;
 pub enum Command {
     /// Create keys, and print their IDs
     Create(create::Arguments),
-    /// Print the ID, namespace, scheme and public key of each key
+    /// Print the ID, namespace, scheme, public key and status of each key
     List {
         /// Only this namespace; required unless the client may read all namespaces
         #[arg(long)]
@@ -40,11 +41,14 @@ pub enum Command {
         /// Only this scheme
         #[arg(long)]
         scheme: Option<Scheme>,
+        /// Only this status: enabled, disabled, pending_destruction, destroyed or unrecoverable
+        #[arg(long, value_parser = parse_status)]
+        status: Option<EffectiveStatus>,
         /// Stop after this many keys
         #[arg(long)]
         limit: Option<usize>,
     },
-    /// Print a key's public key, addresses, holders and version
+    /// Print a key's status, public key, addresses, holders and version
     Show(show::Arguments),
     /// Replace the shares of keys; their public keys do not change
     Refresh(refresh::Arguments),
@@ -80,8 +84,8 @@ impl Command {
     pub async fn run(self, context: &Context) -> Result<()> {
         match self {
             Self::Create(arguments) => arguments.run(context).await,
-            Self::List { namespace, scheme, limit } => {
-                print_keys(context, namespace, scheme, limit).await
+            Self::List { namespace, scheme, status, limit } => {
+                print_keys(context, namespace, scheme, status, limit).await
             }
             Self::Show(arguments) => arguments.run(context).await,
             Self::Refresh(arguments) => arguments.run(context).await,
@@ -134,19 +138,24 @@ fn parse_waiting_period(text: &str) -> Result<Duration> {
     parse_duration(text)
 }
 
+fn parse_status(text: &str) -> Result<EffectiveStatus> {
+    Ok(serde_json::from_value(text.to_ascii_lowercase().replace('-', "_").into())?)
+}
+
 async fn print_keys(
     context: &Context,
     namespace: Option<Namespace>,
     scheme: Option<Scheme>,
+    status: Option<EffectiveStatus>,
     limit: Option<usize>,
 ) -> Result<()> {
     let mut remaining_count = limit.unwrap_or(usize::MAX);
-    let print_page = |keys: Vec<CertifiedRecord>| {
+    let print_page = |keys: Vec<KeyDetails>| {
         let mut lines = Vec::new();
         let keys = keys
             .iter()
-            .map(|key| &key.record)
-            .filter(|key| scheme.is_none_or(|scheme| key.descriptor.scheme == scheme));
+            .filter(|key| status.is_none_or(|status| key.status == status))
+            .filter(|key| scheme.is_none_or(|scheme| key.record.descriptor.scheme == scheme));
         for key in keys.take(remaining_count) {
             write_summary(context.output, &mut lines, key)?;
             remaining_count -= 1;
@@ -157,12 +166,23 @@ async fn print_keys(
     list_keys(&context.create_client()?, namespace, print_page).await
 }
 
-fn write_summary(output: Output, writer: &mut impl Write, key: &KeyRecord) -> Result<()> {
-    let body = KeySummaryBody::from(key);
-    let KeySummaryBody { key_id, public_key, descriptor } = &body;
+#[derive(Serialize)]
+struct ListedKey {
+    #[serde(flatten)]
+    summary: KeySummaryBody,
+    status: EffectiveStatus,
+}
+
+fn write_summary(output: Output, writer: &mut impl Write, key: &KeyDetails) -> Result<()> {
+    let body = ListedKey { summary: KeySummaryBody::from(&*key.record), status: key.status };
+    let KeySummaryBody { key_id, public_key, descriptor } = &body.summary;
+    let status = format_variant(key.status);
     output.write_result(
         writer,
         &body,
-        format_args!("{key_id} {} {} {public_key}", descriptor.namespace, descriptor.scheme),
+        format_args!(
+            "{key_id} {} {} {public_key} {status}",
+            descriptor.namespace, descriptor.scheme
+        ),
     )
 }

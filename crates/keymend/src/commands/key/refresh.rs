@@ -10,7 +10,7 @@ use anyhow::{Context as _, Result, ensure};
 use clap::{ArgGroup, Args};
 use futures_util::{StreamExt, stream};
 use keymend_client::Client;
-use keymend_protocol::key::CertifiedRecord;
+use keymend_protocol::key::KeyDetails;
 use keymend_protocol::{KeyId, Namespace, NodeId};
 use serde_json::json;
 use tokio::time::{MissedTickBehavior, interval};
@@ -86,7 +86,7 @@ impl Arguments {
             self.all || holders.any(|holder| self.held_by.contains(&holder))
         };
         let mut key_ids = Vec::new();
-        let select_page = |keys: Vec<CertifiedRecord>| {
+        let select_page = |keys: Vec<KeyDetails>| {
             key_ids.extend(keys.iter().map(|key| key.record.key_id).filter(is_selected));
             Ok(true)
         };

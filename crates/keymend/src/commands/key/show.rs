@@ -8,12 +8,13 @@ use bitcoin::Network;
 use clap::Args;
 use keymend_api::KeyBody;
 use keymend_protocol::KeyId;
+use keymend_protocol::key::EffectiveStatus;
 use serde::Serialize;
 
 use crate::addresses::{convert_xpub, derive_addresses, encode_pem, format_output_descriptor};
 use crate::commands::payload::DerivationArguments;
 use crate::context::Context;
-use crate::output::{format_fields, format_list};
+use crate::output::{format_fields, format_list, format_variant};
 
 #[derive(Debug, Args)]
 pub struct Arguments {
@@ -27,6 +28,9 @@ pub struct Arguments {
     /// Print only the public key, as PEM
     #[arg(long)]
     pem: bool,
+    /// Print the addresses and the xpub even if the key cannot sign; never use them for deposits
+    #[arg(long)]
+    ignore_status: bool,
 }
 
 #[derive(Serialize)]
@@ -46,6 +50,17 @@ impl Arguments {
         let descriptor = &key.record.descriptor;
         let mut body = KeyBody::new(&key, &path, &tweak)?;
         body.xpub = body.xpub.map(|xpub| convert_xpub(&xpub, self.network)).transpose()?;
+        let mut addresses = derive_addresses(descriptor, &path, tweak, self.network)?;
+        if key.status != EffectiveStatus::Enabled && !self.ignore_status {
+            context.output.print_note(format_args!(
+                "warning: key_id {} has the status {} and cannot sign; send no funds to it. \
+                 --ignore-status prints its addresses",
+                self.key_id,
+                format_variant(key.status)
+            ));
+            body.xpub = None;
+            addresses.clear();
+        }
         let output_descriptor = match &body.xpub {
             Some(xpub) => format_output_descriptor(descriptor.scheme, xpub, tweak)?,
             None => None,
@@ -53,9 +68,7 @@ impl Arguments {
         let report = KeyReport {
             key: body,
             output_descriptor,
-            addresses: derive_addresses(descriptor, &path, tweak, self.network)?
-                .into_iter()
-                .collect(),
+            addresses: addresses.into_iter().collect(),
             pem: encode_pem(descriptor, &path, tweak)?,
         };
         if self.pem {
@@ -71,6 +84,7 @@ impl fmt::Display for KeyReport {
         let key = &self.key;
         let mut fields = vec![
             ("key_id", key.key_id.to_string()),
+            ("status", format_variant(key.status)),
             ("namespace", key.descriptor.namespace.to_string()),
             ("scheme", key.descriptor.scheme.to_string()),
             ("public_key", key.public_key.to_string()),

@@ -1,0 +1,52 @@
+//! The status in each read of a key.
+
+use bytes::Bytes;
+use keymend_protocol::api::Response;
+use keymend_protocol::cluster::KeyStatus;
+
+use super::fixture::*;
+use super::mock::{MockCluster, Reply};
+use crate::{EffectiveStatus, Scheme};
+
+/// Makes the node of the arrival `lying_index` report `status` for every key.
+fn script_status(cluster: &MockCluster, lying_index: usize, status: EffectiveStatus) {
+    cluster.set_script(move |index, _, mut response| {
+        match &mut response {
+            _ if index != lying_index => {}
+            Response::Key(key) => key.status = status,
+            Response::KeyPage(page) => page.keys.iter_mut().for_each(|key| key.status = status),
+            _ => {}
+        }
+        Reply::Answer(response)
+    });
+}
+
+#[tokio::test]
+async fn takes_the_status_of_the_operators_from_their_signed_changes() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.create_client();
+    let create_key = async || {
+        client.create_key_with_token(get_namespace(), Scheme::Ed25519, [1; 32]).await.unwrap()
+    };
+    script_status(&cluster, 0, EffectiveStatus::Disabled);
+    let key = create_key().await;
+    assert_eq!(key.status, EffectiveStatus::Enabled);
+
+    let (state, key_id) = (cluster.get_state(), key.record.key_id);
+    let record = state.propose_key_status(key_id, KeyStatus::Disabled);
+    let change = approve_records(state.get_cluster_id(), vec![record]);
+    cluster.shared.state.lock().merge_changes(&[change]);
+    assert_eq!(create_key().await.status, EffectiveStatus::Disabled);
+    script_status(&cluster, 0, EffectiveStatus::Enabled);
+    assert_eq!(client.get_key(key_id).await.unwrap().status, EffectiveStatus::Disabled);
+}
+
+#[tokio::test]
+async fn two_nodes_cannot_list_an_unrecoverable_key_as_enabled() {
+    let cluster = MockCluster::start().await;
+    for index in 0..3 {
+        script_status(&cluster, index, EffectiveStatus::Unrecoverable);
+        let page = cluster.create_client().list_keys(None, Bytes::new(), 1).await.unwrap();
+        assert_eq!(page.keys[0].status, EffectiveStatus::Unrecoverable, "index {index}");
+    }
+}

@@ -1,0 +1,76 @@
+//! A key as a client reads it: a settled version, and whether the key can sign.
+
+use std::ops::Deref;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::CertifiedRecord;
+use crate::cluster::{ClusterState, KeyStatus};
+
+/// Whether a key can sign. Only an `enabled` key may receive funds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum EffectiveStatus {
+    /// The key signs whenever 3 of its holders are reachable.
+    #[default]
+    Enabled,
+    /// The operators have disabled the key.
+    Disabled,
+    /// The key is disabled, and the operators have scheduled its destruction.
+    PendingDestruction,
+    /// The operators have destroyed the key.
+    Destroyed,
+    /// A holder reports that fewer than 3 shares remain.
+    Unrecoverable,
+}
+
+impl From<KeyStatus> for EffectiveStatus {
+    fn from(status: KeyStatus) -> Self {
+        match status {
+            KeyStatus::Enabled => Self::Enabled,
+            KeyStatus::Disabled => Self::Disabled,
+            KeyStatus::PendingDestruction { .. } => Self::PendingDestruction,
+            KeyStatus::Destroyed => Self::Destroyed,
+        }
+    }
+}
+
+/// A key's settled version with its status. It may be unverified.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyDetails {
+    /// The record and its settle certificate.
+    pub certified: CertifiedRecord,
+    /// The certificate does not cover it.
+    pub status: EffectiveStatus,
+}
+
+impl KeyDetails {
+    /// Combines the operators' status in `cluster` with a holder's report, `is_unrecoverable`.
+    pub fn new(certified: CertifiedRecord, cluster: &ClusterState, is_unrecoverable: bool) -> Self {
+        let status = match cluster.get_key_status(&certified.record.key_id).into() {
+            EffectiveStatus::Destroyed => EffectiveStatus::Destroyed,
+            _ if is_unrecoverable => EffectiveStatus::Unrecoverable,
+            status => status,
+        };
+        Self { certified, status }
+    }
+
+    /// Takes the operators' status from `cluster`, which they signed, instead of from the sender.
+    pub fn resolve_status(&self, cluster: &ClusterState) -> Self {
+        Self::new(self.certified.clone(), cluster, self.is_unrecoverable())
+    }
+
+    /// Returns whether a holder reports that fewer than 3 shares remain.
+    pub fn is_unrecoverable(&self) -> bool {
+        self.status == EffectiveStatus::Unrecoverable
+    }
+}
+
+impl Deref for KeyDetails {
+    type Target = CertifiedRecord;
+
+    fn deref(&self) -> &CertifiedRecord {
+        &self.certified
+    }
+}

@@ -1,0 +1,69 @@
+//! Every read of a key carries its status.
+
+use keymend_protocol::NodeId;
+use serde_json::json;
+
+use crate::support::{APPROVAL, Workspace, wait_until};
+
+/// Checks `key show` and `key list` for the only key of the cluster.
+#[track_caller]
+fn check_reads(workspace: &Workspace, key_id: &str, expected_status: &str) {
+    let is_enabled = expected_status == "enabled";
+    // The outdated file lacks every change of the status.
+    for file in ["cluster.json", "outdated.json"] {
+        workspace.write_file("outdated.json", workspace.read_file("initial.json"));
+        let report = workspace.run_json(&format!("key show {key_id} --cluster {file}"));
+        assert_eq!(report["status"], expected_status);
+        assert_eq!(report["addresses"] != json!({}), is_enabled);
+        for field in ["xpub", "output_descriptor"] {
+            assert_eq!(report[field].is_string(), is_enabled, "{field}");
+        }
+        workspace.write_file("outdated.json", workspace.read_file("initial.json"));
+        let summary = workspace.run_json(&format!("key list --cluster {file}"));
+        assert_eq!(summary["status"], expected_status);
+    }
+    let text = workspace.run_command(&format!("key show {key_id}"));
+    assert!(text.contains(expected_status), "{text}");
+    assert_eq!(text.contains("bitcoin_segwit"), is_enabled, "{text}");
+    let text = workspace.run_command(&format!("key show {key_id} --ignore-status"));
+    assert!(text.contains(expected_status) && text.contains("bitcoin_segwit"), "{text}");
+    let line = workspace.run_command(&format!("key list --status {expected_status}"));
+    assert!(line.starts_with(key_id) && line.ends_with(expected_status), "{line}");
+    assert_eq!(workspace.run_command("key list --status enabled").is_empty(), !is_enabled);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shows_the_status_and_no_address_of_a_key_that_cannot_sign() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    workspace.write_file("initial.json", workspace.read_file("cluster.json"));
+    let key_id = workspace.run_command("key create --scheme ecdsa-secp256k1");
+    check_reads(&workspace, &key_id, "enabled");
+    for (command, expected_status) in [
+        ("disable", "disabled"),
+        ("schedule-destruction", "pending_destruction"),
+        ("enable", "enabled"),
+    ] {
+        workspace.run_command(&format!("key {command} {key_id} {APPROVAL}"));
+        check_reads(&workspace, &key_id, expected_status);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shows_the_status_and_no_address_of_an_unrecoverable_key() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    workspace.write_file("initial.json", workspace.read_file("cluster.json"));
+    let key_id = workspace.run_command("key create --scheme ecdsa-secp256k1");
+    for node_id in (1..=3).map(NodeId) {
+        cluster.destroy_node(node_id).await.unwrap();
+    }
+    for node_id in (1..=3).map(NodeId) {
+        cluster.replace_node(node_id).await.unwrap();
+    }
+    // The 2 surviving holders learn it from the next heartbeats, and either may answer a read.
+    wait_until("the surviving holders know of the loss", || {
+        (0..30).all(|_| workspace.run_json(&format!("key show {key_id}"))["status"] != "enabled")
+    });
+    check_reads(&workspace, &key_id, "unrecoverable");
+}
