@@ -10,6 +10,7 @@ mod cluster;
 mod coverage;
 mod node_set;
 mod random;
+mod rushing;
 mod samples;
 
 pub use campaign::{CampaignReport, run_campaign};
@@ -20,4 +21,5 @@ pub use cluster::{
 };
 pub use coverage::{Coverage, RareState};
 pub use random::{SeedReport, TraceLevel, run_seed};
+pub use rushing::{RushedCreation, RushingDealer};
 pub use samples::{SampleCluster, get_variant_name};

@@ -1,9 +1,10 @@
 //! Dealing: the one protocol that creates, refreshes and moves keys.
 //!
 //! A coordinator sends a [`Plan`] to the dealers and recipients. Each dealer sends its sub-shares
-//! directly to the 5 recipients. Each recipient verifies and stores its share, and signs the record
-//! digest. The [`crate::settle`] rounds then make the version usable.
+//! directly to the 5 recipients, in a creation only after a commitment round (V6). Each recipient
+//! verifies and stores its share, and signs the record digest. The [`crate::settle`] rounds then make the version usable.
 
+mod commitment;
 mod coordinator;
 mod participant;
 mod plan;
@@ -16,6 +17,7 @@ use keymend_crypto::SecretScalar;
 use keymend_crypto::dealing::PublicDealing;
 use serde::{Deserialize, Serialize};
 
+pub use commitment::{DealingHash, compute_dealing_hash};
 pub use plan::{Plan, Purpose, Reason, Resharing};
 
 use crate::api::{Request, RequestError};
@@ -29,6 +31,8 @@ use crate::{DealingId, Instant, KeyId, Node, NodeId, Seed};
 pub enum DealMessage {
     /// From the coordinator to every participant.
     Start(Arc<Plan>),
+    /// From a dealer of a creation to the other 4, before it reveals its dealing (V6).
+    Commitment(DealingId, DealingHash),
     /// From a dealer to one recipient, on their direct link.
     SubShare {
         /// The dealing.
@@ -106,6 +110,9 @@ impl Node {
     pub(crate) fn handle_deal_message(&mut self, sender: NodeId, message: DealMessage) {
         match message {
             DealMessage::Start(plan) => self.join_dealing(sender, plan),
+            DealMessage::Commitment(dealing_id, hash) => {
+                self.receive_commitment(sender, dealing_id, hash)
+            }
             DealMessage::SubShare { dealing_id, public, sub_share } => {
                 self.receive_sub_share(sender, dealing_id, *public, sub_share)
             }

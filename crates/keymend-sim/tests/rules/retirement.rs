@@ -5,6 +5,7 @@ use keymend_protocol::NodeId;
 use keymend_protocol::api::Response;
 use keymend_protocol::cluster::{Cell, Layout, Record};
 use keymend_protocol::deal::{DealMessage, Purpose};
+use keymend_protocol::key::Claim;
 use keymend_protocol::key::Stage::{Committed, Prepared};
 use keymend_protocol::message::Message;
 use keymend_protocol::settle::Step;
@@ -74,29 +75,30 @@ fn rollback_of_a_migration_loses_no_confirmed_key() {
     cluster.sign_with_key(old_holders[0], &key).unwrap();
 }
 
-/// P7: the client receives the key after the layout that drains 3 of its holders.
+/// P7: the client receives the key after the layout that drains 3 of its holders. The delays cover
+/// one period of the sweep.
 #[test]
 fn creation_that_settles_just_before_a_retirement_is_not_lost() {
-    let mut cluster = Cluster::with_node_count(5);
-    let added = add_nodes::<3>(&mut cluster);
-    cluster.set_frame_hook(|_, _, frame| match get_step(&frame.message) {
-        Some(Step::Store(certificate)) if certificate.get_stage() > Committed => {
-            Verdict::Delay(2 * SECOND)
-        }
-        _ => Verdict::Deliver,
-    });
-    let request = cluster.create_key_request(Scheme::Ed25519);
-    let handle = cluster.send_request(NodeId(1), request);
-    cluster.run_for(SECOND / 10);
-    cluster.clear_frame_hook();
-    let drained = [3, 4, 5].map(NodeId);
-    cluster.change_layout(&added, &drained);
-    let Ok(Response::Key(key)) = cluster.wait_for_reply(handle).result else {
-        panic!("the creation failed")
-    };
-    retire_when_permitted(&mut cluster, &drained);
-    cluster.run_for(60 * SECOND);
-    cluster.sign_with_key(NodeId(1), &key).unwrap();
+    for delay in (2..10).map(|count| count * SECOND / 4) {
+        let mut cluster = Cluster::with_node_count(5);
+        let added = add_nodes::<3>(&mut cluster);
+        cluster.set_frame_hook(move |_, _, frame| match get_step(&frame.message) {
+            Some(Step::Endorsed(Claim::Settle(_), _)) => Verdict::Delay(delay),
+            _ => Verdict::Deliver,
+        });
+        let request = cluster.create_key_request(Scheme::Ed25519);
+        let handle = cluster.send_request(NodeId(1), request);
+        cluster.run_for(SECOND / 10);
+        let drained = [3, 4, 5].map(NodeId);
+        cluster.change_layout(&added, &drained);
+        let Ok(Response::Key(key)) = cluster.wait_for_reply(handle).result else {
+            panic!("the creation failed")
+        };
+        cluster.clear_frame_hook();
+        retire_when_permitted(&mut cluster, &drained);
+        cluster.run_for(10 * SECOND);
+        cluster.sign_with_key(NodeId(1), &key).unwrap();
+    }
 }
 
 /// P6: the creation stalls while it is only prepared, and a holder can finish it later (V3).
