@@ -15,6 +15,7 @@ mod metrics;
 mod node_server;
 mod peer;
 mod process;
+mod salvage;
 mod server;
 mod storage;
 #[cfg(feature = "plaintext-tap")]
@@ -28,3 +29,4 @@ pub use http::create_router;
 pub use identity::initialize_node;
 pub use node_server::NodeServer;
 pub use process::run_node;
+pub use salvage::{SalvageReport, salvage_shares};

@@ -13,7 +13,9 @@ use crate::error::IoContext;
 use crate::file::list_directory;
 use crate::header::FileHeader;
 use crate::shares::extent::Extent;
+use crate::shares::read_header;
 use crate::shares::scanner::{DamageCounter, ExtentContent, Scanner};
+use crate::shares::set_aside::list_set_aside_files;
 use crate::{RecordKey, SHARE_FILE_NAME, SealingKey, StoreError};
 
 /// A scan misses a record that the writer moves behind the scan position. A creation or refresh
@@ -80,27 +82,7 @@ impl DirectoryReader {
     /// A key that is written during the call has one of the values that it had during the call. It
     /// can be missing only if it is written at least 4 times during the call.
     pub fn read_records(&self) -> Result<StoredRecords, StoreError> {
-        let mut newest_records = BTreeMap::<RecordKey, (u64, Option<_>)>::new();
-        let mut damaged_record_count = usize::MAX;
-        for _ in 0..SCAN_COUNT {
-            let mut damage_counter = DamageCounter::default();
-            self.scan_file(&self.path.join(SHARE_FILE_NAME), |_, _, content| {
-                damage_counter.observe_content(&content);
-                if let ExtentContent::Record(header, value) = content
-                    && newest_records
-                        .get(&header.key)
-                        .is_none_or(|newest| newest.0 < header.sequence)
-                {
-                    let value = (!header.is_tombstone()).then_some(value);
-                    newest_records.insert(header.key, (header.sequence, value));
-                }
-                Ok(())
-            })?;
-            // A record that is being written looks damaged in one scan only.
-            damaged_record_count = damaged_record_count.min(damage_counter.record_count);
-        }
-        let values = newest_records.into_iter().filter_map(|(key, (_, value))| Some((key, value?)));
-        Ok(StoredRecords { values: values.collect(), damaged_record_count })
+        read_current_records(&self.path.join(SHARE_FILE_NAME), &self.cipher, SCAN_COUNT)
     }
 
     /// Returns every value that the sealing key decrypts in any file of the directory, including
@@ -108,7 +90,7 @@ impl DirectoryReader {
     pub fn unseal_all_values(&self) -> Result<Vec<UnsealedValue>, StoreError> {
         let mut values = Vec::new();
         for path in list_directory(&self.path)?.iter().filter(|path| path.is_file()) {
-            self.scan_file(path, |scanner, extent, content| {
+            scan_file(path, &self.cipher, |scanner, extent, content| {
                 let (header, value, is_authentic) = match content {
                     ExtentContent::Record(header, value) => (header, value, true),
                     ExtentContent::Damaged(Some(header)) => {
@@ -126,23 +108,78 @@ impl DirectoryReader {
         }
         Ok(values)
     }
+}
 
-    /// Passes each extent of the file at `path` to `on_extent`. An absent file has none.
-    fn scan_file(
-        &self,
-        path: &Path,
-        mut on_extent: impl FnMut(&mut Scanner<'_>, Extent, ExtentContent) -> io::Result<()>,
-    ) -> Result<(), StoreError> {
-        let result = File::open(path).and_then(|file| {
-            let mut scanner = Scanner::from_file(&file, &self.cipher)?;
-            while let Some((extent, content)) = scanner.read_next_extent()? {
-                on_extent(&mut scanner, extent, content)?;
+/// Returns the current records of the share file at `path`. If `path` is a data directory, returns
+/// those of its share file and of each set-aside file; its identity file is not needed.
+///
+/// An intact file of another cluster, node, sealing key or format version is refused.
+pub fn read_share_files(
+    path: &Path,
+    cluster_id: [u8; 16],
+    node_id: u32,
+    sealing_key: &SealingKey,
+) -> Result<Vec<StoredRecords>, StoreError> {
+    let mut paths = vec![path.to_owned()];
+    if path.is_dir() {
+        paths = list_set_aside_files(path)?;
+        let share_path = path.join(SHARE_FILE_NAME);
+        if paths.is_empty() || share_path.exists() {
+            paths.insert(0, share_path);
+        }
+    }
+    let expected_header = FileHeader::new(cluster_id, node_id, sealing_key);
+    let cipher = derive_share_cipher(&expected_header, sealing_key);
+    let read_file = |path: &PathBuf| {
+        let header = read_header(&File::open(path).add_context("open", path)?);
+        header.map(|header| header.check_matches(&expected_header, path)).transpose()?;
+        read_current_records(path, &cipher, 1)
+    };
+    paths.iter().map(read_file).collect()
+}
+
+/// Returns the newest record of each key that `scan_count` scans of the file at `path` find.
+fn read_current_records(
+    path: &Path,
+    cipher: &Cipher,
+    scan_count: usize,
+) -> Result<StoredRecords, StoreError> {
+    let mut newest_records = BTreeMap::<RecordKey, (u64, Option<_>)>::new();
+    let mut damaged_record_count = usize::MAX;
+    for _ in 0..scan_count {
+        let mut damage_counter = DamageCounter::default();
+        scan_file(path, cipher, |_, _, content| {
+            damage_counter.observe_content(&content);
+            if let ExtentContent::Record(header, value) = content
+                && newest_records.get(&header.key).is_none_or(|newest| newest.0 < header.sequence)
+            {
+                let value = (!header.is_tombstone()).then_some(value);
+                newest_records.insert(header.key, (header.sequence, value));
             }
             Ok(())
-        });
-        match result {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            result => result.add_context("read", path),
+        })?;
+        // A record that is being written looks damaged in one scan only.
+        damaged_record_count = damaged_record_count.min(damage_counter.record_count);
+    }
+    let values = newest_records.into_iter().filter_map(|(key, (_, value))| Some((key, value?)));
+    Ok(StoredRecords { values: values.collect(), damaged_record_count })
+}
+
+/// Passes each extent of the file at `path` to `on_extent`. An absent file has none.
+fn scan_file(
+    path: &Path,
+    cipher: &Cipher,
+    mut on_extent: impl FnMut(&mut Scanner<'_>, Extent, ExtentContent) -> io::Result<()>,
+) -> Result<(), StoreError> {
+    let result = File::open(path).and_then(|file| {
+        let mut scanner = Scanner::from_file(&file, cipher)?;
+        while let Some((extent, content)) = scanner.read_next_extent()? {
+            on_extent(&mut scanner, extent, content)?;
         }
+        Ok(())
+    });
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result.add_context("read", path),
     }
 }

@@ -99,6 +99,25 @@ impl KeyEntry {
         self.erase_obsolete_versions();
     }
 
+    /// T8: adds the verified `versions` of an earlier disk of this node, except the obsolete ones.
+    /// Returns whether the entry has gained a share or a stronger certificate.
+    pub fn merge_salvaged_versions(&mut self, versions: Vec<HeldVersion>) -> bool {
+        // V7: a node that holds the key may have dropped a prepared version on purpose.
+        let accepts_prepared = self.get_floor().is_none();
+        let mut has_changed = false;
+        for version in versions {
+            let held_stage = self.find_version(&version.id.digest).map(HeldVersion::get_stage);
+            if Some(version.id) > self.get_floor()
+                && Some(version.get_stage()) > held_stage
+                && (accepts_prepared || version.certificate.is_some())
+            {
+                self.insert_version(version);
+                has_changed = true;
+            }
+        }
+        has_changed
+    }
+
     /// Records that the key moved away, after the holders of `successor` have confirmed it.
     pub(crate) fn set_successor(&mut self, successor: CertifiedRecord) {
         if Some(successor.record.compute_version_id()) > self.get_floor() {

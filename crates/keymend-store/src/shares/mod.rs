@@ -244,7 +244,8 @@ fn load_slot_file(
     Ok(damaged_record_count)
 }
 
-fn read_header(file: &dyn StorageFile) -> Option<FileHeader> {
+/// Returns the header of a share file, unless it is damaged or unreadable.
+pub(crate) fn read_header(file: &dyn StorageFile) -> Option<FileHeader> {
     let mut bytes = [0; HEADER_LENGTH];
     file.read_bytes(0, &mut bytes).ok()?;
     FileHeader::decode(&bytes)

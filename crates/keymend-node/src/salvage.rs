@@ -1,0 +1,105 @@
+//! T8: brings the shares of a fenced disk or a backup into the replacement of the same node.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::time::SystemTime;
+
+use keymend_protocol::KeyId;
+use keymend_protocol::cluster::ClusterState;
+use keymend_protocol::key::{HeldVersion, KeyEntry};
+use keymend_store::inspect::read_share_files;
+use keymend_store::{SealingKey, WriteOperation};
+use serde::Serialize;
+
+use crate::identity::open_directory;
+use crate::storage::{ClusterStore, load_entries};
+use crate::{Config, NodeError};
+
+/// Bounds the memory of one write.
+const BATCH_LENGTH: usize = 4096;
+
+/// The result of [`salvage_shares`].
+#[derive(Debug, Default, Serialize)]
+pub struct SalvageReport {
+    /// The keys of which the source has an intact record.
+    pub source_key_count: usize,
+    /// The keys of which the node gained a share or a stronger certificate.
+    pub salvaged_key_count: usize,
+    /// The records of the source that are unreadable or fail authentication.
+    pub damaged_record_count: usize,
+    /// The keys whose record in the source does not verify, with the reason.
+    pub invalid_keys: BTreeMap<KeyId, String>,
+}
+
+/// Merges the shares in `source`, a data directory or a share file of the same node, into the data
+/// directory of `config`, whose node must be stopped. `source` is only read.
+///
+/// `source_key` is the sealing key of `source`, if it differs from that of `config`.
+pub fn salvage_shares(
+    config: &Config,
+    source: &Path,
+    source_key: Option<SealingKey>,
+) -> Result<SalvageReport, NodeError> {
+    let (directory, file_state) = open_directory(config)?;
+    let source_key = source_key.map_or_else(|| config.load_sealing_key(), Ok)?;
+    let cluster_id = file_state.get_cluster_id().0;
+    let source_files = read_share_files(source, cluster_id, config.node_id.0, &source_key)?;
+    let (mut store, entries) = load_entries(&directory, config.get_worker_thread_count())?;
+    let cluster = ClusterStore::load_state(&directory, file_state).1;
+    let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+
+    let mut entries: BTreeMap<_, _> = entries.into_iter().collect();
+    let (mut source_keys, mut salvaged_keys) = (BTreeSet::new(), BTreeSet::new());
+    let mut report = SalvageReport::default();
+    for file in source_files {
+        report.damaged_record_count += file.damaged_record_count;
+        for (key, value) in file.values {
+            let key_id = KeyId(key);
+            source_keys.insert(key_id);
+            if cluster.is_key_destroyed(&key_id, unix_ms) {
+                continue;
+            }
+            match verify_versions(config, &cluster, key_id, &value) {
+                Ok(versions) => {
+                    if entries.entry(key_id).or_default().merge_salvaged_versions(versions) {
+                        salvaged_keys.insert(key_id);
+                    }
+                }
+                Err(error) => drop(report.invalid_keys.insert(key_id, error.to_string())),
+            }
+        }
+    }
+    (report.source_key_count, report.salvaged_key_count) = (source_keys.len(), salvaged_keys.len());
+
+    for key_ids in Vec::from_iter(salvaged_keys).chunks(BATCH_LENGTH) {
+        let values: Vec<_> = key_ids.iter().map(|key_id| entries[key_id].encode()).collect();
+        let operations: Vec<_> = (key_ids.iter().zip(&values))
+            .map(|(key_id, value)| WriteOperation::Put { key: key_id.0, value })
+            .collect();
+        store.write_batch(&operations)?;
+    }
+    store.sync_erasures()?;
+    Ok(report)
+}
+
+/// R5, R7: returns the versions in `value` after checking their shares, records and certificates.
+fn verify_versions(
+    config: &Config,
+    cluster: &ClusterState,
+    key_id: KeyId,
+    value: &[u8],
+) -> Result<Vec<HeldVersion>, Box<dyn std::error::Error>> {
+    let versions = KeyEntry::decode(value)?.versions;
+    for version in &versions {
+        match version.to_certified() {
+            Some(certified) => certified.verify(cluster)?,
+            None => version.record.validate(cluster)?,
+        }
+        let holder = version.record.get_holder(version.share.get_index());
+        if (version.record.key_id, holder) != (key_id, config.node_id) {
+            let actual_key_id = version.record.key_id;
+            return Err(format!("it is the share of node_id {holder} for key_id {actual_key_id}").into());
+        }
+    }
+    Ok(versions)
+}

@@ -1,0 +1,64 @@
+//! `keymend node salvage`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context as _, Result, ensure};
+use clap::Args;
+use keymend_node::{Config, NodeError, SealingKeySource, salvage_shares};
+use keymend_store::StoreError;
+
+use super::ConfigArguments;
+use crate::context::Context;
+use crate::failure::Failure;
+
+#[derive(Debug, Args)]
+pub struct Arguments {
+    /// An earlier data directory of this node, a backup of one, or a share file; it is only read
+    source: PathBuf,
+    #[command(flatten)]
+    config: ConfigArguments,
+    /// The file with the sealing key of the source [default: the sealing key in --config]
+    #[arg(long, value_name = "FILE")]
+    source_sealing_key: Option<PathBuf>,
+}
+
+impl Arguments {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let config = Config::load_file(self.config.config)?;
+        let source_key = self.source_sealing_key.map(|path| SealingKeySource::File(path).load_key());
+        let source_key = source_key.transpose().context("--source-sealing-key")?;
+        let report = salvage_shares(&config, &self.source, source_key).map_err(add_advice)?;
+        let text = format!(
+            "Salvaged the shares of {} keys, of the {} keys in the source.",
+            report.salvaged_key_count, report.source_key_count
+        );
+        context.output.print_result(&report, text)?;
+        if let Some((key_id, problem)) = report.invalid_keys.first_key_value() {
+            let message = format!(
+                "{} keys of the source do not verify, for example key_id {key_id}: {problem}; check \
+                 that cluster_file is current",
+                report.invalid_keys.len()
+            );
+            return Err(Failure::Incomplete(message).into());
+        }
+        ensure!(
+            report.damaged_record_count == 0,
+            Failure::Incomplete(format!(
+                "{} records of the source are damaged; keep it while a key is unrecoverable",
+                report.damaged_record_count
+            ))
+        );
+        Ok(())
+    }
+}
+
+fn add_advice(error: NodeError) -> anyhow::Error {
+    let advice = match &error {
+        NodeError::Store(StoreError::Locked { .. }) => "stop the node first",
+        NodeError::Store(StoreError::WrongSealingKey { .. }) => {
+            "a source with another sealing key needs --source-sealing-key"
+        }
+        _ => return error.into(),
+    };
+    anyhow::Error::new(error).context(advice)
+}
