@@ -43,11 +43,24 @@ impl EntropySource {
     /// Returns a generator for one job. The job calls this itself, so that no other thread's stack
     /// holds the seed.
     pub(crate) fn create_generator(&self, purpose: Purpose) -> ChaCha12Rng {
+        self.create_bound_generator(purpose, &[])
+    }
+
+    /// Like [`Self::create_generator`], but the output also depends on `inputs`. With a secret and
+    /// the message among them, repeated or weak entropy gives no two messages the same nonce.
+    pub(crate) fn create_bound_generator(
+        &self,
+        purpose: Purpose,
+        inputs: &[&[u8; 32]],
+    ) -> ChaCha12Rng {
         let mut entropy = Zeroizing::new([0; 32]);
         (self.0)(&mut *entropy);
-        let mut generator = ChaCha12Rng::from_seed(*entropy);
-        generator.set_stream(purpose as u64);
-        generator
+        let mut hasher = Zeroizing::new(blake3::Hasher::new_keyed(&entropy));
+        hasher.update(&[purpose as u8]);
+        for input in inputs {
+            hasher.update(*input);
+        }
+        ChaCha12Rng::from_seed(hasher.finalize().into())
     }
 }
 
@@ -68,5 +81,31 @@ mod tests {
         let nonce_share = draw_bytes(&source, Purpose::EcdsaRound1);
         assert_eq!(nonce_share, draw_bytes(&source, Purpose::EcdsaRound1));
         assert_ne!(nonce_share, draw_bytes(&source, Purpose::EcdsaRound2));
+    }
+
+    /// S9
+    #[test]
+    fn repeated_entropy_gives_different_output_for_each_input() {
+        let source = EntropySource::new(|bytes| bytes.fill(7));
+        let draw_nonce = |digest| {
+            source.create_bound_generator(Purpose::EcdsaRound1, &[&[1; 32], digest]).next_u64()
+        };
+        assert_ne!(draw_nonce(&[2; 32]), draw_nonce(&[3; 32]));
+    }
+
+    /// S9: two sources that agree at first, as a copy of a process's memory does, then diverge.
+    #[test]
+    fn each_generator_takes_fresh_entropy() {
+        let create_source = |later_byte| {
+            let next_byte = Mutex::new(0);
+            EntropySource::new(move |bytes| {
+                bytes.fill(std::mem::replace(&mut next_byte.lock(), later_byte))
+            })
+        };
+        let sources = [1, 2].map(create_source);
+        let draw_from_both =
+            || sources.each_ref().map(|source| draw_bytes(source, Purpose::Dealing));
+        let ([first, first_copy], [second, second_copy]) = (draw_from_both(), draw_from_both());
+        assert!(first == first_copy && second != second_copy);
     }
 }

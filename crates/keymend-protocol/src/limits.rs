@@ -80,6 +80,8 @@ pub struct Limits {
     pub state_page_bytes: usize,
     /// No link, and so no TLS session between nodes, lasts longer (S9).
     pub link_lifetime: Duration,
+    /// No ECDSA setup is used for longer (S9).
+    pub ecdsa_setup_lifetime: Duration,
 }
 
 impl Default for Limits {
@@ -119,6 +121,7 @@ impl Default for Limits {
             jobs_per_peer: 2048,
             state_page_bytes: 256 * 1024,
             link_lifetime: Duration::from_secs(3600),
+            ecdsa_setup_lifetime: Duration::from_secs(3590),
         }
     }
 }

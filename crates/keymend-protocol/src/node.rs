@@ -143,7 +143,11 @@ impl Node {
 
     /// Advances the clocks.
     pub fn set_time(&mut self, time: Time) {
-        self.time = time;
+        if time.has_jumped_since(std::mem::replace(&mut self.time, time)) {
+            // S9: another run of this process may have used them.
+            self.erase_signing_secrets();
+            self.revoke_acknowledgements();
+        }
     }
 
     /// Returns the next output.

@@ -12,6 +12,17 @@ pub struct Time {
     pub unix_ms: u64,
 }
 
+impl Time {
+    /// S9: returns whether the clocks have diverged since `earlier`, as they do when the machine was
+    /// suspended or restored from a snapshot, and when its wall clock was set.
+    pub(crate) fn has_jumped_since(self, earlier: Self) -> bool {
+        /// Exceeds the delay between the readings of the two clocks, unless the machine stalls.
+        const MAX_DIVERGENCE_MS: u64 = 1000;
+        let elapsed_ms = (self.monotonic - earlier.monotonic).as_millis() as u64;
+        self.unix_ms.abs_diff(earlier.unix_ms.saturating_add(elapsed_ms)) > MAX_DIVERGENCE_MS
+    }
+}
+
 /// A point in monotonic time, in microseconds since an origin that the driver chooses.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Instant(pub u64);

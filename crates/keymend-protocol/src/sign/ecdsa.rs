@@ -281,7 +281,10 @@ impl Node {
                 &version.record,
                 authorize().map_err(RoundError::Rejected)?,
             );
-            let mut rng = entropy.create_generator(Purpose::EcdsaRound1);
+            let share = version.share.expose_secret().expose_bytes();
+            let inputs =
+                [share, &request.attempt, &request.digest, &request.target.get_additive_tweak()];
+            let mut rng = entropy.create_bound_generator(Purpose::EcdsaRound1, &inputs);
             start_signing(&request, &version.share, [first, second], &mut rng)
                 .map_err(RoundError::Failed)
         };

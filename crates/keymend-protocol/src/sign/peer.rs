@@ -96,9 +96,28 @@ impl Node {
         self.abort_sessions_with(peer_id);
     }
 
+    /// S9: erases every nonce and open session, including the nonces that jobs are generating.
+    pub(crate) fn erase_signing_secrets(&mut self) {
+        for peer_id in self.signing.peers.keys().copied().collect::<Vec<_>>() {
+            let serial = self.signing.allocate_serial();
+            let process = &mut self.get_peer(peer_id).process;
+            process.serial = serial;
+            for pool in &mut process.nonces {
+                pool.evict_nonces();
+                pool.pending_count = 0;
+            }
+        }
+        let own_commitments = &mut self.get_peer(self.id).process.commitments;
+        own_commitments.iter_mut().for_each(CommitmentPool::discard_commitments);
+        for peer_id in self.signing.peers.keys().copied().collect::<Vec<_>>() {
+            self.abort_sessions_with(peer_id);
+        }
+    }
+
     /// Called each second while serving, when serving starts, and when a scheme's first key arrives.
     pub(crate) fn maintain_signing(&mut self) {
         self.expire_ecdsa_sessions();
+        self.renew_setups();
         self.update_warm_up();
         let peer_ids: Vec<_> = self.links.get_cell_peers().iter().copied().collect();
         let mut round_trips: Vec<_> = peer_ids

@@ -2,6 +2,9 @@
 //!
 //! The node with the lower ID initiates, and gives each exchange a higher generation. A higher
 //! generation replaces a lower one, and a lost message is sent again instead of recomputed.
+//!
+//! S9: a setup opens the recorded traffic that used it, so it expires. The initiator replaces it
+//! well before that, and both nodes sign with the old one until the new one is ready.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +14,8 @@ use keymend_crypto::ecdsa::{
     PairSetup, SetupConfirmation, SetupError, SetupInitiator, SetupOffer, SetupReply,
     SetupResponder,
 };
+
+use rand::RngExt;
 
 use super::{SetupStep, SignMessage};
 use crate::encoding::hash_parts;
@@ -31,6 +36,11 @@ const MAX_STEP_BYTES: usize = 64 * 1024;
 #[derive(Default)]
 pub(super) struct Pairing {
     stage: Stage,
+    /// The setup that stays in use while `stage` replaces it.
+    replaced: Option<Arc<PairSetup>>,
+    /// When the initiator starts to replace the setup in use, and when both nodes destroy it.
+    renews_at: Instant,
+    expires_at: Instant,
     generation: u64,
     /// Whether a request waits for the setup, here or at the peer.
     is_urgent: bool,
@@ -65,6 +75,24 @@ impl Pairing {
             setup.destroy();
         }
         self.next_send_at = Instant::default();
+    }
+
+    /// Like [`Self::set_stage`], but keeps a finished setup in use.
+    fn start_renewal(&mut self, work: Work) {
+        if let Stage::Ready(setup, _) = std::mem::take(&mut self.stage) {
+            self.replaced = Some(setup);
+        }
+        self.set_stage(Stage::Queued(Box::new(work)));
+    }
+
+    /// Destroys the setup in use. An exchange that replaces it continues.
+    fn destroy_setup(&mut self) {
+        if let Some(setup) = self.replaced.take() {
+            setup.destroy();
+        }
+        if matches!(self.stage, Stage::Ready(..)) {
+            self.set_stage(Stage::Missing);
+        }
     }
 
     fn mark_urgent(&mut self) {
@@ -106,9 +134,27 @@ pub(super) struct Scheduler {
 impl Node {
     /// Returns the setup with `peer_id`, unless it is unfinished or destroyed.
     pub(super) fn find_setup(&self, peer_id: NodeId) -> Option<&Arc<PairSetup>> {
-        match &self.signing.peers.get(&peer_id)?.process.pairing.stage {
-            Stage::Ready(setup, _) if !setup.is_destroyed() => Some(setup),
-            _ => None,
+        let pairing = &self.signing.peers.get(&peer_id)?.process.pairing;
+        let setup = match &pairing.stage {
+            Stage::Ready(setup, _) => setup,
+            _ => pairing.replaced.as_ref()?,
+        };
+        (!setup.is_destroyed()).then_some(setup)
+    }
+
+    /// S9: queues the replacements that are due, and destroys the setups that have expired.
+    pub(super) fn renew_setups(&mut self) {
+        let now = self.get_now();
+        for (peer_id, peer) in &mut self.signing.peers {
+            let pairing = &mut peer.process.pairing;
+            if now >= pairing.expires_at {
+                pairing.destroy_setup();
+            } else if now >= pairing.renews_at
+                && self.id < *peer_id
+                && matches!(pairing.stage, Stage::Ready(..))
+            {
+                pairing.start_renewal(Work::Offer);
+            }
         }
     }
 
@@ -123,6 +169,7 @@ impl Node {
     pub(super) fn quarantine_peer(&mut self, peer_id: NodeId, problem: String) {
         let now = self.get_now();
         let peer = self.get_peer(peer_id);
+        peer.process.pairing.destroy_setup();
         peer.process.pairing.set_stage(Stage::Missing);
         if now >= peer.quarantine.ends_at {
             peer.quarantine.ends_at =
@@ -199,7 +246,7 @@ impl Node {
             }
             (SetupStep::Offer(offer), _) if is_newer => {
                 pairing.generation = generation;
-                pairing.set_stage(Stage::Queued(Box::new(Work::Reply(offer))));
+                pairing.start_renewal(Work::Reply(offer));
             }
             (SetupStep::Reply(reply), Stage::Offered(_)) if is_current => {
                 if let Stage::Offered(offered) = std::mem::take(&mut pairing.stage) {
@@ -282,12 +329,18 @@ impl Node {
             Err(SetupError::TranscriptMismatch) => Stage::Missing,
             Err(error) => return self.quarantine_peer(peer_id, error.to_string()),
         };
+        let (now, lifetime) = (self.get_now(), self.limits.ecdsa_setup_lifetime);
+        // The random delay keeps the setups of a node that has started from being replaced together.
+        let renewal_delay = self.rng.random_range(lifetime / 2..=lifetime * 3 / 4);
         let pairing = self.get_pairing(peer_id);
         pairing.set_stage(stage);
         let Stage::Ready(_, confirmation) = &pairing.stage else {
             return self.advance_setup(peer_id);
         };
         pairing.is_urgent = false;
+        // Open sessions finish with the old setup. It is erased with the last of them.
+        pairing.replaced = None;
+        (pairing.renews_at, pairing.expires_at) = (now + renewal_delay, now + lifetime);
         if let Some(confirmation) = confirmation.clone() {
             self.send_setup_step(peer_id, SetupStep::Confirmation(*confirmation));
         }

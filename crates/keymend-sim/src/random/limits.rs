@@ -1,5 +1,7 @@
 //! The capacity limits of a seed.
 
+use std::time::Duration;
+
 use keymend_protocol::Limits;
 use rand::{Rng, RngExt};
 
@@ -47,6 +49,14 @@ pub(super) fn draw_limits(rng: &mut impl Rng, probability: f64) -> Limits {
     }
     if rng.random_bool(probability) {
         limits.contributions_per_second = choose(rng, &[10, 100]);
+    }
+    if rng.random_bool(probability) {
+        limits.state_page_bytes = choose(rng, &[1, 2000]);
+    }
+    for lifetime in [&mut limits.link_lifetime, &mut limits.ecdsa_setup_lifetime] {
+        if rng.random_bool(probability) {
+            *lifetime = Duration::from_secs(choose(rng, &[8, 30]));
+        }
     }
     limits
 }

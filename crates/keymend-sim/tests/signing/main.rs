@@ -6,5 +6,6 @@ mod cheating;
 mod faults;
 mod fixture;
 mod overload;
+mod renewal;
 mod requests;
 mod signer;
