@@ -98,7 +98,7 @@ pub enum StoreError {
     /// The audit log may not grow further.
     #[error(
         "the volume of {path} has {free_bytes} free bytes, below audit.min_free_bytes \
-         {min_free_bytes}; move all audit files but the newest to another volume"
+         {min_free_bytes}; set audit.archive_command, or move all audit files but the newest"
     )]
     AuditVolumeFull {
         /// The audit directory.

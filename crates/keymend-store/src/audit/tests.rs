@@ -7,6 +7,7 @@ use tempfile::TempDir;
 
 use super::line::{ChainHead, Line};
 use super::*;
+use crate::StoreError;
 use crate::faulty_file::FaultyFile;
 
 const PUBLIC_KEY: [u8; 32] = [4; 32];
@@ -48,7 +49,7 @@ fn create_signed_log() -> (TempDir, PathBuf, String) {
     let mut log = open_log(&directory, u64::MAX);
     log.append_events(&[r#"{"amount":1}"#, r#"{"text":"é\",\"hash\":\""}"#]).unwrap();
     log.write_checkpoint().unwrap();
-    let path = format_file_path(directory.path(), 0);
+    let path = AuditFile::new(directory.path(), 0).plain_path;
     let content = fs::read_to_string(&path).unwrap();
     (directory, path, content)
 }
@@ -83,12 +84,18 @@ fn rotation_bounds_retention_and_a_missing_file_is_a_break() {
     }
     let report = verify_directory(&directory).unwrap();
     let files = list_log_files(directory.path()).unwrap();
-    assert_eq!((files.len(), report.file_count, report.first_sequence), (3, 3, files[0].0));
+    assert_eq!(
+        (files.len(), report.file_count, report.first_sequence),
+        (3, 3, files[0].first_sequence)
+    );
     assert!(report.first_sequence > 100);
 
-    fs::remove_file(&files[1].1).unwrap();
-    let reason = BreakReason::SequenceMismatch { expected: files[1].0, actual: files[2].0 };
-    assert_eq!(find_break(&directory), (files[2].1.clone(), 1, reason));
+    fs::remove_file(files[1].get_path()).unwrap();
+    let reason = BreakReason::SequenceMismatch {
+        expected: files[1].first_sequence,
+        actual: files[2].first_sequence,
+    };
+    assert_eq!(find_break(&directory), (files[2].get_path(), 1, reason));
 }
 
 #[test]
@@ -211,5 +218,98 @@ fn full_disk_at_every_operation_keeps_exactly_the_accepted_events() {
         let report = verify_directory(&directory).unwrap();
         assert!(error_count > 0 && !report.has_torn_last_line);
         assert_eq!((report.event_count, report.unsigned_event_count), (event_count, 0));
+    }
+}
+
+/// Returns a log whose 4 files hold one event each, apart from the first.
+fn create_rotated_log(directory: &TempDir) -> (AuditLog, Vec<AuditFile>) {
+    let options = AuditOptions { max_file_size: 1, max_file_count: None, min_free_bytes: 0 };
+    let mut log = open_with_options(directory, options);
+    (0..3).for_each(|_| log.append_events(&["{}"]).unwrap());
+    (log, list_log_files(directory.path()).unwrap())
+}
+
+#[test]
+fn compressed_files_verify_and_continue_the_chain() {
+    let directory = TempDir::new().unwrap();
+    let (_, files) = create_rotated_log(&directory);
+    let expected = verify_directory(&directory).unwrap();
+    let plain_content = fs::read(files[1].get_path()).unwrap();
+    files.iter().for_each(|file| file.compress().unwrap());
+    assert!(files.iter().all(|file| file.get_path().extension().unwrap() == "zst"));
+    assert_eq!(verify_directory(&directory).unwrap(), expected);
+
+    // A crash during the compression leaves both forms.
+    fs::write(&files[1].plain_path, plain_content).unwrap();
+    assert_eq!(verify_directory(&directory).unwrap(), expected);
+
+    open_log(&directory, u64::MAX).append_events(&["{}"]).unwrap();
+    let report = verify_directory(&directory).unwrap();
+    assert_eq!((report.file_count, report.event_count), (5, 4));
+
+    let compressed_content = fs::read(files[2].get_path()).unwrap();
+    fs::write(files[2].get_path(), &compressed_content[..compressed_content.len() - 1]).unwrap();
+    let (path, _, reason) = find_break(&directory);
+    assert_eq!((path, reason), (files[2].get_path(), BreakReason::DamagedCompression));
+}
+
+#[test]
+fn open_file_has_a_checkpoint_when_its_predecessors_are_archived() {
+    let directory = TempDir::new().unwrap();
+    let (_log, files) = create_rotated_log(&directory);
+    files[..3].iter().for_each(|file| file.remove().unwrap());
+    assert_eq!(verify_directory(&directory).unwrap().checkpoint_count, 1);
+}
+
+#[test]
+fn verifier_tolerates_concurrent_archiving() {
+    let directory = TempDir::new().unwrap();
+    let (_log, files) = create_rotated_log(&directory);
+    let report = verify_log(&directory, |_, _, _| {
+        files[..2].iter().for_each(|file| file.remove().unwrap());
+        files[2].compress().is_ok()
+    });
+    assert_eq!(report.unwrap().first_sequence, files[2].first_sequence);
+}
+
+#[test]
+fn full_volume_is_writable_only_with_a_retention() {
+    let directory = TempDir::new().unwrap();
+    drop(create_rotated_log(&directory));
+    let options = AuditOptions { max_file_size: 1, max_file_count: None, min_free_bytes: u64::MAX };
+    let result = open_with_options(&directory, options).check_writable();
+    assert!(matches!(result, Err(StoreError::AuditVolumeFull { .. })), "{result:?}");
+
+    let max_file_count = std::num::NonZeroUsize::new(1000);
+    let mut log = open_with_options(&directory, AuditOptions { max_file_count, ..options });
+    (0..10).for_each(|_| log.append_events(&["{}"]).unwrap());
+    assert_eq!(verify_directory(&directory).unwrap().file_count, 4);
+}
+
+/// D2
+#[test]
+fn file_that_changes_under_the_log_is_written_again_and_reported() {
+    let changes: [fn(&Path); 5] = [
+        |path| fs::remove_file(path).unwrap(),
+        |path| fs::remove_dir_all(path.parent().unwrap()).unwrap(),
+        |path| fs::write(path, "").unwrap(),
+        |path| fs::write(path, fs::read_to_string(path).unwrap().replace('1', "2")).unwrap(),
+        |path| {
+            fs::write(path.with_extension("new"), "{}").unwrap();
+            fs::rename(path.with_extension("new"), path).unwrap();
+        },
+    ];
+    for change_file in changes {
+        let (directory, path, _) = create_signed_log();
+        let mut log = open_log(&directory, u64::MAX);
+        log.append_events(&["{}"]).unwrap();
+        assert_eq!(log.take_changed_path(), None);
+        change_file(&path);
+        log.append_events(&["{}"]).unwrap();
+        assert_eq!(log.take_changed_path(), Some(path));
+        assert_eq!(verify_directory(&directory).unwrap().event_count, 4);
+        let signer = CheckpointSigner::new(PUBLIC_KEY, |_| [0; 64]);
+        let second_log = AuditLog::open(&directory, AuditOptions::default(), signer);
+        assert!(matches!(second_log, Err(StoreError::Locked { .. })));
     }
 }

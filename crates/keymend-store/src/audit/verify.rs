@@ -1,7 +1,6 @@
 //! The offline verifier of the audit log.
 
-use std::fs::File;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
@@ -11,7 +10,7 @@ use super::line::{
     CHECKPOINT_KIND, ChainHead, CheckpointBody, EVENT_KIND, Line, RESTART_KIND, RestartBody,
     START_KIND, StartBody, trim_line,
 };
-use super::list_log_files;
+use super::{AuditFile, list_log_files};
 use crate::error::IoContext;
 use crate::{FORMAT_VERSION, StoreError};
 
@@ -50,7 +49,7 @@ pub enum VerifyError {
         reason: BreakReason,
     },
     /// The directory has no log file.
-    #[error("{0} contains no audit-*.jsonl file")]
+    #[error("{0} contains no audit-*.jsonl or audit-*.jsonl.zst file")]
     NoLogFiles(PathBuf),
     /// A file could not be read.
     #[error(transparent)]
@@ -63,6 +62,9 @@ pub enum BreakReason {
     /// The line does not have the log's format.
     #[error("malformed line")]
     MalformedLine,
+    /// The compressed file is damaged or truncated.
+    #[error("the file cannot be decompressed")]
+    DamagedCompression,
     /// The file does not begin with a `start` line.
     #[error("the file's start line is missing")]
     MissingStart,
@@ -91,18 +93,28 @@ pub enum BreakReason {
 /// trusted, because anyone can sign a rewritten log with a key of their own.
 pub fn verify_log(
     directory: impl AsRef<Path>,
-    verify_signature: impl FnMut(&[u8; 32], &[u8], &[u8; 64]) -> bool,
+    mut verify_signature: impl FnMut(&[u8; 32], &[u8], &[u8; 64]) -> bool,
 ) -> Result<VerifyReport, VerifyError> {
-    let files = list_log_files(directory.as_ref())?;
-    if files.is_empty() {
-        return Err(VerifyError::NoLogFiles(directory.as_ref().to_owned()));
+    let mut files = list_log_files(directory.as_ref())?;
+    loop {
+        let Some(first_sequence) = files.first().map(|file| file.first_sequence) else {
+            return Err(VerifyError::NoLogFiles(directory.as_ref().to_owned()));
+        };
+        let report = VerifyReport { file_count: files.len(), ..VerifyReport::default() };
+        let mut verifier = Verifier { head: None, report, verify_signature: &mut verify_signature };
+        let result = (files.iter().enumerate())
+            .try_for_each(|(index, file)| verifier.verify_file(file, index + 1 == files.len()));
+        // A running node deletes its oldest files after it has archived them.
+        if let Err(VerifyError::Store(StoreError::Io { cause, .. })) = &result
+            && cause.kind() == ErrorKind::NotFound
+        {
+            files = list_log_files(directory.as_ref())?;
+            if files.first().is_some_and(|file| file.first_sequence > first_sequence) {
+                continue;
+            }
+        }
+        return result.map(|()| verifier.report);
     }
-    let report = VerifyReport { file_count: files.len(), ..VerifyReport::default() };
-    let mut verifier = Verifier { head: None, report, verify_signature };
-    for (index, (_, path)) in files.iter().enumerate() {
-        verifier.verify_file(path, index + 1 == files.len())?;
-    }
-    Ok(verifier.report)
 }
 
 struct Verifier<F> {
@@ -112,18 +124,23 @@ struct Verifier<F> {
 }
 
 impl<F: FnMut(&[u8; 32], &[u8], &[u8; 64]) -> bool> Verifier<F> {
-    fn verify_file(&mut self, path: &Path, is_newest_file: bool) -> Result<(), VerifyError> {
+    fn verify_file(&mut self, file: &AuditFile, is_newest_file: bool) -> Result<(), VerifyError> {
+        let path = &file.get_path();
         let create_error = |line_number, reason| VerifyError::Broken {
             path: path.to_owned(),
             line_number,
             reason,
         };
-        let mut reader = BufReader::new(File::open(path).add_context("open", path)?);
+        let mut reader = file.open_reader()?;
         let mut bytes = Vec::new();
         let mut is_first_line = true;
         for line_number in 1.. {
             bytes.clear();
-            if reader.read_until(b'\n', &mut bytes).add_context("read", path)? == 0 {
+            let result = reader.read_until(b'\n', &mut bytes);
+            if result.as_ref().is_err_and(|error| error.raw_os_error().is_none()) {
+                return Err(create_error(line_number, BreakReason::DamagedCompression));
+            }
+            if result.add_context("read", path)? == 0 {
                 break;
             }
             let text = trim_line(&bytes);

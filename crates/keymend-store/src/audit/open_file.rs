@@ -1,0 +1,140 @@
+//! The newest file of a log, to which lines are appended.
+
+use std::fs;
+use std::io::{self, ErrorKind, Read};
+use std::path::Path;
+
+use super::AuditFile;
+use super::line::{
+    CHECKPOINT_KIND, ChainHead, Line, RESTART_KIND, RestartBody, START_KIND, StartBody,
+    encode_body, trim_line,
+};
+use crate::error::IoContext;
+use crate::file::{StorageFile, open_writable, sync_parent_directory, write_atomically};
+use crate::watched_file::WatchedFile;
+use crate::{FORMAT_VERSION, StoreError};
+
+pub(super) struct OpenFile {
+    pub(super) file: Box<dyn StorageFile>,
+    pub(super) name: AuditFile,
+    pub(super) head: ChainHead,
+    /// All lines. A failed sync can discard the newest, and another process all of them (D2).
+    content: Vec<u8>,
+    synced_length: usize,
+    written_length: usize,
+    /// Whether the file may end with bytes of a failed or torn write.
+    needs_truncation: bool,
+}
+
+impl OpenFile {
+    pub(super) fn create(directory: &Path, mut head: ChainHead) -> Result<Self, StoreError> {
+        let name = AuditFile::new(directory, head.sequence);
+        let body = StartBody { format_version: FORMAT_VERSION, previous_hash: head.previous_hash };
+        let mut content = Vec::new();
+        head.append_line(START_KIND, &encode_body(&body), &mut content);
+        write_atomically(&name.plain_path, &content)?;
+        Self::open(name, head, content)
+    }
+
+    /// Continues from the last well-formed line. Damaged complete lines stay for the verifier.
+    pub(super) fn resume(directory: &Path, name: AuditFile) -> Result<Self, StoreError> {
+        sync_parent_directory(&name.plain_path)?;
+        let mut content = Vec::new();
+        name.open_reader()?.read_to_end(&mut content).add_context("read", &name.get_path())?;
+        let tail_offset =
+            content.iter().rposition(|byte| *byte == b'\n').map_or(0, |index| index + 1);
+        let lacks_only_terminator = Line::parse(trim_line(&content[tail_offset..])).is_some();
+        let length = if lacks_only_terminator { content.len() } else { tail_offset };
+        let lines = content.rsplit(|byte| *byte == b'\n').map(trim_line).filter_map(Line::parse);
+        let head = match lines.clone().next() {
+            Some(line) => ChainHead { sequence: line.sequence + 1, previous_hash: line.hash },
+            None => ChainHead { sequence: name.first_sequence, ..ChainHead::default() },
+        };
+        let body = RestartBody {
+            unsigned_line_count: lines.take_while(|line| line.kind != CHECKPOINT_KIND).count()
+                as u64,
+            discarded_byte_count: (content.len() - length) as u64,
+        };
+        let mut file = if name.is_compressed() {
+            Self::create(directory, head)?
+        } else {
+            content.truncate(length);
+            let mut file = Self::open(name, head, content)?;
+            file.needs_truncation = true;
+            file.content.extend(lacks_only_terminator.then_some(b'\n'));
+            file
+        };
+        file.head.append_line(RESTART_KIND, &encode_body(&body), &mut file.content);
+        Ok(file)
+    }
+
+    fn open(name: AuditFile, head: ChainHead, content: Vec<u8>) -> Result<Self, StoreError> {
+        Ok(Self {
+            file: open_watched_file(&name.plain_path)?,
+            name,
+            head,
+            synced_length: content.len(),
+            written_length: content.len(),
+            content,
+            needs_truncation: false,
+        })
+    }
+
+    /// D2: writes all lines to a new file at the path. What was there is kept under another name.
+    pub(super) fn rewrite_file(&mut self, time_ms: u64) -> Result<(), StoreError> {
+        let path = &self.name.plain_path;
+        match fs::rename(path, path.with_added_extension(format!("changed-{time_ms}"))) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            result => result.add_context("rename", path)?,
+        }
+        write_atomically(path, &self.content)?;
+        self.file = open_watched_file(path)?;
+        (self.synced_length, self.written_length) = (self.content.len(), self.content.len());
+        self.needs_truncation = false;
+        Ok(())
+    }
+
+    pub(super) fn get_length(&self) -> u64 {
+        self.content.len() as u64
+    }
+
+    /// Appends one line per body, or none after an error.
+    pub(super) fn append_lines<'a>(
+        &mut self,
+        kind: &str,
+        bodies: impl IntoIterator<Item = &'a [u8]>,
+    ) -> Result<(), StoreError> {
+        let (previous_head, previous_length) = (self.head, self.content.len());
+        for body in bodies {
+            self.head.append_line(kind, body, &mut self.content);
+        }
+        let result = self.write_pending_bytes();
+        if result.is_err() {
+            self.head = previous_head;
+            self.content.truncate(previous_length);
+            self.needs_truncation = self.file.truncate_to(self.written_length as u64).is_err();
+        }
+        result.add_context("write", &self.name.plain_path)
+    }
+
+    fn write_pending_bytes(&mut self) -> io::Result<()> {
+        if self.needs_truncation {
+            self.file.truncate_to(self.written_length as u64)?;
+            self.needs_truncation = false;
+        }
+        self.file.write_bytes(self.written_length as u64, &self.content[self.written_length..])?;
+        self.written_length = self.content.len();
+        Ok(())
+    }
+
+    pub(super) fn sync_lines(&mut self) -> Result<(), StoreError> {
+        self.written_length = self.synced_length;
+        self.file.sync_writes().add_context("sync", &self.name.plain_path)?;
+        (self.synced_length, self.written_length) = (self.content.len(), self.content.len());
+        Ok(())
+    }
+}
+
+fn open_watched_file(path: &Path) -> Result<Box<dyn StorageFile>, StoreError> {
+    Ok(Box::new(WatchedFile::new(open_writable(path)?, path)))
+}
