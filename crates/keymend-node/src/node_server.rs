@@ -24,9 +24,7 @@ use crate::listener::bind_listener;
 use crate::metrics::Metrics;
 use crate::peer::Connector;
 use crate::server::{HttpServer, create_acceptor, create_health_router};
-use crate::storage::{
-    AuditWriter, ClusterStore, StoreWriter, StoredData, list_changes, load_entries,
-};
+use crate::storage::{AuditWriter, ClusterStore, StoreWriter, StoredData, load_entries};
 use crate::{Config, NodeError, NodeHandle};
 
 /// How long open HTTP requests may delay a shutdown.
@@ -73,7 +71,13 @@ impl NodeServer {
             connector: connector.clone(),
             audit: AuditWriter::start_thread(config, key.clone())?,
             store: StoreWriter::start_thread(
-                StoredData::new(directory, store, &entries, cluster_store, list_changes(&cluster)),
+                StoredData::new(
+                    directory,
+                    store,
+                    &entries,
+                    cluster_store,
+                    cluster.list_stored_changes(),
+                ),
                 config.get_scrub_interval(),
                 events.clone(),
                 Arc::clone(&metrics),

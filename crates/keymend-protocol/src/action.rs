@@ -60,7 +60,7 @@ pub enum Action {
     PersistCluster {
         /// Identifies the write.
         write_id: WriteId,
-        /// Every change.
+        /// Every change, for [`crate::cluster::ClusterState::from_stored_changes`].
         changes: Vec<SignedChange>,
     },
     /// Run a job on any thread, then call [`Node::handle_completion`].
@@ -165,6 +165,8 @@ pub enum Alarm {
     DuplicateIncarnation { node_id: NodeId },
     #[error("change {change} forks the chain of operators")]
     OperatorFork { change: ChangeDigest },
+    #[error("a rotation omits change {change}, which this node applied; adopt or lift it")]
+    ChangeOmitted { change: ChangeDigest },
     #[error("the share of key_id {key_id} in memory failed the commitment check")]
     ShareCorrupted { key_id: KeyId },
     #[error("another process removed, replaced or modified {path}")]

@@ -42,6 +42,7 @@ fn create_incarnation(number: u64, key: u8) -> Record {
     Record::Incarnation(Incarnation {
         node_id: NodeId(7),
         number,
+        proposed_at_ms: 0,
         public_key: PublicKey([key; 32]),
     })
 }
@@ -171,6 +172,10 @@ fn destruction_needs_the_waiting_period_of_the_preceding_record() {
         (vec![(1, schedule(5))], None),
         (vec![(0, Destroyed)], None),
         (vec![(1, schedule(5)), (2, Enabled), (3, Destroyed)], None),
+        (vec![(1, schedule(5)), (2, Enabled), (2, Destroyed)], None),
+        (vec![(1, schedule(5)), (2, Destroyed), (2, KeyStatus::Disabled)], None),
+        (vec![(1, schedule(5)), (2, Destroyed), (2, schedule(6))], None),
+        (vec![(1, schedule(5)), (2, Destroyed), (2, schedule(6)), (3, Destroyed)], Some(6)),
         (vec![(1, schedule(5)), (2, Destroyed), (3, Enabled)], None),
     ] {
         let records =
@@ -182,7 +187,7 @@ fn destruction_needs_the_waiting_period_of_the_preceding_record() {
 }
 
 #[test]
-fn keeps_a_tied_destruction_and_a_tied_removal() {
+fn keeps_a_tied_cancellation_and_a_tied_removal() {
     let state = merge_records(vec![
         create_key_status(2, KeyStatus::Destroyed),
         create_key_status(2, KeyStatus::Enabled),
@@ -190,7 +195,7 @@ fn keeps_a_tied_destruction_and_a_tied_removal() {
         create_node(1, false),
         create_incarnation(1, 1),
     ]);
-    assert_eq!(state.get_key_status(&KeyId::MIN), KeyStatus::Destroyed);
+    assert_eq!(state.get_key_status(&KeyId::MIN), KeyStatus::Enabled);
     assert_eq!(state.get_current_incarnation(NodeId(7)), None);
 }
 
@@ -198,7 +203,8 @@ fn keeps_a_tied_destruction_and_a_tied_removal() {
 #[test]
 fn lets_retired_operators_authorize_only_carried_changes() {
     let mut state = merge_records(vec![create_node(1, false), create_incarnation(1, 1)]);
-    let rotation = approve_change(&state.propose_rotation(create_operators([4, 5, 6])), &[1, 3]);
+    let rotation =
+        approve_change(&state.propose_rotation(create_operators([4, 5, 6])), &[1, 3, 4, 5]);
     let by_retired = approve_record(&state, create_incarnation(5, 5), &[1, 2]);
     let mut deceived = state.clone();
     assert_eq!(deceived.merge_changes(std::slice::from_ref(&by_retired)).accepted.len(), 1);
@@ -207,7 +213,9 @@ fn lets_retired_operators_authorize_only_carried_changes() {
     assert!(matches!(get_refusal(&mut state, by_retired), ChangeError::TooFewApprovals { .. }));
     deceived.merge_changes(&[rotation]);
     assert_eq!(deceived.get_digest(), state.get_digest());
-    assert_eq!(deceived.get_current_incarnation(NodeId(7)).unwrap().0.number, 1);
+    assert_eq!(deceived.get_incarnations(), state.get_incarnations());
+    assert_eq!(deceived.get_current_incarnation(NodeId(7)), None);
+    assert_eq!(state.get_current_incarnation(NodeId(7)).unwrap().0.number, 1);
 
     state.merge_changes(&[approve_record(&state, create_incarnation(2, 2), &[4, 6])]);
     let mut changes: Vec<_> = state.get_changes().values().cloned().collect();
@@ -228,9 +236,13 @@ fn refuses_a_fork_and_a_rotation_that_only_the_new_operators_signed() {
         get_refusal(&mut state, approve_change(&first, &[4, 5])),
         ChangeError::TooFewApprovals { .. }
     ));
-    state.merge_changes(&[approve_change(&first, &[1, 2])]);
+    assert_eq!(
+        get_refusal(&mut state, approve_change(&first, &[1, 2, 4])),
+        ChangeError::TooFewNewApprovals { approval_count: 1, threshold: 2 }
+    );
+    state.merge_changes(&[approve_change(&first, &[1, 2, 4, 5])]);
     assert!(matches!(
-        get_refusal(&mut state, approve_change(&second, &[1, 2, 4, 5])),
+        get_refusal(&mut state, approve_change(&second, &[1, 2, 4, 5, 7, 8])),
         ChangeError::Fork { .. }
     ));
     assert_eq!(*state.get_operators(), create_operators([4, 5, 6]));

@@ -1,6 +1,7 @@
 //! The operators of a test cluster.
 
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use keymend_api::{ClusterFile, read_key_file, write_key_file};
 use keymend_crypto::identity::{PublicKey, SigningKey};
@@ -129,9 +130,10 @@ impl Operators {
     }
 
     fn propose_incarnations(&self, public_keys: &[(NodeId, PublicKey)]) -> Vec<Record> {
+        let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         public_keys
             .iter()
-            .map(|(node_id, key)| self.state.propose_incarnation(*node_id, *key))
+            .map(|(node_id, key)| self.state.propose_incarnation(*node_id, *key, now_ms))
             .collect()
     }
 }

@@ -20,7 +20,7 @@ def test_stores_an_operator_rotation(cluster, tmp_path):
     path = shutil.copy(cluster.directory / "cluster.json", tmp_path)
     first, second = (run_command(f"operator keygen new-{index}.key").stdout for index in (1, 2))
     rotation = f"operator rotate --operator {first} --operator {second} {APPROVAL}"
-    run_command(rotation).check_returncode()
+    run_command(f"{rotation} --operator-key new-1.key --operator-key new-2.key").check_returncode()
     with Client.from_files(path, cluster.directory / "client.key", TIMEOUT_S) as client:
         client.get_node_status(1)
     result = run_command(f"layout set-rate 1 --offline --cluster {path} {APPROVAL}")

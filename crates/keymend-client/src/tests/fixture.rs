@@ -49,7 +49,12 @@ pub(super) fn approve_records(cluster_id: ClusterId, records: Vec<Record>) -> Si
 }
 
 pub(super) fn build_incarnation(node_id: NodeId, number: u64) -> Incarnation {
-    Incarnation { node_id, number, public_key: derive_node_key(node_id, number).get_public_key() }
+    Incarnation {
+        node_id,
+        number,
+        proposed_at_ms: 0,
+        public_key: derive_node_key(node_id, number).get_public_key(),
+    }
 }
 
 pub(super) fn build_layout(number: u32) -> Record {

@@ -1,9 +1,9 @@
 //! The stored cluster state: a base that is seldom rewritten, and the changes since.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use keymend_protocol::cluster::{Change, ClusterState, SignedChange};
+use keymend_protocol::cluster::{Approval, Change, ClusterState, SignedChange};
 use keymend_store::{ClusterStatePart, DataDirectory, StoreError};
 
 /// The size of the recent changes beyond which they become part of the base.
@@ -11,7 +11,8 @@ const MAX_RECENT_BYTES: usize = 32 * 1024;
 
 /// Knows which changes the base file contains.
 pub(crate) struct ClusterStore {
-    base_bodies: BTreeSet<Arc<str>>,
+    /// By body. An omitted change of the base can return with the approvals of the new quorum (T6).
+    base_approvals: BTreeMap<Arc<str>, Vec<Approval>>,
 }
 
 impl ClusterStore {
@@ -24,20 +25,20 @@ impl ClusterStore {
         let (base, file_changes) =
             (read_changes(ClusterStatePart::Base), list_changes(&file_state));
         // T6: the stored state goes first, because it pins the newest link of the operator chain.
-        let (mut state, base) = match ClusterState::from_changes(file_state.get_cluster_id(), &base)
-        {
-            Ok(state) => (state, base),
-            Err(_) => (file_state, Vec::new()),
-        };
+        let (mut state, base) =
+            match ClusterState::from_stored_changes(file_state.get_cluster_id(), &base) {
+                Ok(state) => (state, base),
+                Err(_) => (file_state, Vec::new()),
+            };
         state.merge_changes(&read_changes(ClusterStatePart::Recent));
-        let outcome = state.merge_changes(&file_changes);
+        let outcome = state.merge_submission(&file_changes);
         for (change, error) in outcome.refused {
             tracing::warn!(%change, %error, "ignored a change of the cluster file");
         }
-        let mut store = Self { base_bodies: base.into_iter().map(|change| change.body).collect() };
+        let mut store = Self { base_approvals: index_approvals(&base) };
         // The cluster file still holds the new changes, so a full disk need not prevent the start.
-        if (store.base_bodies.is_empty() || !outcome.accepted.is_empty())
-            && let Err(error) = store.write_state(directory, &list_changes(&state))
+        if (store.base_approvals.is_empty() || !outcome.accepted.is_empty())
+            && let Err(error) = store.write_state(directory, &state.list_stored_changes())
         {
             tracing::error!(%error, "cannot store the cluster state");
         }
@@ -50,7 +51,7 @@ impl ClusterStore {
         directory: &DataDirectory,
         changes: &[SignedChange],
     ) -> Result<(), StoreError> {
-        self.base_bodies.clear();
+        self.base_approvals.clear();
         self.write_state(directory, changes)?;
         directory.write_cluster_state(ClusterStatePart::Recent, b"[]")
     }
@@ -67,13 +68,15 @@ impl ClusterStore {
                 &serde_json::to_vec(changes).expect("changes are valid JSON"),
             )
         };
-        let recent: Vec<_> =
-            changes.iter().filter(|change| !self.base_bodies.contains(&change.body)).collect();
+        let recent: Vec<_> = changes
+            .iter()
+            .filter(|change| self.base_approvals.get(&change.body) != Some(&change.approvals))
+            .collect();
         let recent_bytes: usize = recent.iter().map(|change| change.body.len()).sum();
-        // T6: a rotation can drop a change of the base, which may then return with new approvals.
+        // T6: only the base can hold the changes that a rotation omits.
         let is_rotation =
             |change: &&SignedChange| matches!(change.parse_body(), Ok(Change::Rotation { .. }));
-        if !self.base_bodies.is_empty()
+        if !self.base_approvals.is_empty()
             && recent_bytes <= MAX_RECENT_BYTES
             && !recent.iter().any(is_rotation)
         {
@@ -81,12 +84,16 @@ impl ClusterStore {
         }
         // The file of recent changes can stay, because merging a change twice has no effect.
         write_part(ClusterStatePart::Base, &changes.iter().collect::<Vec<_>>())?;
-        self.base_bodies = changes.iter().map(|change| change.body.clone()).collect();
+        self.base_approvals = index_approvals(changes);
         Ok(())
     }
 }
 
-/// Returns every change of `state`.
+fn index_approvals(changes: &[SignedChange]) -> BTreeMap<Arc<str>, Vec<Approval>> {
+    changes.iter().map(|change| (change.body.clone(), change.approvals.clone())).collect()
+}
+
+/// Returns every valid change of `state`.
 pub(crate) fn list_changes(state: &ClusterState) -> Vec<SignedChange> {
     state.get_changes().values().cloned().collect()
 }
@@ -113,29 +120,40 @@ mod tests {
         (path, directory, file_state)
     }
 
-    #[test]
-    fn change_that_is_approved_again_after_a_rotation_is_loaded_again() {
-        let [old_operator, new_operator] = [1, 2].map(|byte| SigningKey::from_seed(&[byte; 32]));
-        let (_path, directory, file_state) = create_directory(&old_operator);
-        let approve_change = |change: &Change, operator| {
-            let mut signed = SignedChange::new(change);
-            signed.add_approval(operator);
-            [signed]
-        };
-        let records = vec![Record::MoveRate(MoveRate { sequence: 1, keys_per_second: 1 })];
-        let change = Change::Records { cluster_id: file_state.get_cluster_id(), records };
-        let rotation = file_state
-            .propose_rotation(OperatorSet::new(1, [new_operator.get_public_key()]).unwrap());
+    fn approve_change(change: &Change, operators: &[&SigningKey]) -> [SignedChange; 1] {
+        let mut signed = SignedChange::new(change);
+        operators.iter().for_each(|operator| signed.add_approval(operator));
+        [signed]
+    }
 
-        let mut base_state = file_state.clone();
-        base_state.merge_changes(&approve_change(&change, &old_operator));
-        let (mut store, mut state) = ClusterStore::load_state(&directory, base_state);
-        for (change, operator) in [(&rotation, &old_operator), (&change, &new_operator)] {
-            assert_eq!(state.merge_changes(&approve_change(change, operator)).accepted.len(), 1);
-            store.write_state(&directory, &list_changes(&state)).unwrap();
+    /// T6
+    #[test]
+    fn omitted_change_is_loaded_again_as_omitted_until_it_is_approved_again() {
+        let [old_operator, new_operator] = [1, 2].map(|byte| SigningKey::from_seed(&[byte; 32]));
+        for is_in_base in [false, true] {
+            let (_path, directory, file_state) = create_directory(&old_operator);
+            let records = vec![Record::MoveRate(MoveRate { sequence: 1, keys_per_second: 1 })];
+            let change = Change::Records { cluster_id: file_state.get_cluster_id(), records };
+            let rotation = file_state
+                .propose_rotation(OperatorSet::new(1, [new_operator.get_public_key()]).unwrap());
+            let mut base_state = file_state.clone();
+            if is_in_base {
+                base_state.merge_changes(&approve_change(&change, &[&old_operator]));
+            }
+            let (mut store, mut state) = ClusterStore::load_state(&directory, base_state);
+            for (changes, expected_sequence, omitted_count) in [
+                (approve_change(&change, &[&old_operator]), 1, 0),
+                (approve_change(&rotation, &[&old_operator, &new_operator]), 0, 1),
+                (approve_change(&change, &[&new_operator]), 1, 0),
+            ] {
+                assert_eq!(state.merge_changes(&changes).refused, []);
+                store.write_state(&directory, &state.list_stored_changes()).unwrap();
+                let (_, loaded) = ClusterStore::load_state(&directory, file_state.clone());
+                let expected = MoveRate { sequence: expected_sequence, keys_per_second: 1 };
+                assert_eq!(loaded.get_move_rate(), expected);
+                assert_eq!(loaded.list_omitted_changes().count(), omitted_count);
+            }
         }
-        let (_, loaded) = ClusterStore::load_state(&directory, file_state);
-        assert_eq!(loaded.get_move_rate().sequence, 1);
     }
 
     #[test]
@@ -150,13 +168,13 @@ mod tests {
             let mut change = SignedChange::new(&Change::Records { cluster_id, records });
             change.add_approval(&operator);
             state.merge_changes(&[change]);
-            store.write_state(&directory, &list_changes(&state)).unwrap();
+            store.write_state(&directory, &state.list_stored_changes()).unwrap();
             let (_, loaded) = ClusterStore::load_state(&directory, file_state.clone());
             assert_eq!(
                 (loaded.get_digest(), loaded.get_move_rate().sequence),
                 (state.get_digest(), sequence)
             );
         }
-        assert!(store.base_bodies.len() > 8);
+        assert!(store.base_approvals.len() > 8);
     }
 }

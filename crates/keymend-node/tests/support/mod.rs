@@ -157,7 +157,8 @@ impl TestCluster {
             peer_address: config.peer_listen.to_string(),
             api_address: config.api_listen.to_string(),
         };
-        let incarnation = Incarnation { node_id: config.node_id, number, public_key };
+        let incarnation =
+            Incarnation { node_id: config.node_id, number, proposed_at_ms: 0, public_key };
         self.configs.insert(node_id, config);
         vec![Record::Node(record), Record::Incarnation(incarnation)]
     }

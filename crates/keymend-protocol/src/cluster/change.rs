@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 
 use super::Record;
 use crate::encoding::{hash_parts, hex_array, parse_hex_array};
-use crate::{ChangeDigest, ClusterId};
+use crate::{ChangeDigest, ClusterId, NodeId};
 
 /// The most operators, and the most approvals of one change.
 const MAX_OPERATOR_COUNT: usize = 64;
@@ -26,7 +26,7 @@ pub enum Change {
         /// The first operators.
         operators: OperatorSet,
     },
-    /// Replaces the operators. The previous quorum signs it (T6).
+    /// Replaces the operators. The previous quorum and the new one sign it (T6).
     Rotation {
         /// The cluster.
         cluster_id: ClusterId,
@@ -36,6 +36,9 @@ pub enum Change {
         operators: OperatorSet,
         /// Every change of records that stays valid. Retired operators authorize nothing else.
         carried: BTreeSet<ChangeDigest>,
+        /// False only in a rotation of release 0.1.0, which the previous quorum signed alone.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        requires_new_quorum: bool,
     },
     /// Adds records.
     Records {
@@ -88,17 +91,21 @@ impl OperatorSet {
 
     /// Checks that at least the threshold of distinct operators approved `change` (T1).
     pub fn verify_approvals(&self, change: &SignedChange) -> Result<(), ChangeError> {
-        let message = change.get_signed_message();
-        let has_approved = |key: &&PublicKey| {
-            let approval = change.approvals.iter().find(|approval| approval.operator == **key);
-            approval
-                .is_some_and(|approval| key.verify_signature(&message, &approval.signature).is_ok())
-        };
-        let approval_count = self.keys.iter().filter(has_approved).take(self.threshold).count();
+        let approval_count = self.list_approvers(change).take(self.threshold).count();
         if approval_count < self.threshold {
             return Err(ChangeError::TooFewApprovals { approval_count, threshold: self.threshold });
         }
         Ok(())
+    }
+
+    /// Returns the operators of this set whose approvals of `change` verify.
+    pub fn list_approvers(&self, change: &SignedChange) -> impl Iterator<Item = PublicKey> {
+        let message = change.get_signed_message();
+        self.keys.iter().copied().filter(move |key| {
+            let approval = change.approvals.iter().find(|approval| approval.operator == *key);
+            approval
+                .is_some_and(|approval| key.verify_signature(&message, &approval.signature).is_ok())
+        })
     }
 }
 
@@ -219,6 +226,16 @@ pub enum ChangeError {
         "the change has {approval_count} valid approvals by current operators and needs {threshold}"
     )]
     TooFewApprovals { approval_count: usize, threshold: usize },
+    #[error(
+        "the rotation has {approval_count} valid approvals by its new operators and needs {threshold}"
+    )]
+    TooFewNewApprovals { approval_count: usize, threshold: usize },
+    #[error(
+        "the rotation has the form of release 0.1.0, and its new quorum has approved neither it nor another change"
+    )]
+    UnprovenRotation,
+    #[error("node_id {node_id} already has an incarnation {number} with another public key")]
+    TiedIncarnation { node_id: NodeId, number: u64 },
     #[error("the cluster's genesis change is missing")]
     MissingGenesis,
     #[error(

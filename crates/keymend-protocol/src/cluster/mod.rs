@@ -2,12 +2,15 @@
 
 mod change;
 mod layout;
+mod omission;
 mod paging;
 mod planner;
 mod proposal;
 mod record;
 mod retirement;
 mod state;
+mod submission;
+mod view;
 
 pub use change::{Approval, Change, ChangeError, OperatorSet, SignedChange};
 pub use layout::{

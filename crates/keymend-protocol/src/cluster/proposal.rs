@@ -3,8 +3,8 @@
 use keymend_crypto::identity::PublicKey;
 
 use super::{
-    ChangeError, ClientRecord, ClusterState, Grant, Incarnation, KeyStatus, KeyStatusRecord,
-    Member, MoveRate, NodeRecord, Record, plan_layout,
+    Change, ChangeError, ClientRecord, ClusterState, Grant, Incarnation, KeyStatus,
+    KeyStatusRecord, Member, MoveRate, NodeRecord, Record, SignedChange, plan_layout,
 };
 use crate::{KeyId, NodeId};
 
@@ -16,11 +16,21 @@ impl ClusterState {
     }
 
     /// Returns the record that makes `public_key` the current incarnation of `node_id`.
-    pub fn propose_incarnation(&self, node_id: NodeId, public_key: PublicKey) -> Record {
+    pub fn propose_incarnation(
+        &self,
+        node_id: NodeId,
+        public_key: PublicKey,
+        proposed_at_ms: u64,
+    ) -> Record {
         let incarnations =
             self.get_incarnations().values().filter(|other| other.node_id == node_id);
         let previous = incarnations.map(|other| other.number).max().unwrap_or(0);
-        Record::Incarnation(Incarnation { node_id, number: previous + 1, public_key })
+        Record::Incarnation(Incarnation {
+            node_id,
+            number: previous + 1,
+            proposed_at_ms,
+            public_key,
+        })
     }
 
     /// Returns the successor of the newest layout, with the `added` nodes and without the `drained`.
@@ -60,5 +70,20 @@ impl ClusterState {
     /// Returns the record that limits each node to `keys_per_second` moves.
     pub fn propose_move_rate(&self, keys_per_second: u32) -> Record {
         Record::MoveRate(MoveRate { sequence: self.get_move_rate().sequence + 1, keys_per_second })
+    }
+}
+
+impl SignedChange {
+    /// T6: returns the records with which the new quorum adopts this omitted change.
+    pub fn propose_adoption(&self) -> Result<Vec<Record>, ChangeError> {
+        let Change::Records { records, .. } = self.parse_body()? else {
+            return Err(ChangeError::Malformed("only a change of records can be adopted".into()));
+        };
+        Ok([Record::Adopt(self.compute_digest())].into_iter().chain(records).collect())
+    }
+
+    /// T6: returns the record with which the new quorum lifts this omitted change.
+    pub fn propose_lift(&self) -> Record {
+        Record::Lift(self.body.clone())
     }
 }

@@ -1,11 +1,13 @@
 //! The records that operators sign, and the order in which they merge.
 
+use std::sync::Arc;
+
 use keymend_crypto::identity::PublicKey;
 use serde::{Deserialize, Serialize};
 
 use super::{Layout, LayoutId};
 use crate::encoding::{hash_parts, hex_array};
-use crate::{BootId, IncarnationDigest, KeyId, Namespace, NodeId, StateDigest};
+use crate::{BootId, ChangeDigest, IncarnationDigest, KeyId, Namespace, NodeId, StateDigest};
 
 /// One statement of the operator quorum.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +29,10 @@ pub enum Record {
     KeyStatus(KeyStatusRecord),
     /// Lets one process serve although it cannot reach a majority of its cell (T3).
     ConfirmState(StateConfirmation),
+    /// Ends the restrictions of an omitted change, whose records follow in the same change (T6).
+    Adopt(ChangeDigest),
+    /// Ends the restrictions of the omitted change with this body, which approvers must see (T6).
+    Lift(Arc<str>),
 }
 
 /// The operators' word that a process has the newest cluster state. It affects no other process.
@@ -59,7 +65,7 @@ pub struct NodeRecord {
     pub api_address: String,
 }
 
-/// One disk of a node. The highest (`number`, `public_key`) per node is current.
+/// One disk of a node. The highest (`number`, `proposed_at_ms`, `public_key`) per node is current.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Incarnation {
@@ -67,6 +73,9 @@ pub struct Incarnation {
     pub node_id: NodeId,
     /// Starts at 1 and increases with each replacement.
     pub number: u64,
+    /// T7: the later proposal wins a tie. Milliseconds since the Unix epoch; 0 in release 0.1.0.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub proposed_at_ms: u64,
     /// Authenticates the node's links and certificate signatures.
     #[serde(with = "hex_array")]
     pub public_key: PublicKey,
@@ -79,6 +88,11 @@ impl Incarnation {
             [&self.node_id.0.to_be_bytes(), &self.number.to_be_bytes(), &self.public_key.0];
         IncarnationDigest(hash_parts("keymend/1/incarnation", &parts))
     }
+}
+
+/// A change of release 0.1.0 keeps its digest when it is encoded again.
+fn is_zero(value: &u64) -> bool {
+    *value == 0
 }
 
 /// The limit on moves. The highest `sequence` wins; in a tie, the lower rate wins.
@@ -115,8 +129,8 @@ impl ClientRecord {
         })
     }
 
-    /// Restricts this record to what `other`, of the same sequence, also grants.
-    pub(super) fn intersect(&mut self, other: &Self) {
+    /// Restricts this record to what `other` also grants.
+    pub(super) fn intersect_grants(&mut self, other: &Self) {
         let is_common = |grant: &&Grant| {
             [&*self, other]
                 .iter()
@@ -127,7 +141,6 @@ impl ClientRecord {
         grants.sort_unstable();
         grants.dedup();
         self.grants = grants;
-        self.name = self.name.as_str().max(&other.name).to_owned();
     }
 }
 
@@ -162,7 +175,8 @@ impl Permission {
     pub const ALL: [Self; 5] = [Self::Create, Self::Read, Self::Sign, Self::Refresh, Self::Inspect];
 }
 
-/// A key's status. The highest `sequence` per key wins; in a tie, the more restrictive status wins.
+/// A key's status. The highest `sequence` per key wins. In a tie, the more restrictive status wins,
+/// but a destruction always loses (T7).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct KeyStatusRecord {
@@ -188,6 +202,7 @@ pub enum KeyStatus {
         /// The end of the waiting period, in milliseconds since the Unix epoch.
         not_before_ms: u64,
     },
-    /// Disabled, and erased once the waiting period of the preceding record has ended.
+    /// Disabled, and erased once the schedule that it completes has ended: the one with the
+    /// preceding sequence number. A cancellation of that schedule ties with this record.
     Destroyed,
 }

@@ -1,14 +1,16 @@
 //! The merged view of a set of signed changes.
 
-use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use keymend_crypto::identity::PublicKey;
 
+use super::omission::Restrictions;
+use super::submission::Submission;
+use super::view::RecordView;
 use super::{
     Change, ChangeError, ClientRecord, Incarnation, KeyStatus, KeyStatusRecord, LayoutId, MoveRate,
-    NodeRecord, OperatorSet, Placement, Record, SignedChange,
+    NodeRecord, OperatorSet, Placement, SignedChange,
 };
 use crate::encoding::hash_parts;
 use crate::{ChangeDigest, ClusterId, IncarnationDigest, KeyId, NodeId, StateDigest};
@@ -18,7 +20,8 @@ const DEFAULT_MOVE_RATE: MoveRate = MoveRate { sequence: 0, keys_per_second: 50 
 
 /// Verified changes and the records that result from them.
 ///
-/// The result does not depend on the order in which changes arrive, so nodes need no consensus.
+/// The valid changes do not depend on the order of arrival, so nodes need no consensus. Only the
+/// omitted changes do: they are the ones that arrived before the rotation that omits them (T6).
 #[derive(Clone, Debug)]
 pub struct ClusterState {
     cluster_id: ClusterId,
@@ -26,9 +29,31 @@ pub struct ClusterState {
     changes: BTreeMap<ChangeDigest, SignedChange>,
     /// The genesis and the rotations, oldest first.
     operator_chain: Vec<ChangeDigest>,
+    /// The content of each element of `operator_chain`.
+    links: Vec<OperatorLink>,
+    records: RecordView,
+    /// Includes the adopted and lifted ones, because a later rotation can omit that decision too.
+    omitted: BTreeMap<ChangeDigest, SignedChange>,
+    restrictions: Restrictions,
+}
+
+/// The genesis or a rotation.
+#[derive(Clone, Debug)]
+struct OperatorLink {
     operators: OperatorSet,
     carried: BTreeSet<ChangeDigest>,
-    records: Records,
+    /// Whether this or an earlier rotation needed its new quorum. Every later one then does.
+    requires_new_quorum: bool,
+}
+
+impl OperatorLink {
+    fn authorize_change(
+        &self,
+        digest: &ChangeDigest,
+        signed: &SignedChange,
+    ) -> Result<(), ChangeError> {
+        if self.carried.contains(digest) { Ok(()) } else { self.operators.verify_approvals(signed) }
+    }
 }
 
 /// The effect of [`ClusterState::merge_changes`].
@@ -40,26 +65,36 @@ pub struct MergeOutcome {
     pub refused: Vec<(ChangeDigest, ChangeError)>,
 }
 
-#[derive(Clone, Debug, Default)]
-struct Records {
-    nodes: BTreeMap<NodeId, NodeRecord>,
-    incarnations: BTreeMap<IncarnationDigest, Incarnation>,
-    newest_incarnations: BTreeMap<NodeId, (Incarnation, IncarnationDigest)>,
-    layouts: BTreeMap<LayoutId, Arc<Placement>>,
-    retired_layouts: BTreeSet<LayoutId>,
-    move_rate: Option<MoveRate>,
-    clients: BTreeMap<PublicKey, ClientRecord>,
-    key_statuses: BTreeMap<KeyId, KeyStatusRecord>,
-    /// The latest `not_before_ms` that was scheduled under each key and sequence number.
-    waiting_periods: BTreeMap<(KeyId, u64), u64>,
-}
-
 impl ClusterState {
     /// Builds the state of `cluster_id` from `changes` in any order. Every change must be valid.
     pub fn from_changes(
         cluster_id: ClusterId,
         changes: &[SignedChange],
     ) -> Result<Self, ChangeError> {
+        let mut state = Self::from_genesis(cluster_id, changes)?;
+        state.merge_changes(changes).refused.pop().map_or(Ok(state), |(_, error)| Err(error))
+    }
+
+    /// Builds the state from the result of [`Self::list_stored_changes`], on a node's own disk.
+    pub fn from_stored_changes(
+        cluster_id: ClusterId,
+        changes: &[SignedChange],
+    ) -> Result<Self, ChangeError> {
+        let mut state = Self::from_genesis(cluster_id, changes)?;
+        let mut refused = BTreeMap::from_iter(state.merge_changes(changes).refused);
+        for signed in changes {
+            let digest = signed.compute_digest();
+            let Some(error) = refused.remove(&digest) else { continue };
+            if !state.links.iter().any(|link| link.authorize_change(&digest, signed).is_ok()) {
+                return Err(error);
+            }
+            state.omitted.insert(digest, signed.clone());
+        }
+        state.update_restrictions();
+        Ok(state)
+    }
+
+    fn from_genesis(cluster_id: ClusterId, changes: &[SignedChange]) -> Result<Self, ChangeError> {
         let digest = ChangeDigest(cluster_id.0);
         let genesis = changes
             .iter()
@@ -68,23 +103,49 @@ impl ClusterState {
         let Change::Genesis { operators, .. } = genesis.parse_body()? else {
             return Err(ChangeError::MissingGenesis);
         };
-        let mut state = Self {
+        Ok(Self {
             cluster_id,
             digest: StateDigest([0; 16]),
             changes: BTreeMap::from([(digest, genesis.clone())]),
             operator_chain: vec![digest],
-            operators,
-            carried: BTreeSet::new(),
-            records: Records::default(),
-        };
-        match state.merge_changes(changes).refused.pop() {
-            Some((_, error)) => Err(error),
-            None => Ok(state),
-        }
+            links: vec![OperatorLink {
+                operators,
+                carried: BTreeSet::new(),
+                requires_new_quorum: false,
+            }],
+            records: RecordView::default(),
+            omitted: BTreeMap::new(),
+            restrictions: Restrictions::default(),
+        })
     }
 
-    /// Verifies and applies the new ones among `changes`, in any order.
+    /// Verifies and applies the new ones among `changes`, in any order. They may be of any age.
     pub fn merge_changes(&mut self, changes: &[SignedChange]) -> MergeOutcome {
+        self.merge_batch(changes, None)
+    }
+
+    /// Like [`Self::merge_changes`], for changes that no node may have stored yet.
+    ///
+    /// It also refuses a rotation whose new quorum has approved none of `changes` (T6), and an
+    /// approval that would fence the current incarnation without having a higher number (T7).
+    pub fn merge_submission(&mut self, changes: &[SignedChange]) -> MergeOutcome {
+        let initial_incarnations = self.records.newest_incarnations.clone();
+        let submission = Submission { changes, initial_incarnations };
+        let outcome = self.merge_batch(changes, Some(&submission));
+        let is_tied = |(_, error): &(_, _)| matches!(error, ChangeError::TiedIncarnation { .. });
+        if outcome.accepted.is_empty() || !outcome.refused.iter().any(is_tied) {
+            return outcome;
+        }
+        // An accepted approval with a higher number makes a tie irrelevant.
+        let retry = self.merge_batch(changes, Some(&submission));
+        MergeOutcome { accepted: [outcome.accepted, retry.accepted].concat(), ..retry }
+    }
+
+    fn merge_batch(
+        &mut self,
+        changes: &[SignedChange],
+        submission: Option<&Submission<'_>>,
+    ) -> MergeOutcome {
         let mut outcome = MergeOutcome::default();
         let mut pending = BTreeMap::new();
         for signed in changes {
@@ -110,12 +171,13 @@ impl ClusterState {
                 if self.changes.contains_key(&digest) {
                     continue;
                 }
-                match self.apply_change(digest, signed, change) {
+                match self.apply_change(digest, signed, change, submission) {
                     Ok(()) => outcome.accepted.push(signed.clone()),
                     Err(error) => outcome.refused.push((digest, error)),
                 }
             }
         }
+        self.update_restrictions();
         self.digest = self.compute_digest_without(&[]);
         outcome
     }
@@ -132,6 +194,7 @@ impl ClusterState {
         digest: ChangeDigest,
         signed: &SignedChange,
         change: Change,
+        submission: Option<&Submission<'_>>,
     ) -> Result<(), ChangeError> {
         let actual = match &change {
             Change::Genesis { .. } => ClusterId(digest.0),
@@ -140,45 +203,87 @@ impl ClusterState {
         if actual != self.cluster_id {
             return Err(ChangeError::WrongCluster { expected: self.cluster_id, actual });
         }
+        self.verify_change(&digest, signed, &change)?;
+        if let Some(submission) = submission {
+            submission.check_change(&change, &self.records.newest_incarnations)?;
+        }
         match change {
             Change::Genesis { .. } => {}
-            Change::Rotation { previous, operators, carried, .. } => {
-                // T6: the chain never forks.
-                if previous != self.get_operator_link() {
-                    return Err(ChangeError::Fork { previous, current: self.get_operator_link() });
-                }
-                self.operators.verify_approvals(signed)?;
-                self.rotate_operators(digest, operators, carried);
+            Change::Rotation { operators, carried, requires_new_quorum, .. } => {
+                self.rotate_operators(
+                    digest,
+                    OperatorLink { operators, carried, requires_new_quorum },
+                );
             }
-            Change::Records { records, .. } => {
-                if !self.carried.contains(&digest) {
-                    self.operators.verify_approvals(signed)?;
-                }
-                self.records.apply_records(records)?;
-            }
+            Change::Records { records, .. } => self.records.apply_records(records)?,
         }
+        self.omitted.remove(&digest);
         self.changes.insert(digest, signed.clone());
         Ok(())
     }
 
+    fn verify_change(
+        &self,
+        digest: &ChangeDigest,
+        signed: &SignedChange,
+        change: &Change,
+    ) -> Result<(), ChangeError> {
+        let link = self.get_newest_link();
+        let Change::Rotation { previous, operators, requires_new_quorum, .. } = change else {
+            return link.authorize_change(digest, signed);
+        };
+        // T6: the chain never forks.
+        if *previous != self.get_operator_link() {
+            return Err(ChangeError::Fork {
+                previous: *previous,
+                current: self.get_operator_link(),
+            });
+        }
+        link.operators.verify_approvals(signed)?;
+        // T6: only the history of release 0.1.0 lacks the approvals of the new quorum.
+        if *requires_new_quorum || link.requires_new_quorum {
+            operators.verify_approvals(signed).map_err(|_| ChangeError::TooFewNewApprovals {
+                approval_count: operators.list_approvers(signed).count(),
+                threshold: operators.get_threshold(),
+            })?;
+        }
+        Ok(())
+    }
+
     /// T6: retired operators authorize only the changes that the rotation carries forward.
-    fn rotate_operators(
-        &mut self,
-        digest: ChangeDigest,
-        operators: OperatorSet,
-        carried: BTreeSet<ChangeDigest>,
-    ) {
+    fn rotate_operators(&mut self, digest: ChangeDigest, mut link: OperatorLink) {
+        link.requires_new_quorum |= self.get_newest_link().requires_new_quorum;
+        let is_omitted = |digest: &ChangeDigest, signed: &mut SignedChange| {
+            !self.operator_chain.contains(digest) && link.authorize_change(digest, signed).is_err()
+        };
+        self.omitted.extend(self.changes.extract_if(.., is_omitted));
         self.operator_chain.push(digest);
-        self.records = Records::default();
-        self.changes.retain(|digest, signed| match signed.parse_body() {
-            Ok(Change::Records { records, .. }) => {
-                (carried.contains(digest) || operators.verify_approvals(signed).is_ok())
-                    && self.records.apply_records(records).is_ok()
+        self.links.push(link);
+        self.rebuild_records();
+    }
+
+    fn rebuild_records(&mut self) {
+        self.records = RecordView::default();
+        for signed in self.changes.values() {
+            if let Ok(Change::Records { records, .. }) = signed.parse_body() {
+                self.records.apply_records(records).expect("these records were applied before");
             }
-            _ => true,
-        });
-        self.operators = operators;
-        self.carried = carried;
+        }
+    }
+
+    /// T6: keeps in force what the omitted changes forbid, until the operators resolve them.
+    fn update_restrictions(&mut self) {
+        let resolved = &self.records.resolved_changes;
+        let unresolved = self.omitted.iter().filter(|(digest, _)| !resolved.contains(digest));
+        if !unresolved.clone().map(|(digest, _)| digest).eq(&self.restrictions.digests) {
+            self.restrictions = Restrictions::from_changes(unresolved);
+            self.rebuild_records();
+        }
+        self.restrictions.restrict_view(&mut self.records);
+    }
+
+    fn get_newest_link(&self) -> &OperatorLink {
+        self.links.last().expect("the chain starts with the genesis")
     }
 
     /// Returns a rotation to `operators` that carries every current change forward.
@@ -194,6 +299,7 @@ impl ClusterState {
             previous: self.get_operator_link(),
             operators,
             carried,
+            requires_new_quorum: true,
         }
     }
 
@@ -212,9 +318,25 @@ impl ClusterState {
         &self.changes
     }
 
+    /// T6: returns the changes that were applied here, that a rotation then omitted, and that the
+    /// operators have neither adopted nor lifted.
+    pub fn list_omitted_changes(&self) -> impl Iterator<Item = (ChangeDigest, &SignedChange)> {
+        self.restrictions.digests.iter().map(|digest| (*digest, &self.omitted[digest]))
+    }
+
+    /// T6: returns whether keys can be in a layout that only an omitted change describes.
+    pub fn has_omitted_layout(&self) -> bool {
+        self.restrictions.has_layout
+    }
+
+    /// Returns what a node stores: the valid changes and the omitted ones.
+    pub fn list_stored_changes(&self) -> Vec<SignedChange> {
+        self.changes.values().chain(self.omitted.values()).cloned().collect()
+    }
+
     /// Returns the current operators.
     pub fn get_operators(&self) -> &OperatorSet {
-        &self.operators
+        &self.get_newest_link().operators
     }
 
     /// Returns the digest of the change that named the current operators.
@@ -232,13 +354,15 @@ impl ClusterState {
         &self.records.nodes
     }
 
-    /// Returns the current incarnation of `node_id`. A removed node has none.
+    /// Returns the current incarnation of `node_id`. A removed node has none, and neither has one
+    /// whose newest approval is omitted (T6).
     pub fn get_current_incarnation(
         &self,
         node_id: NodeId,
     ) -> Option<(Incarnation, IncarnationDigest)> {
         self.records.nodes.get(&node_id).filter(|node| !node.removed)?;
-        self.records.newest_incarnations.get(&node_id).copied()
+        let newest = self.records.newest_incarnations.get(&node_id).copied();
+        newest.filter(|(incarnation, _)| !self.restrictions.is_fenced(incarnation))
     }
 
     /// Returns every incarnation that was ever approved, fenced ones included.
@@ -272,7 +396,9 @@ impl ClusterState {
 
     /// Returns the limit on moves.
     pub fn get_move_rate(&self) -> MoveRate {
-        self.records.move_rate.unwrap_or(DEFAULT_MOVE_RATE)
+        let rate = self.records.move_rate.unwrap_or(DEFAULT_MOVE_RATE);
+        let limit = self.restrictions.max_move_rate.unwrap_or(u32::MAX);
+        MoveRate { keys_per_second: rate.keys_per_second.min(limit), ..rate }
     }
 
     /// Returns the newest record of every client, revoked ones included.
@@ -285,9 +411,12 @@ impl ClusterState {
         &self.records.key_statuses
     }
 
-    /// Returns the newest status that the operators approved for `key_id`.
+    /// Returns the newest status that the operators approved for `key_id`. An omitted change can
+    /// only disable the key (T6).
     pub fn get_key_status(&self, key_id: &KeyId) -> KeyStatus {
-        self.records.key_statuses.get(key_id).map(|record| record.status).unwrap_or_default()
+        let status = self.records.key_statuses.get(key_id).map(|record| record.status);
+        let floor = self.restrictions.disabled_keys.contains(key_id).then_some(KeyStatus::Disabled);
+        status.max(floor).unwrap_or_default()
     }
 
     /// Returns whether the shares of `key_id` are to be erased at `unix_ms`: the operators approved
@@ -295,72 +424,9 @@ impl ClusterState {
     pub fn is_key_destroyed(&self, key_id: &KeyId, unix_ms: u64) -> bool {
         (self.records.key_statuses.get(key_id))
             .filter(|record| record.status == KeyStatus::Destroyed)
+            .filter(|_| !self.restrictions.protected_keys.contains(key_id))
             .and_then(|record| record.sequence.checked_sub(1))
             .and_then(|sequence| self.records.waiting_periods.get(&(*key_id, sequence)))
             .is_some_and(|not_before_ms| unix_ms >= *not_before_ms)
-    }
-}
-
-impl Records {
-    /// Applies all of `records`, or none if a layout is invalid.
-    fn apply_records(&mut self, records: Vec<Record>) -> Result<(), ChangeError> {
-        let placements = records.iter().filter_map(|record| match record {
-            Record::Layout(layout) => Some(Placement::new(layout.clone())),
-            _ => None,
-        });
-        for placement in placements.collect::<Result<Vec<_>, _>>()? {
-            self.layouts.insert(placement.get_id(), Arc::new(placement));
-        }
-        for record in records {
-            match record {
-                Record::Layout(_) | Record::ConfirmState(_) => {}
-                Record::Node(node) => keep_greater(&mut self.nodes, node.node_id, node, Ord::cmp),
-                Record::Incarnation(incarnation) => {
-                    let digest = incarnation.compute_digest();
-                    self.incarnations.insert(digest, incarnation);
-                    keep_greater(
-                        &mut self.newest_incarnations,
-                        incarnation.node_id,
-                        (incarnation, digest),
-                        Ord::cmp,
-                    );
-                }
-                Record::RetireLayout(layout_id) => drop(self.retired_layouts.insert(layout_id)),
-                Record::MoveRate(rate) => {
-                    self.move_rate = self
-                        .move_rate
-                        .into_iter()
-                        .chain([rate])
-                        .max_by_key(|rate| (rate.sequence, Reverse(rate.keys_per_second)));
-                }
-                Record::Client(client) => match self.clients.get_mut(&client.public_key) {
-                    Some(current) if current.sequence == client.sequence => {
-                        current.intersect(&client)
-                    }
-                    _ => keep_greater(&mut self.clients, client.public_key, client, |a, b| {
-                        a.sequence.cmp(&b.sequence)
-                    }),
-                },
-                Record::KeyStatus(record) => {
-                    if let KeyStatus::PendingDestruction { not_before_ms } = record.status {
-                        let subject = (record.key_id, record.sequence);
-                        keep_greater(&mut self.waiting_periods, subject, not_before_ms, Ord::cmp);
-                    }
-                    keep_greater(&mut self.key_statuses, record.key_id, record, Ord::cmp);
-                }
-            }
-        }
-        Ok(())
-    }
-}
-
-fn keep_greater<K: Ord, V>(
-    map: &mut BTreeMap<K, V>,
-    key: K,
-    value: V,
-    compare: impl Fn(&V, &V) -> Ordering,
-) {
-    if map.get(&key).is_none_or(|current| compare(&value, current).is_gt()) {
-        map.insert(key, value);
     }
 }

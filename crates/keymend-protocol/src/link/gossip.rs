@@ -39,6 +39,8 @@ pub(crate) struct Gossip {
     /// The tag that was last requested on any link.
     requested_tag: Option<u64>,
     stored_digest: StateDigest,
+    /// T6: the omitted changes for which this process has raised an alarm.
+    reported_omissions: BTreeSet<ChangeDigest>,
 }
 
 impl Gossip {
@@ -49,6 +51,7 @@ impl Gossip {
             recent_changes: VecDeque::new(),
             requested_tag: None,
             stored_digest: stored.get_digest(),
+            reported_omissions: BTreeSet::new(),
         }
     }
 
@@ -85,11 +88,21 @@ impl LinkSync {
 }
 
 impl Node {
-    /// Merges `changes`, then stores and spreads the new ones.
+    /// Merges the `changes` that an operator submits, then stores and spreads the new ones.
     ///
     /// They are durable once [`Self::get_stored_digest`] equals the digest of the cluster state.
     pub fn submit_changes(&mut self, changes: &[SignedChange]) -> MergeOutcome {
+        let outcome = self.cluster.merge_submission(changes);
+        self.publish_merge(outcome)
+    }
+
+    /// Merges the `changes` of a peer, which may be history that a submission could not add (T6, T7).
+    fn merge_peer_changes(&mut self, changes: &[SignedChange]) -> MergeOutcome {
         let outcome = self.cluster.merge_changes(changes);
+        self.publish_merge(outcome)
+    }
+
+    fn publish_merge(&mut self, outcome: MergeOutcome) -> MergeOutcome {
         if outcome.accepted.is_empty() {
             return outcome;
         }
@@ -141,6 +154,12 @@ impl Node {
     /// Brings the node's identity, links and state machines in line with its cluster state.
     pub(crate) fn apply_cluster_state(&mut self) {
         self.update_tag();
+        let omissions: BTreeSet<_> =
+            self.cluster.list_omitted_changes().map(|(digest, _)| digest).collect();
+        let reported = std::mem::replace(&mut self.gossip.reported_omissions, omissions.clone());
+        for &change in omissions.difference(&reported) {
+            self.raise_alarm(Alarm::ChangeOmitted { change });
+        }
         let public_key = self.identity.get_public_key();
         let current = self
             .cluster
@@ -213,7 +232,7 @@ impl Node {
         });
         self.actions.push_back(Action::PersistCluster {
             write_id,
-            changes: self.cluster.get_changes().values().cloned().collect(),
+            changes: self.cluster.list_stored_changes(),
         });
     }
 
@@ -315,7 +334,7 @@ impl Node {
         changes: &[SignedChange],
     ) {
         let refused =
-            if changes.is_empty() { Vec::new() } else { self.submit_changes(changes).refused };
+            if changes.is_empty() { Vec::new() } else { self.merge_peer_changes(changes).refused };
         let Some(link) = self.links.links.get_mut(&link_id) else { return };
         let Some(sent_us) = request_sent_us else { return };
         link.sync.has_open_request = false;

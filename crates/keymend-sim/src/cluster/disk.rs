@@ -25,7 +25,8 @@ pub struct Disk {
 
 impl Disk {
     pub(super) fn load_cluster_state(&self, cluster_id: ClusterId) -> ClusterState {
-        ClusterState::from_changes(cluster_id, &self.changes).expect("stored changes are valid")
+        ClusterState::from_stored_changes(cluster_id, &self.changes)
+            .expect("stored changes are valid")
     }
 
     /// Passes each entry through its encoding, and skips one that fails to decode.

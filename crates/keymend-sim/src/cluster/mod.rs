@@ -3,6 +3,7 @@
 mod client;
 mod disk;
 mod fault;
+mod governance;
 mod machine;
 mod network;
 mod observation;

@@ -12,10 +12,10 @@ use rand::{CryptoRng, RngExt};
 use super::{Cluster, Disk};
 
 /// Of 3 operators, this many approve each change.
-const APPROVAL_COUNT: usize = 2;
+pub(super) const APPROVAL_COUNT: usize = 2;
 
 pub(super) struct Operators {
-    keys: [SigningKey; 3],
+    pub(super) keys: [SigningKey; 3],
     /// Contains every change that they have signed.
     pub(super) state: ClusterState,
 }
@@ -23,14 +23,17 @@ pub(super) struct Operators {
 impl Operators {
     pub(super) fn new(rng: &mut impl CryptoRng) -> Self {
         let keys = [(); 3].map(|()| SigningKey::generate(rng));
-        let operators =
-            OperatorSet::new(APPROVAL_COUNT, keys.iter().map(SigningKey::get_public_key))
-                .expect("the threshold does not exceed the key count");
+        let operators = create_operator_set(&keys);
         let genesis = SignedChange::new(&Change::Genesis { nonce: rng.random(), operators });
         let state = ClusterState::from_changes(ClusterId(genesis.compute_digest().0), &[genesis])
             .expect("a genesis authenticates itself");
         Self { keys, state }
     }
+}
+
+pub(super) fn create_operator_set(keys: &[SigningKey; 3]) -> OperatorSet {
+    OperatorSet::new(APPROVAL_COUNT, keys.iter().map(SigningKey::get_public_key))
+        .expect("the threshold does not exceed the key count")
 }
 
 impl Cluster {
@@ -42,9 +45,7 @@ impl Cluster {
     /// Signs `records` as one change, and merges it into the operators' state only.
     #[track_caller]
     pub fn sign_records(&mut self, records: Vec<Record>) -> SignedChange {
-        let cluster_id = self.operators.state.get_cluster_id();
-        let mut change = SignedChange::new(&Change::Records { cluster_id, records });
-        self.operators.keys[..APPROVAL_COUNT].iter().for_each(|key| change.add_approval(key));
+        let change = self.approve_records(records);
         let refused = self.operators.state.merge_changes(std::slice::from_ref(&change)).refused;
         assert!(refused.is_empty(), "the change is invalid: {refused:?}");
         change
@@ -61,6 +62,11 @@ impl Cluster {
     #[track_caller]
     pub fn publish_records(&mut self, records: Vec<Record>) {
         self.sign_records(records);
+        self.publish_state();
+    }
+
+    /// Submits the operators' state to every running node.
+    pub(super) fn publish_state(&mut self) {
         let changes = self.list_changes();
         for node_id in self.list_nodes() {
             self.submit_changes(node_id, &changes);
@@ -75,7 +81,7 @@ impl Cluster {
     /// Returns the record that approves the incarnation key on the disk of `node_id`.
     pub fn propose_approval(&self, node_id: NodeId) -> Record {
         let public_key = self.get_incarnation_key(node_id).get_public_key();
-        self.operators.state.propose_incarnation(node_id, public_key)
+        self.operators.state.propose_incarnation(node_id, public_key, self.get_unix_ms())
     }
 
     /// Publishes the approval of the incarnation key on the disk of `node_id`.

@@ -7,9 +7,10 @@ use std::time::{Duration, UNIX_EPOCH};
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{
     Change, ClusterState, Grant, KeyStatus, KeyStatusRecord, Layout, NodeRecord, OperatorSet,
-    Placement, Record, estimate_moved_fraction,
+    Placement, Record, SignedChange, estimate_moved_fraction,
 };
 
+use super::rotation::list_omissions;
 use crate::output::format_variant;
 
 /// The last millisecond of the year 9999.
@@ -28,12 +29,27 @@ pub fn describe_change(change: &Change, state: &ClusterState) -> Vec<String> {
                 retired.map(|key| format!("Retire the operator {}.", const_hex::encode(key.0))),
             );
             lines.push(format!("Keep {} earlier changes valid.", carried.len()));
+            for digest in list_omissions(change, state) {
+                lines.push(format!(
+                    "OMIT change {digest}. It grants nothing until the new operators adopt it:"
+                ));
+                lines.extend(quote_change(&state.get_changes()[&digest], state));
+            }
             lines
         }
         Change::Records { records, .. } => {
             records.iter().flat_map(|record| describe_record(record, state)).collect()
         }
     }
+}
+
+/// Describes a change that another one names, indented.
+fn quote_change(signed: &SignedChange, state: &ClusterState) -> Vec<String> {
+    let lines = match signed.parse_body() {
+        Ok(change) => describe_change(&change, state),
+        Err(_) => vec!["It is malformed.".into()],
+    };
+    lines.iter().map(|line| format!("  {line}")).collect()
 }
 
 /// Lists the permissions in each namespace.
@@ -60,6 +76,16 @@ fn describe_operators(action: &str, operators: &OperatorSet) -> Vec<String> {
 fn describe_record(record: &Record, state: &ClusterState) -> Vec<String> {
     let line = match record {
         Record::Layout(layout) => return describe_layout(layout, state),
+        Record::Adopt(digest) => format!("Adopt the omitted change {digest}, with these effects:"),
+        Record::Lift(body) => {
+            let lifted = SignedChange { body: body.clone(), approvals: Vec::new() };
+            let title = format!(
+                "Lift the omitted change {}. What it forbids is PERMITTED again, and keys that \
+                 depend on its layouts, nodes or cancellations can be LOST. It said:",
+                lifted.compute_digest()
+            );
+            return [vec![title], quote_change(&lifted, state)].concat();
+        }
         Record::Node(NodeRecord { node_id, removed: true, .. }) => {
             format!("Remove node {node_id} from the cluster.")
         }
@@ -74,11 +100,14 @@ fn describe_record(record: &Record, state: &ClusterState) -> Vec<String> {
                 .filter(|(previous, _)| previous != incarnation);
             let fencing = previous
                 .map(|(previous, _)| format!(" Incarnation {} is fenced.", previous.number));
+            let proposal_time = (incarnation.proposed_at_ms > 0)
+                .then(|| format!(", proposed at {}", format_timestamp(incarnation.proposed_at_ms)));
             format!(
-                "Give all shares of node {} to the holder of the public key {} (incarnation {}).{}",
+                "Give all shares of node {} to the holder of the public key {} (incarnation {}{}).{}",
                 incarnation.node_id,
                 const_hex::encode(incarnation.public_key.0),
                 incarnation.number,
+                proposal_time.unwrap_or_default(),
                 fencing.unwrap_or_default()
             )
         }
@@ -105,15 +134,31 @@ fn describe_record(record: &Record, state: &ClusterState) -> Vec<String> {
             );
             match client.grants.as_slice() {
                 [] => format!("Revoke {subject}."),
-                grants => format!("Allow {subject} exactly this: {}.", describe_grants(grants)),
+                grants => {
+                    let previous = state.get_clients().get(&client.public_key);
+                    let is_revoked = previous.is_some_and(|previous| previous.grants.is_empty());
+                    let warning = if is_revoked { " This UNDOES its revocation." } else { "" };
+                    format!("Allow {subject} exactly this: {}.{warning}", describe_grants(grants))
+                }
             }
         }
         Record::KeyStatus(KeyStatusRecord { key_id, status, .. }) => match status {
             KeyStatus::Enabled => format!("Enable key {key_id}."),
             KeyStatus::Disabled => format!("Disable key {key_id}."),
             KeyStatus::PendingDestruction { not_before_ms } => {
+                let warning = match state.get_key_status(key_id) {
+                    KeyStatus::PendingDestruction { not_before_ms: end_ms }
+                        if end_ms > *not_before_ms =>
+                    {
+                        format!(
+                            " This SHORTENS its waiting period, which would end at {}.",
+                            format_timestamp(end_ms)
+                        )
+                    }
+                    _ => String::new(),
+                };
                 format!(
-                    "Disable key {key_id}, and allow its destruction from {}.",
+                    "Disable key {key_id}, and allow its destruction from {}.{warning}",
                     format_timestamp(*not_before_ms)
                 )
             }

@@ -6,6 +6,7 @@
 mod description;
 mod preconditions;
 mod proposal;
+mod rotation;
 mod session;
 
 use std::path::PathBuf;
@@ -18,6 +19,7 @@ use keymend_protocol::cluster::{Change, ClusterState, Record, SignedChange};
 pub use self::description::describe_grants;
 pub use self::preconditions::{check_against_state, get_unix_time_ms};
 pub use self::proposal::{ChangeReport, add_approval, read_proposal, write_proposal};
+pub use self::rotation::check_omissions;
 pub use self::session::{Session, check_delivery};
 use crate::context::Context;
 

@@ -7,10 +7,11 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use keymend_protocol::cluster::{
-    Change, ClusterState, KeyStatus, KeyStatusRecord, NodeRecord, Record,
+    Change, ClientRecord, ClusterState, KeyStatus, KeyStatusRecord, NodeRecord, Record,
 };
 
 use super::description::format_timestamp;
+use super::rotation::{find_adoption_problem, find_rotation_problem};
 use crate::failure::Failure;
 use crate::output::format_list;
 use crate::survey::Survey;
@@ -31,13 +32,16 @@ pub fn check_against_state(change: &Change, state: &ClusterState) -> Result<()> 
         "the change belongs to cluster_id {cluster_id}, not {expected}"
     );
     let problem = match change {
-        // T6: a change that the rotation does not carry, such as a revocation, would be undone.
-        Change::Rotation { operators, .. } => (state.propose_rotation(operators.clone())
-            != *change)
-            .then(|| describe_staleness("the set of changes")),
-        Change::Records { records, .. } => {
-            records.iter().find_map(|record| find_problem(record, records, state))
+        Change::Rotation { previous, carried, .. } => {
+            find_rotation_problem(previous, carried, state)
         }
+        Change::Records { records, .. } => match records.as_slice() {
+            // The records of an adopted change keep their sequence numbers.
+            [Record::Adopt(digest), adopted @ ..] => {
+                find_adoption_problem(expected, *digest, adopted)
+            }
+            _ => records.iter().find_map(|record| find_problem(record, records, state)),
+        },
         Change::Genesis { .. } => None,
     };
     problem.map_or(Ok(()), |problem| Err(Failure::Refused(problem).into()))
@@ -71,7 +75,11 @@ fn find_problem(record: &Record, records: &[Record], state: &ClusterState) -> Op
     let (expected, subject) = match record {
         Record::Node(node) => (state.propose_node(node.clone()), format!("node {}", node.node_id)),
         Record::Incarnation(incarnation) => (
-            state.propose_incarnation(incarnation.node_id, incarnation.public_key),
+            state.propose_incarnation(
+                incarnation.node_id,
+                incarnation.public_key,
+                incarnation.proposed_at_ms,
+            ),
             format!("node {}", incarnation.node_id),
         ),
         Record::MoveRate(rate) => {
@@ -89,7 +97,10 @@ fn find_problem(record: &Record, records: &[Record], state: &ClusterState) -> Op
                 state.get_newest_layout().map_or(0, |layout| layout.get_id().number);
             return (layout.number != newest_number + 1).then(|| describe_staleness("the layout"));
         }
-        Record::RetireLayout(_) | Record::ConfirmState(_) => return None,
+        Record::Adopt(digest) => {
+            return Some(format!("the adoption of {digest} is not the first record"));
+        }
+        Record::RetireLayout(_) | Record::ConfirmState(_) | Record::Lift(_) => return None,
     };
     if expected != *record {
         return Some(describe_staleness(&subject));
@@ -115,8 +126,23 @@ fn find_problem(record: &Record, records: &[Record], state: &ClusterState) -> Op
             ))
         }
         Record::KeyStatus(record) => find_status_problem(record, state),
+        Record::Client(client) if !client.grants.is_empty() => find_name_problem(client, state),
         _ => None,
     }
+}
+
+/// A name selects at most one active client. Duplicates that exist can still change permissions.
+fn find_name_problem(client: &ClientRecord, state: &ClusterState) -> Option<String> {
+    let has_name = |other: &&ClientRecord| other.name == client.name && !other.grants.is_empty();
+    let clients = state.get_clients();
+    let is_known = clients.get(&client.public_key).filter(has_name).is_some();
+    let other = clients.values().find(has_name).filter(|_| !is_known)?;
+    Some(format!(
+        "the active client with the public key {} already has the name {:?}; to replace its key, \
+         enroll the new key under another name, switch the application to it, and revoke the old one",
+        const_hex::encode(other.public_key.0),
+        client.name
+    ))
 }
 
 fn find_status_problem(

@@ -5,9 +5,8 @@ use std::{fmt, fs};
 
 use anyhow::{Context, Result, ensure};
 use keymend_api::{WriteMode, read_key_file, write_file};
-use keymend_crypto::identity::PublicKey;
 use keymend_protocol::ChangeDigest;
-use keymend_protocol::cluster::{ClusterState, OperatorSet, SignedChange};
+use keymend_protocol::cluster::{Change, ClusterState, OperatorSet, SignedChange};
 use serde::Serialize;
 
 use super::description::describe_change;
@@ -19,29 +18,38 @@ pub struct ChangeReport {
     /// Identifies the change.
     pub digest: ChangeDigest,
     effects: Vec<String>,
-    approved_by: Vec<String>,
-    threshold: usize,
+    #[serde(flatten)]
+    approvals: Approvals,
+    /// T6: the approvals of the operators that a rotation names.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    new_operators: Option<Approvals>,
     /// Present once the change is submitted.
     pub(super) delivery: Option<Delivery>,
 }
 
+/// The valid approvals by one set of operators.
+#[derive(Debug, Serialize)]
+struct Approvals {
+    approved_by: Vec<String>,
+    threshold: usize,
+}
+
 impl ChangeReport {
-    /// Describes `signed` relative to `state`. Only valid approvals by current operators count.
+    /// Describes `signed` relative to `state`.
     pub fn new(signed: &SignedChange, state: &ClusterState) -> Result<Self> {
-        let operators = state.get_operators();
-        let has_approved = |key: &&PublicKey| {
-            OperatorSet::new(1, [**key]).is_ok_and(|set| set.verify_approvals(signed).is_ok())
-        };
-        Ok(Self {
-            digest: signed.compute_digest(),
-            effects: describe_change(&signed.parse_body()?, state),
+        let change = signed.parse_body()?;
+        let list_approvals = |operators: &OperatorSet| Approvals {
             approved_by: operators
-                .get_keys()
-                .iter()
-                .filter(has_approved)
+                .list_approvers(signed)
                 .map(|key| const_hex::encode(key.0))
                 .collect(),
             threshold: operators.get_threshold(),
+        };
+        Ok(Self {
+            digest: signed.compute_digest(),
+            effects: describe_change(&change, state),
+            approvals: list_approvals(state.get_operators()),
+            new_operators: get_new_operators(&change).map(list_approvals),
             delivery: None,
         })
     }
@@ -51,28 +59,43 @@ impl fmt::Display for ChangeReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(formatter, "Change {}", self.digest)?;
         self.effects.iter().try_for_each(|effect| writeln!(formatter, "  {effect}"))?;
-        writeln!(
-            formatter,
-            "Approvals: {} of the required {}",
-            self.approved_by.len(),
-            self.threshold
-        )?;
-        self.approved_by.iter().try_for_each(|operator| writeln!(formatter, "  {operator}"))?;
+        write!(formatter, "Approvals: {}", self.approvals)?;
+        if let Some(approvals) = &self.new_operators {
+            write!(formatter, "Approvals by the new operators: {approvals}")?;
+        }
         self.delivery.iter().try_for_each(|delivery| delivery.fmt(formatter))
     }
 }
 
-/// Approves `signed` with the key at `key_path`, which must belong to a current operator.
+impl fmt::Display for Approvals {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "{} of the required {}", self.approved_by.len(), self.threshold)?;
+        self.approved_by.iter().try_for_each(|operator| writeln!(formatter, "  {operator}"))
+    }
+}
+
+fn get_new_operators(change: &Change) -> Option<&OperatorSet> {
+    match change {
+        Change::Rotation { operators, .. } => Some(operators),
+        _ => None,
+    }
+}
+
+/// Approves `signed` with the key at `key_path`, which must belong to a current operator or to
+/// a new operator of a rotation.
 pub fn add_approval(
     signed: &mut SignedChange,
     state: &ClusterState,
     key_path: &Path,
 ) -> Result<()> {
     let key = read_key_file(key_path).context("--operator-key")?;
+    let change = signed.parse_body()?;
+    let mut operator_sets = get_new_operators(&change).into_iter().chain([state.get_operators()]);
     ensure!(
-        state.get_operators().get_keys().contains(&key.get_public_key()),
-        "--operator-key {key_path:?} has the public key {}, which is not a current operator",
-        const_hex::encode(key.get_public_key().0)
+        operator_sets.any(|operators| operators.get_keys().contains(&key.get_public_key())),
+        "--operator-key {key_path:?} has the public key {}, which is not a current operator{}",
+        const_hex::encode(key.get_public_key().0),
+        if get_new_operators(&change).is_some() { " or one of --operator" } else { "" }
     );
     signed.add_approval(&key);
     Ok(())

@@ -12,8 +12,8 @@ use keymend_protocol::api::NodeStatus;
 use keymend_protocol::cluster::{Change, ClusterState, Record, SignedChange};
 use serde::Serialize;
 
-use super::ChangeReport;
 use super::preconditions::{check_against_nodes, check_against_state};
+use super::{ChangeReport, check_omissions};
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::format_list;
@@ -26,6 +26,8 @@ pub struct Session<'a> {
     pub client: Client,
     /// The nodes' status, unless the session is offline or the cluster has no nodes yet.
     pub survey: Option<Survey>,
+    /// Whether a rotation may omit changes of the merged state (T6).
+    pub allows_omissions: bool,
     /// The merged state at the time of the survey.
     initial_state: Arc<ClusterState>,
 }
@@ -37,7 +39,13 @@ impl<'a> Session<'a> {
         let client = context.create_anonymous_client()?;
         let state = client.get_cluster_state();
         if is_offline || state.get_nodes().is_empty() {
-            return Ok(Self { context, client, survey: None, initial_state: state });
+            return Ok(Self {
+                context,
+                client,
+                survey: None,
+                allows_omissions: false,
+                initial_state: state,
+            });
         }
         let survey = Survey::collect(&client).await;
         if let (true, Some((node_id, error))) =
@@ -56,6 +64,7 @@ impl<'a> Session<'a> {
             initial_state: client.get_cluster_state(),
             client,
             survey: Some(survey),
+            allows_omissions: false,
         })
     }
 
@@ -73,14 +82,17 @@ impl<'a> Session<'a> {
     pub async fn submit_change(&self, signed: SignedChange) -> Result<()> {
         let (state, change) = (self.get_state(), signed.parse_body()?);
         let mut report = ChangeReport::new(&signed, &state)?;
+        let mut save_result = Ok(());
         if !state.get_changes().contains_key(&report.digest) {
             self.check_change(&change)?;
-            if let Some((_, error)) =
-                self.client.merge_changes(std::slice::from_ref(&signed)).refused.pop()
-            {
+            // The cluster file must not gain a change that the nodes refuse.
+            let changes = [signed];
+            if let Some((_, error)) = (*state).clone().merge_submission(&changes).refused.pop() {
                 return Err(Failure::Refused(error.to_string()).into());
             }
-            self.context.save_state(&self.get_state())?;
+            self.client.merge_changes(&changes);
+            // A cluster file that cannot be written must not hold back a revocation.
+            save_result = self.context.save_state(&self.get_state());
         }
         let delivery = report.delivery.insert(self.deliver_state().await);
         // A node that the change approves, moves or drains is expected to be down.
@@ -93,7 +105,7 @@ impl<'a> Session<'a> {
         };
         let result = check_delivery(delivery.not_stored.keys().filter(is_required));
         self.context.output.print_report(&report)?;
-        result
+        save_result.and(result)
     }
 
     /// Sends the changes that each reachable node may lack, and reports who has stored them (T3).
@@ -126,6 +138,9 @@ impl<'a> Session<'a> {
     pub(super) fn check_change(&self, change: &Change) -> Result<()> {
         let state = self.get_state();
         check_against_state(change, &state)?;
+        if !self.allows_omissions {
+            check_omissions(change, &state)?;
+        }
         check_against_nodes(change, &state, self.survey.as_ref())
     }
 }

@@ -4,12 +4,13 @@ use anyhow::{Result, bail};
 use clap::{Args, Subcommand};
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::Namespace;
-use keymend_protocol::cluster::{ClusterState, Grant, Permission, Record};
+use keymend_protocol::cluster::{ClientRecord, ClusterState, Grant, Permission, Record};
 use serde_json::json;
 
 use super::operator::KeygenArguments;
 use crate::approval::{ApprovalArguments, describe_grants};
 use crate::context::Context;
+use crate::failure::Failure;
 use crate::output::{format_list, format_titled_table, format_variant};
 use crate::parsers::{parse_label, parse_public_key};
 use crate::survey::Survey;
@@ -27,7 +28,7 @@ pub enum Command {
     },
     /// Remove all permissions of a client
     Revoke {
-        /// The client's public key, or its name to revoke every key with that name
+        /// The client's public key, or its name if only one active client has it
         client: String,
         #[command(flatten)]
         approval: ApprovalArguments,
@@ -38,7 +39,7 @@ pub enum Command {
 
 #[derive(Debug, Args)]
 pub struct Enrollment {
-    /// A label for operators
+    /// A label for operators, which no other active client has
     #[arg(long, value_parser = parse_label)]
     name: String,
     /// The client's public key
@@ -108,13 +109,24 @@ fn propose_revocation(state: &ClusterState, name_or_key: &str) -> Result<Vec<Rec
     let matches = clients.filter(|client| {
         Some(client.public_key) == public_key || Some(&client.name) == name.as_ref()
     });
-    let records: Vec<_> = matches
-        .map(|client| state.propose_client(client.public_key, client.name.clone(), Vec::new()))
-        .collect();
-    if records.is_empty() {
+    let (active, revoked): (Vec<_>, Vec<_>) = matches.partition(|client| !client.grants.is_empty());
+    if active.len() > 1 {
+        let public_keys = active.iter().map(|client| const_hex::encode(client.public_key.0));
+        bail!(Failure::Refused(format!(
+            "{} active clients have the name {name_or_key:?}; pass one of their public keys: {}",
+            active.len(),
+            format_list(public_keys)
+        )));
+    }
+    // Revoking again is harmless, and defeats an enrollment that waits in a proposal file.
+    let selected = if active.is_empty() { revoked } else { active };
+    if selected.is_empty() {
         bail!("no client has the name or public key {name_or_key:?}");
     }
-    Ok(records)
+    let propose_record = |client: &ClientRecord| {
+        state.propose_client(client.public_key, client.name.clone(), Vec::new())
+    };
+    Ok(selected.into_iter().map(propose_record).collect())
 }
 
 async fn list_clients(context: &Context) -> Result<()> {

@@ -17,7 +17,7 @@ use crate::parsers::parse_public_key;
 pub enum Command {
     /// Write a new private key, and print its public key
     Keygen(KeygenArguments),
-    /// Replace the operators; the present quorum approves
+    /// Replace the operators; the present quorum and the new one approve
     Rotate {
         #[command(flatten)]
         operators: OperatorArguments,

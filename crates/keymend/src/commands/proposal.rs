@@ -10,7 +10,8 @@ use keymend_protocol::ChangeDigest;
 use keymend_protocol::cluster::SignedChange;
 
 use crate::approval::{
-    ChangeReport, Session, add_approval, check_against_state, read_proposal, write_proposal,
+    ChangeReport, Session, add_approval, check_against_state, check_omissions, read_proposal,
+    write_proposal,
 };
 use crate::context::Context;
 use crate::failure::Failure;
@@ -32,6 +33,9 @@ pub enum Command {
         /// Do not ask, provided that the change has this digest, as `proposal show` prints it
         #[arg(long)]
         digest: Option<ChangeDigest>,
+        /// Accept a rotation that omits later changes; the new operators then adopt them
+        #[arg(long)]
+        allow_omissions: bool,
     },
     /// Send an approved proposal to the nodes
     Submit {
@@ -41,6 +45,9 @@ pub enum Command {
         /// Update only the cluster file
         #[arg(long)]
         offline: bool,
+        /// Accept a rotation that omits later changes; the new operators then adopt them
+        #[arg(long)]
+        allow_omissions: bool,
     },
 }
 
@@ -50,13 +57,15 @@ impl Command {
             Self::Show { file } => context
                 .output
                 .print_report(&ChangeReport::new(&read_proposal(&file)?, &context.load_state()?)?),
-            Self::Approve { file, operator_key, digest } => {
-                approve_proposal(context, &file, &operator_key, digest)
+            Self::Approve { file, operator_key, digest, allow_omissions } => {
+                approve_proposal(context, &file, &operator_key, digest, allow_omissions)
             }
-            Self::Submit { files, offline } => {
+            Self::Submit { files, offline, allow_omissions } => {
                 let signed = merge_copies(&files)?;
                 context.run_until_interrupted(async {
-                    Session::open(context, offline).await?.submit_change(signed).await
+                    let mut session = Session::open(context, offline).await?;
+                    session.allows_omissions = allow_omissions;
+                    session.submit_change(signed).await
                 })
             }
         }
@@ -68,9 +77,14 @@ fn approve_proposal(
     file: &Path,
     key_path: &Path,
     expected_digest: Option<ChangeDigest>,
+    allows_omissions: bool,
 ) -> Result<()> {
     let (state, mut signed) = (context.load_state()?, read_proposal(file)?);
-    check_against_state(&signed.parse_body()?, &state)?;
+    let change = signed.parse_body()?;
+    check_against_state(&change, &state)?;
+    if !allows_omissions {
+        check_omissions(&change, &state)?;
+    }
     let report = ChangeReport::new(&signed, &state)?;
     match expected_digest {
         Some(expected) => ensure!(

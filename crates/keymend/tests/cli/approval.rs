@@ -13,12 +13,12 @@ pub fn create_cluster(workspace: &Workspace) -> [String; 3] {
 }
 
 /// Returns the command that enrolls a new client.
-fn build_enrollment(workspace: &Workspace, name: &str) -> String {
+pub fn build_enrollment(workspace: &Workspace, name: &str) -> String {
     let public_key = workspace.run_command(&format!("client keygen {name}.key"));
     format!("client enroll --name {name} --public-key {public_key} --allow Sign,read")
 }
 
-fn approve_proposal(workspace: &Workspace, file: &str, operator_index: usize) {
+pub fn approve_proposal(workspace: &Workspace, file: &str, operator_index: usize) {
     let digest =
         workspace.run_json(&format!("proposal show {file}"))["digest"].as_str().unwrap().to_owned();
     workspace.run_command(&format!(
@@ -26,7 +26,7 @@ fn approve_proposal(workspace: &Workspace, file: &str, operator_index: usize) {
     ));
 }
 
-fn list_clients(workspace: &Workspace) -> Vec<Value> {
+pub fn list_clients(workspace: &Workspace) -> Vec<Value> {
     workspace.run_json("client list")["clients"].as_array().unwrap().clone()
 }
 
@@ -134,12 +134,14 @@ fn rotation_carries_every_change_and_retires_the_old_keys() {
     let workspace = Workspace::new();
     let [_, _, third] = create_cluster(&workspace);
     let fourth = workspace.run_command("operator keygen operator-4.key");
-    let rotate = format!("operator rotate --operator {third} --operator {fourth} {APPROVAL}");
+    let rotate = format!(
+        "operator rotate --operator {third} --operator {fourth} {APPROVAL} --operator-key operator-3.key --operator-key operator-4.key"
+    );
     let enroll = format!("{} {APPROVAL}", build_enrollment(&workspace, "wallet"));
     workspace.run_command(&enroll);
     workspace.run_command(&format!("{rotate} --propose rotate.proposal"));
     workspace.run_command(&format!("client revoke wallet {APPROVAL}"));
-    workspace.expect_error(1, "proposal submit rotate.proposal", "the set of changes");
+    workspace.expect_error(1, "proposal submit rotate.proposal", "the rotation omits the changes");
 
     workspace.run_command(&rotate);
     assert_eq!(list_clients(&workspace)[0]["grants"], serde_json::json!([]));

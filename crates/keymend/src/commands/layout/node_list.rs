@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::cluster::{ClusterState, NodeRecord, Record};
 
+use crate::approval::get_unix_time_ms;
 use crate::parsers::{parse_address, parse_label, parse_node_id, parse_public_key};
 use crate::survey::get_live_nodes;
 use crate::table_file::{Row, Schema, read_table};
@@ -58,7 +59,7 @@ impl NodeList {
             match state.get_nodes().get(&node_id) {
                 None => records.extend([
                     state.propose_node(node.clone()),
-                    state.propose_incarnation(node_id, public_key),
+                    state.propose_incarnation(node_id, public_key, get_unix_time_ms()),
                 ]),
                 Some(known) => {
                     ensure!(

@@ -13,7 +13,7 @@ use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{ClusterState, NodeRecord, Record};
 pub use status::{NodeReport, describe_block_reason, watch_recovery};
 
-use crate::approval::ApprovalArguments;
+use crate::approval::{ApprovalArguments, get_unix_time_ms};
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::parsers::{parse_address, parse_node_id, parse_public_key};
@@ -120,7 +120,11 @@ impl Command {
                         ))
                     );
                     let mut records = addresses.propose_update(&state, node_id)?;
-                    records.push(state.propose_incarnation(node_id, public_key));
+                    records.push(state.propose_incarnation(
+                        node_id,
+                        public_key,
+                        get_unix_time_ms(),
+                    ));
                     let result =
                         approval.apply_change(&session, session.build_change(records)).await;
                     let is_approved = session.get_state().get_digest() != state.get_digest();

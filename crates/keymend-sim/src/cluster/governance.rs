@@ -1,0 +1,87 @@
+//! Operator actions whose proposals can wait while other changes pass them (T6, T7).
+
+use keymend_crypto::identity::SigningKey;
+use keymend_protocol::KeyId;
+use keymend_protocol::cluster::{Change, KeyStatus, Record, SignedChange};
+
+use super::Cluster;
+use super::operator::{APPROVAL_COUNT, create_operator_set};
+
+/// A rotation that both quorums have approved, and the private keys of its operators.
+pub struct RotationProposal {
+    /// The rotation.
+    pub change: SignedChange,
+    keys: [SigningKey; 3],
+}
+
+impl Cluster {
+    /// Signs `records` as one change, which no state contains yet: a proposal file.
+    pub fn approve_records(&self, records: Vec<Record>) -> SignedChange {
+        let cluster_id = self.operators.state.get_cluster_id();
+        let mut change = SignedChange::new(&Change::Records { cluster_id, records });
+        self.operators.keys[..APPROVAL_COUNT].iter().for_each(|key| change.add_approval(key));
+        change
+    }
+
+    /// Merges the proposal `change` into the operators' state, and submits that to every running
+    /// node. Returns false, and submits nothing, if the CLI's own merge would refuse it.
+    pub fn publish_proposal(&mut self, change: &SignedChange) -> bool {
+        let outcome = self.operators.state.merge_submission(std::slice::from_ref(change));
+        if outcome.refused.is_empty() {
+            self.publish_state();
+        }
+        outcome.refused.is_empty()
+    }
+
+    /// Publishes the next status of `key_id`. [`KeyStatus::Enabled`] cancels a destruction.
+    pub fn set_key_status(&mut self, key_id: KeyId, status: KeyStatus) {
+        self.publish_records(vec![self.operators.state.propose_key_status(key_id, status)]);
+    }
+
+    /// Publishes a schedule for the destruction of `key_id` whose waiting period ends now.
+    pub fn schedule_destruction(&mut self, key_id: KeyId) {
+        let not_before_ms = self.get_unix_ms();
+        self.set_key_status(key_id, KeyStatus::PendingDestruction { not_before_ms });
+    }
+
+    /// Returns an approved destruction of `key_id`, which completes its present schedule.
+    pub fn propose_destruction(&self, key_id: KeyId) -> SignedChange {
+        let record = self.operators.state.propose_key_status(key_id, KeyStatus::Destroyed);
+        self.approve_records(vec![record])
+    }
+
+    /// Returns a rotation to 3 new operators. It omits every change that is signed after this call.
+    pub fn propose_rotation(&mut self) -> RotationProposal {
+        let keys = [(); 3].map(|()| SigningKey::generate(&mut self.rng));
+        let rotation = self.operators.state.propose_rotation(create_operator_set(&keys));
+        let mut change = SignedChange::new(&rotation);
+        for signers in [&self.operators.keys, &keys] {
+            signers[..APPROVAL_COUNT].iter().for_each(|key| change.add_approval(key));
+        }
+        RotationProposal { change, keys }
+    }
+
+    /// Publishes `proposal`. Its operators sign all later changes.
+    #[track_caller]
+    pub fn publish_rotation(&mut self, proposal: RotationProposal) {
+        assert!(self.publish_proposal(&proposal.change), "another rotation has passed this one");
+        self.operators.keys = proposal.keys;
+    }
+
+    /// Publishes the adoption of each change that a rotation has omitted.
+    pub fn adopt_omitted_changes(&mut self) {
+        self.resolve_omitted_changes(|change| change.propose_adoption().expect("it has records"));
+    }
+
+    /// Publishes the lifting of each change that a rotation has omitted.
+    pub fn lift_omitted_changes(&mut self) {
+        self.resolve_omitted_changes(|change| vec![change.propose_lift()]);
+    }
+
+    fn resolve_omitted_changes(&mut self, propose_records: impl Fn(&SignedChange) -> Vec<Record>) {
+        let omitted = self.operators.state.list_omitted_changes();
+        for records in omitted.map(|(_, change)| propose_records(change)).collect::<Vec<_>>() {
+            self.publish_records(records);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! T6: the preconditions of a rotation, and of the adoption of a change that a rotation omitted.
+
+use anyhow::{Result, ensure};
+use keymend_protocol::cluster::{Change, ClusterState, Record, SignedChange};
+use keymend_protocol::{ChangeDigest, ClusterId};
+
+use crate::failure::Failure;
+use crate::output::format_list;
+
+/// Returns the changes of `state` that would lose their validity if `change` is a rotation.
+pub(super) fn list_omissions(change: &Change, state: &ClusterState) -> Vec<ChangeDigest> {
+    let Change::Rotation { previous, operators, carried, .. } = change else { return Vec::new() };
+    let is_omitted = |(digest, signed): &(&ChangeDigest, &SignedChange)| {
+        *previous == state.get_operator_link()
+            && !carried.contains(digest)
+            && !state.get_operator_chain().contains(digest)
+            && operators.verify_approvals(signed).is_err()
+    };
+    state.get_changes().iter().filter(is_omitted).map(|(digest, _)| *digest).collect()
+}
+
+/// Refuses a rotation that omits changes of `state`.
+pub fn check_omissions(change: &Change, state: &ClusterState) -> Result<()> {
+    let omissions = list_omissions(change, state);
+    ensure!(
+        omissions.is_empty(),
+        Failure::Refused(format!(
+            "the rotation omits the changes {}, which were made after it was proposed. Two approved \
+             rotations of the same operators can split the cluster, so do not propose another one \
+             if any copy of this one has an approval. Pass --allow-omissions, and after the \
+             submission run `keymend operator adopt` for each of these changes",
+            format_list(&omissions)
+        ))
+    );
+    Ok(())
+}
+
+/// Returns why the rotation that follows `previous` and carries `carried` does not fit `state`.
+pub(super) fn find_rotation_problem<'a>(
+    previous: &'a ChangeDigest,
+    carried: impl IntoIterator<Item = &'a ChangeDigest>,
+    state: &ClusterState,
+) -> Option<String> {
+    let current = state.get_operator_link();
+    if *previous != current && state.get_operator_chain().contains(previous) {
+        return Some(format!("the rotation {current} has already replaced those operators"));
+    }
+    let mut digests = carried.into_iter().chain([previous]);
+    let unknown = digests.find(|digest| !state.get_changes().contains_key(digest))?;
+    Some(format!(
+        "the rotation names the change {unknown}, which the cluster file lacks; update the cluster \
+         file with `keymend cluster sync`"
+    ))
+}
+
+/// Returns a problem unless `records` are exactly those of the omitted change `digest`.
+pub(super) fn find_adoption_problem(
+    cluster_id: ClusterId,
+    digest: ChangeDigest,
+    records: &[Record],
+) -> Option<String> {
+    let adopted = SignedChange::new(&Change::Records { cluster_id, records: records.to_vec() });
+    (adopted.compute_digest() != digest)
+        .then(|| format!("the records differ from those of the adopted change {digest}"))
+}
