@@ -1,10 +1,11 @@
 //! Prometheus metrics. `docs/monitoring.md` lists them. No label contains a key ID.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Debug};
 use std::hash::Hash;
 use std::time::Duration;
 
-use keymend_protocol::api::{ErrorCode, NodeState, NodeStatus, Operation};
+use keymend_protocol::api::{ErrorCode, NodeFault, NodeState, NodeStatus, Operation};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::encoding::{EncodeLabelSet, EncodeLabelValue, LabelValueEncoder};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -20,6 +21,7 @@ const DURATION_BUCKETS_S: [f64; 13] =
 /// The metrics that accumulate. The others are derived from the node's status at each scrape.
 pub(crate) struct Metrics {
     requests: Family<RequestLabels, Counter>,
+    failed_requests: Family<[(&'static str, OperationKind); 1], Counter>,
     request_durations: Family<[(&'static str, OperationKind); 1], Histogram>,
     pub commit_duration: Histogram,
     pub storage_failures: Counter,
@@ -27,6 +29,8 @@ pub(crate) struct Metrics {
     pub audit_available: Gauge,
     pub audit_free_bytes: Gauge,
     pub warmed_up: Gauge,
+    /// Read for each response. A scrape exports the faults by kind.
+    pub fault_count: Gauge,
     pub received_frames: Counter,
     pub received_bytes: Counter,
     pub dropped_frames: Counter,
@@ -77,8 +81,9 @@ impl From<&Operation> for OperationKind {
 impl Metrics {
     pub fn new() -> Self {
         let create_histogram = || Histogram::new(DURATION_BUCKETS_S);
-        Self {
+        let metrics = Self {
             requests: Family::default(),
+            failed_requests: Family::default(),
             request_durations: Family::new_with_constructor(create_histogram),
             commit_duration: create_histogram(),
             storage_failures: Counter::default(),
@@ -86,11 +91,18 @@ impl Metrics {
             audit_available: Gauge::default(),
             audit_free_bytes: Gauge::default(),
             warmed_up: Gauge::default(),
+            fault_count: Gauge::default(),
             received_frames: Counter::default(),
             received_bytes: Counter::default(),
             dropped_frames: Counter::default(),
             refused_http_requests: Counter::default(),
+        };
+        // Prometheus cannot see the increase with which a series starts, and alerts need these.
+        for operation in [OperationKind::sign, OperationKind::create_key] {
+            drop(metrics.failed_requests.get_or_create(&[("operation", operation)]));
+            drop(metrics.request_durations.get_or_create(&[("operation", operation)]));
         }
+        metrics
     }
 
     /// Counts one answered item.
@@ -102,6 +114,9 @@ impl Metrics {
     ) {
         let labels = RequestLabels { operation, code: ResultCode(error_code) };
         self.requests.get_or_create(&labels).inc();
+        if error_code.is_some() {
+            self.failed_requests.get_or_create(&[("operation", operation)]).inc();
+        }
         let histogram = self.request_durations.get_or_create(&[("operation", operation)]);
         histogram.observe(duration.as_secs_f64());
     }
@@ -118,6 +133,8 @@ impl Metrics {
 
     fn register_accumulated_metrics(&self, registry: &mut Registry) {
         registry.register("requests", "Answered request items", self.requests.clone());
+        let failures = self.failed_requests.clone();
+        registry.register("failed_requests", "Items answered with any error", failures);
         let durations = self.request_durations.clone();
         registry.register("request_duration_seconds", "Time to answer an item", durations);
         let durations = self.commit_duration.clone();
@@ -168,6 +185,24 @@ fn register_status_metrics(registry: &mut Registry, status: &NodeStatus) {
     let states = [NodeState::AwaitingApproval, NodeState::Merging, NodeState::Serving];
     let states = states.map(|state| (get_variant_name(state), usize::from(state == status.state)));
     registry.register("state", "1 for the node's state", create_gauges("state", states));
+    let faults = NodeFault::ALL
+        .map(|fault| (get_variant_name(fault), usize::from(status.faults.contains(&fault))));
+    registry.register("fault", "1 while the node has this fault", create_gauges("fault", faults));
+    let offset = ConstGauge::new(status.clock_offset_ms as f64 / 1e3);
+    registry.register("clock_offset_seconds", "Lead of the clock over the peers' median", offset);
+    let mut zones = BTreeMap::<_, [usize; 2]>::new();
+    for (zone, peer) in peers.iter().filter_map(|peer| Some((peer.other_zone.as_ref()?, peer))) {
+        let [peer_count, responsive_count] = zones.entry(zone).or_default();
+        *peer_count += 1;
+        *responsive_count += usize::from(peer.is_responsive);
+    }
+    for (index, name, help) in [
+        (0, "zone_peers", "Cell peers in each other zone"),
+        (1, "zone_responsive_peers", "Cell peers with a live link in each other zone"),
+    ] {
+        let counts = zones.iter().map(|(zone, counts)| (zone.to_string(), counts[index]));
+        registry.register(name, help, create_gauges("zone", counts));
+    }
     let gauges = create_gauges("holders", keys.by_holder_count.into_iter().enumerate());
     registry.register("keys_by_holder_count", "Keys by live, verified holders", gauges);
     let recovery_counts = [

@@ -91,8 +91,10 @@ impl Node {
 
     fn get_peer_status(&self, node_id: NodeId) -> PeerStatus {
         let is_responsive = self.is_responsive(node_id);
+        let get_zone = |node_id| self.cluster.get_nodes().get(&node_id).map(|node| &node.zone);
         PeerStatus {
             node_id,
+            other_zone: get_zone(node_id).filter(|zone| Some(*zone) != get_zone(self.id)).cloned(),
             is_responsive,
             silence_ms: self
                 .links

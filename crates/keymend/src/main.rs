@@ -9,6 +9,7 @@ mod context;
 mod failure;
 mod output;
 mod parsers;
+mod risk;
 mod survey;
 mod table_file;
 

@@ -9,12 +9,13 @@ mod pacing;
 mod requests;
 mod scheduler;
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keymend_protocol::api::{ErrorCode, NodeState, RequestError};
+use keymend_protocol::api::{ErrorCode, NodeFault, NodeState, RequestError};
 use keymend_protocol::cluster::MergeOutcome;
 use keymend_protocol::message::Frame;
 use keymend_protocol::{
@@ -56,6 +57,7 @@ pub(crate) struct Driver {
     frames: Vec<Frame>,
     unix_ms: u64,
     logged_state: Option<NodeState>,
+    logged_faults: BTreeSet<NodeFault>,
     /// A second since the Unix epoch, and the number of alarms in it.
     logged_alarms: (u64, u64),
     is_stopping: bool,
@@ -87,6 +89,7 @@ impl Driver {
             frames: Vec::new(),
             unix_ms: 0,
             logged_state: None,
+            logged_faults: BTreeSet::new(),
             logged_alarms: (0, 0),
             is_stopping: false,
         }
@@ -327,6 +330,15 @@ impl Driver {
             self.services.store.submit_writes(std::mem::take(&mut self.writes));
         }
         self.services.metrics.warmed_up.set((!self.node.is_warming_up()).into());
+        let faults = self.node.list_faults();
+        if faults != self.logged_faults {
+            match faults.is_empty() {
+                true => tracing::info!("the node has recovered from its faults"),
+                false => tracing::error!(?faults, "the node has faults"),
+            }
+            self.services.metrics.fault_count.set(faults.len() as i64);
+            self.logged_faults = faults;
+        }
         let state = self.node.get_state();
         if self.logged_state.replace(state) != Some(state) {
             tracing::info!(?state, "node state changed");

@@ -44,7 +44,9 @@ impl From<RequestError> for HttpError {
             ErrorCode::Unauthenticated | ErrorCode::InvalidExpiry => StatusCode::UNAUTHORIZED,
             ErrorCode::PermissionDenied | ErrorCode::KeyDisabled => StatusCode::FORBIDDEN,
             ErrorCode::KeyNotFound => StatusCode::NOT_FOUND,
-            ErrorCode::CreationConflict | ErrorCode::VersionConflict => StatusCode::CONFLICT,
+            ErrorCode::CreationConflict
+            | ErrorCode::VersionConflict
+            | ErrorCode::KeyUnrecoverable => StatusCode::CONFLICT,
             ErrorCode::Overloaded => StatusCode::TOO_MANY_REQUESTS,
             ErrorCode::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
         };

@@ -8,10 +8,10 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
-use keymend_protocol::api::{NodeState, NodeStatus};
+use keymend_protocol::api::NodeStatus;
 
 use crate::NodeHandle;
-use crate::metrics::{Metrics, get_variant_name};
+use crate::metrics::Metrics;
 
 const OPEN_METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -28,25 +28,9 @@ pub(crate) fn create_health_router(node: NodeHandle, metrics: Arc<Metrics>) -> R
         .with_state((node, metrics))
 }
 
-async fn check_readiness(State((node, metrics)): HealthState) -> Result<&'static str, Failure> {
-    let status = get_status(&node).await?;
-    let reason = if status.state != NodeState::Serving {
-        format!("state is {}", get_variant_name(status.state))
-    } else if metrics.audit_available.get() == 0 {
-        "the audit log cannot be written".into()
-    } else if !status.recovery.is_complete {
-        let recovery = status.recovery;
-        let unheard_count = recovery.unheard_peers.len();
-        format!(
-            "recovery is incomplete: {} pending keys, {} blocked keys, {unheard_count} unheard peers",
-            recovery.pending, recovery.blocked
-        )
-    } else if !status.is_ready {
-        "a responsive peer has no signing setup, or a backlog from the start remains".into()
-    } else {
-        return Ok("ok\n");
-    };
-    Err(create_failure(&reason))
+async fn check_readiness(State((node, _)): HealthState) -> Result<&'static str, Failure> {
+    let reason = get_status(&node).await?.describe_unreadiness();
+    reason.map_or(Ok("ok\n"), |reason| Err(create_failure(&reason)))
 }
 
 async fn encode_metrics(State((node, metrics)): HealthState) -> Result<impl IntoResponse, Failure> {

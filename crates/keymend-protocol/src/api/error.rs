@@ -46,6 +46,8 @@ pub enum ErrorCode {
     Overloaded,
     /// The node is not ready, or too few holders answered.
     Unavailable,
+    /// Three holders have lost their shares of the key and cannot repair them (S7).
+    KeyUnrecoverable,
 }
 
 impl ErrorCode {

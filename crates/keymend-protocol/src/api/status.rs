@@ -50,6 +50,12 @@ impl NodeStatus {
         self.state == NodeState::Serving && self.faults.is_empty()
     }
 
+    /// Returns whether the node says of itself that it can sign with the shares that it has.
+    pub fn can_sign(&self) -> bool {
+        self.state == NodeState::Serving
+            && !self.faults.iter().any(|fault| fault.prevents_signing())
+    }
+
     /// Returns whether the node is ready, and can sign in every scheme with every responsive peer.
     pub fn is_ready_with_all_peers(&self) -> bool {
         self.is_ready
@@ -193,6 +199,9 @@ pub struct RecoveryStatus {
 pub struct PeerStatus {
     /// The peer.
     pub node_id: NodeId,
+    /// The peer's zone, unless it is this node's zone.
+    #[serde(default)]
+    pub other_zone: Option<String>,
     /// Whether an authenticated link exists and has carried a message recently.
     pub is_responsive: bool,
     /// Milliseconds since the last message on the current link.

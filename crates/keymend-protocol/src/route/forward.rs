@@ -6,7 +6,7 @@ use std::time::Duration;
 use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
 use rand::RngExt;
 
-use super::{Answer, Requester, RouteMessage, is_dealing};
+use super::{Answer, Requester, RouteMessage, find_used_key, is_dealing};
 use crate::api::{ErrorCode, Operation, Request, RequestError, Response};
 use crate::cluster::Holders;
 use crate::key::Stage;
@@ -31,24 +31,39 @@ pub(super) struct Route {
     awaited: BTreeSet<NodeId>,
     verifying_count: usize,
     absent: BTreeSet<NodeId>,
+    unrecoverable: BTreeSet<NodeId>,
     errors: Vec<RequestError>,
     started_at: Instant,
     hedge_timer: Option<TimerId>,
 }
 
 impl Route {
+    /// S7: once 3 holders of one layout have lost their shares, the other 2 cannot sign.
+    fn find_loss_error(&self) -> Option<RequestError> {
+        let key_id = find_used_key(&self.request.item.operation)?;
+        let node_ids = self.placements.iter().find_map(|holders| {
+            let lost = self.unrecoverable.iter().filter(|node_id| holders.contains(node_id));
+            let node_ids: Vec<_> = lost.map(NodeId::to_string).collect();
+            (node_ids.len() >= THRESHOLD).then(|| node_ids.join(", "))
+        })?;
+        let message = format!(
+            "key_id {key_id} is unrecoverable: holders {node_ids} have lost their shares, and fewer than {THRESHOLD} remain"
+        );
+        Some(RequestError::new(ErrorCode::KeyUnrecoverable, message))
+    }
+
     fn may_queue(&self) -> bool {
         is_dealing(&self.request.item.operation) || !self.request.proof.is_empty()
     }
 }
 
 impl Node {
-    /// `is_absent` is this node's own answer.
+    /// `own_answer` counts like that of another holder.
     pub(super) fn forward_request(
         &mut self,
         handle: RequestHandle,
         request: Request,
-        is_absent: bool,
+        own_answer: &Answer,
     ) {
         let operation = &request.item.operation;
         let admission = self
@@ -87,7 +102,8 @@ impl Node {
         }
         // Random, so that an answer to an earlier process of this node matches nothing.
         let route_id = self.rng.random();
-        let absent = is_absent.then_some(self.id).into_iter().collect();
+        let select_own_id =
+            |is_selected: bool| is_selected.then_some(self.id).into_iter().collect();
         let route = Route {
             handle,
             request,
@@ -96,7 +112,8 @@ impl Node {
             untried,
             awaited: BTreeSet::new(),
             verifying_count: 0,
-            absent,
+            absent: select_own_id(matches!(own_answer, Answer::Absent)),
+            unrecoverable: select_own_id(matches!(own_answer, Answer::Unrecoverable)),
             errors: Vec::new(),
             started_at: self.get_now(),
             hedge_timer: None,
@@ -179,6 +196,7 @@ impl Node {
             }
             // S7: one holder's word never means that a key does not exist.
             Answer::Served(Err(error)) if error.code == ErrorCode::KeyNotFound => {}
+            Answer::Served(Err(error)) if error.code == ErrorCode::KeyUnrecoverable => {}
             Answer::Served(Err(error)) => {
                 let agreeing_count =
                     1 + route.errors.iter().filter(|other| other.code == error.code).count();
@@ -192,6 +210,12 @@ impl Node {
                 route.errors.push(error);
             }
             Answer::Unable => {}
+            Answer::Unrecoverable => {
+                route.unrecoverable.insert(holder);
+                if let Some(error) = route.find_loss_error() {
+                    return self.finish_route(route_id, Err(error));
+                }
+            }
             Answer::Absent => {
                 route.absent.insert(holder);
                 let is_absent = |holders: &Holders| {

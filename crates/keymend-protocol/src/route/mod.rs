@@ -39,6 +39,8 @@ pub enum Answer {
     Unable,
     /// The holder has compared its inventory with 3 other holders, and none has the key (S7).
     Absent,
+    /// The holder lacks its share, and has found the key unrecoverable (R6).
+    Unrecoverable,
 }
 
 impl RouteMessage {
@@ -118,6 +120,12 @@ impl Node {
         let operation = &request.item.operation;
         let settled = operation.get_key_id().and_then(|key_id| self.find_settled(key_id));
         match (operation, settled) {
+            // The holders that lost their shares must confirm it.
+            _ if find_used_key(operation)
+                .is_some_and(|key_id| self.is_key_unrecoverable(key_id)) =>
+            {
+                self.reroute_request(requester, request)
+            }
             (Operation::Sign(arguments), _) if self.find_signable(&arguments.key_id).is_some() => {
                 self.coordinate_signature(requester, request)
             }
@@ -249,19 +257,22 @@ impl Node {
     /// Lets another holder serve `request`, because this node's versions cannot.
     pub(crate) fn reroute_request(&mut self, requester: Requester, request: Request) {
         let key_id = request.item.operation.get_key_id();
-        let is_absent = key_id.is_some_and(|key_id| self.is_certainly_absent(key_id));
+        let used_key_id = find_used_key(&request.item.operation);
+        let answer = if key_id.is_some_and(|key_id| self.is_certainly_absent(key_id)) {
+            Answer::Absent
+        } else if used_key_id.is_some_and(|key_id| self.reconciler.is_unrecoverable(key_id)) {
+            Answer::Unrecoverable
+        } else {
+            Answer::Unable
+        };
         if let Some(key_id) = key_id.filter(|key_id| self.reconciler.has_task(key_id)) {
             self.prioritize_key(self.id, *key_id);
         }
         match requester {
-            Requester::Client(handle) => self.forward_request(handle, request, is_absent),
-            Requester::Peer { node_id, route_id } => self.send(
-                node_id,
-                RouteMessage::Answer {
-                    route_id,
-                    answer: if is_absent { Answer::Absent } else { Answer::Unable },
-                },
-            ),
+            Requester::Client(handle) => self.forward_request(handle, request, &answer),
+            Requester::Peer { node_id, route_id } => {
+                self.send(node_id, RouteMessage::Answer { route_id, answer })
+            }
         }
     }
 
@@ -285,6 +296,11 @@ impl Node {
             None => Ok(()),
         }
     }
+}
+
+/// Returns the key of which `operation` needs 3 shares. A read needs one holder's record only.
+fn find_used_key(operation: &Operation) -> Option<&KeyId> {
+    operation.get_key_id().filter(|_| !matches!(operation, Operation::GetKey(_)))
 }
 
 fn is_dealing(operation: &Operation) -> bool {

@@ -143,17 +143,8 @@ fn describe_remaining_work(recovery: &RecoveryStatus) -> String {
 
 impl fmt::Display for NodeReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let NodeStatus {
-            node_id,
-            incarnation,
-            state,
-            is_ready,
-            keys,
-            recovery,
-            peers,
-            alarm_count,
-            ..
-        } = &self.0;
+        let NodeStatus { node_id, incarnation, state, keys, recovery, peers, alarm_count, .. } =
+            &self.0;
         let silent_peers = peers.iter().filter(|peer| !peer.is_responsive).map(|peer| peer.node_id);
         let completion = if recovery.is_complete { "complete" } else { "incomplete" };
         formatter.write_str(&format_fields([
@@ -164,7 +155,9 @@ impl fmt::Display for NodeReport {
                 format!(
                     "{}, {}",
                     format_variant(state),
-                    if *is_ready { "ready" } else { "not ready" }
+                    self.0
+                        .describe_unreadiness()
+                        .map_or("ready".into(), |reason| format!("not ready: {reason}"))
                 ),
             ),
             ("keys", format!("{} held, {} unsettled", keys.held, keys.unsettled)),
