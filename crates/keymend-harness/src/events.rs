@@ -19,6 +19,18 @@ pub struct EventLog {
     pub faults: Vec<ExecutedFault>,
     /// The layouts that faults signed, with their times.
     pub layouts: Vec<(f64, Arc<Placement>)>,
+    /// The alarms in the nodes' logs.
+    pub alarms: Vec<LoggedAlarm>,
+}
+
+/// An alarm of any process of a node.
+#[derive(Clone, Debug)]
+pub struct LoggedAlarm {
+    pub node: NodeId,
+    /// When the harness read it. It reads the log before each fault that can explain an alarm.
+    pub read_ms: f64,
+    pub kind: String,
+    pub line: String,
 }
 
 /// A fault that took effect on one node.
@@ -63,6 +75,8 @@ pub enum EventKind {
     ReachedPeers,
     /// The node reported these keys recovered, each with its highest committed version.
     Repaired(Vec<(KeyId, VersionId)>),
+    /// The status of the process that is killed next counted this many repairs beyond its list.
+    UnlistedRepairs(usize),
     /// The node reported that it has recovered every key except these.
     RecoveredExcept(HashSet<KeyId>),
     /// The number of keys that the node reports as blocked changed.

@@ -1,5 +1,6 @@
 //! The shares in a node's store at one time.
 
+use std::collections::HashSet;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -58,6 +59,13 @@ impl StoreImage {
         let shares = &self.shares[self.shares.partition_point(|share| share.key_id < key_id)..];
         let share_count = shares.iter().take_while(|share| share.key_id == key_id).count();
         shares[..share_count].iter().filter(|share| share.stage > Stage::Prepared)
+    }
+
+    /// Returns the number of keys with a committed share or a successor.
+    pub fn count_keys(&self) -> usize {
+        let committed = self.shares.iter().filter(|share| share.stage > Stage::Prepared);
+        let moved = self.successors.iter().map(|(key_id, _)| key_id);
+        committed.map(|share| &share.key_id).chain(moved).collect::<HashSet<_>>().len()
     }
 
     /// Returns whether the store has `version` committed, or a settled version that replaces it.

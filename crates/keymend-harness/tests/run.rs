@@ -10,13 +10,20 @@ use std::process::Command;
 
 use serde_json::Value;
 
-fn run_scenario(text: &str, directory: &Path) -> (Option<i32>, String) {
+fn run_scenario(text: &str, directory: &Path, options: &[&str]) -> (Option<i32>, String) {
     let path = directory.join("scenario.toml");
     fs::write(&path, text).unwrap();
     // `CARGO_BIN_EXE_keymend-harness` has a hyphen, so a shell script as rustc wrapper drops it.
     let test_directory = std::env::current_exe().unwrap().parent().unwrap().to_owned();
     let mut command = Command::new(test_directory.with_file_name("keymend-harness"));
-    let output = command.arg("run").arg(path).arg("--output-dir").arg(directory).output().unwrap();
+    let output = command
+        .arg("run")
+        .arg(path)
+        .arg("--output-dir")
+        .arg(directory)
+        .args(options)
+        .output()
+        .unwrap();
     (output.status.code(), String::from_utf8([output.stderr, output.stdout].concat()).unwrap())
 }
 
@@ -27,7 +34,7 @@ fn read_report(directory: &Path) -> Value {
 #[test]
 fn passes_a_small_scenario_with_every_operation_and_fault() {
     let directory = tempfile::tempdir().unwrap();
-    let (code, output) = run_scenario(include_str!("small.toml"), directory.path());
+    let (code, output) = run_scenario(include_str!("small.toml"), directory.path(), &[]);
     assert_eq!(code, Some(0), "{output}");
     let report = read_report(directory.path());
     let count_items = |operation: &str| report[operation]["requested"].as_u64().unwrap();
@@ -43,6 +50,23 @@ fn passes_a_small_scenario_with_every_operation_and_fault() {
     );
 }
 
+/// R4, R5 and R7, on real processes and files. The harness builds the executable with the tap.
+#[test]
+fn survives_power_loss_without_a_leak_or_an_alarm() {
+    let directory = tempfile::tempdir().unwrap();
+    let (code, output) = run_scenario(include_str!("scan.toml"), directory.path(), &["--scan"]);
+    let report = read_report(directory.path());
+    assert!(code == Some(0), "{}\n{output}", report["violation_counts"]);
+    assert!(report["recoveries"][0]["share_count"].as_u64() > Some(0), "{output}");
+    let scan = &report["scan"];
+    assert_eq!(scan["scanned_bytes_by_kind"].as_object().unwrap().len(), 7, "{scan}");
+    for name in ["own_share_count", "own_link_secret_count"] {
+        assert!(scan[name].as_u64() > Some(0), "{scan}");
+    }
+    // Each kind of source has 9 or 12 shares, a contribution and a sub-share.
+    assert_eq!(scan["planted_found_count"], 2 * 11 + 5 * 14, "{scan}");
+}
+
 #[test]
 fn exits_with_1_on_a_violation_and_with_2_on_a_usage_error() {
     let directory = tempfile::tempdir().unwrap();
@@ -53,12 +77,12 @@ fn exits_with_1_on_a_violation_and_with_2_on_a_usage_error() {
         keys = { count = 5, schemes = { ed25519 = 1 } }
         load = [{ operation = 'sign', rate = 20 }]
         expect = { max_latency_ms = 0 }";
-    let (code, output) = run_scenario(scenario, directory.path());
+    let (code, output) = run_scenario(scenario, directory.path(), &[]);
     assert_eq!(code, Some(1), "{output}");
     let report = read_report(directory.path());
     assert_eq!(report["violation_counts"]["latency_exceeded"], report["sign"]["requested"]);
 
     let (code, output) =
-        run_scenario(&scenario.replace("rate = 20", "rate = -1"), directory.path());
+        run_scenario(&scenario.replace("rate = 20", "rate = -1"), directory.path(), &[]);
     assert!(code == Some(2) && output.contains("rate is -1"), "{output}");
 }

@@ -1,5 +1,6 @@
 //! Checks the record of a run against the promises. Nothing here performs I/O.
 
+mod alarms;
 mod availability;
 mod convergence;
 #[cfg(test)]
@@ -18,6 +19,7 @@ use std::collections::{BTreeMap, HashSet};
 use keymend_protocol::cluster::Holders;
 use keymend_protocol::{KeyId, NodeId};
 
+pub use alarms::can_cause_alarm;
 pub use convergence::{FinalState, NodeFinalState, check_convergence};
 pub use recovery::Recovery;
 pub use requests::{DEFAULT_DEADLINE_MS, ItemVerdict};
@@ -61,6 +63,7 @@ pub fn check_run(run: &RunRecord) -> Analysis {
     recovery::check_recoveries(run, &recoveries, &mut violations);
     recovery::check_lost_keys(run, &recoveries, &lost_keys, &mut violations);
     shares::check_shares(run, &mut recoveries, &mut violations);
+    alarms::check_alarms(run, &mut violations);
     check_versions(&run.history, &mut violations);
     let availability = availability::Availability::new(run, &recoveries);
     let mut verdicts = requests::check_requests(run, &availability, &mut violations);

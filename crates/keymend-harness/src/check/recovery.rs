@@ -133,13 +133,16 @@ pub fn trace_recoveries(
                 node_recoveries.push(recovery);
                 stored = after;
             }
-            let mut reports = Vec::new();
+            let (mut reports, mut unlisted_count) = (Vec::new(), 0);
             for event in period {
                 match &event.kind {
                     EventKind::Repaired(added) => reports.extend(added),
+                    EventKind::UnlistedRepairs(count) => unlisted_count = *count,
                     EventKind::Killed(index) => {
-                        stored = Some(&run.fault_images[*index]);
-                        check_reports_survived(&run.fault_images[*index], &reports, violations);
+                        let image = stored.insert(&run.fault_images[*index]);
+                        check_reports_survived(image, &reports, violations);
+                        let unlisted_count = std::mem::take(&mut unlisted_count);
+                        check_count_survived(image, &reports, unlisted_count, violations);
                     }
                     _ => {}
                 }
@@ -210,6 +213,26 @@ fn check_reports_survived(
     }
 }
 
+/// Checks the last repairs before a kill, which the node had only counted in its status.
+fn check_count_survived(
+    image: &StoreImage,
+    reports: &[&(KeyId, VersionId)],
+    unlisted_count: usize,
+    violations: &mut Violations,
+) {
+    let listed_keys: HashSet<_> = reports.iter().map(|(key_id, _)| key_id).collect();
+    let (reported_count, stored_count) = (listed_keys.len() + unlisted_count, image.count_keys());
+    if unlisted_count > 0 && stored_count < reported_count {
+        violations.add_violation(
+            Rule::ReportedShareMissing,
+            format_args!(
+                "node {} reported {reported_count} keys recovered, but its store has {stored_count} after the kill at {:.0} ms",
+                image.node, image.taken_ms
+            ),
+        );
+    }
+}
+
 /// Checks `max_recovery_s`, and that each `when_recovered` fault hit a running recovery.
 pub fn check_recoveries(run: &RunRecord, recoveries: &[Recovery], violations: &mut Violations) {
     for recovery in recoveries {
@@ -250,7 +273,7 @@ pub fn check_recoveries(run: &RunRecord, recoveries: &[Recovery], violations: &m
         };
         let is_kill = matches!(
             fault.action,
-            Action::Kill | Action::Destroy | Action::Restart | Action::Replace
+            Action::Kill | Action::PowerLoss | Action::Destroy | Action::Restart | Action::Replace
         );
         let problem = match executions.clone().map(|executed| executed.at_ms).reduce(f64::max) {
             None => "never fired".to_owned(),

@@ -9,7 +9,7 @@ use super::Rule::*;
 use super::check_run;
 use super::fixture::{build_image, build_key, build_run, commit_polynomial, sign_with_ed25519};
 use crate::algebra::is_valid_signature;
-use crate::events::{EventKind, ExecutedFault};
+use crate::events::{EventKind, ExecutedFault, LoggedAlarm};
 use crate::history::{Item, Message, Outcome};
 use crate::scenario::Operation::{CreateKey, GetKey, RefreshKey, Sign};
 use crate::scenario::{Action, Fault, RecoveryTrigger};
@@ -199,6 +199,30 @@ fn rejects_a_reported_share_that_a_kill_loses_and_times_the_resumed_recovery() {
         assert_eq!(run.list_violated_rules(), expected);
         assert_eq!(check_run(&run).recoveries[0].get_duration_s(f64::NAN), Some(0.25));
     }
+}
+
+#[test]
+fn rejects_a_kill_that_loses_repairs_which_only_the_status_counted() {
+    for (kept_count, expected) in [(2, &[][..]), (1, &[ReportedShareMissing])] {
+        let mut run = build_run();
+        run.replace_node(1, 1000.0);
+        run.report_repair(1, 2100.0, 0);
+        run.add_event(1, 2200.0, EventKind::UnlistedRepairs(1));
+        run.kill_node(1, 2200.0).shares.truncate(kept_count);
+        assert_eq!(run.list_violated_rules(), expected);
+    }
+}
+
+#[test]
+fn rejects_an_alarm_of_an_ended_process_and_one_that_only_the_status_shows() {
+    let mut run = build_run();
+    let kind = "commitment_check_failed".into();
+    run.events.alarms.push(LoggedAlarm { node: NodeId(1), read_ms: 0.0, kind, line: "".into() });
+    assert_eq!(run.list_violated_rules(), [UnexpectedAlarm]);
+
+    let mut run = build_run();
+    run.get_final_report(1).alarm_count = 1;
+    assert_eq!(run.list_violated_rules(), [UnexpectedAlarm]);
 }
 
 #[test]

@@ -35,6 +35,7 @@ pub enum Rule {
     KeyLost,
     LostKeyNotReported,
     StaleRefresh,
+    UnexpectedAlarm,
     NotConverged,
     SessionOpen,
     RequestHung,

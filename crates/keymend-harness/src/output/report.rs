@@ -55,8 +55,8 @@ pub struct Measurements {
     /// Other programs on the machine, while the load runs. They can cause latency violations.
     pub other_cpu_s: f64,
     pub node_peak_rss_bytes: u64,
-    /// The alarms of the processes that run at the end.
-    pub alarm_count: u64,
+    /// The alarms that all processes logged.
+    pub alarm_count: usize,
 }
 
 /// The cumulative CPU seconds of the nodes, the harness and other programs at one time.

@@ -7,13 +7,11 @@ use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use keymend_protocol::NodeId;
 use keymend_protocol::api::{InspectFilter, NodeState, NodeStatus};
-use keymend_testbed::LocalCluster;
-use rayon::prelude::*;
 use tokio::task::block_in_place;
 
 use super::RunContext;
+use super::stores::read_images;
 use crate::check::{FinalState, NodeFinalState, Rule, RunRecord, check_convergence};
-use crate::image::StoreImage;
 use crate::inspect::Inspection;
 
 /// How long the cluster may take to converge after the load and the faults have ended.
@@ -56,7 +54,8 @@ pub async fn wait_until_converged(context: &RunContext, run: &mut RunRecord) -> 
             running_nodes,
             images: BTreeMap::new(),
         };
-        run.final_state.images = block_in_place(|| read_images(&context.cluster, f64::INFINITY))?;
+        run.final_state.images =
+            block_in_place(|| read_images(&context.cluster, None, f64::INFINITY))?;
         if is_last || block_in_place(|| check_convergence(run)).is_empty() {
             // The monitors record the last repairs.
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -90,18 +89,4 @@ fn is_node_idle(status: &NodeStatus, is_every_node_running: bool, has_moves: boo
         && status.open_session_count == 0
         && status.recovery.pending == 0
         && (!is_every_node_running || (status.recovery.is_complete && is_moved))
-}
-
-/// Reads the store of every node that has a data directory.
-pub fn read_images(cluster: &LocalCluster, taken_ms: f64) -> Result<BTreeMap<NodeId, StoreImage>> {
-    let read_image = |node| {
-        let files = cluster.get_node_files(node)?;
-        let path = files.get_data_directory();
-        path.exists()
-            .then(|| {
-                Ok((node, StoreImage::read_directory(&path, &files.read_sealing_key()?, taken_ms)?))
-            })
-            .transpose()
-    };
-    cluster.get_node_ids().into_par_iter().filter_map(|node| read_image(node).transpose()).collect()
 }

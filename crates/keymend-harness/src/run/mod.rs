@@ -1,5 +1,6 @@
 //! Runs a scenario on a local cluster.
 
+mod alarm_log;
 mod context;
 mod disk;
 mod faults;
@@ -7,6 +8,8 @@ mod final_state;
 mod layout;
 mod monitor;
 mod node_driver;
+mod power_loss;
+mod stores;
 mod usage;
 
 use std::collections::HashSet;
@@ -17,12 +20,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use keymend_protocol::NodeId;
-use keymend_testbed::{AdvertiseHook, ClusterOptions, Listener, LocalCluster};
+use keymend_testbed::{AdvertiseHook, ClusterOptions, EnvironmentHook, Listener, LocalCluster};
 use tokio::runtime::Handle;
 use tokio::task::block_in_place;
 
 pub use context::RunContext;
 
+use self::power_loss::DurableStates;
+use self::stores::{copy_stores, read_images};
 use self::usage::{read_cpu_times, read_node_usage, sample_cpu_during};
 use crate::check::{FinalState, RunRecord, check_run};
 use crate::clock::Clock;
@@ -76,15 +81,19 @@ pub async fn run_scenario(
     remove_old_logs(&log_directory)?;
     let scan =
         options.scan.then(|| Scan::new(work_directory.path(), &log_directory)).transpose()?;
+    let durable_states = DurableStates::new(
+        &work_directory.path().join("durable"),
+        scenario.find_targets(Action::PowerLoss),
+    )?;
     let proxy = Proxy::new(scenario.cluster.clone(), proxy_runtime);
     let node_count = scenario.cluster.node_count;
     let started = Instant::now();
     let cluster = LocalCluster::start(ClusterOptions {
-        log_directory: Some(log_directory),
+        log_directory: Some(log_directory.clone()),
         zone_count: scenario.cluster.zone_count,
         max_repair_rate: scenario.cluster.max_repair_rate,
         worker_threads: options.worker_threads.or((node_count > 200).then_some(1)),
-        environment: scan.as_ref().map(Scan::build_environment),
+        environment: Some(build_environment_hook(scan.as_ref(), durable_states.clone())),
         advertise: Some(build_advertise_hook(&scenario, proxy.clone())),
         ..ClusterOptions::new(binary, work_directory.path().join("cluster"), node_count)
     })
@@ -104,13 +113,29 @@ pub async fn run_scenario(
         (read_cpu_times(&cluster)?.cpu_s[0] - startup_cpu_s) * 1e6 / keys.len().max(1) as f64;
     eprintln!("created {} keys in {key_creation_s:.1} s", keys.len());
     cluster.wait_until_ready(&nodes, READY_TIMEOUT).await?;
-    let initial_images = block_in_place(|| final_state::read_images(&cluster, f64::NEG_INFINITY))?;
+    let image_directory = work_directory.path().join("images");
+    // The scan searches this process as the client, so it reads only copies, and after the load.
+    let copy_directory = scan.as_ref().map(|_| image_directory.join("initial"));
+    let read_initial_images = |cluster: &LocalCluster| {
+        block_in_place(|| read_images(cluster, copy_directory.as_deref(), f64::NEG_INFINITY))
+    };
+    let initial_images = match &copy_directory {
+        Some(directory) => block_in_place(|| copy_stores(&cluster, directory)).map(|()| None)?,
+        None => Some(read_initial_images(&cluster)?),
+    };
     let unreachable = client.connect_all().await;
     ensure!(unreachable.is_empty(), "the client cannot reach the ready nodes {unreachable:?}");
 
-    let context =
-        RunContext::new(&scenario, cluster, proxy, &keys, work_directory.path().join("images"))?;
-    let load = Load::new(&scenario, client, keys)?;
+    let context = RunContext::new(
+        &scenario,
+        cluster,
+        proxy,
+        &keys,
+        image_directory,
+        log_directory,
+        durable_states,
+    )?;
+    let load = Load::new(&scenario, client.clone(), keys)?;
     let cpu_before = read_cpu_times(&context.cluster)?;
     let context =
         Arc::new(context.start_clock(Clock { start: Instant::now() + Duration::from_millis(20) }));
@@ -131,25 +156,28 @@ pub async fn run_scenario(
     };
     let ((history, cpu_samples), ()) = tokio::try_join!(run_load, sample_memory)?;
     injector.wait_until_finished().await;
+    if let Some(scan) = &scan {
+        scan.take_client_image().await?;
+    }
+    drop(client);
 
     eprintln!("checking");
     let mut run = RunRecord {
         scenario,
         history,
         events: context.copy_events(),
-        initial_images,
+        initial_images: initial_images.map_or_else(|| read_initial_images(&context.cluster), Ok)?,
         fault_images: Vec::new(),
         final_state: FinalState::default(),
     };
     final_state::wait_until_converged(&context, &mut run).await?;
     injector.stop_tasks().await;
     context.report_exited_nodes();
-    let measurements = Measurements {
+    let mut measurements = Measurements {
         startup_s,
         key_creation_s,
         key_creation_cpu_us,
         node_peak_rss_bytes: read_node_usage(&context.cluster).peak_rss_bytes,
-        alarm_count: run.final_state.running_nodes.values().map(|node| node.alarm_count).sum(),
         ..Measurements::from_cpu_samples(&cpu_samples)
     };
     if let Some(scan) = &scan {
@@ -157,7 +185,10 @@ pub async fn run_scenario(
     }
     context.cluster.kill_all_nodes();
     block_in_place(|| {
+        let nodes = context.cluster.get_node_ids();
+        nodes.into_iter().try_for_each(|node| context.record_alarms(node))?;
         run.events = context.copy_events();
+        measurements.alarm_count = run.events.alarms.len();
         run.fault_images = context.read_fault_images()?;
         let mut analysis = check_run(&run);
         analysis.violations.merge_violations(context.take_violations());
@@ -167,6 +198,13 @@ pub async fn run_scenario(
         let report = Report::new(&run, &analysis, measurements, scan_summary.unwrap_or_default());
         write_outputs(&output_directory, &run, &analysis, &cpu_samples, !options.no_history)?;
         Ok(report)
+    })
+}
+
+fn build_environment_hook(scan: Option<&Scan>, durable_states: DurableStates) -> EnvironmentHook {
+    let tap_variable = scan.map(Scan::get_tap_variable);
+    Arc::new(move |node| {
+        durable_states.build_environment(node).into_iter().chain(tap_variable.clone()).collect()
     })
 }
 

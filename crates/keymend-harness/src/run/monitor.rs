@@ -9,6 +9,7 @@ use keymend_client::Error;
 use keymend_protocol::NodeId;
 use keymend_protocol::api::{InspectFilter, KeyState, NodeState, NodeStatus};
 use keymend_protocol::key::Stage;
+use tokio::sync::watch;
 
 use super::RunContext;
 use crate::events::EventKind;
@@ -20,6 +21,8 @@ const TRIGGER_INTERVAL: Duration = Duration::from_millis(1);
 const ACTIVE_INTERVAL: Duration = Duration::from_millis(10);
 /// Afterwards, and between two listings of the unrecovered keys.
 const IDLE_INTERVAL: Duration = Duration::from_millis(200);
+/// How long the responses that a process sent before its kill may take to arrive.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(20);
 /// This many keys almost certainly include every scheme with a weight of 3% or more.
 const REPRESENTATIVE_KEY_COUNT: usize = 256;
 
@@ -44,7 +47,11 @@ pub struct Monitor {
     context: Arc<RunContext>,
     node: NodeId,
     recovery: Option<Arc<RecoveryProgress>>,
+    /// When the process was killed.
+    killed_ms: watch::Receiver<Option<f64>>,
     repairs: Inspection,
+    /// The repairs that the last status counted.
+    repaired_count: usize,
     listed_count: usize,
     blocked_count: usize,
     is_ready: bool,
@@ -58,13 +65,16 @@ impl Monitor {
         context: Arc<RunContext>,
         node: NodeId,
         recovery: Option<Arc<RecoveryProgress>>,
+        killed_ms: watch::Receiver<Option<f64>>,
     ) -> Self {
         let repairs = Inspection::new(node, InspectFilter::Repaired, None);
         Self {
             context,
             node,
             recovery,
+            killed_ms,
             repairs,
+            repaired_count: 0,
             listed_count: 0,
             blocked_count: 0,
             is_ready: false,
@@ -74,9 +84,29 @@ impl Monitor {
         }
     }
 
-    /// Polls until the task is aborted.
+    /// Polls until the process is killed, and then records the reports that it had already sent.
     pub async fn watch_process(mut self) {
-        loop {
+        let mut killed_ms = self.killed_ms.clone();
+        let wait_for_drain = async {
+            drop(killed_ms.wait_for(Option::is_some).await);
+            tokio::time::sleep(DRAIN_TIMEOUT).await;
+        };
+        tokio::select! {
+            biased;
+            () = self.poll_until_killed() => {}
+            () = wait_for_drain => {}
+        }
+        let unlisted_count = self.repaired_count.saturating_sub(self.listed_count);
+        self.record_event(EventKind::UnlistedRepairs(unlisted_count));
+    }
+
+    fn record_event(&self, kind: EventKind) {
+        let at_ms = self.killed_ms.borrow().unwrap_or_else(|| self.context.clock.read_ms());
+        self.context.record_event_at(self.node, at_ms, kind);
+    }
+
+    async fn poll_until_killed(&mut self) {
+        while self.killed_ms.borrow().is_none() {
             // The node may be starting, paused or partitioned. The checker reports a lasting silence.
             let _ = self.poll_node().await;
             let interval = match self.get_running_recovery() {
@@ -84,7 +114,7 @@ impl Monitor {
                 None if self.is_ready && self.has_reached_peers => IDLE_INTERVAL,
                 _ => ACTIVE_INTERVAL,
             };
-            tokio::time::sleep(interval).await;
+            let _ = tokio::time::timeout(interval, self.killed_ms.changed()).await;
         }
     }
 
@@ -98,6 +128,7 @@ impl Monitor {
         if status.state != NodeState::Serving {
             return Ok(());
         }
+        self.repaired_count = status.recovery.repaired;
         // `can_sign` covers only the schemes that the node holds, so a repair can revoke it.
         let can_sign = (status.is_ready || status.keys.held > 0)
             && status.peers.iter().all(|peer| peer.can_sign || !context.is_running(peer.node_id));
@@ -105,14 +136,14 @@ impl Monitor {
         self.has_reached_peers_in_every_scheme |=
             can_sign && (status.is_ready || status.keys.held >= REPRESENTATIVE_KEY_COUNT);
         if status.is_ready && !std::mem::replace(&mut self.is_ready, true) {
-            context.record_event(node, EventKind::ReportedReady);
+            self.record_event(EventKind::ReportedReady);
         }
         if can_sign && !std::mem::replace(&mut self.has_reached_peers, true) {
-            context.record_event(node, EventKind::ReachedPeers);
+            self.record_event(EventKind::ReachedPeers);
         }
         if std::mem::replace(&mut self.blocked_count, status.recovery.blocked) != self.blocked_count
         {
-            context.record_event(node, EventKind::Blocked(self.blocked_count));
+            self.record_event(EventKind::Blocked(self.blocked_count));
         }
         self.publish_progress(&status);
         if self.listed_count < status.recovery.repaired {
@@ -137,7 +168,7 @@ impl Monitor {
                     report.versions.iter().rfind(|version| version.stage > Stage::Prepared)?.id,
                 ))
             });
-        self.context.record_event(self.node, EventKind::Repaired(recovered.collect()));
+        self.record_event(EventKind::Repaired(recovered.collect()));
         if let Some(recovery) = &self.recovery {
             recovery.reported_count.fetch_add(reports.len(), Relaxed);
         }
@@ -182,7 +213,7 @@ impl Monitor {
                 .await?;
             unrecovered.extend(reports.iter().map(|report| report.key_id));
         }
-        self.context.record_event(self.node, EventKind::RecoveredExcept(unrecovered));
+        self.record_event(EventKind::RecoveredExcept(unrecovered));
         self.last_summary = Some(Instant::now());
         progress.is_complete.store(recovery.is_complete, Relaxed);
         if recovery.is_complete && progress.has_trigger {

@@ -1,16 +1,19 @@
 //! Executes the faults of one node.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use keymend_protocol::NodeId;
+use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 
 use super::context::DirectoryCopy;
 use super::monitor::{Monitor, RecoveryProgress};
+use super::power_loss::DurableStates;
 use super::{RunContext, disk};
+use crate::check::can_cause_alarm;
 use crate::events::{EventKind, ImageIndex};
 use crate::scenario::{Action, Fault};
 
@@ -27,6 +30,8 @@ pub struct NodeDriver {
     /// Exists from the first change of the disk.
     recovery: Option<Arc<RecoveryProgress>>,
     monitor: JoinSet<()>,
+    /// Tells the monitor when its process was killed.
+    killed_ms: watch::Sender<Option<f64>>,
 }
 
 impl NodeDriver {
@@ -41,15 +46,20 @@ impl NodeDriver {
             snapshot: None,
             recovery: None,
             monitor: JoinSet::new(),
+            killed_ms: watch::Sender::default(),
         }
     }
 
     /// Applies `fault` to this node.
     pub async fn execute_fault(&mut self, fault: &Fault) -> Result<()> {
         let (context, node) = (self.context.clone(), self.node);
+        if can_cause_alarm(fault.action) {
+            context.record_alarms(node)?;
+        }
         context.record_fault(node, fault);
         match fault.action {
             Action::Kill => self.kill_process().await,
+            Action::PowerLoss => self.cut_power().await,
             Action::Destroy => self.destroy_disk().await,
             Action::Replace => self.replace_node().await,
             Action::Restart => self.restart_process().await,
@@ -73,19 +83,51 @@ impl NodeDriver {
     }
 
     async fn kill_process(&mut self) -> Result<()> {
+        let was_stopped = self.context.get_condition(self.node).is_stopped;
+        let killed_ms = self.send_sigkill().await?;
+        if !was_stopped {
+            self.record_kill(killed_ms).await?;
+        }
+        Ok(())
+    }
+
+    /// The page cache of a node that was killed earlier is lost too.
+    async fn cut_power(&mut self) -> Result<()> {
+        let killed_ms = self.send_sigkill().await?;
+        if self.disk_incarnation.is_some() {
+            self.update_durable_state(DurableStates::discard_unsynced_writes).await?;
+            self.record_kill(killed_ms).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the time of the kill, once the monitor has recorded the last reports of the process.
+    async fn send_sigkill(&mut self) -> Result<f64> {
         let (context, node) = (&self.context, self.node);
-        let was_stopped = context.get_condition(node).is_stopped;
         context.report_exit(node);
-        self.monitor.shutdown().await;
         let killed_ms = context.clock.read_ms();
         context.update_condition(node, |condition| {
             (condition.is_stopped, condition.is_paused) = (true, false)
         });
+        self.killed_ms.send_replace(Some(killed_ms));
         context.cluster.kill_node(node).await?;
-        if !was_stopped {
-            context.record_event_at(node, killed_ms, EventKind::Killed(self.copy_image().await?));
-        }
+        std::mem::take(&mut self.monitor).join_all().await;
+        Ok(killed_ms)
+    }
+
+    async fn record_kill(&self, killed_ms: f64) -> Result<()> {
+        let image = self.copy_image().await?;
+        self.context.record_event_at(self.node, killed_ms, EventKind::Killed(image));
         Ok(())
+    }
+
+    async fn update_durable_state(
+        &self,
+        update: fn(&DurableStates, NodeId, &Path) -> Result<()>,
+    ) -> Result<()> {
+        let (context, node) = (self.context.clone(), self.node);
+        let path = context.cluster.get_node_files(node)?.get_data_directory();
+        spawn_blocking(move || update(&context.durable_states, node, &path)).await?
     }
 
     async fn destroy_disk(&mut self) -> Result<()> {
@@ -93,6 +135,7 @@ impl NodeDriver {
         if self.disk_incarnation.take().is_some() {
             self.begin_recovery(None);
             self.context.cluster.destroy_node(self.node).await?;
+            self.update_durable_state(DurableStates::reset_state).await?;
         }
         Ok(())
     }
@@ -125,9 +168,10 @@ impl NodeDriver {
 
     fn start_monitor(&mut self) {
         self.context.update_condition(self.node, |condition| condition.is_stopped = false);
-        self.monitor.spawn(
-            Monitor::new(self.context.clone(), self.node, self.recovery.clone()).watch_process(),
-        );
+        self.killed_ms.send_replace(None);
+        let (recovery, killed_ms) = (self.recovery.clone(), self.killed_ms.subscribe());
+        let monitor = Monitor::new(self.context.clone(), self.node, recovery, killed_ms);
+        self.monitor.spawn(monitor.watch_process());
     }
 
     fn set_paused(&self, is_paused: bool) -> Result<()> {
@@ -179,6 +223,7 @@ impl NodeDriver {
         self.kill_process().await?;
         let path = self.context.cluster.get_node_files(self.node)?.get_data_directory();
         spawn_blocking(move || change(path)).await??;
+        self.update_durable_state(DurableStates::reset_state).await?;
         self.disk_incarnation = Some(incarnation);
         let image = self.copy_image().await?;
         self.begin_recovery(Some(image));

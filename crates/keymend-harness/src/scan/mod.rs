@@ -4,30 +4,31 @@ mod patterns;
 mod search;
 mod secrets;
 mod sources;
+mod tap;
 mod tap_build;
 
 use std::ffi::OsStr;
 use std::fs::{self, OpenOptions};
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 
 use anyhow::{Context, Result};
 use keymend_crypto::Scheme;
 use keymend_crypto::identity::SigningKey;
 use keymend_protocol::NodeId;
-use keymend_protocol::key::StoredEntry;
 use keymend_store::{DataDirectory, SealingKey, ShareStore, WriteOperation};
-use keymend_testbed::EnvironmentHook;
 use tokio::task::spawn_blocking;
 use walkdir::WalkDir;
 
 pub use search::ScanSummary;
 pub use tap_build::build_tap_binary;
 
-use self::secrets::{Secret, WrittenShares, generate_decoys};
-use self::sources::{Source, SourceKind, dump_memory, unseal_directory};
+use self::secrets::{Decoys, LinkSecretKind, Secret, WrittenShares};
+use self::sources::{Owner, Source, SourceKind, dump_memory, unseal_directory};
+use self::tap::{LinkSecrets, read_written_shares};
 use crate::check::{Rule, RunRecord, Violations};
+use crate::events::EventKind;
 use crate::history::Outcome;
 use crate::load::{build_sign_arguments, get_namespace};
 use crate::lock_mutex;
@@ -42,14 +43,14 @@ pub struct Scan {
     work_directory: PathBuf,
     log_directory: PathBuf,
     memory_images: Mutex<Vec<Source>>,
-    decoys: Mutex<Vec<Secret>>,
+    decoys: Mutex<Decoys>,
     decoy_sealing_key: SealingKey,
 }
 
 impl Scan {
     /// Creates the directories for the evidence in `work_directory`.
     pub fn new(work_directory: &Path, log_directory: &Path) -> Result<Self> {
-        for name in ["tap", "memory", "unsealed"] {
+        for name in ["tap", "links", "memory", "unsealed"] {
             fs::create_dir(work_directory.join(name))?;
         }
         Ok(Self {
@@ -61,10 +62,9 @@ impl Scan {
         })
     }
 
-    /// Returns the environment that turns the nodes' tap on.
-    pub fn build_environment(&self) -> EnvironmentHook {
-        let path = self.work_directory.join("tap").display().to_string();
-        Arc::new(move |_| vec![("KEYMEND_TAP_DIRECTORY".into(), path.clone())])
+    /// Returns the environment variable that turns the nodes' tap on.
+    pub fn get_tap_variable(&self) -> (String, String) {
+        ("KEYMEND_TAP_DIRECTORY".into(), self.work_directory.join("tap").display().to_string())
     }
 
     /// Takes memory images during the load, alternately of nodes that faults have hit and of any node.
@@ -90,16 +90,31 @@ impl Scan {
         Ok(())
     }
 
+    /// Takes an image of this process, which runs the SDK. It must not have unsealed a store yet.
+    pub async fn take_client_image(&self) -> Result<()> {
+        let kind = SourceKind::ClientMemory;
+        let _planted = std::hint::black_box(self.generate_planted_bytes(kind));
+        let path = self.work_directory.join("memory/client");
+        self.add_memory_image(std::process::id(), Source { kind, path, owner: None })
+            .await
+            .context("read the memory of the client")
+    }
+
     async fn take_memory_image(&self, context: &RunContext, node: NodeId) -> Result<()> {
         let pid =
             context.cluster.get_pid(node).with_context(|| format!("node {node} is not running"))?;
         let path = self
             .work_directory
             .join(format!("memory/node-{node}-at-{:.0}-ms", context.clock.read_ms()));
-        let source = Source { kind: SourceKind::Memory, path: path.clone(), owner: Some(node) };
-        spawn_blocking(move || dump_memory(pid, &path))
-            .await?
-            .with_context(|| format!("read the memory of node {node}"))?;
+        let owner = Some(Owner::Node(node));
+        self.add_memory_image(pid, Source { kind: SourceKind::Memory, path, owner })
+            .await
+            .with_context(|| format!("read the memory of node {node}"))
+    }
+
+    async fn add_memory_image(&self, pid: u32, source: Source) -> Result<()> {
+        let path = source.path.clone();
+        spawn_blocking(move || dump_memory(pid, &path)).await??;
         lock_mutex(&self.memory_images).push(source);
         Ok(())
     }
@@ -170,9 +185,7 @@ impl Scan {
     }
 
     fn generate_planted_bytes(&self, kind: SourceKind) -> Vec<Vec<u8>> {
-        let (decoys, planted): (Vec<_>, _) = generate_decoys(kind).into_iter().unzip();
-        lock_mutex(&self.decoys).extend(decoys);
-        planted
+        lock_mutex(&self.decoys).generate_decoys(kind)
     }
 
     fn get_decoy_directory(&self) -> PathBuf {
@@ -187,20 +200,27 @@ impl Scan {
         violations: &mut Violations,
     ) -> Result<ScanSummary> {
         let mut sources = std::mem::take(&mut *lock_mutex(&self.memory_images));
-        let mut written = WrittenShares::default();
+        let (mut written, mut link_secrets) = (WrittenShares::default(), LinkSecrets::default());
+        let state = context.cluster.get_cluster_state();
         for path in list_files(&self.work_directory.join("tap"))? {
             match path.extension().and_then(OsStr::to_str) {
-                Some("shares") => read_written_shares(&fs::read(path)?, &mut written)?,
+                Some("shares") => read_written_shares(&path, &mut written)?,
                 Some("http") => {
                     sources.push(Source { kind: SourceKind::ApiResponses, path, owner: None })
                 }
-                _ => sources.push(Source { kind: SourceKind::PeerMessages, path, owner: None }),
+                Some("frames") => sources.extend(
+                    link_secrets
+                        .read_frames(&path, &state, &self.work_directory.join("links"))
+                        .with_context(|| path.display().to_string())?,
+                ),
+                _ => {}
             }
         }
         for (kind, directory) in [
             (SourceKind::Log, self.log_directory.clone()),
             (SourceKind::File, self.work_directory.join("cluster")),
             (SourceKind::File, self.work_directory.join("images")),
+            (SourceKind::File, self.work_directory.join("durable")),
         ] {
             sources.extend(list_files(&directory)?.into_iter().map(|path| Source {
                 kind,
@@ -210,31 +230,20 @@ impl Scan {
         }
         sources.extend(self.unseal_stores(context, run)?);
 
-        let returned =
-            run.history.requests.iter().flat_map(|request| &request.items).filter_map(|item| {
-                match &item.outcome {
-                    Outcome::Key(key) => Some(&**key),
-                    _ => None,
-                }
-            });
-        for key in run
-            .history
-            .keys
-            .iter()
-            .chain(returned)
-            .filter(|key| !written.knows_version(key.id, key.version))
-        {
-            violations.add_violation(
-                Rule::ScanIncomplete,
-                format_args!(
-                    "the tap lacks the shares of version {} of key {}",
-                    key.version.number, key.id
-                ),
-            );
+        check_tap(run, &written, &link_secrets, violations);
+        let mut decoys = std::mem::take(&mut *lock_mutex(&self.decoys));
+        for (kind, value) in &decoys.link_values {
+            if link_secrets.has_kind(*kind) {
+                link_secrets.add_decoy(*kind, value)?;
+            } else {
+                decoys.source_kinds.remove(value);
+            }
         }
-        let mut secrets = written.list_secrets();
-        secrets.append(&mut lock_mutex(&self.decoys));
-        search::search_sources(&secrets, &sources, violations)
+        let secrets: Vec<Secret> = (written.list_secrets().into_iter())
+            .chain(link_secrets.list_secrets())
+            .chain(decoys.shares)
+            .collect();
+        search::search_sources(&secrets, &decoys.source_kinds, &sources, violations)
     }
 
     fn unseal_stores(&self, context: &RunContext, run: &RunRecord) -> Result<Vec<Source>> {
@@ -252,23 +261,45 @@ impl Scan {
                 .work_directory
                 .join(format!("unsealed/node-{}-store-{index}", owner.map_or(0, |node| node.0)));
             unseal_directory(&directory, &sealing_key, &path)?;
-            Ok(Source { kind: SourceKind::UnsealedStore, path, owner })
+            Ok(Source { kind: SourceKind::UnsealedStore, path, owner: owner.map(Owner::Node) })
         };
         stores.into_iter().enumerate().map(unseal_store).collect()
     }
 }
 
-/// Reads the tap's records: a 32-bit length, a key ID and an entry. SIGKILL can truncate the last one.
-fn read_written_shares(mut bytes: &[u8], written: &mut WrittenShares) -> Result<()> {
-    while let Some((length, rest)) = bytes.split_first_chunk()
-        && let Some((record, rest)) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)
-    {
-        if let Some(value) = record.get(40..).filter(|value| !value.is_empty()) {
-            written.add_entry(&StoredEntry::decode(value)?);
-        }
-        bytes = rest;
+/// Checks that the tap has the secrets of every version and every repair that the run observed.
+fn check_tap(
+    run: &RunRecord,
+    written: &WrittenShares,
+    link_secrets: &LinkSecrets,
+    violations: &mut Violations,
+) {
+    let items = run.history.requests.iter().flat_map(|request| &request.items);
+    let returned = items.filter_map(|item| match &item.outcome {
+        Outcome::Key(key) => Some(&**key),
+        _ => None,
+    });
+    let keys = run.history.keys.iter().chain(returned);
+    for key in keys.filter(|key| !written.knows_version(key.id, key.version)) {
+        violations.add_violation(
+            Rule::ScanIncomplete,
+            format_args!(
+                "the tap lacks the shares of version {} of key {}",
+                key.version.number, key.id
+            ),
+        );
     }
-    Ok(())
+    let has_repairs = (run.events.nodes.values().flatten())
+        .any(|event| matches!(&event.kind, EventKind::Repaired(keys) if !keys.is_empty()));
+    for (kind, is_expected) in [
+        (LinkSecretKind::SubShare, !run.history.keys.is_empty()),
+        (LinkSecretKind::Contribution, has_repairs),
+    ] {
+        if is_expected && !link_secrets.has_kind(kind) {
+            let message = format_args!("no frame of the tap has a {kind:?}");
+            violations.add_violation(Rule::ScanIncomplete, message);
+        }
+    }
 }
 
 fn list_files(directory: &Path) -> Result<Vec<PathBuf>> {

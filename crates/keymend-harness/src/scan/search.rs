@@ -1,6 +1,6 @@
 //! Decides which occurrences of secrets are leaks (P3).
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt;
 
 use anyhow::Result;
@@ -8,7 +8,8 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use super::secrets::{Identity, Secret, build_patterns};
-use super::sources::Source;
+use super::sources::{Source, SourceKind};
+use crate::algebra::ScalarBytes;
 use crate::check::{Rule, Violations};
 
 /// The result of a scan. All counts are 0 without `--scan`.
@@ -16,19 +17,24 @@ use crate::check::{Rule, Violations};
 pub struct ScanSummary {
     pub scanned_bytes: u64,
     pub scanned_bytes_by_kind: BTreeMap<String, u64>,
-    /// The full keys and shares, without their derived forms.
+    /// The full keys, shares, sub-shares and contributions, without their derived forms.
     pub secret_count: usize,
     /// The pairs of a secret and a source that must not contain it.
     pub leak_count: usize,
     /// The pairs of a share and its own holder's memory or unsealed store.
     pub own_share_count: usize,
+    /// The pairs of a sub-share or a contribution and its own link or its two ends' memory.
+    pub own_link_secret_count: usize,
     pub planted_count: usize,
     pub planted_found_count: usize,
 }
 
 /// Searches `sources` for `secrets`, and reports leaks and decoys that were not found.
+///
+/// `decoy_kinds` has the kind of source in which each decoy among `secrets` was planted.
 pub fn search_sources(
     secrets: &[Secret],
+    decoy_kinds: &HashMap<ScalarBytes, SourceKind>,
     sources: &[Source],
     violations: &mut Violations,
 ) -> Result<ScanSummary> {
@@ -54,15 +60,15 @@ pub fn search_sources(
         *summary.scanned_bytes_by_kind.entry(format!("{kind:?}")).or_default() += length;
         matches.extend(found);
     }
-    let mut found_decoys = HashSet::new();
+    let mut found_decoys = HashSet::<&ScalarBytes>::new();
     for ((index, secret), (offset, form)) in matches {
         let source = &sources[index];
-        match secrets[secret].identity {
-            Identity::Decoy(kind) => found_decoys.extend((kind == source.kind).then_some(secret)),
-            Identity::Share { holder, .. } if source.owner == Some(holder) => {
-                summary.own_share_count += 1
-            }
-            identity => {
+        let Secret { identity, value, .. } = &secrets[secret];
+        match (identity.is_allowed_in(source), decoy_kinds.get(value)) {
+            (true, _) if matches!(identity, Identity::Share { .. }) => summary.own_share_count += 1,
+            (true, _) => summary.own_link_secret_count += 1,
+            (false, Some(kind)) => found_decoys.extend((*kind == source.kind).then_some(value)),
+            (false, None) => {
                 summary.leak_count += 1;
                 let path = source.path.display();
                 violations.add_violation(
@@ -75,21 +81,15 @@ pub fn search_sources(
             }
         }
     }
-    for (index, secret) in secrets
-        .iter()
-        .enumerate()
-        .filter(|(_, secret)| matches!(secret.identity, Identity::Decoy(_)))
-    {
-        summary.planted_count += 1;
-        if !found_decoys.contains(&index) {
-            violations.add_violation(
-                Rule::ScanIncomplete,
-                format_args!("{} was not found", secret.identity),
-            );
-        }
+    for (_, kind) in decoy_kinds.iter().filter(|(value, _)| !found_decoys.contains(value)) {
+        violations.add_violation(
+            Rule::ScanIncomplete,
+            format_args!("a secret planted in {kind:?} was not found"),
+        );
     }
     Ok(ScanSummary {
-        secret_count: secrets.len() - summary.planted_count,
+        secret_count: secrets.len().saturating_sub(decoy_kinds.len()),
+        planted_count: decoy_kinds.len(),
         planted_found_count: found_decoys.len(),
         ..summary
     })
@@ -116,63 +116,80 @@ mod tests {
 
     use super::*;
     use crate::algebra::get_algebra;
-    use crate::scan::secrets::generate_decoys;
-    use crate::scan::sources::SourceKind;
+    use crate::scan::secrets::{Decoys, LinkSecretKind};
+    use crate::scan::sources::Owner;
 
-    fn search_content(
+    fn list_rules(
         secrets: &[Secret],
-        kind: SourceKind,
-        owner: Option<u32>,
+        decoy_kinds: &HashMap<ScalarBytes, SourceKind>,
+        (kind, owner): (SourceKind, Option<Owner>),
         content: &[u8],
     ) -> Vec<Rule> {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, content).unwrap();
         let mut violations = Violations::default();
-        search_sources(
-            secrets,
-            &[Source { kind, path: file.path().into(), owner: owner.map(NodeId) }],
-            &mut violations,
-        )
-        .unwrap();
+        let sources = [Source { kind, path: file.path().into(), owner }];
+        search_sources(secrets, decoy_kinds, &sources, &mut violations).unwrap();
         violations.count_by_rule().into_keys().collect()
+    }
+
+    /// Returns the indexes of the sources in which `content` is no leak of `secret`.
+    fn list_allowed_sources(secret: Secret, content: &[u8]) -> Vec<usize> {
+        let build_link = |ends: [u32; 2]| Some(Owner::Link(ends.map(NodeId)));
+        let sources = [
+            (SourceKind::Memory, Some(Owner::Node(NodeId(7)))),
+            (SourceKind::Memory, Some(Owner::Node(NodeId(8)))),
+            (SourceKind::UnsealedStore, Some(Owner::Node(NodeId(7)))),
+            (SourceKind::PeerMessages, build_link([7, 8])),
+            (SourceKind::PeerMessages, build_link([7, 9])),
+            (SourceKind::Memory, Some(Owner::Node(NodeId(9)))),
+            (SourceKind::ClientMemory, None),
+            (SourceKind::Log, None),
+        ];
+        let secrets = [secret];
+        let is_allowed = |index: &usize| {
+            !list_rules(&secrets, &HashMap::new(), sources[*index], content).contains(&Rule::Leak)
+        };
+        (0..sources.len()).filter(is_allowed).collect()
     }
 
     #[test]
     fn allows_a_share_only_in_its_own_holder_and_a_key_nowhere() {
-        let (curve, key_id) = (Curve::Secp256k1, KeyId([1; 40]));
-        let secrets = [
-            Secret { identity: Identity::Key(key_id), curve, index: 0, value: [3; 32] },
-            Secret {
-                identity: Identity::Share { key_id, number: 1, holder: NodeId(7) },
-                curve,
-                index: 2,
-                value: [4; 32],
-            },
-        ];
-        let weighted = get_algebra(curve).list_multiples(2, &[4; 32]).pop().unwrap();
+        let (curve, key_id) = (Some(Curve::Secp256k1), KeyId([1; 40]));
+        let key = Secret { identity: Identity::Key(key_id), curve, index: 0, value: [3; 32] };
+        assert!(list_allowed_sources(key, &[3; 32]).is_empty());
+        let identity = Identity::Share { key_id, number: 1, holder: NodeId(7) };
+        let share = Secret { identity, curve, index: 2, value: [4; 32] };
+        let weighted = get_algebra(Curve::Secp256k1).list_multiples(2, &[4; 32]).pop().unwrap();
         // The share straddles the boundary between two chunks.
         let content = [&vec![0; (4 << 20) - 16][..], &weighted].concat();
-        assert_eq!(search_content(&secrets, SourceKind::Memory, Some(7), &content), []);
-        assert_eq!(search_content(&secrets, SourceKind::Memory, Some(8), &content), [Rule::Leak]);
-        assert_eq!(
-            search_content(&secrets, SourceKind::PeerMessages, None, &[4; 32]),
-            [Rule::Leak]
-        );
-        assert_eq!(search_content(&secrets, SourceKind::Memory, Some(7), &[3; 32]), [Rule::Leak]);
+        assert_eq!(list_allowed_sources(share, &content), [0, 2]);
+    }
+
+    #[test]
+    fn allows_a_contribution_only_on_its_link_and_in_the_memory_of_its_ends() {
+        let (kind, link) = (LinkSecretKind::Contribution, [NodeId(7), NodeId(8)]);
+        let identity = Identity::LinkSecret { kind, link };
+        for curve in Curve::ALL {
+            for content in get_algebra(curve).list_multiples(0, &[5; 32]) {
+                let secret = Secret { identity, curve: None, index: 0, value: [5; 32] };
+                assert_eq!(list_allowed_sources(secret, &content), [0, 1, 3]);
+            }
+        }
     }
 
     #[test]
     fn fails_unless_every_decoy_is_found_in_its_kind_of_source() {
-        let (decoys, planted): (Vec<_>, Vec<_>) =
-            generate_decoys(SourceKind::Log).into_iter().unzip();
-        assert_eq!(search_content(&decoys, SourceKind::Log, None, &planted.join(&b'\n')), []);
-        assert_eq!(
-            search_content(&decoys, SourceKind::Log, None, &planted[1..].join(&b'\n')),
-            [Rule::ScanIncomplete]
-        );
-        assert_eq!(
-            search_content(&decoys, SourceKind::File, None, &planted.join(&b'\n')),
-            [Rule::ScanIncomplete]
-        );
+        let mut decoys = Decoys::default();
+        let planted = decoys.generate_decoys(SourceKind::Log);
+        let search_lines = |decoys: &Decoys, kind, lines: &[Vec<u8>]| {
+            list_rules(&decoys.shares, &decoys.source_kinds, (kind, None), &lines.join(&b'\n'))
+        };
+        // No frame has made secrets of the planted contribution and sub-share.
+        assert_eq!(search_lines(&decoys, SourceKind::Log, &planted), [Rule::ScanIncomplete]);
+        decoys.link_values.iter().for_each(|(_, value)| _ = decoys.source_kinds.remove(value));
+        assert_eq!(search_lines(&decoys, SourceKind::Log, &planted), []);
+        assert_eq!(search_lines(&decoys, SourceKind::Log, &planted[1..]), [Rule::ScanIncomplete]);
+        assert_eq!(search_lines(&decoys, SourceKind::File, &planted), [Rule::ScanIncomplete]);
     }
 }

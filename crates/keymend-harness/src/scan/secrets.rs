@@ -1,6 +1,6 @@
-//! The keys and shares of a run, and the decoys that prove the scan.
+//! The secrets of a run, the sources that may contain each, and the decoys that prove the scan.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt;
 
 use base64::Engine;
@@ -12,15 +12,16 @@ use keymend_protocol::{KeyId, NodeId};
 use rayon::prelude::*;
 
 use super::patterns::{PatternSet, reverse_bytes};
-use super::sources::SourceKind;
+use super::sources::{Link, Owner, Source, SourceKind};
 use crate::algebra::{ScalarBytes, get_algebra};
 use crate::image::list_shares;
 
 /// A value that the scan searches for.
 pub struct Secret {
     pub identity: Identity,
-    pub curve: Curve,
-    /// 0 for a full key.
+    /// `None` if the frame that carried the value does not name the curve.
+    pub curve: Option<Curve>,
+    /// 0 unless the value is a share.
     pub index: u8,
     pub value: ScalarBytes,
 }
@@ -29,13 +30,39 @@ pub struct Secret {
 #[derive(Clone, Copy)]
 pub enum Identity {
     Key(KeyId),
-    Share {
-        key_id: KeyId,
-        number: u64,
-        holder: NodeId,
-    },
-    /// Planted in a source of this kind.
-    Decoy(SourceKind),
+    Share { key_id: KeyId, number: u64, holder: NodeId },
+    LinkSecret { kind: LinkSecretKind, link: Link },
+}
+
+/// The secrets that travel on one link. Three of one kind yield a share (R4).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum LinkSecretKind {
+    Contribution,
+    SubShare,
+}
+
+/// The values that were planted, each in one kind of source.
+#[derive(Default)]
+pub struct Decoys {
+    /// Shares of a key that does not exist.
+    pub shares: Vec<Secret>,
+    /// These become secrets only through the decoder of the tapped frames.
+    pub link_values: Vec<(LinkSecretKind, ScalarBytes)>,
+    pub source_kinds: HashMap<ScalarBytes, SourceKind>,
+}
+
+impl Identity {
+    /// P3 and R4: returns whether `source` may contain this secret.
+    pub fn is_allowed_in(self, source: &Source) -> bool {
+        match (self, source.owner) {
+            (Self::Share { holder, .. }, Some(Owner::Node(node))) => holder == node,
+            (Self::LinkSecret { link, .. }, Some(Owner::Link(other))) => link == other,
+            (Self::LinkSecret { link, .. }, Some(Owner::Node(node))) => {
+                source.kind == SourceKind::Memory && link.contains(&node)
+            }
+            _ => false,
+        }
+    }
 }
 
 /// The shares that the nodes have written to their stores, erased ones included.
@@ -90,7 +117,7 @@ impl WrittenShares {
                     None if listed_keys.insert(value) => Identity::Key(*key_id),
                     None => continue,
                 };
-                secrets.push(Secret { identity, curve: *curve, index, value });
+                secrets.push(Secret { identity, curve: Some(*curve), index, value });
             }
         }
         secrets
@@ -100,38 +127,53 @@ impl WrittenShares {
 /// Maps every multiple of each secret to the secret's offset in `secrets`.
 pub fn build_patterns(secrets: &[Secret]) -> PatternSet<u32> {
     let list_patterns = |(offset, secret): (usize, &Secret)| {
-        get_algebra(secret.curve)
-            .list_multiples(secret.index, &secret.value)
-            .into_iter()
-            .map(move |multiple| (multiple, offset as u32))
+        let curves = Curve::ALL.into_iter();
+        (curves.filter(|curve| secret.curve.is_none_or(|known| known == *curve)))
+            .flat_map(|curve| get_algebra(curve).list_multiples(secret.index, &secret.value))
+            .map(|multiple| (multiple, offset as u32))
+            .collect::<Vec<_>>()
     };
     PatternSet::new(secrets.par_iter().enumerate().flat_map_iter(list_patterns).collect::<Vec<_>>())
 }
 
-/// Returns random decoys for a source of `kind`, each with the bytes to plant.
-///
-/// The decoys cover both curves, both byte orders, plain, negated and weighted values, and every form.
-pub fn generate_decoys(kind: SourceKind) -> Vec<(Secret, Vec<u8>)> {
-    let encoders: [fn(ScalarBytes) -> Vec<u8>; 4] = [
-        |bytes| const_hex::encode(bytes).into(),
-        |bytes| STANDARD.encode(bytes).into(),
-        |bytes| format!("{bytes:?}").into(),
-        |bytes| bytes.into(),
-    ];
-    // A JSON response cannot carry raw bytes.
-    let encoders = &encoders[..if kind.is_text() { 3 } else { 4 }];
-    let generate_decoy = |number: usize| {
-        let (curve, index) = (Curve::ALL[number % 2], (number % 5 + 1) as u8);
-        let multiples = get_algebra(curve).list_multiples(index, &rand::random());
-        let multiple = multiples[[0, 1, multiples.len() - 1][number / encoders.len()]];
-        let bytes = encoders[number % encoders.len()](if number % 4 < 2 {
-            multiple
-        } else {
-            reverse_bytes(multiple)
-        });
-        (Secret { identity: Identity::Decoy(kind), curve, index, value: multiples[0] }, bytes)
-    };
-    (0..3 * encoders.len()).map(generate_decoy).collect()
+impl Decoys {
+    /// Adds random decoys for a source of `kind`, and returns the bytes to plant.
+    ///
+    /// They cover every kind of secret, both curves, both byte orders, plain, negated and weighted
+    /// values, and every form.
+    pub fn generate_decoys(&mut self, kind: SourceKind) -> Vec<Vec<u8>> {
+        let encoders: [fn(ScalarBytes) -> Vec<u8>; 4] = [
+            |bytes| const_hex::encode(bytes).into(),
+            |bytes| STANDARD.encode(bytes).into(),
+            |bytes| format!("{bytes:?}").into(),
+            |bytes| bytes.into(),
+        ];
+        // A JSON response cannot carry raw bytes.
+        let encoders = &encoders[..if kind.is_text() { 3 } else { 4 }];
+        let mut planted = Vec::new();
+        for number in 0..3 * encoders.len() {
+            let (curve, index) = (Curve::ALL[number % 2], (number % 5 + 1) as u8);
+            let multiples = get_algebra(curve).list_multiples(index, &rand::random());
+            let multiple = multiples[[0, 1, multiples.len() - 1][number / encoders.len()]];
+            planted.push(encoders[number % encoders.len()](if number % 4 < 2 {
+                multiple
+            } else {
+                reverse_bytes(multiple)
+            }));
+            let identity = Identity::Share { key_id: KeyId([0; 40]), number: 0, holder: NodeId(0) };
+            self.shares.push(Secret { identity, curve: Some(curve), index, value: multiples[0] });
+            self.source_kinds.insert(multiples[0], kind);
+        }
+        for (secret_kind, encode) in
+            [LinkSecretKind::Contribution, LinkSecretKind::SubShare].into_iter().zip(encoders)
+        {
+            let value = get_algebra(Curve::Secp256k1).list_multiples(0, &rand::random())[0];
+            planted.push(encode(value));
+            self.link_values.push((secret_kind, value));
+            self.source_kinds.insert(value, kind);
+        }
+        planted
+    }
 }
 
 impl fmt::Display for Identity {
@@ -141,7 +183,9 @@ impl fmt::Display for Identity {
             Self::Share { key_id, number, holder } => {
                 write!(formatter, "the share of node {holder} in version {number} of key {key_id}")
             }
-            Self::Decoy(kind) => write!(formatter, "a secret planted in {kind:?}"),
+            Self::LinkSecret { kind, link: [first, second] } => {
+                write!(formatter, "a {kind:?} of the link between nodes {first} and {second}")
+            }
         }
     }
 }

@@ -10,6 +10,7 @@ use keymend_protocol::NodeId;
 use keymend_store::SealingKey;
 use keymend_store::inspect::DirectoryReader;
 use procfs::process::{MMPermissions, Process};
+use zeroize::Zeroizing;
 
 use super::patterns::MAX_FORM_BYTES;
 
@@ -25,7 +26,20 @@ pub enum SourceKind {
     Log,
     ApiResponses,
     PeerMessages,
+    /// The memory of a node.
     Memory,
+    /// The memory of this process, which runs the SDK.
+    ClientMemory,
+}
+
+/// The two ends of a link, in ascending order.
+pub type Link = [NodeId; 2];
+
+/// Whose secrets a source may contain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Owner {
+    Node(NodeId),
+    Link(Link),
 }
 
 impl SourceKind {
@@ -39,8 +53,8 @@ impl SourceKind {
 pub struct Source {
     pub kind: SourceKind,
     pub path: PathBuf,
-    /// The node whose own shares may appear. Only memory and unsealed stores have one.
-    pub owner: Option<NodeId>,
+    /// Only peer messages, a node's memory and unsealed stores have one.
+    pub owner: Option<Owner>,
 }
 
 impl Source {
@@ -74,13 +88,13 @@ pub fn unseal_directory(directory: &Path, sealing_key: &SealingKey, target: &Pat
 /// Writes the writable memory of the running process `pid` to the file `target`.
 ///
 /// Pages that contain only zeros are shortened, because thread stacks and allocators reserve much more
-/// than they use.
+/// than they use. The memory of this process is scanned too, so it must keep no copy.
 pub fn dump_memory(pid: u32, target: &Path) -> Result<()> {
     const PAGE_BYTES: usize = 4096;
     let process = Process::new(pid.cast_signed())?;
     let memory = process.mem()?;
-    let mut file = BufWriter::new(File::create(target)?);
-    let mut buffer = vec![0; CHUNK_BYTES as usize];
+    let mut file = File::create(target)?;
+    let mut buffer = Zeroizing::new(vec![0; CHUNK_BYTES as usize]);
     for map in process
         .maps()?
         .into_iter()
@@ -91,10 +105,18 @@ pub fn dump_memory(pid: u32, target: &Path) -> Result<()> {
             let length = memory
                 .read_at(&mut buffer[..(map.address.1 - start).min(CHUNK_BYTES) as usize], start)
                 .unwrap_or(0);
-            for page in buffer[..length].chunks(PAGE_BYTES) {
-                file.write_all(if page == [0; PAGE_BYTES] { &page[..8] } else { page })?;
+            let mut unwritten_offset = 0;
+            for (index, page) in buffer[..length].chunks_exact(PAGE_BYTES).enumerate() {
+                if page == [0; PAGE_BYTES] {
+                    // The first zeros of a run remain, because a secret may end or start with some.
+                    if unwritten_offset < index * PAGE_BYTES || index == 0 {
+                        file.write_all(&buffer[unwritten_offset..index * PAGE_BYTES + 8])?;
+                    }
+                    unwritten_offset = (index + 1) * PAGE_BYTES;
+                }
             }
+            file.write_all(&buffer[unwritten_offset..length])?;
         }
     }
-    Ok(file.flush()?)
+    Ok(())
 }

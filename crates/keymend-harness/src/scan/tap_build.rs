@@ -19,20 +19,24 @@ impl Drop for GroupLeader {
     }
 }
 
-/// Builds `keymend` with the feature `plaintext-tap`, in the target directory of this program.
+/// Builds `keymend` with the feature `plaintext-tap`, in the profile and the target directory of this
+/// program. It shares the compiled dependencies, but does not replace the ordinary executable.
 pub async fn build_tap_binary() -> Result<PathBuf> {
     let own_path = std::env::current_exe()?;
-    let target_directory =
-        own_path.parent().context("this program has no directory")?.with_file_name("plaintext-tap");
+    let build_directory = own_path.ancestors().nth(2).context("this program has no directory")?;
+    let target_directory = build_directory.join("plaintext-tap");
+    let (profile, profile_directory) =
+        if cfg!(debug_assertions) { ("dev", "debug") } else { ("release", "release") };
     // The checkout may have moved since this program was built.
     let source_directory = (own_path.ancestors())
         .find(|directory| directory.join("crates/keymend/Cargo.toml").is_file())
         .unwrap_or(Path::new(env!("CARGO_MANIFEST_DIR")));
     eprintln!("building keymend with the feature plaintext-tap in {}", target_directory.display());
     let child = Command::new(std::env::var_os("CARGO").unwrap_or("cargo".into()))
-        .args(["build", "--quiet", "--release", "--package", "keymend"])
-        .args(["--features", "plaintext-tap", "--target-dir"])
+        .args(["build", "--quiet", "--profile", profile, "--workspace", "--bin", "keymend"])
+        .args(["--features", "keymend/plaintext-tap", "--target-dir"])
         .arg(&target_directory)
+        .env("CARGO_BUILD_BUILD_DIR", build_directory)
         .current_dir(source_directory)
         .stdin(Stdio::null())
         .process_group(0)
@@ -40,5 +44,5 @@ pub async fn build_tap_binary() -> Result<PathBuf> {
         .context("run cargo; without the source, pass a plaintext-tap build as --binary")?;
     let status = GroupLeader(child).0.wait().await?;
     ensure!(status.success(), "cargo build ended with {status}");
-    Ok(target_directory.join("release/keymend"))
+    Ok(target_directory.join(profile_directory).join("keymend"))
 }

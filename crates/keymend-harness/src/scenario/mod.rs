@@ -139,6 +139,8 @@ pub enum Action {
     Destroy,
     Replace,
     Kill,
+    /// Kills the nodes, and discards the writes that they have not synced.
+    PowerLoss,
     Restart,
     Pause,
     Resume,

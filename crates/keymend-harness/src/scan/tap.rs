@@ -1,0 +1,141 @@
+//! Reads the files of the nodes' plaintext tap. `keymend-node/src/tap.rs` defines their format.
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap};
+use std::fs::{self, File};
+use std::io::{BufWriter, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use keymend_protocol::NodeId;
+use keymend_protocol::cluster::ClusterState;
+use keymend_protocol::deal::DealMessage;
+use keymend_protocol::key::StoredEntry;
+use keymend_protocol::message::{Frame, Message};
+use keymend_protocol::repair::RepairMessage;
+
+use super::secrets::{Identity, LinkSecretKind, Secret, WrittenShares};
+use super::sources::{Link, Owner, Source, SourceKind};
+use crate::algebra::ScalarBytes;
+
+/// The link of the planted contributions and sub-shares. No node has ID 0.
+const DECOY_LINK: Link = [NodeId(0); 2];
+
+/// The contributions and sub-shares in the peer frames of a run.
+#[derive(Default)]
+pub struct LinkSecrets {
+    /// Each value with the first link that carried it.
+    values: BTreeMap<ScalarBytes, (LinkSecretKind, Link)>,
+    /// One frame of each kind, with the offset of its secret.
+    samples: BTreeMap<LinkSecretKind, (Vec<u8>, usize)>,
+}
+
+impl LinkSecrets {
+    /// Adds the secrets in the tap file `path`, and splits it into one source per peer in `directory`.
+    pub fn read_frames(
+        &mut self,
+        path: &Path,
+        state: &ClusterState,
+        directory: &Path,
+    ) -> Result<Vec<Source>> {
+        let name = path.file_stem().context("the tap file has no name")?.to_string_lossy();
+        let node = NodeId(name.split('-').nth(1).context("expected node-ID-PID")?.parse()?);
+        let find_peer = |public_key: &[u8]| {
+            let mut incarnations = state.get_incarnations().values();
+            let peer = incarnations.find(|incarnation| incarnation.public_key.0 == public_key);
+            peer.map(|incarnation| incarnation.node_id)
+        };
+        let links = fs::read(path.with_extension("links"))?;
+        let peers: HashMap<&[u8; 8], NodeId> = list_records(&links)
+            .filter_map(<[u8]>::split_first_chunk)
+            .filter_map(|(link_id, public_key)| Some((link_id, find_peer(public_key)?)))
+            .collect();
+        let (mut sources, mut files) = (Vec::new(), HashMap::new());
+        for record in list_records(&fs::read(path)?) {
+            let (link_id, frame) = record.split_first_chunk().context("expected a link ID")?;
+            let peer = *peers.get(link_id).context("the peer of a link is not an incarnation")?;
+            let link = [node.min(peer), node.max(peer)];
+            self.add_frame(frame, link)?;
+            let file = match files.entry(peer) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    let path = directory.join(format!("{name}-with-node-{peer}"));
+                    let file = BufWriter::new(File::create(&path)?);
+                    let kind = SourceKind::PeerMessages;
+                    sources.push(Source { kind, path, owner: Some(Owner::Link(link)) });
+                    entry.insert(file)
+                }
+            };
+            file.write_all(frame)?;
+        }
+        files.values_mut().try_for_each(Write::flush)?;
+        Ok(sources)
+    }
+
+    fn add_frame(&mut self, frame: &[u8], link: Link) -> Result<()> {
+        if let Some((kind, value)) = decode_secret(frame)? {
+            self.values.entry(value).or_insert((kind, link));
+            if !self.samples.contains_key(&kind) {
+                let offset = frame.array_windows().position(|window| *window == value);
+                let offset = offset.context("the frame lacks the raw form of its secret")?;
+                self.samples.insert(kind, (frame.to_vec(), offset));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether any frame carried a secret of `kind`.
+    pub fn has_kind(&self, kind: LinkSecretKind) -> bool {
+        self.samples.contains_key(&kind)
+    }
+
+    /// Decodes a real frame of `kind` in which `value` replaces the secret.
+    pub fn add_decoy(&mut self, kind: LinkSecretKind, value: &ScalarBytes) -> Result<()> {
+        let (mut frame, offset) = self.samples.get(&kind).cloned().context("no such frame")?;
+        frame[offset..][..value.len()].copy_from_slice(value);
+        self.add_frame(&frame, DECOY_LINK)
+    }
+
+    /// Returns every secret, decoys included.
+    pub fn list_secrets(&self) -> impl Iterator<Item = Secret> {
+        self.values.iter().map(|(value, (kind, link))| Secret {
+            identity: Identity::LinkSecret { kind: *kind, link: *link },
+            curve: None,
+            index: 0,
+            value: *value,
+        })
+    }
+}
+
+fn decode_secret(frame: &[u8]) -> Result<Option<(LinkSecretKind, ScalarBytes)>> {
+    let (kind, secret) = match Frame::decode(frame)?.message {
+        Message::Deal(DealMessage::SubShare { sub_share, .. }) => {
+            (LinkSecretKind::SubShare, sub_share)
+        }
+        Message::Repair(RepairMessage::Response { contribution: Some(contribution), .. }) => {
+            (LinkSecretKind::Contribution, contribution.value)
+        }
+        _ => return Ok(None),
+    };
+    Ok(Some((kind, *secret.expose_bytes())))
+}
+
+/// Adds the shares in the tap file `path` to `written`.
+pub fn read_written_shares(path: &Path, written: &mut WrittenShares) -> Result<()> {
+    for record in list_records(&fs::read(path)?) {
+        if let Some(value) = record.get(40..).filter(|value| !value.is_empty()) {
+            written.add_entry(&StoredEntry::decode(value)?);
+        }
+    }
+    Ok(())
+}
+
+/// Returns the records of a tap file, except a last one that SIGKILL has truncated.
+fn list_records(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let (length, rest) = bytes.split_first_chunk()?;
+        let (record, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        bytes = rest;
+        Some(record)
+    })
+}

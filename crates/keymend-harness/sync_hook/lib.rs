@@ -1,0 +1,131 @@
+//! A library for `LD_PRELOAD` that records what a process has synced, for the action `power_loss`.
+//!
+//! It replaces functions of the C library, so it observes an unmodified executable below all of its
+//! abstractions. A write or a sync that bypasses these functions never counts as durable.
+
+#![allow(unsafe_code, reason = "the library exports and calls C functions")]
+
+mod durable_state;
+
+use std::collections::BTreeMap;
+use std::ffi::{CStr, c_char, c_int, c_void};
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
+use std::{env, fs, mem, ptr};
+
+use durable_state::{STATE_VARIABLE, WHOLE_FILE, get_inode_name, record_directory, record_file};
+
+/// One inode, as this process has used it.
+#[derive(Default)]
+struct Inode {
+    /// The changes since the last sync. `None` before the first positional write, because `write`
+    /// is not observed.
+    changed_ranges: Mutex<Option<Vec<Range<u64>>>>,
+    /// Whether the last sync of this process succeeded. It is locked during a sync.
+    is_recorded: Mutex<bool>,
+}
+
+unsafe extern "C" {
+    fn dlsym(handle: *mut c_void, name: *const c_char) -> *mut c_void;
+}
+
+/// Declares `$variable` as the C library's own function `$name`.
+macro_rules! declare_original {
+    ($variable:ident, $name:literal, $type:ty) => {
+        // SAFETY: `$type` is the function's signature in the C library.
+        static $variable: LazyLock<$type> =
+            LazyLock::new(|| unsafe { mem::transmute::<*mut c_void, $type>(find_original($name)) });
+    };
+}
+
+declare_original!(FSYNC, c"fsync", extern "C" fn(c_int) -> c_int);
+declare_original!(FDATASYNC, c"fdatasync", extern "C" fn(c_int) -> c_int);
+declare_original!(FTRUNCATE, c"ftruncate64", extern "C" fn(c_int, i64) -> c_int);
+declare_original!(
+    PWRITE,
+    c"pwrite64",
+    unsafe extern "C" fn(c_int, *const c_void, usize, i64) -> isize
+);
+
+#[unsafe(no_mangle)]
+extern "C" fn fsync(descriptor: c_int) -> c_int {
+    sync_inode(descriptor, *FSYNC)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn fdatasync(descriptor: c_int) -> c_int {
+    sync_inode(descriptor, *FDATASYNC)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn ftruncate64(descriptor: c_int, length: i64) -> c_int {
+    let result = FTRUNCATE(descriptor, length);
+    if result == 0
+        && let Some(ranges) = &mut *lock_mutex(&find_inode(descriptor).changed_ranges)
+    {
+        ranges.push(length.cast_unsigned()..u64::MAX);
+    }
+    result
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pwrite64(
+    descriptor: c_int,
+    bytes: *const c_void,
+    length: usize,
+    offset: i64,
+) -> isize {
+    // SAFETY: the caller satisfies the contract of the original function.
+    let result = unsafe { PWRITE(descriptor, bytes, length, offset) };
+    if let Ok(written_length) = u64::try_from(result) {
+        let range = offset.cast_unsigned()..offset.cast_unsigned() + written_length;
+        let inode = find_inode(descriptor);
+        lock_mutex(&inode.changed_ranges).get_or_insert_with(|| vec![WHOLE_FILE]).push(range);
+    }
+    result
+}
+
+/// Calls `sync`, and only then records the changes, so that a kill during the call loses them.
+fn sync_inode(descriptor: c_int, sync: extern "C" fn(c_int) -> c_int) -> c_int {
+    let inode = find_inode(descriptor);
+    let mut is_recorded = lock_mutex(&inode.is_recorded);
+    let changed_ranges = lock_mutex(&inode.changed_ranges).as_mut().map(mem::take);
+    // A sync also covers the writes of earlier processes, and those before a failed sync.
+    let ranges = changed_ranges.filter(|_| *is_recorded).unwrap_or_else(|| vec![WHOLE_FILE]);
+    let result = sync(descriptor);
+    *is_recorded = result == 0;
+    if result == 0 {
+        let state = PathBuf::from(env::var_os(STATE_VARIABLE).expect("the harness sets it"));
+        let path = get_path(descriptor);
+        let recording = if path.is_dir() {
+            record_directory(&state, &path)
+        } else {
+            record_file(&state, &path, &ranges)
+        };
+        recording.expect("a power loss would discard synced data");
+    }
+    result
+}
+
+fn find_inode(descriptor: c_int) -> Arc<Inode> {
+    static INODES: Mutex<BTreeMap<String, Arc<Inode>>> = Mutex::new(BTreeMap::new());
+    let name = fs::metadata(get_path(descriptor)).map(|metadata| get_inode_name(&metadata));
+    name.map(|name| lock_mutex(&INODES).entry(name).or_default().clone()).unwrap_or_default()
+}
+
+fn get_path(descriptor: c_int) -> PathBuf {
+    format!("/proc/self/fd/{descriptor}").into()
+}
+
+fn find_original(name: &CStr) -> *mut c_void {
+    const RTLD_NEXT: *mut c_void = ptr::without_provenance_mut(usize::MAX);
+    // SAFETY: `RTLD_NEXT` is a valid handle, and `name` ends with a zero byte.
+    let address = unsafe { dlsym(RTLD_NEXT, name.as_ptr()) };
+    assert!(!address.is_null(), "the C library has no function {name:?}");
+    address
+}
+
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic aborts the process")
+}
