@@ -28,5 +28,5 @@ pub use handle::NodeHandle;
 pub use http::create_router;
 pub use identity::initialize_node;
 pub use node_server::NodeServer;
-pub use process::run_node;
+pub use process::{LimitError, SwapProtection, check_process_limits, protect_from_swap, run_node};
 pub use salvage::{SalvageReport, salvage_shares};

@@ -98,7 +98,9 @@ fn verify_versions(
         let holder = version.record.get_holder(version.share.get_index());
         if (version.record.key_id, holder) != (key_id, config.node_id) {
             let actual_key_id = version.record.key_id;
-            return Err(format!("it is the share of node_id {holder} for key_id {actual_key_id}").into());
+            return Err(
+                format!("it is the share of node_id {holder} for key_id {actual_key_id}").into()
+            );
         }
     }
     Ok(versions)

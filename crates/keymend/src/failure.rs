@@ -1,7 +1,8 @@
 //! Exit codes, and the classification of errors.
 
-use std::io;
-use std::process::ExitCode;
+use std::process::{self, ExitCode};
+use std::time::Duration;
+use std::{io, thread};
 
 use keymend_node::NodeError;
 use keymend_protocol::api::ErrorCode;
@@ -9,6 +10,9 @@ use keymend_testbed::TestbedError;
 use serde_json::json;
 
 use crate::output::Output;
+
+/// How long a blocked standard error may delay the exit of a node, which its supervisor awaits.
+const NODE_EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub const EXIT_CODE_HELP: &str = "\
 Exit codes:
@@ -53,6 +57,12 @@ pub fn report_error(error: &anyhow::Error, output: Output) -> ExitCode {
         return ExitCode::from(Class::Interrupted as u8);
     }
     let class = classify_error(error);
+    if error.is::<NodeError>() {
+        let _ = thread::Builder::new().spawn(move || {
+            thread::sleep(NODE_EXIT_TIMEOUT);
+            process::exit(class as i32)
+        });
+    }
     if output.json {
         let code = find_client_error(error).and_then(keymend_client::Error::get_code);
         eprintln!(

@@ -3,6 +3,7 @@
 //! `docs/cli.md` describes every command and the exit codes.
 
 mod addresses;
+mod allocator;
 mod approval;
 mod commands;
 mod context;

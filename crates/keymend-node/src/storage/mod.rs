@@ -7,6 +7,7 @@ mod load;
 mod writer;
 
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 pub(crate) use audit::AuditWriter;
 pub(crate) use cluster::{ClusterStore, list_changes};
@@ -16,13 +17,16 @@ pub(crate) use writer::{StoreWriter, Write};
 
 use crate::NodeError;
 
+/// How long one thread may delay the exit. Ending it early has the effect of a crash.
+const JOIN_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// Waits for a thread when dropped. Declare it after the sender whose drop ends the thread.
-struct JoinGuard(Option<JoinHandle<()>>);
+struct JoinGuard(JoinHandle<()>);
 
 impl JoinGuard {
     fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) -> Result<Self, NodeError> {
         match thread::Builder::new().name(name.into()).spawn(run) {
-            Ok(thread) => Ok(Self(Some(thread))),
+            Ok(thread) => Ok(Self(thread)),
             Err(cause) => Err(NodeError::System { operation: "start a thread", cause }),
         }
     }
@@ -30,7 +34,13 @@ impl JoinGuard {
 
 impl Drop for JoinGuard {
     fn drop(&mut self) {
-        // The panic hook has already reported a panic.
-        let _ = self.0.take().map(JoinHandle::join);
+        let deadline = Instant::now() + JOIN_TIMEOUT;
+        while !self.0.is_finished() && Instant::now() < deadline {
+            thread::sleep(Duration::from_millis(1));
+        }
+        if !self.0.is_finished() {
+            let thread = self.0.thread().name();
+            tracing::error!(thread, timeout = ?JOIN_TIMEOUT, "exiting without a stalled thread");
+        }
     }
 }

@@ -11,4 +11,5 @@ mod keys;
 mod layout;
 mod local;
 mod operations;
+mod process;
 mod support;

@@ -8,7 +8,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, ensure};
 use keymend_api::{ClusterFile, WriteMode, write_file};
-use keymend_node::{Config, SealingKeySource, initialize_node};
+use keymend_node::{
+    Config, SealingKeySource, SwapProtection, check_process_limits, initialize_node,
+    protect_from_swap,
+};
 use keymend_store::SealingKey;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use serde_json::json;
@@ -60,7 +63,22 @@ pub fn check_host(context: &Context, config: &Config) -> Result<()> {
         checklist.add_check("TLS key", check_private(path));
     }
     checklist.add_check("fsync latency", check_fsync_latency(&config.data_directory));
+    checklist.add_check("resource limits", check_limits());
+    checklist.add_check("swap", Ok(describe_swap_protection()));
     checklist.finish(context.output)
+}
+
+fn check_limits() -> Result<String> {
+    check_process_limits()?;
+    Ok("descriptors, threads, file size, CPU time and memory".into())
+}
+
+/// Only warns, because the node's supervisor can deny it swap that this process has.
+fn describe_swap_protection() -> String {
+    match protect_from_swap() {
+        exposure @ SwapProtection::Exposed => format!("WARNING: {exposure}"),
+        protection => protection.to_string(),
+    }
 }
 
 fn check_cluster_file(config: &Config) -> Result<String> {

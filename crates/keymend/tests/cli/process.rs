@@ -1,0 +1,142 @@
+//! A node as a process of its host: signals, standard error, limits and `node preflight`.
+
+use std::fs;
+use std::io::{self, PipeReader, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::process::{Child, Command, Stdio};
+
+use keymend_node::Config;
+use keymend_protocol::NodeId;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use crate::support::{APPROVAL, BINARY, TIMEOUT, Workspace, wait_until};
+
+const RUN_NODE: &str = "node run --config node-1/node.toml";
+
+/// Kills the node when a test fails.
+struct NodeProcess(Child);
+
+impl NodeProcess {
+    fn start(workspace: &Workspace, stderr: impl Into<Stdio>) -> Self {
+        let node = Self(workspace.build_command(RUN_NODE).stderr(stderr).spawn().unwrap());
+        let address = load_config(workspace).metrics_listen.unwrap();
+        wait_until("the node answers /livez", || fetch_liveness(address).is_ok());
+        node
+    }
+
+    fn send_signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+    }
+
+    fn wait_for_exit_code(mut self) -> Option<i32> {
+        wait_until("the node exits", || self.0.try_wait().unwrap().is_some());
+        self.0.wait().unwrap().code()
+    }
+}
+
+impl Drop for NodeProcess {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+fn load_config(workspace: &Workspace) -> Config {
+    Config::load_file(workspace.get_path("node-1/node.toml")).unwrap()
+}
+
+fn fetch_liveness(address: SocketAddr) -> io::Result<()> {
+    let mut stream = TcpStream::connect(address)?;
+    stream.set_read_timeout(Some(TIMEOUT))?;
+    stream.write_all(b"GET /livez HTTP/1.1\r\nhost: test\r\n\r\n")?;
+    stream.read_exact(&mut [0; 12])
+}
+
+/// Returns a pipe whose next write blocks while its reader exists.
+fn create_full_pipe() -> (PipeReader, Stdio) {
+    let (reader, mut writer) = io::pipe().unwrap();
+    rustix::io::ioctl_fionbio(&writer, true).unwrap();
+    while writer.write(&[0]).is_ok() {}
+    rustix::io::ioctl_fionbio(&writer, false).unwrap();
+    (reader, writer.into())
+}
+
+async fn create_stopped_cluster() -> Workspace {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    for node_id in cluster.get_node_ids() {
+        cluster.kill_node(node_id).await.unwrap();
+    }
+    workspace
+}
+
+/// Runs `node preflight` after the shell command `setup`, and returns the check `name`.
+fn run_preflight_check(workspace: &Workspace, setup: &str, config: &Config, name: &str) -> Value {
+    workspace.write_file("preflight.toml", config.encode_toml().unwrap());
+    let script = format!("{setup} && exec \"$0\" node preflight --json --config preflight.toml");
+    let mut command = Command::new("sh");
+    command.args(["-c", &script, BINARY]).current_dir(workspace.get_directory());
+    let report: Value = serde_json::from_slice(&command.output().unwrap().stdout).unwrap();
+    report["checks"].as_array().unwrap().iter().find(|check| check["name"] == name).unwrap().clone()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_stop_signal_ends_a_node_and_it_signs_its_log() {
+    let workspace = create_stopped_cluster().await;
+    let node = NodeProcess::start(&workspace, fs::File::create(workspace.get_path("log")).unwrap());
+    node.send_signal(Signal::XFSZ);
+    for signal in [Signal::HUP, Signal::USR1, Signal::USR2, Signal::ALARM, Signal::XCPU] {
+        node.send_signal(signal);
+        let field = format!("signal_number={}\n", signal.as_raw());
+        wait_until("the signal is logged", || workspace.read_file("log").contains(&field));
+    }
+    node.send_signal(Signal::QUIT);
+    assert_eq!(node.wait_for_exit_code(), Some(0));
+    assert!(workspace.read_file("log").contains("node stopping"));
+    let report = workspace.run_json("audit verify node-1/data/audit --node 1");
+    assert_eq!(report["unsigned_event_count"], 0);
+}
+
+/// S6
+#[tokio::test(flavor = "multi_thread")]
+async fn blocked_standard_error_holds_neither_the_event_loop_nor_the_exit() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    let (_reader, stderr) = create_full_pipe();
+    let node = NodeProcess::start(&workspace, stderr);
+    node.send_signal(Signal::TERM);
+    assert_eq!(node.wait_for_exit_code(), Some(0));
+
+    // A fenced node also prints an error.
+    let (_reader, stderr) = create_full_pipe();
+    let node = NodeProcess::start(&workspace, stderr);
+    cluster.wait_until_ready(&[NodeId(2)], TIMEOUT).await.unwrap();
+    let public_key = workspace.run_command("client keygen unused.key");
+    let approve = format!("node approve 1 --public-key {public_key} --fence-running {APPROVAL}");
+    wait_until("the replacement is approved", || {
+        let code = workspace.build_command(&approve).output().unwrap().status.code();
+        matches!(code, Some(0 | 4))
+    });
+    assert_eq!(node.wait_for_exit_code(), Some(5));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_locks_its_memory_whenever_preflight_says_so() {
+    let workspace = create_stopped_cluster().await;
+    let check = run_preflight_check(&workspace, "true", &load_config(&workspace), "swap");
+    let node = NodeProcess::start(&workspace, Stdio::null());
+    let status = fs::read_to_string(format!("/proc/{}/status", node.0.id())).unwrap();
+    let line = status.lines().find(|line| line.starts_with("VmLck:")).unwrap();
+    assert_eq!(!line.ends_with(" 0 kB"), check["detail"] == "the memory is locked", "{check}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn preflight_fails_for_low_limits() {
+    let workspace = create_stopped_cluster().await;
+    let config = load_config(&workspace);
+    for (setup, setting) in [("ulimit -n 1024", "LimitNOFILE is 1024"), ("ulimit -t 9999", "CPU")] {
+        let check = run_preflight_check(&workspace, setup, &config, "resource limits");
+        assert!(check["passed"] == false && check.to_string().contains(setting), "{check}");
+    }
+}
