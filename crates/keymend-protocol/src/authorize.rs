@@ -105,15 +105,16 @@ impl Node {
             return Err(RequestError::new(code, message));
         }
         let key = &request.authorization.client;
-        let is_enrolled =
-            self.cluster.get_clients().get(key).is_some_and(|client| !client.grants.is_empty());
-        let client =
-            is_enrolled.then(|| self.verifiers.prepare_key(key)).flatten().ok_or_else(|| {
-                RequestError::new(
-                    ErrorCode::Unauthenticated,
-                    format!("client {} is not enrolled", const_hex::encode(key.0)),
-                )
-            })?;
+        let has_grants =
+            self.cluster.get_clients().get(key).map(|client| !client.grants.is_empty());
+        let prepared = (has_grants == Some(true)).then(|| self.verifiers.prepare_key(key));
+        let client = prepared.flatten().ok_or_else(|| {
+            let problem = if has_grants == Some(false) { "revoked" } else { "not enrolled" };
+            RequestError::new(
+                ErrorCode::Unauthenticated,
+                format!("client {} is {problem}", const_hex::encode(key.0)),
+            )
+        })?;
         Ok(SignatureCheck {
             cluster_id: self.cluster.get_cluster_id(),
             client,
