@@ -12,6 +12,7 @@ use rustix::io::Errno;
 use crate::file::StorageFile;
 
 const SECTOR_SIZE: usize = 512;
+const PHYSICAL_SECTOR_SIZE: usize = 4096;
 
 /// A handle to a simulated file. Clones share its state.
 #[derive(Clone, Default)]
@@ -28,6 +29,7 @@ pub(crate) struct FileState {
     /// The number of writes, truncations and syncs so far.
     pub(crate) operation_count: usize,
     pub(crate) sync_count: usize,
+    pub(crate) written_byte_count: usize,
     /// The operations that fail with `ENOSPC`. A failed write stores half of its bytes.
     pub(crate) failing_operations: Range<usize>,
     /// Whether the first failure kills the process, so that later operations have no effect.
@@ -76,6 +78,22 @@ impl FaultyFile {
         }
         Self::from_bytes(bytes)
     }
+
+    /// Returns the file after a power loss on a device with 4 KiB physical sectors, which destroys
+    /// a random subset of the sectors that had unsynced writes.
+    pub(crate) fn simulate_torn_physical_sectors(&self, rng: &mut StdRng) -> Self {
+        let mut bytes = self.simulate_power_loss(rng).lock_state().durable_bytes.clone();
+        for (offset, written_bytes) in &self.lock_state().unsynced_writes {
+            let sectors = bytes.chunks_mut(PHYSICAL_SECTOR_SIZE);
+            let end_index = (offset + written_bytes.len()).div_ceil(PHYSICAL_SECTOR_SIZE);
+            for sector in sectors.take(end_index).skip(offset / PHYSICAL_SECTOR_SIZE) {
+                if rng.random_bool(0.5) {
+                    sector.fill(0xa5);
+                }
+            }
+        }
+        Self::from_bytes(bytes)
+    }
 }
 
 impl FileState {
@@ -113,6 +131,7 @@ impl StorageFile for FaultyFile {
         if !is_dead {
             let bytes = if result.is_ok() { bytes } else { &bytes[..bytes.len() / 2] };
             copy_at(&mut state.cached_bytes, offset as usize, bytes);
+            state.written_byte_count += bytes.len();
             state.unsynced_writes.push((offset as usize, bytes.to_vec()));
             state.bad_sectors.retain(|sector| !list_sectors(offset, bytes.len()).contains(sector));
         }

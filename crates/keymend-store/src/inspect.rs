@@ -18,8 +18,8 @@ use crate::shares::scanner::{DamageCounter, ExtentContent, Scanner};
 use crate::shares::set_aside::list_set_aside_files;
 use crate::{RecordKey, SHARE_FILE_NAME, SealingKey, StoreError};
 
-/// A scan misses a record that the writer moves behind the scan position. A creation or refresh
-/// writes its key 3 times, so it cannot hide the key from 4 scans.
+/// A scan misses a record that the writer moves behind the scan position, when it writes that key
+/// or another in the same page. A creation or refresh writes its key 3 times.
 const SCAN_COUNT: usize = 4;
 
 /// A reader of one data directory.
@@ -80,7 +80,7 @@ impl DirectoryReader {
     /// Returns the current records.
     ///
     /// A key that is written during the call has one of the values that it had during the call. It
-    /// can be missing only if it is written at least 4 times during the call.
+    /// can be missing only if its record moves during each of 4 scans.
     pub fn read_records(&self) -> Result<StoredRecords, StoreError> {
         read_current_records(&self.path.join(SHARE_FILE_NAME), &self.cipher, SCAN_COUNT)
     }

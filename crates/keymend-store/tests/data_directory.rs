@@ -183,7 +183,7 @@ fn value_length_limit_rejects_the_whole_batch() {
 #[test]
 fn replaced_deleted_and_damaged_values_are_unreadable_with_the_sealing_key() {
     let (path, directory, share_path) = create_populated_directory();
-    modify_file(&share_path, |bytes| bytes[512 + 80] ^= 0x20);
+    modify_file(&share_path, |bytes| bytes[4096 + 80] ^= 0x20);
     assert_eq!(unseal_all_values(&path), [b"First share"]);
     let (mut store, report) = open_store(&directory);
     assert_eq!(report, OpenReport { damaged_record_count: 1, ..OpenReport::default() });
@@ -201,7 +201,7 @@ fn replaced_deleted_and_damaged_values_are_unreadable_with_the_sealing_key() {
 fn file_without_an_intact_header_or_record_is_kept_until_the_recovery() {
     let (path, directory, share_path) = create_populated_directory();
     modify_file(&share_path, |bytes| {
-        [0, 512 + 80].into_iter().for_each(|offset| bytes[offset] ^= 0x20)
+        [0, 4096 + 80].into_iter().for_each(|offset| bytes[offset] ^= 0x20)
     });
     let mut store = open_store(&directory).0;
     store.write_batch(&[create_put(0, b"new")]).unwrap();
@@ -306,7 +306,7 @@ fn restored_backup_does_not_repeat_a_keystream() {
     let [first_ciphertext, second_ciphertext] = [(); 2].map(|()| {
         fs::write(&share_path, &backup).unwrap();
         open_store(&directory).0.write_batch(&[create_put(1, &[0; 32])]).unwrap();
-        fs::read(&share_path).unwrap()[1024 + 80..][..32].to_vec()
+        fs::read(&share_path).unwrap()[8192 + 80..][..32].to_vec()
     });
     assert_ne!(first_ciphertext, second_ciphertext);
 }

@@ -3,8 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-/// The allocation unit in bytes: one disk sector, so that no two records share a sector.
+/// The alignment of a record in bytes.
 pub(crate) const BLOCK_SIZE: usize = 512;
+/// A page of 4 KiB is the unit in which the kernel writes, and the physical sector of most devices.
+pub(super) const PAGE_BLOCK_COUNT: u32 = 8;
 
 /// A range of consecutive blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,6 +18,20 @@ pub(crate) struct Extent {
 impl Extent {
     pub(crate) fn get_end_block(self) -> u32 {
         self.first_block + self.block_count
+    }
+
+    /// Returns the pages that this extent overlaps.
+    pub(super) fn align_outward(self) -> Self {
+        let first_block = self.first_block - self.first_block % PAGE_BLOCK_COUNT;
+        let end_block = self.get_end_block().next_multiple_of(PAGE_BLOCK_COUNT);
+        Self { first_block, block_count: end_block - first_block }
+    }
+
+    /// Returns the pages that this extent contains, which may be none.
+    fn align_inward(self) -> Self {
+        let first_block = self.first_block.next_multiple_of(PAGE_BLOCK_COUNT);
+        let end_block = self.get_end_block() - self.get_end_block() % PAGE_BLOCK_COUNT;
+        Self { first_block, block_count: end_block.saturating_sub(first_block) }
     }
 
     pub(crate) fn get_blocks(self) -> Range<u32> {
@@ -42,27 +58,30 @@ pub(super) fn append_extent(extents: &mut Vec<Extent>, extent: Extent) {
     }
 }
 
-/// A best-fit allocator that merges adjacent free extents.
+/// A best-fit allocator that merges adjacent free extents, and allocates only in wholly free pages.
 #[derive(Default)]
 pub(super) struct FreeSpace {
     /// Maps the first block to the block count.
     by_position: BTreeMap<u32, u32>,
-    /// Holds (block count, first block).
+    /// Holds (block count of the whole pages, first block).
     by_size: BTreeSet<(u32, u32)>,
 }
 
 impl FreeSpace {
-    /// Allocates `block_count` blocks from the smallest free extent that has them.
+    /// Allocates `block_count` blocks from the start of a page, in the smallest extent that fits.
     pub(super) fn allocate_extent(&mut self, block_count: u32) -> Option<Extent> {
-        let &(free_count, first_block) = self.by_size.range((block_count, 0)..).next()?;
-        self.remove_extent(first_block);
-        if free_count > block_count {
-            self.insert_extent(first_block + block_count, free_count - block_count);
+        let &(_, free_start) = self.by_size.range((block_count, 0)..).next()?;
+        let free_end = free_start + self.remove_extent(free_start);
+        let first_block = free_start.next_multiple_of(PAGE_BLOCK_COUNT);
+        for (start, end) in [(free_start, first_block), (first_block + block_count, free_end)] {
+            if start < end {
+                self.insert_extent(start, end - start);
+            }
         }
         Some(Extent { first_block, block_count })
     }
 
-    /// Returns the block count of the largest free extent.
+    /// Returns the largest `block_count` that can be allocated.
     pub(super) fn get_largest_block_count(&self) -> u32 {
         self.by_size.last().map_or(0, |(block_count, _)| *block_count)
     }
@@ -87,13 +106,15 @@ impl FreeSpace {
 
     fn insert_extent(&mut self, first_block: u32, block_count: u32) {
         self.by_position.insert(first_block, block_count);
-        self.by_size.insert((block_count, first_block));
+        let pages = Extent { first_block, block_count }.align_inward();
+        self.by_size.insert((pages.block_count, first_block));
     }
 
     /// Removes the free extent that starts at `first_block`, and returns its block count or 0.
     fn remove_extent(&mut self, first_block: u32) -> u32 {
         let block_count = self.by_position.remove(&first_block).unwrap_or(0);
-        self.by_size.remove(&(block_count, first_block));
+        let pages = Extent { first_block, block_count }.align_inward();
+        self.by_size.remove(&(pages.block_count, first_block));
         block_count
     }
 }

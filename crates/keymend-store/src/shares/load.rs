@@ -56,7 +56,7 @@ impl SlotFile {
                 obsolete_extents.extend(self.index.remove(&key).map(|entry| entry.extent));
             }
         }
-        obsolete_extents.into_iter().for_each(|extent| self.discard_extent(extent));
+        self.obsolete_extents = obsolete_extents;
         damaged_extents.into_iter().for_each(|extent| self.quarantine_extent(extent));
         Ok(damage_counter.record_count)
     }
@@ -85,6 +85,7 @@ impl SlotFile {
             self.index.extract_if(.., |_, entry| !loaded_extents.contains(&entry.extent));
         let unloaded_extents: Vec<_> = unloaded.map(|(_, entry)| entry.extent).collect();
         unloaded_extents.into_iter().for_each(|extent| self.quarantine_extent(extent));
+        self.current_extents = loaded_extents;
         Ok(())
     }
 

@@ -4,6 +4,7 @@ pub(crate) mod extent;
 mod load;
 mod quarantine;
 mod record;
+mod relocation;
 pub(crate) mod scanner;
 mod scrub;
 pub(crate) mod set_aside;

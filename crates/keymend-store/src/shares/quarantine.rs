@@ -57,7 +57,7 @@ impl SlotFile {
             }
         }
         self.quarantine = kept_extents;
-        released_extents.into_iter().for_each(|extent| self.discard_extent(extent));
+        self.obsolete_extents.extend(released_extents);
         Ok(report)
     }
 

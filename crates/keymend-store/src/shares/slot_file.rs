@@ -1,9 +1,11 @@
 //! The write path of the share file: allocate, write, sync once, then overwrite the old records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::{io, mem};
 
-use super::extent::{BLOCK_SIZE, Extent, FreeSpace, append_extent, get_block_offset};
+use super::extent::{
+    BLOCK_SIZE, Extent, FreeSpace, PAGE_BLOCK_COUNT, append_extent, get_block_offset,
+};
 use super::record::RecordHeader;
 use super::scanner::FIRST_RECORD_BLOCK;
 use super::{RecordKey, WriteOperation};
@@ -28,6 +30,10 @@ pub(super) struct SlotFile {
     pub(super) cipher: Cipher,
     /// The current record of each key. A B-tree never stalls a batch to rehash.
     pub(super) index: BTreeMap<RecordKey, IndexEntry>,
+    /// The extents in `index`.
+    pub(super) current_extents: BTreeSet<Extent>,
+    /// Extents that the next batch frees, after it has moved the records that share their pages.
+    pub(super) obsolete_extents: Vec<Extent>,
     pub(super) free_space: FreeSpace,
     pub(super) block_count: u32,
     pub(super) next_sequence: u64,
@@ -52,6 +58,8 @@ impl SlotFile {
             file,
             cipher,
             index: BTreeMap::new(),
+            current_extents: BTreeSet::new(),
+            obsolete_extents: Vec::new(),
             free_space: FreeSpace::default(),
             block_count: FIRST_RECORD_BLOCK,
             next_sequence: 0,
@@ -83,18 +91,23 @@ impl SlotFile {
     }
 
     pub(super) fn sync_erasures(&mut self) -> io::Result<()> {
-        while !self.pending_erasures.is_empty() || self.has_obsolete_tombstones() {
+        while !self.pending_erasures.is_empty()
+            || !self.obsolete_extents.is_empty()
+            || self.has_obsolete_tombstones()
+        {
             self.write_batch(&[])?;
         }
         Ok(())
     }
 
     fn has_obsolete_tombstones(&self) -> bool {
-        self.quarantine.is_empty() && !self.tombstones.is_empty()
+        self.quarantine.is_empty()
+            && self.obsolete_extents.is_empty()
+            && !self.tombstones.is_empty()
     }
 
     /// Frees `extent` and schedules its erasure.
-    pub(super) fn discard_extent(&mut self, extent: Extent) {
+    fn discard_extent(&mut self, extent: Extent) {
         self.free_space.release_extent(extent);
         self.schedule_erasure(extent);
     }
@@ -117,7 +130,9 @@ impl SlotFile {
         if !values.is_empty() {
             self.skip_unknown_sequences()?;
         }
-        let mut records = Vec::with_capacity(values.len());
+        let neighbors = self.read_neighbors(values.keys().map(|key| **key))?;
+        let mut records: Vec<_> =
+            neighbors.iter().map(|(header, value)| (*header, value.as_slice())).collect();
         for (key, value) in values {
             records.push((
                 RecordHeader::new(*key, self.next_sequence, value),
@@ -127,22 +142,27 @@ impl SlotFile {
         }
         // Values of one length are usually in the same protocol round. They are replaced together,
         // so storing them adjacently makes their erasure contiguous (journal/share-store.md).
-        records.sort_by_key(|(_, value)| value.len());
+        records.sort_by_key(|(header, value)| (header.is_tombstone(), value.len()));
 
         let mut buffer = Vec::new();
-        let mut remaining_records = records.as_slice();
-        while !remaining_records.is_empty() {
-            let block_counts = remaining_records.iter().map(|(header, _)| header.count_blocks());
-            let (run, record_count) = self.allocate_run(block_counts)?;
-            buffer.clear();
-            for (header, value) in &remaining_records[..record_count] {
-                let first_block = run.first_block + (buffer.len() / BLOCK_SIZE) as u32;
-                new_records
-                    .push((*header, Extent { first_block, block_count: header.count_blocks() }));
-                header.append_record(&self.cipher, value, &mut buffer);
+        // Tombstones are erased without a relocation, so they have pages of their own.
+        for mut remaining_records in
+            records.chunk_by(|a, b| a.0.is_tombstone() == b.0.is_tombstone())
+        {
+            while !remaining_records.is_empty() {
+                let block_counts =
+                    remaining_records.iter().map(|(header, _)| header.count_blocks());
+                let extents = self.allocate_run(block_counts)?;
+                let run_start = extents[0].first_block;
+                buffer.clear();
+                for ((header, value), extent) in remaining_records.iter().zip(&extents) {
+                    new_records.push((*header, *extent));
+                    buffer.resize((extent.first_block - run_start) as usize * BLOCK_SIZE, 0);
+                    header.append_record(&self.cipher, value, &mut buffer);
+                }
+                self.file.write_bytes(get_block_offset(run_start), &buffer)?;
+                remaining_records = &remaining_records[extents.len()..];
             }
-            self.file.write_bytes(get_block_offset(run.first_block), &buffer)?;
-            remaining_records = &remaining_records[record_count..];
         }
         Ok(())
     }
@@ -155,41 +175,57 @@ impl SlotFile {
                 .into_keys()
                 .for_each(|extent| self.discard_extent(extent));
         }
+        for extent in mem::take(&mut self.obsolete_extents) {
+            self.discard_extent(extent);
+        }
         for (header, extent) in new_records {
             let previous_entry = if header.is_tombstone() {
                 self.tombstones.insert(extent, header.key);
                 self.index.remove(&header.key)
             } else {
+                self.current_extents.insert(extent);
                 self.index.insert(header.key, IndexEntry { extent, sequence: header.sequence })
             };
             if let Some(previous_entry) = previous_entry {
+                self.current_extents.remove(&previous_entry.extent);
                 self.discard_extent(previous_entry.extent);
             }
         }
     }
 
-    /// Allocates one extent for the longest prefix of `block_counts` that fits, and returns it with
-    /// the length of that prefix. Each extent costs one disk request.
+    /// Allocates nearly adjacent extents for the longest prefix of `block_counts` that fits into
+    /// one run of free pages. Each run costs one disk request.
     fn allocate_run(
         &mut self,
         block_counts: impl Iterator<Item = u32> + Clone,
-    ) -> io::Result<(Extent, usize)> {
+    ) -> io::Result<Vec<Extent>> {
+        let place_record = |end_block: &mut u32, block_count| {
+            // A record that crossed into the next page would tie the relocation of both together.
+            let fits_page = *end_block % PAGE_BLOCK_COUNT + block_count <= PAGE_BLOCK_COUNT;
+            let first_block =
+                if fits_page { *end_block } else { end_block.next_multiple_of(PAGE_BLOCK_COUNT) };
+            *end_block = first_block + block_count;
+            Some(Extent { first_block, block_count })
+        };
         loop {
             let largest_count = self.free_space.get_largest_block_count();
-            let mut remaining_counts = block_counts.clone().peekable();
-            let (mut run_length, mut record_count) = (0, 0);
-            while let Some(count) =
-                remaining_counts.next_if(|count| run_length + count <= largest_count)
-            {
-                run_length += count;
-                record_count += 1;
+            let mut extents: Vec<_> = (block_counts.clone().scan(0, place_record))
+                .take_while(|extent| extent.get_end_block() <= largest_count)
+                .collect();
+            let Some(run_length) = extents.last().map(|extent| extent.get_end_block()) else {
+                self.grow_file()?;
+                continue;
+            };
+            let run = self.free_space.allocate_extent(run_length).expect("the largest extent fits");
+            extents.iter_mut().for_each(|extent| extent.first_block += run.first_block);
+            for pair in extents.windows(2) {
+                let first_block = pair[0].get_end_block();
+                let block_count = pair[1].first_block - first_block;
+                if block_count > 0 {
+                    self.free_space.release_extent(Extent { first_block, block_count });
+                }
             }
-            if record_count > 0 {
-                let run =
-                    self.free_space.allocate_extent(run_length).expect("the largest extent fits");
-                return Ok((run, record_count));
-            }
-            self.grow_file()?;
+            return Ok(extents);
         }
     }
 
@@ -197,10 +233,13 @@ impl SlotFile {
     /// syncs to record in the file's metadata.
     pub(super) fn grow_file(&mut self) -> io::Result<()> {
         let growth = (self.block_count / 4).clamp(MIN_GROWTH_BLOCK_COUNT, MAX_GROWTH_BLOCK_COUNT);
-        let extent = Extent { first_block: self.block_count, block_count: growth };
-        self.write_zeros(extent)?;
-        self.block_count += growth;
-        self.free_space.release_extent(extent);
+        // The rest of a partial last page reads as zeros without a write.
+        let first_block = self.block_count.next_multiple_of(PAGE_BLOCK_COUNT);
+        let pages = Extent { first_block, block_count: growth }.align_outward();
+        self.write_zeros(pages)?;
+        let first_block = mem::replace(&mut self.block_count, pages.get_end_block());
+        self.free_space
+            .release_extent(Extent { first_block, block_count: self.block_count - first_block });
         Ok(())
     }
 

@@ -7,6 +7,7 @@ use rand::{RngExt, SeedableRng};
 use zeroize::Zeroizing;
 
 use super::extent::{BLOCK_SIZE, get_block_offset};
+use super::record::RecordHeader;
 use super::slot_file::SlotFile;
 use super::{DamageReport, RecordKey, WriteOperation};
 use crate::cipher::Cipher;
@@ -182,6 +183,81 @@ fn power_loss_at_every_operation_keeps_old_or_new_values() {
     });
 }
 
+/// R7: no write shares a physical sector with an acknowledged record.
+#[test]
+fn torn_physical_sector_damages_no_acknowledged_record() {
+    let mut rng = StdRng::seed_from_u64(5);
+    run_fault_positions(1 << 30, true, |file, acknowledged, failed_batches, context| {
+        for first_failure in 1..6 {
+            let file = file.simulate_torn_physical_sectors(&mut rng);
+            // A second power loss interrupts the erasures of the next start.
+            file.lock_state().failing_operations = first_failure..usize::MAX;
+            file.lock_state().is_failure_fatal = true;
+            let (mut store, values, _) = open_store(&file);
+            assert_atomic(&values, acknowledged, failed_batches, context);
+            store.release_quarantine().unwrap();
+            let _ = store.sync_erasures();
+            let file = file.simulate_torn_physical_sectors(&mut rng);
+            assert!(open_store(&file).1 == values, "{context}");
+        }
+        false
+    });
+}
+
+/// R7: release 0.1.0 packed records across the boundaries of physical sectors.
+#[test]
+fn torn_physical_sector_damages_no_record_of_a_densely_packed_file() {
+    let mut rng = StdRng::seed_from_u64(6);
+    let values: Values = (0..20).map(|index| ([index; 40], vec![index; 900])).collect();
+    let mut bytes = vec![0; BLOCK_SIZE];
+    for (sequence, (key, value)) in (0..).zip(&values) {
+        let header = RecordHeader::new(*key, sequence, Some(value));
+        header.append_record(&Cipher::new(Zeroizing::new([9; 32])), value, &mut bytes);
+    }
+    let batch = vec![([7; 40], Some(vec![1; 900])), ([15; 40], None)];
+    for first_failure in (1..12).cycle().take(110) {
+        let file = FaultyFile::from_bytes(bytes.clone());
+        let (mut store, mut acknowledged, _) = open_store(&file);
+        assert!(acknowledged == values);
+        file.lock_state().failing_operations = first_failure..usize::MAX;
+        file.lock_state().is_failure_fatal = true;
+        if write_batch(&mut store, &batch).is_ok() {
+            apply_batch(&mut acknowledged, &batch);
+        }
+        if store.sync_erasures().is_ok() {
+            assert_erased(&file, &store);
+        }
+        let actual = open_store(&file.simulate_torn_physical_sectors(&mut rng)).1;
+        let context = format!("first_failure {first_failure}");
+        assert_atomic(&actual, &acknowledged, std::slice::from_ref(&batch), &context);
+    }
+}
+
+/// A rebuild writes each record once, into zeros that the growth of the file has written.
+#[test]
+fn rebuild_and_refresh_need_little_more_space_and_writes_than_their_records() {
+    const RECORD_COUNT: usize = 6250;
+    const RECORD_SIZE: usize = 1024;
+    let file = FaultyFile::default();
+    let mut store = open_store(&file).0;
+    let mut rng = StdRng::seed_from_u64(7);
+    let mut records: Batch =
+        (0..RECORD_COUNT).map(|_| (rng.random(), Some(vec![1; 900]))).collect();
+    let mut write_records = |records: &Batch| {
+        records.chunks(25).for_each(|batch| write_batch(&mut store, &batch.to_vec()).unwrap());
+        let written_byte_count = std::mem::take(&mut file.lock_state().written_byte_count);
+        [file.get_length().unwrap() as usize, written_byte_count]
+            .map(|byte_count| byte_count as f64 / (RECORD_COUNT * RECORD_SIZE) as f64)
+    };
+    let [size, writes] = write_records(&records);
+    println!("rebuild: size {size:.2}, writes {writes:.2}");
+    assert!(size < 1.35 && writes < 2.35, "rebuild: size {size}, writes {writes}");
+    records.sort();
+    let [size, writes] = write_records(&records);
+    println!("refresh: size {size:.2}, writes {writes:.2}");
+    assert!(size < 1.35 && writes < 8.5, "refresh: size {size}, writes {writes}");
+}
+
 #[test]
 fn power_loss_during_or_after_recovery_from_a_kill_keeps_loaded_values() {
     let mut rng = StdRng::seed_from_u64(2);
@@ -239,7 +315,7 @@ fn open_ignores_a_cached_record_that_a_failed_sync_discarded() {
 #[test]
 fn corruption_at_every_offset_loses_only_its_record() {
     let (file, store, values) = create_populated_store();
-    let bytes = file.lock_state().durable_bytes[..9 * BLOCK_SIZE].to_vec();
+    let bytes = file.lock_state().durable_bytes[..16 * BLOCK_SIZE].to_vec();
     for offset in BLOCK_SIZE..bytes.len() {
         let block = (offset / BLOCK_SIZE) as u32;
         let mut expected = values.clone();
@@ -276,7 +352,7 @@ fn corruption_at_every_offset_loses_only_its_record() {
 #[test]
 fn truncation_at_every_length_keeps_the_complete_records() {
     let (file, store, values) = create_populated_store();
-    for length in 0..9 * BLOCK_SIZE {
+    for length in 0..16 * BLOCK_SIZE {
         let bytes = file.lock_state().durable_bytes[..length].to_vec();
         let actual = open_store(&FaultyFile::from_bytes(bytes)).1;
         for (key, entry) in &store.index {
@@ -366,7 +442,7 @@ fn replaced_record_is_erased_when_it_becomes_readable_again() {
 /// V5: the scrub repeats an erasure that the device lost.
 #[test]
 fn scrub_detects_lost_writes() {
-    let (file, mut store, _) = create_populated_store();
+    let (file, mut store, values) = create_populated_store();
     let old_bytes = file.lock_state().durable_bytes.clone();
     let batch = vec![([0; 40], Some(vec![5; 416]))];
     // The second write reuses the original extent, which then holds an authentic but old record.
@@ -377,7 +453,10 @@ fn scrub_detects_lost_writes() {
     store.sync_erasures().unwrap();
     file.lock_state().durable_bytes = old_bytes;
 
-    assert_eq!(scrub_file(&mut store, 4096), [[0; 40]]);
+    // The lost writes include the relocations of keys 1 and 3.
+    let damaged_keys = scrub_file(&mut store, 4096);
+    assert_eq!(damaged_keys, [[0; 40], [1; 40], [3; 40]]);
+    let batch = damaged_keys.iter().map(|key| (*key, Some(values[key].clone()))).collect();
     write_batch(&mut store, &batch).unwrap();
     store.sync_erasures().unwrap();
     assert_erased(&file, &store);
