@@ -2,7 +2,7 @@
 
 use std::fs::{self, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use keymend_crypto::identity::SigningKey;
@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use utoipa::ToSchema;
 use zeroize::Zeroizing;
+
+use crate::locked_file::LockedFile;
 
 /// The start of every private key file that keymend writes.
 pub const KEY_FILE_HEADER: &str = "# keymend private key";
@@ -46,33 +48,45 @@ impl ClusterFile {
     /// Reads the file at `path`. [`Self::to_state`] verifies it.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, FileError> {
         let path = path.as_ref();
+        Self::load_unlocked(path).or_else(|_| {
+            // A writer that cannot replace the file may be overwriting it.
+            let _lock = fs::File::open(path).and_then(|file| file.lock_shared().map(|()| file));
+            Self::load_unlocked(path)
+        })
+    }
+
+    fn load_unlocked(path: &Path) -> Result<Self, FileError> {
         serde_json::from_str(strip_byte_order_mark(&read_text(path)?))
             .map_err(|source| FileError::MalformedCluster { path: path.into(), source })
     }
 
+    fn verify_loaded(&self, path: &Path) -> Result<ClusterState, FileError> {
+        self.to_state().map_err(|source| FileError::InvalidCluster { path: path.into(), source })
+    }
+
+    fn encode_text(&self) -> String {
+        serde_json::to_string_pretty(self).expect("the file has only string keys") + "\n"
+    }
+
     /// Reads and verifies the file at `path`.
     pub fn load_state(path: impl AsRef<Path>) -> Result<ClusterState, FileError> {
-        let path = path.as_ref();
-        Self::load(path)?
-            .to_state()
-            .map_err(|source| FileError::InvalidCluster { path: path.into(), source })
+        Self::load(&path)?.verify_loaded(path.as_ref())
     }
 
     /// Replaces the file at `path` atomically and durably.
     pub fn save(&self, path: impl AsRef<Path>) -> Result<(), FileError> {
-        let text = serde_json::to_string_pretty(self).expect("the file has only string keys");
-        write_file(path.as_ref(), &[text.as_bytes(), b"\n"], WriteMode::ReplacePublic)
+        write_file(path.as_ref(), &[self.encode_text().as_bytes()], WriteMode::ReplacePublic)
     }
 
     /// Adds the changes of `state` to the file at `path`, and keeps those of concurrent writers (T6).
     pub fn merge_into(path: impl AsRef<Path>, state: &ClusterState) -> Result<(), FileError> {
         let describe_error = |source| FileError::Write { path: path.as_ref().into(), source };
         let path = fs::canonicalize(&path).map_err(describe_error)?;
-        let _lock = lock_replaceable_file(&path).map_err(describe_error)?;
-        let mut stored = Self::load_state(&path)?;
+        let file = LockedFile::open(&path).map_err(describe_error)?;
+        let mut stored = Self::load_unlocked(&path)?.verify_loaded(&path)?;
         let mut outcome = stored.merge_changes(&Self::from_state(state).changes);
         if !outcome.accepted.is_empty() {
-            Self::from_state(&stored).save(&path)?;
+            file.write_json(&Self::from_state(&stored).encode_text())?;
         }
         let refusal = outcome.refused.pop();
         refusal.map_or(Ok(()), |(_, source)| Err(FileError::ConflictingCluster { path, source }))
@@ -101,17 +115,6 @@ pub fn write_key_file(path: impl AsRef<Path>, key: &SigningKey) -> Result<(), Fi
     let seed = Zeroizing::new(const_hex::encode(key.expose_seed()));
     let parts = [comment.as_bytes(), seed.as_bytes(), b"\n"];
     write_file(path.as_ref(), &parts, WriteMode::CreatePrivate)
-}
-
-/// Locks the file that is at `path` now, although the previous holder may have replaced it.
-fn lock_replaceable_file(path: &Path) -> io::Result<fs::File> {
-    loop {
-        let file = fs::File::open(path)?;
-        file.lock()?;
-        if file.metadata()?.ino() == fs::metadata(path)?.ino() {
-            return Ok(file);
-        }
-    }
 }
 
 fn read_text(path: &Path) -> Result<String, FileError> {

@@ -4,13 +4,16 @@
 //! [`keymend_protocol::api`]. `docs/api.md` specifies the routes and the request signature.
 
 mod decode;
+mod dial;
 mod file;
+mod locked_file;
 mod query;
 mod request;
 mod response;
 mod text;
 
 pub use decode::{decode_json, decode_query};
+pub use dial::{LookupError, Resolver, connect_first};
 pub use file::{
     ClusterFile, FileError, KEY_FILE_HEADER, WriteMode, read_key_file, write_file, write_key_file,
 };

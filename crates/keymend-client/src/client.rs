@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use keymend_api::{ClusterFile, FileError, read_key_file, validate_sign_arguments};
+use keymend_api::{ClusterFile, FileError, Resolver, read_key_file, validate_sign_arguments};
 use keymend_crypto::identity::{PreparedPublicKey, PublicKey, SigningKey};
 use keymend_protocol::api::{
     ErrorCode, Item, MAX_EXPIRY_MS, Operation, Request, Response, SignArguments, SignatureOutput,
@@ -86,10 +86,19 @@ impl Client {
         signing_key: Option<SigningKey>,
         options: ClientOptions,
     ) -> Self {
+        Self::with_resolver(state, signing_key, options, Resolver::default())
+    }
+
+    pub(crate) fn with_resolver(
+        state: ClusterState,
+        signing_key: Option<SigningKey>,
+        options: ClientOptions,
+        resolver: Resolver,
+    ) -> Self {
         let timeout = options.timeout.min(MAX_TIMEOUT);
         let shared = Shared {
             cluster_id: state.get_cluster_id(),
-            cluster: Cluster::new(state, &options),
+            cluster: Cluster::new(state, &options, resolver),
             options,
             pacing: Mutex::new(Pacing::new(Instant::now())),
             incarnation_keys: Mutex::default(),

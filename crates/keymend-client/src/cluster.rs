@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use http::header::{ETAG, IF_NONE_MATCH};
 use http::{HeaderValue, StatusCode};
-use keymend_api::{ClusterFile, format_entity_tag};
+use keymend_api::{ClusterFile, Resolver, format_entity_tag};
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{ClusterState, MergeOutcome, SignedChange};
 use parking_lot::{Mutex, RwLock};
@@ -26,6 +26,7 @@ const SYNC_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The cluster state and the endpoints, shared by all clones of a client.
 pub(crate) struct Cluster {
+    pub(crate) resolver: Resolver,
     view: RwLock<Arc<View>>,
     /// Serializes merges, so that readers of `view` never wait for signature checks.
     merge_lock: Mutex<()>,
@@ -63,9 +64,14 @@ impl View {
 
 impl Cluster {
     /// Starts a task that merges a connected node's state every `sync_interval` and after errors.
-    pub(crate) fn new(state: ClusterState, options: &ClientOptions) -> Arc<Self> {
+    pub(crate) fn new(
+        state: ClusterState,
+        options: &ClientOptions,
+        resolver: Resolver,
+    ) -> Arc<Self> {
         let file = options.cluster_file.clone().map(|path| StateFile::new(path, &state));
         let cluster = Arc::new_cyclic(|cluster| Self {
+            resolver,
             view: RwLock::new(View::new(state, cluster, None)),
             merge_lock: Mutex::default(),
             merged_tags: Mutex::default(),

@@ -1,13 +1,14 @@
 //! One HTTP/2 connection.
 
 use std::error::Error as StdError;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
 use h2::client::SendRequest;
 use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{HeaderName, HeaderValue, Method, Uri};
-use keymend_api::INCARNATION_SERVER_NAME;
+use keymend_api::{INCARNATION_SERVER_NAME, Resolver, connect_first};
 use keymend_crypto::identity::PublicKey;
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
@@ -55,14 +56,19 @@ impl HttpRequest {
 
 impl Connection {
     /// Connects to `address`, a `host:port`.
-    pub(crate) async fn open(address: &str) -> Result<Self> {
-        Self::run_handshakes(address).await.map_err(|error| describe_failure(address, &error))
+    pub(crate) async fn open(resolver: &Resolver, address: &str) -> Result<Self> {
+        Self::run_handshakes(resolver, address)
+            .await
+            .map_err(|error| describe_failure(address, &error))
     }
 
-    async fn run_handshakes(address: &str) -> Result<Self, BoxError> {
-        let started = Instant::now();
-        let socket = TcpStream::connect(address).await?;
-        let round_trip = started.elapsed();
+    async fn run_handshakes(resolver: &Resolver, address: &str) -> Result<Self, BoxError> {
+        let connect = async |socket_address: SocketAddr| {
+            let started = Instant::now();
+            Ok((TcpStream::connect(socket_address).await?, started.elapsed()))
+        };
+        let (socket, round_trip) =
+            connect_first(resolver.resolve_address(address).await?, connect).await?;
         socket.set_nodelay(true)?;
         let stream = CONNECTOR.connect(INCARNATION_SERVER_NAME.try_into()?, socket).await?;
         let public_key = (stream.get_ref().1.peer_certificates())

@@ -213,6 +213,17 @@ impl Endpoint {
         }
     }
 
+    /// Returns why the node has not answered in time.
+    pub(crate) fn describe_silence(&self) -> Error {
+        let describe_lookup = |cluster: Arc<Cluster>| {
+            let address = cluster.get_state().get_nodes().get(&self.node_id)?.api_address.clone();
+            let reason = "the DNS lookup has not finished".into();
+            (cluster.resolver.is_awaiting_lookup(&address))
+                .then_some(Error::Connection { address, reason })
+        };
+        self.cluster.upgrade().and_then(describe_lookup).unwrap_or(Error::Unreachable(self.node_id))
+    }
+
     pub(crate) fn is_connected(&self) -> bool {
         let health = self.health.lock();
         health.get_open_connection().is_some()
@@ -286,7 +297,7 @@ impl Endpoint {
         let cluster = self.cluster.upgrade().ok_or(Error::UnknownNode(node_id))?;
         let node = cluster.get_state().get_nodes().get(&node_id).cloned();
         let address = node.ok_or(Error::UnknownNode(node_id))?.api_address;
-        let connection = Arc::new(Connection::open(&address).await?);
+        let connection = Arc::new(Connection::open(&cluster.resolver, &address).await?);
         if !self.is_approved(&connection, &cluster.get_state()) {
             // The cluster state authenticates itself, so even this server may supply it.
             cluster.request_sync();
@@ -335,7 +346,7 @@ impl Endpoint {
                     Some(result) = attempts.next() => match result {
                         Ok(Ok(())) => return,
                         Ok(Err(error)) => error,
-                        Err(_) => Error::Unreachable(self.node_id),
+                        Err(_) => self.describe_silence(),
                     },
                     () = &mut interval => break,
                 };

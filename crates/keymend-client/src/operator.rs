@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use futures_util::{FutureExt, StreamExt, stream};
 use http::header::DATE;
 use keymend_api::ClusterFile;
@@ -46,6 +47,17 @@ impl Client {
             })
         };
         self.call_every_node(connect).await.failed.into_iter().map(|(node_id, _)| node_id).collect()
+    }
+
+    /// Waits, at most for the timeout, until the first lookup of each node's host name has ended.
+    ///
+    /// Afterwards, a slow name server no longer makes calls with a short timeout fail.
+    pub async fn resolve_addresses(&self) {
+        let (state, resolver) = (self.get_cluster_state(), &self.shared.cluster.resolver);
+        let nodes = state.get_nodes().values().filter(|node| !node.removed);
+        let lookups: Vec<_> =
+            nodes.map(|node| resolver.resolve_address(&node.api_address)).collect();
+        let _ = tokio::time::timeout(self.timeout, join_all(lookups)).await;
     }
 
     /// Returns the client's current cluster state.
@@ -162,7 +174,7 @@ impl Client {
     /// node printed (T1).
     pub async fn probe_address(&self, address: &str) -> Result<(PublicKey, NodeStatus)> {
         self.apply_timeout(async {
-            let connection = Connection::open(address).await?;
+            let connection = Connection::open(&self.shared.cluster.resolver, address).await?;
             let response = connection.send_request(HttpRequest::from_path("/v1/status")).await?;
             Ok((connection.public_key, decode_response(&response)?))
         })
@@ -231,7 +243,9 @@ impl Client {
     }
 
     async fn call_node(&self, node_id: NodeId, request: HttpRequest) -> Result<HttpResponse> {
-        self.apply_timeout(self.shared.cluster.get_endpoint(node_id)?.send_direct(request)).await
+        let endpoint = self.shared.cluster.get_endpoint(node_id)?;
+        let result = tokio::time::timeout(self.timeout, endpoint.send_direct(request)).await;
+        result.unwrap_or_else(|_| Err(self.describe_timeout(Some(endpoint.describe_silence()))))
     }
 
     async fn apply_timeout<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {

@@ -46,6 +46,7 @@ impl Survey {
     }
 
     async fn query_nodes(client: &Client) -> Self {
+        client.resolve_addresses().await;
         let client = client.with_timeout(STATUS_TIMEOUT);
         let node_ids: Vec<_> =
             get_live_nodes(&client.get_cluster_state()).map(|node| node.node_id).collect();

@@ -2,6 +2,7 @@
 
 mod cluster_state;
 mod creation;
+mod dialing;
 mod fixture;
 mod key_status;
 mod listing;

@@ -1,0 +1,89 @@
+//! A JSON file that several processes update, also on NFS and as a single-file bind mount.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+
+use crate::{FileError, WriteMode, write_file};
+
+/// Holds the exclusive lock until it is dropped.
+pub(crate) struct LockedFile<'a> {
+    path: &'a Path,
+    file: File,
+}
+
+impl<'a> LockedFile<'a> {
+    /// Locks the file that is at `path` now, although the previous holder may have replaced it.
+    pub(crate) fn open(path: &'a Path) -> io::Result<Self> {
+        loop {
+            // NFS grants an exclusive lock only to a writer. Elsewhere, a reader can replace the file.
+            let writer = OpenOptions::new().read(true).write(true).open(path);
+            let file = writer.or_else(|_| File::open(path))?;
+            file.lock()?;
+            if file.metadata()?.ino() == fs::metadata(path)?.ino() {
+                return Ok(Self { path, file });
+            }
+        }
+    }
+
+    /// Stores `text` durably. That is atomic unless the file cannot be replaced.
+    pub(crate) fn write_json(&self, text: &str) -> Result<(), FileError> {
+        let replaced = write_file(self.path, &[text.as_bytes()], WriteMode::ReplacePublic);
+        replaced.or_else(|error| self.overwrite_after(error, text))
+    }
+
+    /// Writes in place if `error` shows a mount point, or that the directory is read-only.
+    fn overwrite_after(&self, error: FileError, text: &str) -> Result<(), FileError> {
+        let FileError::Write { source, .. } = &error else { return Err(error) };
+        let is_irreplaceable = matches!(
+            source.kind(),
+            ErrorKind::ResourceBusy | ErrorKind::ReadOnlyFilesystem | ErrorKind::PermissionDenied
+        );
+        if is_irreplaceable && self.overwrite_text(text).is_ok() { Ok(()) } else { Err(error) }
+    }
+
+    /// JSON ignores trailing spaces, so the old content stays valid if the volume is full.
+    fn overwrite_text(&self, text: &str) -> io::Result<()> {
+        let old_length = self.file.metadata()?.len() as usize;
+        let length = old_length.max(text.len());
+        for (offset, part) in [(old_length, ""), (0, text)] {
+            let mut bytes = part.as_bytes().to_vec();
+            bytes.resize(length - offset, b' ');
+            self.file.write_all_at(&bytes, offset as u64)?;
+            self.file.sync_all()?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tempfile::NamedTempFile;
+
+    use super::*;
+
+    #[test]
+    fn locks_a_writable_descriptor_as_nfs_requires() {
+        let temporary_file = NamedTempFile::new().unwrap();
+        let locked = LockedFile::open(temporary_file.path()).unwrap();
+        locked.file.write_all_at(b"{}", 0).unwrap();
+        assert!(temporary_file.as_file().try_lock().is_err());
+    }
+
+    #[test]
+    fn overwrites_only_a_file_that_cannot_be_replaced() {
+        let temporary_file = NamedTempFile::new().unwrap();
+        let path = temporary_file.path();
+        let locked = LockedFile::open(path).unwrap();
+        for (kind, text, expected_text) in [
+            (ErrorKind::ResourceBusy, "[1, 2]", "[1, 2]"),
+            (ErrorKind::ReadOnlyFilesystem, "[3]", "[3]"),
+            (ErrorKind::StorageFull, "[4]", "[3]"),
+        ] {
+            let error = FileError::Write { path: path.into(), source: kind.into() };
+            assert_eq!(locked.overwrite_after(error, text).is_ok(), text == expected_text);
+            assert_eq!(fs::read_to_string(path).unwrap().trim_end(), expected_text);
+        }
+    }
+}
