@@ -6,7 +6,7 @@ import os
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from keymend._encoding import (
     Json,
@@ -37,7 +37,14 @@ class Incarnation(NamedTuple):
 
     node_id: int
     number: int
+    proposed_at_ms: int
     public_key: bytes
+
+    @classmethod
+    def from_json(cls, body: Json) -> "Incarnation":
+        """Decode a record. One of release 0.1.0 has no time, and so loses every tie (T7)."""
+        public_key = parse_hex("key", body["public_key"], 32)
+        return cls(body["node_id"], body["number"], body.get("proposed_at_ms", 0), public_key)
 
     def compute_digest(self) -> bytes:
         """Return the digest by which certificates refer to this incarnation."""
@@ -94,6 +101,32 @@ class _Change:
         return bool(approval_count >= operators["threshold"] >= 1)
 
 
+def _find_records(changes: Iterable[_Change], kind: str) -> list[Any]:
+    changes = (change for change in changes if change.kind == "records")
+    return [r[kind] for change in changes for r in change.content["records"] if kind in r]
+
+
+def _list_incarnations(changes: Iterable[_Change]) -> list[Incarnation]:
+    """Return the approvals in ascending order, so that the last one of each node wins."""
+    return sorted(map(Incarnation.from_json, _find_records(changes, "incarnation")))
+
+
+def _select_nodes(changes: list[_Change]) -> dict[int, NodeRecord]:
+    """T7: the addresses that came with an abandoned approval lose against all others."""
+    approval_times = {(i.node_id, i.number): i.proposed_at_ms for i in _list_incarnations(changes)}
+    ranked = []
+    for change in changes:
+        approvals = {item.node_id: item for item in _list_incarnations([change])}
+        for body in _find_records([change], "node"):
+            approval = approvals.get(body["node_id"])
+            is_abandoned = approval is not None and (
+                approval.proposed_at_ms < approval_times[approval.node_id, approval.number]
+            )
+            node = NodeRecord(*(body[field] for field in NodeRecord._fields))
+            ranked.append((body["node_id"], not is_abandoned, node))
+    return {node_id: node for node_id, _, node in sorted(ranked)}
+
+
 class ClusterState:
     """Verified changes, and the nodes and layouts that result from them.
 
@@ -101,7 +134,7 @@ class ClusterState:
         cluster_id: The digest of the genesis change.
         nodes: The nodes that are not removed, by node ID.
         incarnations: Every approved incarnation, fenced ones included, by digest.
-        current_incarnations: The current incarnation of each of `nodes`.
+        current_incarnations: The current incarnation of each of `nodes` that has one.
         layouts: Every layout, retired ones included.
         active_layouts: The layouts that can contain keys, newest first.
         path: The file that the state was read from. A client adds newer changes to it (T6).
@@ -118,7 +151,9 @@ class ClusterState:
             raise InvalidInputError(f"the genesis of cluster_id {self.cluster_id.hex()} is missing")
         self.path: Path | None = None
         self._operator_link = genesis
+        self._requires_new_quorum = False
         self._carried: set[bytes] = set()
+        self._omitted: dict[bytes, _Change] = {}
         self._changes = {genesis.digest: genesis}
         self._rebuild_records()
         self._merge_parsed(changes)
@@ -156,13 +191,12 @@ class ClusterState:
         # Rotations go first, because they decide which other changes are valid.
         while rotation := next((c for c in new if self._is_valid(c, "rotation")), None):
             self._operator_link = self._changes[rotation.digest] = rotation
+            self._requires_new_quorum |= rotation.content.get("requires_new_quorum", False)
             self._carried = {bytes.fromhex(digest) for digest in rotation.content["carried"]}
             # T6: retired operators authorize only the changes that the rotation carries forward.
-            self._changes = {
-                digest: change
-                for digest, change in self._changes.items()
-                if change.kind != "records" or self._is_valid(change, "records")
-            }
+            for digest, change in list(self._changes.items()):
+                if change.kind == "records" and not self._is_valid(change, "records"):
+                    self._omitted[digest] = self._changes.pop(digest)
         self._changes |= {c.digest: c for c in new if self._is_valid(c, "records")}
         self._rebuild_records()
 
@@ -174,33 +208,44 @@ class ClusterState:
             if kind == "rotation":
                 # T6: the chain never forks.
                 is_next = parse_hex("previous", content["previous"], 16) == link.digest
-                return is_next and change.is_approved_under(link)
+                # T6: only the history of release 0.1.0 lacks the approvals of the new quorum.
+                is_history = not (self._requires_new_quorum or content.get("requires_new_quorum"))
+                quorums = [link] if is_history else [link, change]
+                return is_next and all(map(change.is_approved_under, quorums))
             if change.digest in self._carried or change.is_approved_under(link):
                 # Like a node, refuse the whole change if one of its layouts is invalid.
                 return all(Layout(r["layout"]) for r in content["records"] if "layout" in r)
         return False
 
-    def _rebuild_records(self) -> None:
-        def find_records(kind: str) -> list[Json]:
-            changes = (change for change in self._changes.values() if change.kind == "records")
-            return [r[kind] for change in changes for r in change.content["records"] if kind in r]
+    def _list_unresolved_omissions(self) -> list[_Change]:
+        """T6: the changes that a rotation omitted here, and that nobody has adopted or lifted."""
+        changes = self._changes.values()
+        resolved = {parse_hex("adopt", digest, 16) for digest in _find_records(changes, "adopt")}
+        resolved |= {hash_parts("change", b.encode())[:16] for b in _find_records(changes, "lift")}
+        return [self._omitted[d] for d in self._omitted.keys() - self._changes.keys() - resolved]
 
-        # In ascending order, the winner of each subject is assigned last.
-        nodes = dict(
-            sorted(
-                (body["node_id"], NodeRecord(*(body[field] for field in NodeRecord._fields)))
-                for body in find_records("node")
-            )
-        )
-        incarnations = sorted(
-            Incarnation(body["node_id"], body["number"], parse_hex("key", body["public_key"], 32))
-            for body in find_records("incarnation")
-        )
-        self.nodes = {node_id: node for node_id, node in nodes.items() if not node.removed}
+    def _rebuild_records(self) -> None:
+        changes, omitted = list(self._changes.values()), self._list_unresolved_omissions()
+        # T6: an omitted change grants nothing, but its removals and fencings stay in force.
+        removed = {body["node_id"] for body in _find_records(omitted, "node") if body["removed"]}
+        fencings = {item.node_id: item for item in _list_incarnations(omitted)}
+
+        def is_fenced(item: Incarnation) -> bool:
+            fencing = fencings.get(item.node_id, item)
+            return fencing > item and fencing.public_key != item.public_key
+
+        self.nodes = {
+            node_id: node
+            for node_id, node in _select_nodes(changes).items()
+            if not node.removed and node_id not in removed
+        }
+        incarnations = _list_incarnations(changes)
         self.incarnations = {item.compute_digest(): item for item in incarnations}
-        self.current_incarnations = {i.node_id: i for i in incarnations if i.node_id in self.nodes}
-        self.layouts = {layout.layout_id: layout for layout in map(Layout, find_records("layout"))}
-        retired = set(map(LayoutId.from_json, find_records("retire_layout")))
+        newest = {item.node_id: item for item in incarnations if item.node_id in self.nodes}
+        self.current_incarnations = {n: item for n, item in newest.items() if not is_fenced(item)}
+        layouts = map(Layout, _find_records(changes, "layout"))
+        self.layouts = {layout.layout_id: layout for layout in layouts}
+        retired = set(map(LayoutId.from_json, _find_records(changes, "retire_layout")))
         self.active_layouts = [
             self.layouts[layout_id]
             for age, layout_id in enumerate(sorted(self.layouts, reverse=True))

@@ -1,4 +1,10 @@
-//! The merge of operator-signed changes (T1, T5, T6).
+//! The merge of operator-signed changes (T1, T5, T6, T7).
+
+mod conformance;
+mod history;
+mod order;
+mod rotation;
+mod ties;
 
 use keymend_crypto::identity::{PublicKey, SigningKey};
 use keymend_protocol::cluster::*;
@@ -74,6 +80,20 @@ fn create_client(sequence: u64, grants: &[(Option<&str>, Permission)]) -> Record
 
 fn create_key_status(sequence: u64, status: KeyStatus) -> Record {
     Record::KeyStatus(KeyStatusRecord { key_id: KeyId::MIN, sequence, status })
+}
+
+fn create_layout(number: u32) -> Record {
+    let members = (1..=5).map(|id| Member { node_id: NodeId(id), zone: (id % 3).to_string() });
+    Record::Layout(Layout { number, cells: vec![Cell { cell_id: 0, members: members.collect() }] })
+}
+
+/// Returns a rotation as release 0.1.0 builds it.
+fn propose_old_rotation(state: &ClusterState, seeds: [u8; 3]) -> Change {
+    let mut rotation = state.propose_rotation(create_operators(seeds));
+    if let Change::Rotation { requires_new_quorum, .. } = &mut rotation {
+        *requires_new_quorum = false;
+    }
+    rotation
 }
 
 fn merge_records(records: Vec<Record>) -> ClusterState {
