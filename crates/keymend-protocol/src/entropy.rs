@@ -26,6 +26,7 @@ pub(crate) enum Purpose {
     EcdsaSetup,
     EcdsaRound1,
     EcdsaRound2,
+    ProcessKey,
 }
 
 impl EntropySource {

@@ -86,7 +86,7 @@ define_byte_id!(
     IncarnationDigest, 16
 );
 define_byte_id!(
-    /// A random value that identifies one run of a node's process.
+    /// Identifies one run of a node's process: the hash of a key that only this process has.
     BootId, 16
 );
 define_byte_id!(

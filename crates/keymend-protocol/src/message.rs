@@ -1,6 +1,7 @@
 //! Messages between nodes.
 
 use std::convert::Infallible;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
@@ -14,8 +15,11 @@ use crate::route::RouteMessage;
 use crate::settle::SettleMessage;
 use crate::sign::SignMessage;
 
-/// The version of the encoding of [`Frame`]. The transport agrees on it for each link.
-pub const WIRE_FORMAT_VERSION: u8 = 2;
+/// The versions of the encoding of [`Frame`] that this release reads and writes.
+///
+/// Each link uses the highest that both ends support. A release that changes a message adds a
+/// version and keeps the previous one, so that nodes can be upgraded one at a time.
+pub const PEER_FORMATS: RangeInclusive<u8> = 2..=2;
 
 /// What one node sends to another.
 #[derive(Debug, Serialize, Deserialize)]
@@ -82,7 +86,7 @@ impl Frame {
     /// Returns the queue in which the frame travels.
     pub fn get_priority(&self) -> Priority {
         match &self.message {
-            Message::Link(_) => Priority::Signing,
+            Message::Link(message) => message.get_priority(),
             Message::Sign(message) => message.get_priority(),
             Message::Route(message) => message.get_priority(),
             Message::Reconcile(message) => message.get_priority(),

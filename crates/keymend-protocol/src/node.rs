@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use chacha20::ChaCha12Rng;
 use keymend_crypto::identity::SigningKey;
-use rand::RngExt;
 
 use crate::api::NodeState;
 use crate::authorize::Verifiers;
@@ -15,7 +14,7 @@ use crate::entropy::{EntropySource, Purpose};
 use crate::health::Health;
 use crate::key::KeyEntry;
 use crate::keyring::Keyring;
-use crate::link::{Gossip, Links};
+use crate::link::{Gossip, Links, ProcessKey};
 use crate::list::Listings;
 use crate::message::Message;
 use crate::reconcile::Reconciler;
@@ -51,6 +50,7 @@ pub struct NodeConfig {
 pub struct Node {
     pub(crate) id: NodeId,
     pub(crate) boot_id: BootId,
+    pub(crate) process_key: ProcessKey,
     pub(crate) identity: Arc<SigningKey>,
     /// This process's incarnation, while it is the approved, current one.
     pub(crate) incarnation: Option<IncarnationDigest>,
@@ -98,10 +98,13 @@ impl Node {
         entropy: EntropySource,
         time: Time,
     ) -> Self {
-        let mut rng = entropy.create_generator(Purpose::Scheduling);
+        let rng = entropy.create_generator(Purpose::Scheduling);
+        let key = SigningKey::generate(&mut entropy.create_generator(Purpose::ProcessKey));
+        let process_key = ProcessKey::new(key, time.unix_ms);
         let mut node = Self {
             id: config.node_id,
-            boot_id: BootId(rng.random()),
+            boot_id: process_key.compute_boot_id(),
+            process_key,
             identity: identity.into(),
             incarnation: None,
             state: NodeState::AwaitingApproval,
@@ -190,7 +193,7 @@ impl Node {
         }
     }
 
-    /// Called for each new authenticated link, also when it replaces one.
+    /// Called for each new authenticated link, unless it only renews a responsive one.
     pub(crate) fn handle_peer_connected(&mut self, peer: NodeId, boot_id: BootId) {
         self.handle_signer_connected(peer, boot_id);
         self.note_peer_boot(peer, boot_id);

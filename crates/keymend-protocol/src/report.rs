@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use crate::api::{
     ErrorCode, InspectFilter, InspectionPage, KeyCounts, KeyPresence, KeyReport, KeyState,
-    NodeStatus, PeerStatus, RecoveryStatus, RequestError, Requirement, VersionReport,
+    NodeState, NodeStatus, PeerStatus, RecoveryStatus, RequestError, Requirement, VersionReport,
 };
 use crate::encoding::hash_parts;
 use crate::key::{HeldVersion, Stage};
@@ -32,6 +32,7 @@ impl Node {
             is_ready: self.is_ready(),
             faults: self.list_faults(),
             clock_offset_ms: self.health.get_clock_offset_ms(),
+            startup: self.get_startup_status(),
             stored_state_digest: self.get_stored_digest(),
             keys: KeyCounts {
                 held: self.keys.count_held(),
@@ -52,7 +53,9 @@ impl Node {
 
     /// Returns whether `key_id` exists. This discloses nothing else, so it needs no permission.
     pub fn get_key_presence(&self, key_id: &KeyId) -> KeyPresence {
-        if self.keys.get_entry(key_id).is_some_and(|entry| entry.get_floor().is_some()) {
+        if self.state != NodeState::Serving {
+            KeyPresence::Unknown
+        } else if self.keys.get_entry(key_id).is_some_and(|entry| entry.get_floor().is_some()) {
             KeyPresence::Present
         } else if self.is_certainly_absent(key_id) {
             KeyPresence::Absent
@@ -104,6 +107,7 @@ impl Node {
                 .links
                 .get_round_trip(node_id)
                 .map(|round_trip| round_trip.as_micros() as u64),
+            peer_format: self.links.get_format(node_id),
             can_sign: is_responsive && self.can_sign_with(node_id),
         }
     }

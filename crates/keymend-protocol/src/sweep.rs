@@ -65,8 +65,11 @@ impl Node {
     }
 
     /// Returns whether the operators have destroyed `key_id`, and its waiting period has ended.
+    ///
+    /// T3: the state of a starting node may lack a cancellation.
     pub(crate) fn is_key_destroyed(&self, key_id: &KeyId) -> bool {
-        self.cluster.is_key_destroyed(key_id, self.time.unix_ms)
+        self.state == crate::api::NodeState::Serving
+            && self.cluster.is_key_destroyed(key_id, self.time.unix_ms)
     }
 
     /// Erases the shares of the keys that the operators have destroyed.

@@ -216,10 +216,11 @@ impl Driver {
     }
 
     fn open_link(&mut self, connection: Connection, dialed: Option<NodeId>) {
-        let (public_key, secret) = (connection.public_key, connection.secret.clone());
+        let (public_key, secret, format) =
+            (connection.public_key, connection.secret.clone(), connection.format);
         let link_id = self.links.add_link(connection);
         tracing::debug!(link_id = link_id.0, ?public_key, ?dialed, "link opened");
-        self.node.handle_link_opened(link_id, LinkInfo { public_key, secret, dialed });
+        self.node.handle_link_opened(link_id, LinkInfo { public_key, secret, dialed, format });
     }
 
     fn receive_frames(&mut self, link_id: LinkId) {

@@ -3,17 +3,19 @@
 use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keymend_crypto::identity::{PublicKey, SigningKey};
+use keymend_protocol::message::PEER_FORMATS;
 use tokio::net::{TcpListener, TcpStream, lookup_host};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use zeroize::Zeroizing;
 
-use super::tls::{create_configs, decode_public_key};
+use super::tls::{create_configs, decode_format, decode_public_key};
 use crate::listener::{HANDSHAKE_TIMEOUT, accept_connection, create_socket};
 
 /// Shorter than the first retransmission of a SYN, so a healed partition is noticed within 1 s.
@@ -35,6 +37,8 @@ pub(crate) struct Connection {
     pub public_key: PublicKey,
     /// Known only to the two ends, and different for every connection (R2).
     pub secret: Zeroizing<[u8; 32]>,
+    /// The highest peer format that both ends support.
+    pub format: u8,
     pub(super) socket: TcpStream,
     pub(super) tls: rustls::Connection,
 }
@@ -42,12 +46,17 @@ pub(crate) struct Connection {
 impl Connector {
     /// Outgoing connections bind to `source_ip` unless it is a wildcard.
     pub fn new(key: &SigningKey, source_ip: IpAddr) -> Self {
-        Self::with_public_key(key.get_public_key(), key, source_ip)
+        Self::with_public_key(key.get_public_key(), key, source_ip, PEER_FORMATS)
     }
 
-    fn with_public_key(public_key: PublicKey, key: &SigningKey, source_ip: IpAddr) -> Self {
-        let (client, server) =
-            create_configs(public_key, key).expect("aws-lc-rs supports TLS 1.3 with Ed25519");
+    fn with_public_key(
+        public_key: PublicKey,
+        key: &SigningKey,
+        source_ip: IpAddr,
+        formats: RangeInclusive<u8>,
+    ) -> Self {
+        let (client, server) = create_configs(public_key, key, formats)
+            .expect("aws-lc-rs supports TLS 1.3 with Ed25519");
         Self { client: Arc::new(client).into(), server: Arc::new(server).into(), source_ip }
     }
 
@@ -112,17 +121,16 @@ impl Connector {
 
 impl Connection {
     fn new(socket: TcpStream, tls: rustls::Connection) -> io::Result<Self> {
-        // ALPN carries the version. rustls refuses a different one, but not a missing one.
-        if tls.alpn_protocol().is_none() {
-            return Err(io::Error::other("the peer did not negotiate a wire format version"));
-        }
+        // rustls refuses a peer without a common format, but not one that names no format.
+        let format = (tls.alpn_protocol().and_then(decode_format))
+            .ok_or_else(|| io::Error::other("the peer did not negotiate a peer format"))?;
         let encoded_key = tls.peer_certificates().and_then(<[_]>::first);
         let public_key = decode_public_key(encoded_key.map_or(&[], |key| key.as_ref()))
             .map_err(io::Error::other)?;
         let secret = tls
             .export_keying_material(Zeroizing::new([0; 32]), EXPORTER_LABEL, None)
             .map_err(io::Error::other)?;
-        Ok(Self { public_key, secret, socket, tls })
+        Ok(Self { public_key, secret, format, socket, tls })
     }
 }
 
@@ -166,13 +174,36 @@ pub(super) mod tests {
     #[tokio::test]
     async fn rejects_a_public_key_without_its_private_key() {
         let public_key = SigningKey::from_seed(&[1; 32]).get_public_key();
-        let mismatched =
-            Connector::with_public_key(public_key, &SigningKey::from_seed(&[3; 32]), LOOPBACK);
+        let mismatched = Connector::with_public_key(
+            public_key,
+            &SigningKey::from_seed(&[3; 32]),
+            LOOPBACK,
+            PEER_FORMATS,
+        );
         let honest = create_connector(2);
         let server_error = connect_pair(&mismatched, &honest).await.1.err().unwrap();
         let client_error = connect_pair(&honest, &mismatched).await.0.err().unwrap();
         for error in [server_error, client_error] {
             assert!(error.to_string().contains("BadSignature"), "{error}");
+        }
+    }
+
+    fn create_release(formats: RangeInclusive<u8>) -> Connector {
+        let key = SigningKey::from_seed(&[1; 32]);
+        Connector::with_public_key(key.get_public_key(), &key, LOOPBACK, formats)
+    }
+
+    #[tokio::test]
+    async fn link_has_the_highest_common_format_whichever_end_dials() {
+        for (first, second, expected) in [(2..=2, 2..=3, 2), (2..=3, 2..=4, 3), (2..=3, 3..=4, 3)] {
+            let (first, second) = (create_release(first), create_release(second));
+            for (client, server) in [(&first, &second), (&second, &first)] {
+                let (dialed, accepted) = connect_pair(client, server).await;
+                assert_eq!(
+                    (dialed.unwrap().format, accepted.unwrap().format),
+                    (expected, expected)
+                );
+            }
         }
     }
 

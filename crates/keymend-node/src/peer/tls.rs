@@ -3,10 +3,10 @@
 //! The handshake proves possession of a key. The protocol then checks that key against the cluster
 //! state (T2), because a link from an unapproved key may still exchange cluster state (T3).
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use keymend_crypto::identity::{PublicKey, SigningKey};
-use keymend_protocol::message::WIRE_FORMAT_VERSION;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature_with_raw_key};
@@ -23,6 +23,14 @@ use rustls::{
 /// What precedes an Ed25519 seed in a DER PKCS #8 document (RFC 8410, section 7).
 const SEED_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
+/// An ALPN protocol is this prefix and a peer format.
+const PROTOCOL_PREFIX: &str = "keymend/";
+
+/// Returns the peer format that an ALPN protocol names.
+pub(super) fn decode_format(protocol: &[u8]) -> Option<u8> {
+    str::from_utf8(protocol).ok()?.strip_prefix(PROTOCOL_PREFIX)?.parse().ok()
+}
+
 /// Encodes `key` for rustls, which zeroizes the document when it loads the key.
 pub(crate) fn encode_private_key(key: &SigningKey) -> PrivatePkcs8KeyDer<'static> {
     [SEED_PREFIX, key.expose_seed()].concat().into()
@@ -37,7 +45,11 @@ pub(super) fn decode_public_key(encoded_key: &[u8]) -> Result<PublicKey, Error> 
 pub(super) fn create_configs(
     public_key: PublicKey,
     key: &SigningKey,
+    formats: RangeInclusive<u8>,
 ) -> Result<(ClientConfig, ServerConfig), Error> {
+    // rustls selects the server's first protocol that the client offers.
+    let protocols: Vec<_> =
+        formats.rev().map(|format| format!("{PROTOCOL_PREFIX}{format}").into_bytes()).collect();
     let mut provider = aws_lc_rs::default_provider();
     // The keys that these links protect have 128-bit security themselves.
     provider.cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
@@ -55,7 +67,7 @@ pub(super) fn create_configs(
         .with_custom_certificate_verifier(verifier.clone())
         .with_client_cert_resolver(Arc::new(resolver));
     client.resumption = Resumption::disabled();
-    client.alpn_protocols = vec![format!("keymend/{WIRE_FORMAT_VERSION}").into()];
+    client.alpn_protocols = protocols.clone();
 
     let mut server = ServerConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&TLS13])?
@@ -63,7 +75,7 @@ pub(super) fn create_configs(
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(certified_key)));
     server.session_storage = Arc::new(NoServerSessionStorage {});
     server.send_tls13_tickets = 0;
-    server.alpn_protocols = vec![format!("keymend/{WIRE_FORMAT_VERSION}").into()];
+    server.alpn_protocols = protocols;
     Ok((client, server))
 }
 

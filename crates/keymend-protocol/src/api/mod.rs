@@ -12,6 +12,6 @@ pub use request::{
 };
 pub use response::{InspectionPage, KeyPage, Response, SignatureOutput};
 pub use status::{
-    BlockReason, KeyCounts, KeyPresence, KeyReport, KeyState, NodeFault, NodeState, NodeStatus,
-    PeerStatus, RecoveryStatus, Requirement, VersionReport,
+    BlockReason, CellMerge, KeyCounts, KeyPresence, KeyReport, KeyState, NodeFault, NodeState,
+    NodeStatus, PeerStatus, RecoveryStatus, Requirement, StartupStatus, VersionReport,
 };

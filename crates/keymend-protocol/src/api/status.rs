@@ -2,13 +2,15 @@
 
 use std::collections::BTreeSet;
 
+use std::fmt;
+
 use keymend_crypto::{HOLDER_COUNT, Scheme};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::cluster::Holders;
 use crate::key::{Stage, VersionId};
-use crate::{ClusterId, KeyId, NodeId, RecordDigest, StateDigest};
+use crate::{BootId, ClusterId, KeyId, NodeId, RecordDigest, StateDigest};
 
 /// A node's status. It names no key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -30,6 +32,9 @@ pub struct NodeStatus {
     /// How far the node's clock is ahead of the median of its cell peers' clocks, in milliseconds.
     #[serde(default)]
     pub clock_offset_ms: i64,
+    /// What the node waits for, while its state is `merging`.
+    #[serde(default)]
+    pub startup: Option<StartupStatus>,
     /// The digest of the cluster state that the node has stored durably.
     pub stored_state_digest: StateDigest,
     /// The node's keys.
@@ -146,12 +151,52 @@ pub enum Requirement {
 pub enum NodeState {
     /// The operators have not approved this incarnation (T1).
     AwaitingApproval,
-    /// The node has not yet merged its cluster state with 2 other nodes (T3).
+    /// The node has not yet merged its cluster state with a majority of its cell (T3).
     Merging,
     /// The node serves requests.
     Serving,
     /// A newer incarnation replaced this one, or the node was removed (T2).
     Fenced,
+}
+
+/// What a starting node needs before it serves (T3).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StartupStatus {
+    /// The process, which the operators name when they confirm its state instead.
+    pub boot_id: BootId,
+    /// The cells of which it needs a majority. Empty while it knows no layout.
+    pub cells: Vec<CellMerge>,
+}
+
+/// A starting node's progress toward the majority of one cell.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CellMerge {
+    /// The cell's layout.
+    pub layout_number: u32,
+    /// The cell.
+    pub cell_id: u32,
+    /// How many of `unmerged_nodes` the node still needs.
+    pub missing_count: usize,
+    /// The members whose cluster state it has not merged.
+    pub unmerged_nodes: Vec<NodeId>,
+}
+
+impl fmt::Display for StartupStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some(cell) = self.cells.iter().max_by_key(|cell| cell.missing_count) else {
+            return write!(formatter, "waits for a cluster state that has a layout");
+        };
+        let node_ids: Vec<_> = cell.unmerged_nodes.iter().map(NodeId::to_string).collect();
+        write!(
+            formatter,
+            "waits for {} of the nodes {} (a majority of cell {} in layout {}), or for `keymend node \
+             confirm`",
+            cell.missing_count,
+            node_ids.join(", "),
+            cell.cell_id,
+            cell.layout_number
+        )
+    }
 }
 
 /// Counts of a node's keys.
@@ -208,6 +253,9 @@ pub struct PeerStatus {
     pub silence_ms: Option<u64>,
     /// The smoothed round-trip time in microseconds.
     pub round_trip_us: Option<u64>,
+    /// The peer format of the current link.
+    #[serde(default)]
+    pub peer_format: Option<u8>,
     /// Whether this node can sign with the peer in every scheme.
     pub can_sign: bool,
 }

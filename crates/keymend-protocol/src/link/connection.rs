@@ -3,32 +3,48 @@
 use std::time::Duration;
 
 use keymend_crypto::repair::MaskSeed;
+use rand::RngExt;
 
-use super::{HEARTBEAT_INTERVAL, Heartbeat, Link, LinkInfo, LinkMessage};
+use super::process::Challenge;
+use super::{Claim, HEARTBEAT_INTERVAL, Heartbeat, Introduction, Link, LinkInfo, LinkMessage};
 use crate::api::NodeState;
 use crate::health::{PeerReport, measure_clock_offset};
 use crate::message::{Frame, Message};
-use crate::{Action, Alarm, BootId, Instant, LinkId, Node, NodeId};
+use crate::{Action, Alarm, Instant, LinkId, Node, NodeId};
 
-/// Closes a link that is silent, or not authenticated, for this long.
+/// Closes a link that is silent, or neither authenticated nor carrying pages, for this long.
 const LINK_TIMEOUT: Duration = Duration::from_secs(15);
 /// Closes an on-demand link that carries only heartbeats for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Two links that open within this time were dialed from both ends at once.
 const SIMULTANEOUS_WINDOW: Duration = Duration::from_secs(1);
-/// A replaced link still delivers for this long, because the other end may not have switched yet.
+/// A replaced link still delivers for this long and a round trip, since the other end switches later.
 const REPLACED_LINK_GRACE: Duration = Duration::from_millis(500);
 
 impl Node {
     /// Registers a link whose TLS handshake has finished.
     pub fn handle_link_opened(&mut self, link_id: LinkId, info: LinkInfo) {
         let now = self.get_now();
+        let own_challenge = Challenge::new(&info.secret, &self.identity.get_public_key());
+        let renewed = (self.links.peers.keys())
+            .filter_map(|peer| self.links.find_link(*peer).filter(|_| self.is_responsive(*peer)))
+            .find(|link| link.public_key == info.public_key);
+        let introduction = Introduction {
+            proof: self.process_key.create_proof(own_challenge),
+            renewed_seed_id: renewed.map(|link| link.seed.get_id()),
+        };
+        // S9: links that opened together are renewed at different times, with time left for retries.
+        let lifetime = self.limits.link_lifetime;
         let link = Link {
             public_key: info.public_key,
             seed: MaskSeed::from_bytes(*info.secret),
             dialed: info.dialed,
             opened_at: now,
             last_received_at: now,
+            format: info.format,
+            renew_at: now + self.rng.random_range(lifetime / 2..=lifetime * 3 / 4),
+            introduction: Some(introduction.into()),
+            challenge: Challenge::new(&info.secret, &info.public_key),
             claim: None,
             is_authenticated: false,
             last_heartbeat: None,
@@ -45,7 +61,7 @@ impl Node {
         if let Some(dialed) = link.dialed.filter(|_| !link.is_authenticated) {
             self.handle_dial_failed(dialed);
         }
-        let Some((node_id, _)) = link.claim else { return };
+        let Some(Claim { node_id, .. }) = link.claim else { return };
         if let Some(peer) =
             self.links.peers.get_mut(&node_id).filter(|peer| peer.link_id == Some(link_id))
         {
@@ -68,11 +84,15 @@ impl Node {
             Message::Link(LinkMessage::Heartbeat(heartbeat)) => {
                 self.handle_heartbeat(link_id, &heartbeat)
             }
-            Message::Link(LinkMessage::SyncRequest { sent_us, known }) => {
-                self.handle_sync_request(link_id, sent_us, &known)
+            Message::Link(LinkMessage::SyncRequest(request)) => {
+                self.answer_page_request(link_id, &request)
             }
-            Message::Link(LinkMessage::Changes { request_sent_us, changes }) => {
-                self.handle_changes(link_id, state_tag, request_sent_us, &changes)
+            Message::Link(LinkMessage::Changes { page: Some(header), changes }) => {
+                self.handle_change_page(link_id, state_tag, header, &changes)
+            }
+            Message::Link(LinkMessage::Changes { page: None, changes }) if changes.is_empty() => {}
+            Message::Link(LinkMessage::Changes { page: None, changes }) => {
+                self.merge_peer_changes(&changes);
             }
             message => return self.deliver_when_merged(link_id, state_tag, message),
         }
@@ -90,8 +110,13 @@ impl Node {
             }
             node.untrusted_event_counts = [0; 2];
             node.dial_permanent_peers();
-            if node.state == NodeState::Serving {
-                node.handle_tick();
+            node.dial_replacement_links();
+            node.expire_staging();
+            match node.state {
+                NodeState::Serving => node.handle_tick(),
+                // T3: its own repair does not wait.
+                NodeState::Merging => node.exchange_inventories(),
+                NodeState::AwaitingApproval | NodeState::Fenced => {}
             }
             node.start_heartbeats();
         });
@@ -114,7 +139,7 @@ impl Node {
             .map(|(sent_us, received_at)| (Instant(sent_us) + (now - received_at)).0);
         let heartbeat = Heartbeat {
             node_id: self.id,
-            boot_id: self.boot_id,
+            introduction: link.introduction.clone(),
             sent_us: now.0,
             echo_us,
             unix_ms: self.time.unix_ms,
@@ -126,16 +151,35 @@ impl Node {
     fn handle_heartbeat(&mut self, link_id: LinkId, heartbeat: &Heartbeat) {
         let now = self.get_now();
         let Some(link) = self.links.links.get_mut(&link_id) else { return };
+        let is_first = link.claim.is_none();
+        if is_first {
+            let Some(Introduction { proof, renewed_seed_id }) =
+                heartbeat.introduction.as_deref().copied()
+            else {
+                return self.close_link(link_id);
+            };
+            let Some(process) = proof.verify_process(link.challenge) else {
+                return self.close_link(link_id);
+            };
+            link.claim = Some(Claim {
+                node_id: heartbeat.node_id,
+                process,
+                renewed_seed_id,
+                is_duplicate: false,
+            });
+        }
+        link.introduction.take_if(|_| heartbeat.echo_us.is_some());
         link.last_heartbeat = Some((heartbeat.sent_us, now));
         let has_changed = link.is_authenticated && link.report.condition != heartbeat.condition;
         let clock_offset_ms = heartbeat.echo_us.map(|echo_us| {
             measure_clock_offset(self.time.unix_ms, heartbeat.unix_ms, now - Instant(echo_us))
         });
         link.report = PeerReport { condition: heartbeat.condition.clone(), clock_offset_ms };
-        if link.claim.is_none() {
-            link.claim = Some((heartbeat.node_id, heartbeat.boot_id));
+        if is_first {
             // The reply gives the other end its first round-trip sample.
             self.send_heartbeat(link_id);
+        }
+        if !self.is_link_authenticated(link_id) {
             self.review_link(link_id);
         }
         if has_changed {
@@ -158,7 +202,7 @@ impl Node {
     /// T2: authenticates a link whose key has become current, and closes one whose key no longer is.
     pub(super) fn review_link(&mut self, link_id: LinkId) {
         let Some(link) = self.links.links.get_mut(&link_id) else { return };
-        let Some((node_id, boot_id)) = link.claim else { return };
+        let Some(claim @ Claim { node_id, .. }) = link.claim else { return };
         let current = self.cluster.get_current_incarnation(node_id);
         let is_current = self.incarnation.is_some()
             && current.is_some_and(|(incarnation, _)| incarnation.public_key == link.public_key);
@@ -166,24 +210,51 @@ impl Node {
             node_id == self.id || link.dialed.is_some_and(|dialed| dialed != node_id);
         if is_misdirected || (link.is_authenticated && !is_current) {
             self.close_link(link_id);
-        } else if is_current && !link.is_authenticated {
-            link.is_authenticated = true;
-            self.adopt_link(link_id, node_id, boot_id);
+        } else if is_current && !link.is_authenticated && self.admit_process(link_id, claim) {
+            self.adopt_link(link_id, claim);
         }
     }
 
+    /// Raises an alarm for a process that was replaced and connects again, since it is still running.
+    ///
+    /// Every peer then keeps the process that started first, so that the two do not take turns.
+    fn admit_process(&mut self, link_id: LinkId, claim: Claim) -> bool {
+        let Claim { node_id, process, .. } = claim;
+        // The first heartbeat of an ended process can arrive after that of its successor.
+        let is_duplicate = self.links.peers.get(&node_id).is_some_and(|peer| {
+            self.links.links[&link_id].opened_at >= peer.newest_link_opened_at
+                && peer.processes.was_replaced(process.boot_id)
+        });
+        if is_duplicate && !claim.is_duplicate {
+            let claim = Some(Claim { is_duplicate, ..claim });
+            self.links.links.entry(link_id).and_modify(|link| link.claim = claim);
+            self.raise_alarm(Alarm::DuplicateIncarnation { node_id });
+        }
+        let current = self.links.find_link(node_id).and_then(|link| link.claim);
+        !((is_duplicate || claim.is_duplicate)
+            && self.is_responsive(node_id)
+            && current.is_some_and(|current| current.process < process))
+    }
+
     /// Keeps one link per peer. Both ends choose the same one without further messages.
-    fn adopt_link(&mut self, link_id: LinkId, node_id: NodeId, boot_id: BootId) {
+    fn adopt_link(
+        &mut self,
+        link_id: LinkId,
+        Claim { node_id, process, renewed_seed_id, .. }: Claim,
+    ) {
+        self.links.links.entry(link_id).and_modify(|link| link.is_authenticated = true);
+        let is_responsive = self.is_responsive(node_id);
         let peer = self.links.peers.entry(node_id).or_default();
         let link = &self.links.links[&link_id];
         let opened_at = link.opened_at;
         if link.dialed.is_some() {
             peer.dialer.record_success();
         }
+        let mut is_renewal = false;
         if let Some((old_id, old)) =
             peer.link_id.and_then(|old_id| Some((old_id, self.links.links.get(&old_id)?)))
         {
-            let is_same_process = old.claim == link.claim;
+            let is_same_process = old.claim.is_some_and(|old| old.process == process);
             let is_simultaneous = (link.opened_at - old.opened_at)
                 .max(old.opened_at - link.opened_at)
                 < SIMULTANEOUS_WINDOW;
@@ -192,12 +263,20 @@ impl Node {
             } else {
                 link.opened_at >= old.opened_at
             };
+            // Both ends may have dialed a replacement of the same link.
+            let renewed_seed_ids =
+                [Some(old.seed.get_id()), old.claim.and_then(|old| old.renewed_seed_id)];
+            is_renewal = is_same_process
+                && is_responsive
+                && renewed_seed_id.is_some()
+                && renewed_seed_ids.contains(&renewed_seed_id);
             let replaced_id = if is_preferred { old_id } else { link_id };
             if is_preferred {
                 peer.link_id = Some(link_id);
             }
             if is_same_process {
-                self.schedule(REPLACED_LINK_GRACE, move |node| node.close_link(replaced_id));
+                let grace = REPLACED_LINK_GRACE + peer.round_trip.unwrap_or_default();
+                self.schedule(grace, move |node| node.close_link(replaced_id));
             } else {
                 self.close_link(replaced_id);
             }
@@ -207,30 +286,31 @@ impl Node {
         }
         let peer = self.links.peers.entry(node_id).or_default();
         peer.link_id = Some(link_id);
-        peer.last_used_at = self.time.monotonic;
-        let [previous, current] = peer.boot_ids;
-        // The first heartbeat of an ended process can arrive after that of its successor.
-        let is_newest = opened_at >= peer.newest_link_opened_at;
-        if is_newest {
+        if opened_at >= peer.newest_link_opened_at {
             peer.newest_link_opened_at = opened_at;
+            peer.processes.record_process(process.boot_id);
         }
-        if is_newest && current != Some(boot_id) {
-            peer.boot_ids = [current, Some(boot_id)];
+        // S9: a renewal loses no frame, so nonce pools and inventories stay valid.
+        if is_renewal {
+            return;
         }
+        peer.last_used_at = self.time.monotonic;
         for message in peer.dialer.take_queue() {
             self.send_on_link(link_id, message);
         }
-        // A process that was replaced and connects again is still running.
-        if is_newest && previous == Some(boot_id) {
-            self.raise_alarm(Alarm::DuplicateIncarnation { node_id });
-        }
-        self.handle_peer_connected(node_id, boot_id);
+        self.handle_peer_connected(node_id, process.boot_id);
     }
 
     fn has_link_expired(&self, link_id: LinkId) -> bool {
         let Some(link) = self.links.links.get(&link_id) else { return false };
         let now = self.get_now();
-        let Some(sender) = link.get_sender() else { return now - link.opened_at > LINK_TIMEOUT };
+        // S9: the next check is one interval away.
+        if now - link.opened_at + HEARTBEAT_INTERVAL > self.limits.link_lifetime {
+            return true;
+        }
+        let Some(sender) = link.get_sender() else {
+            return now - link.opened_at.max(link.sync.paged_at) > LINK_TIMEOUT;
+        };
         let is_idle = self
             .links
             .peers
@@ -251,6 +331,6 @@ impl Node {
 impl Link {
     /// Returns the node at the other end, if the link is authenticated.
     pub(super) fn get_sender(&self) -> Option<NodeId> {
-        self.claim.filter(|_| self.is_authenticated).map(|(node_id, _)| node_id)
+        self.claim.filter(|_| self.is_authenticated).map(|claim| claim.node_id)
     }
 }

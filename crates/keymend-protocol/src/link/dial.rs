@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 
+use super::startup::list_required_cells;
 use crate::api::NodeState;
 use crate::message::Message;
 use crate::{Action, Instant, Node, NodeId};
@@ -80,6 +81,12 @@ impl Node {
             };
             gossip_peers.extend(successors.filter(is_member).take(SPARE_NODE_PEER_COUNT));
         }
+        if self.state == NodeState::Merging {
+            let cells = list_required_cells(&self.cluster, self.id);
+            let members = cells.iter().flat_map(|(_, cell)| &cell.members);
+            let node_ids = members.map(|member| member.node_id);
+            gossip_peers.extend(node_ids.filter(|node_id| !cell_peers.contains(node_id)));
+        }
         cell_peers.remove(&self.id);
         if !cell_peers.is_subset(&self.links.cell_peers) {
             self.reconciler.reopen_recovery();
@@ -95,7 +102,19 @@ impl Node {
         }
     }
 
-    /// Dials a permanent peer that is not responsive, after a delay that grows with its failures.
+    /// S9: dials beside each link that is due for renewal.
+    pub(super) fn dial_replacement_links(&mut self) {
+        let peers = self.links.peers.keys().copied().filter(|peer| self.is_renewal_due(*peer));
+        for node_id in peers.collect::<Vec<_>>() {
+            self.schedule_dial(node_id);
+        }
+    }
+
+    fn is_renewal_due(&self, node_id: NodeId) -> bool {
+        self.links.find_link(node_id).is_some_and(|link| self.get_now() >= link.renew_at)
+    }
+
+    /// Dials a peer that needs a new link, after a delay that grows with its failures.
     pub(super) fn schedule_dial(&mut self, node_id: NodeId) {
         if !self.needs_link(node_id) {
             return;
@@ -143,8 +162,8 @@ impl Node {
 
     fn needs_link(&self, node_id: NodeId) -> bool {
         self.state != NodeState::Fenced
-            && self.links.is_permanent(node_id)
-            && !self.is_responsive(node_id)
+            && (self.is_renewal_due(node_id)
+                || (self.links.is_permanent(node_id) && !self.is_responsive(node_id)))
     }
 
     /// Returns false if the node has no address.

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 
-use super::{Link, LinkMessage};
-use crate::api::NodeState;
-use crate::cluster::{ChangeError, ClusterState, MergeOutcome, SignedChange};
+use super::pull::Transfer;
+use super::staging::Staging;
+use super::{Link, LinkMessage, startup};
+use crate::api::{CellMerge, NodeState, StartupStatus};
+use crate::cluster::{ClusterState, MergeOutcome, SignedChange};
 use crate::message::Message;
 use crate::{Action, Alarm, AuditEvent, ChangeDigest, Instant, LinkId, Node, StateDigest};
 
-/// T3: a starting node merges with this many other nodes before it serves requests.
-const MERGE_PEER_COUNT: usize = 2;
 /// The cell peers to which a node passes a change. A node that all of them miss, about 1 in 400,
 /// pulls it when it sees the next frame.
 const FAN_OUT: usize = 6;
@@ -39,6 +39,9 @@ pub(crate) struct Gossip {
     /// The tag that was last requested on any link.
     requested_tag: Option<u64>,
     stored_digest: StateDigest,
+    pub(super) staging: Option<Staging>,
+    /// The tags of the states that the operators have confirmed for this process.
+    confirmed_tags: BTreeSet<u64>,
     /// T6: the omitted changes for which this process has raised an alarm.
     reported_omissions: BTreeSet<ChangeDigest>,
 }
@@ -51,6 +54,8 @@ impl Gossip {
             recent_changes: VecDeque::new(),
             requested_tag: None,
             stored_digest: stored.get_digest(),
+            staging: None,
+            confirmed_tags: BTreeSet::new(),
             reported_omissions: BTreeSet::new(),
         }
     }
@@ -65,11 +70,14 @@ pub(super) struct LinkSync {
     /// The tag of the latest frame.
     announced_tag: Option<u64>,
     /// The tag of the latest answer to a request.
-    merged_tag: Option<u64>,
+    pub(super) merged_tag: Option<u64>,
     /// Everything that the other end knew at this local time is merged.
-    merged_until: Option<Instant>,
-    is_waiting: bool,
-    has_open_request: bool,
+    pub(super) merged_until: Option<Instant>,
+    pub(super) is_waiting: bool,
+    pub(super) has_open_request: bool,
+    pub(super) transfer: Option<Transfer>,
+    /// When the link last carried one of several pages, in either direction.
+    pub(super) paged_at: Instant,
     held: VecDeque<HeldMessage>,
 }
 
@@ -97,7 +105,7 @@ impl Node {
     }
 
     /// Merges the `changes` of a peer, which may be history that a submission could not add (T6, T7).
-    fn merge_peer_changes(&mut self, changes: &[SignedChange]) -> MergeOutcome {
+    pub(super) fn merge_peer_changes(&mut self, changes: &[SignedChange]) -> MergeOutcome {
         let outcome = self.cluster.merge_changes(changes);
         self.publish_merge(outcome)
     }
@@ -116,20 +124,25 @@ impl Node {
         self.persist_cluster_state();
         self.update_tag();
         self.add_reordered_tags(&outcome.accepted);
-        let is_small = outcome.accepted.iter().map(|change| change.body.len()).sum::<usize>()
-            <= MAX_PUSHED_BYTES;
-        let changes = if is_small { outcome.accepted.clone() } else { Vec::new() };
+        self.note_confirmations(&outcome.accepted);
+        let changes =
+            if is_small(&outcome.accepted) { outcome.accepted.clone() } else { Vec::new() };
         for link_id in self.select_gossip_links() {
             self.send_on_link(
                 link_id,
-                Message::Link(LinkMessage::Changes {
-                    request_sent_us: None,
-                    changes: changes.clone(),
-                }),
+                Message::Link(LinkMessage::Changes { page: None, changes: changes.clone() }),
             );
         }
         self.apply_cluster_state();
         outcome
+    }
+
+    fn note_confirmations(&mut self, accepted: &[SignedChange]) {
+        for signed in accepted.iter().filter(|_| self.state != NodeState::Serving) {
+            let digests =
+                startup::list_confirmed_states(&self.cluster, signed, (self.id, self.boot_id));
+            self.gossip.confirmed_tags.extend(digests.into_iter().map(compute_tag));
+        }
     }
 
     /// Returns a few random links within the cell, and all other links.
@@ -190,6 +203,7 @@ impl Node {
         }
         self.erase_destroyed_keys();
         self.dial_permanent_peers();
+        self.try_start_serving();
         self.release_all_links();
     }
 
@@ -242,7 +256,7 @@ impl Node {
         let Some(link) = self.links.links.get_mut(&link_id) else { return };
         if let Some(sender) = link
             .get_sender()
-            .filter(|_| self.state == NodeState::Serving && link.sync.is_merged(&self.gossip, tag))
+            .filter(|_| can_handle(self.state, &message) && link.sync.is_merged(&self.gossip, tag))
         {
             self.links.peers.entry(sender).or_default().last_used_at = now;
             return self.handle_message(sender, message);
@@ -270,16 +284,15 @@ impl Node {
                 node.repeat_sync_request(link_id, SYNC_INTERVAL)
             });
         }
-        if self.state == NodeState::Merging {
+        if self.try_start_serving() {
             self.release_all_links();
         } else {
             self.release_held_messages(link_id);
         }
         // Concurrent changes give peers many different tags, so a request cannot wait for the timer.
         if let Some(link) = self.links.links.get(&link_id)
-            && self.state == NodeState::Serving
             && link.is_authenticated
-            && !link.sync.held.is_empty()
+            && link.sync.held.iter().any(|held| can_handle(self.state, &held.message))
             && !link.sync.has_open_request
         {
             self.request_changes(link_id);
@@ -294,73 +307,40 @@ impl Node {
             self.request_changes(link_id);
             let interval = (2 * interval).min(super::HEARTBEAT_INTERVAL);
             self.schedule(interval, move |node| node.repeat_sync_request(link_id, interval));
+        } else if sync.transfer.take().is_some() {
+            sync.has_open_request = false;
         }
     }
 
-    fn request_changes(&mut self, link_id: LinkId) {
-        let Some(link) = self.links.links.get_mut(&link_id) else { return };
-        link.sync.has_open_request = true;
-        let known = self.cluster.get_changes().keys().copied().collect();
-        self.send_on_link(
-            link_id,
-            Message::Link(LinkMessage::SyncRequest { sent_us: self.get_now().0, known }),
-        );
+    /// Returns what the node waits for, while it is merging.
+    pub(crate) fn get_startup_status(&self) -> Option<StartupStatus> {
+        (self.state == NodeState::Merging)
+            .then(|| StartupStatus { boot_id: self.boot_id, cells: self.count_merges() })
     }
 
-    pub(super) fn handle_sync_request(
-        &mut self,
-        link_id: LinkId,
-        sent_us: u64,
-        known: &BTreeSet<ChangeDigest>,
-    ) {
-        let changes = self
-            .cluster
-            .get_changes()
-            .iter()
-            .filter(|(digest, _)| !known.contains(digest))
-            .map(|(_, change)| change.clone())
-            .collect();
-        self.send_on_link(
-            link_id,
-            Message::Link(LinkMessage::Changes { request_sent_us: Some(sent_us), changes }),
-        );
+    /// T3: only an authenticated link counts, and only once all of its state is merged.
+    fn count_merges(&self) -> Vec<CellMerge> {
+        let is_merged = |link: &&Link| {
+            link.sync.announced_tag.is_some_and(|tag| link.sync.is_merged(&self.gossip, tag))
+        };
+        let merged_peers = self.links.links.values().filter(is_merged).filter_map(Link::get_sender);
+        startup::count_merges(&self.cluster, self.id, &merged_peers.collect())
     }
 
-    pub(super) fn handle_changes(
-        &mut self,
-        link_id: LinkId,
-        tag: u64,
-        request_sent_us: Option<u64>,
-        changes: &[SignedChange],
-    ) {
-        let refused =
-            if changes.is_empty() { Vec::new() } else { self.merge_peer_changes(changes).refused };
-        let Some(link) = self.links.links.get_mut(&link_id) else { return };
-        let Some(sent_us) = request_sent_us else { return };
-        link.sync.has_open_request = false;
-        link.sync.merged_tag = Some(tag);
-        link.sync.merged_until = link.sync.merged_until.max(Some(Instant(sent_us)));
-        if link.is_authenticated
-            && let Some((change, _)) =
-                refused.iter().find(|(_, error)| matches!(error, ChangeError::Fork { .. }))
-        {
-            self.raise_alarm(Alarm::OperatorFork { change: *change });
+    /// T3: starts to serve once a majority or the operators vouch for the node's state.
+    fn try_start_serving(&mut self) -> bool {
+        let can_start = self.state == NodeState::Merging
+            && (!self.gossip.confirmed_tags.is_disjoint(&self.gossip.past_tags)
+                || startup::has_majorities(&self.count_merges()));
+        if can_start {
+            self.state = NodeState::Serving;
+            self.select_permanent_peers();
+            self.handle_tick();
         }
+        can_start
     }
 
     fn release_all_links(&mut self) {
-        if self.state == NodeState::Merging {
-            let is_merged = |link: &&Link| {
-                link.sync.announced_tag.is_some_and(|tag| link.sync.is_merged(&self.gossip, tag))
-            };
-            let merged_peers: BTreeSet<_> =
-                self.links.links.values().filter(is_merged).filter_map(Link::get_sender).collect();
-            if merged_peers.len() < MERGE_PEER_COUNT {
-                return;
-            }
-            self.state = NodeState::Serving;
-            self.handle_tick();
-        }
         for link_id in self.list_links() {
             self.release_held_messages(link_id);
         }
@@ -370,17 +350,28 @@ impl Node {
         let now = self.get_now();
         let Some(link) = self.links.links.get_mut(&link_id) else { return };
         link.sync.held.retain(|held| now - held.received_at < HOLD_TIMEOUT);
-        let Some(sender) = link.get_sender().filter(|_| self.state == NodeState::Serving) else {
-            return;
-        };
+        let Some(sender) = link.get_sender() else { return };
         let is_ready = |HeldMessage { tag, received_at, .. }: &HeldMessage| {
             link.sync.is_merged(&self.gossip, *tag) || Some(*received_at) < link.sync.merged_until
         };
         let ready_count = link.sync.held.iter().take_while(|held| is_ready(held)).count();
-        for HeldMessage { message, .. } in link.sync.held.drain(..ready_count).collect::<Vec<_>>() {
+        let ready = link.sync.held.drain(..ready_count);
+        let (released, kept): (Vec<_>, Vec<_>) =
+            ready.partition(|held| can_handle(self.state, &held.message));
+        kept.into_iter().rev().for_each(|held| link.sync.held.push_front(held));
+        for HeldMessage { message, .. } in released {
             self.handle_message(sender, message);
         }
     }
+}
+
+/// T3: a merging node does nothing for others.
+fn can_handle(state: NodeState, message: &Message) -> bool {
+    state == NodeState::Serving || (state == NodeState::Merging && startup::is_own_repair(message))
+}
+
+pub(super) fn is_small(changes: &[SignedChange]) -> bool {
+    changes.iter().map(|change| change.body.len()).sum::<usize>() <= MAX_PUSHED_BYTES
 }
 
 fn compute_tag(digest: StateDigest) -> u64 {

@@ -7,6 +7,10 @@
 mod connection;
 mod dial;
 mod gossip;
+mod process;
+mod pull;
+mod staging;
+mod startup;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,11 +21,15 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 pub(crate) use gossip::Gossip;
+pub(crate) use process::ProcessKey;
+pub use process::ProcessProof;
+pub use pull::{PageHeader, PageRequest};
+pub use staging::PagesDropped;
 
 use crate::cluster::SignedChange;
 use crate::health::{Condition, PeerReport};
 use crate::message::{Frame, Message};
-use crate::{Action, BootId, ChangeDigest, Instant, LinkId, Node, NodeId};
+use crate::{Action, BootId, Instant, LinkId, Node, NodeId, Priority};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// After this silence a peer is unresponsive, and a second link is dialed beside the first.
@@ -35,6 +43,8 @@ pub struct LinkInfo {
     pub secret: Zeroizing<[u8; 32]>,
     /// The node that was dialed; `None` for an incoming link.
     pub dialed: Option<NodeId>,
+    /// The highest peer format that both ends support.
+    pub format: u8,
 }
 
 /// A message that needs no authenticated link.
@@ -42,20 +52,34 @@ pub struct LinkInfo {
 pub enum LinkMessage {
     /// Sent when a link opens and then periodically.
     Heartbeat(Heartbeat),
-    /// Asks for the changes that are not among `known`.
-    SyncRequest {
-        /// The sender's clock, which the response echoes.
-        sent_us: u64,
-        /// The sender's changes.
-        known: BTreeSet<ChangeDigest>,
-    },
+    /// Asks for a page of the changes that the sender lacks.
+    SyncRequest(PageRequest),
     /// Operator-signed changes.
     Changes {
-        /// Echoes the request; `None` for changes that are pushed.
-        request_sent_us: Option<u64>,
+        /// `None` for changes that are pushed.
+        page: Option<PageHeader>,
         /// The changes.
         changes: Vec<SignedChange>,
     },
+}
+
+impl LinkMessage {
+    /// R9: bulk cluster state never queues ahead of signing.
+    pub(crate) fn get_priority(&self) -> Priority {
+        match self {
+            Self::Changes { changes, .. } if !gossip::is_small(changes) => Priority::Background,
+            _ => Priority::Signing,
+        }
+    }
+}
+
+/// What a node says once per link.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Introduction {
+    /// The sender's process.
+    pub proof: ProcessProof,
+    /// The seed ID of the sender's responsive link with the receiver, which this link renews (S9).
+    pub renewed_seed_id: Option<u64>,
 }
 
 /// Identifies the sender, carries its condition, and measures the round trip and the clock offset.
@@ -63,8 +87,8 @@ pub enum LinkMessage {
 pub struct Heartbeat {
     /// The sender.
     pub node_id: NodeId,
-    /// The sender's process.
-    pub boot_id: BootId,
+    /// Present until the receiver has echoed a heartbeat.
+    pub introduction: Option<Box<Introduction>>,
     /// The sender's clock.
     pub sent_us: u64,
     /// The receiver's latest `sent_us`, plus the time since it arrived.
@@ -91,8 +115,15 @@ struct Link {
     dialed: Option<NodeId>,
     opened_at: Instant,
     last_received_at: Instant,
-    /// From the first heartbeat.
-    claim: Option<(NodeId, BootId)>,
+    format: u8,
+    /// When this end dials the link's replacement (S9).
+    renew_at: Instant,
+    /// This node's, until the other end has echoed a heartbeat.
+    introduction: Option<Box<Introduction>>,
+    /// What the other end's process must sign.
+    challenge: process::Challenge,
+    /// From the other end's introduction.
+    claim: Option<Claim>,
     is_authenticated: bool,
     /// The other end's latest `sent_us`, and when it arrived.
     last_heartbeat: Option<(u64, Instant)>,
@@ -100,12 +131,20 @@ struct Link {
     sync: gossip::LinkSync,
 }
 
+#[derive(Clone, Copy)]
+struct Claim {
+    node_id: NodeId,
+    process: process::Process,
+    renewed_seed_id: Option<u64>,
+    /// Whether the link has raised [`crate::Alarm::DuplicateIncarnation`].
+    is_duplicate: bool,
+}
+
 #[derive(Default)]
 struct Peer {
     /// The authenticated link on which this node sends.
     link_id: Option<LinkId>,
-    /// The boot IDs of the peer's previous and current process, if there were any.
-    boot_ids: [Option<BootId>; 2],
+    processes: process::ProcessHistory,
     /// When the newest link that was ever adopted opened.
     newest_link_opened_at: Instant,
     round_trip: Option<Duration>,
@@ -122,7 +161,13 @@ impl Links {
 
     /// Returns the boot ID of `peer`, while it has an authenticated link.
     pub(crate) fn get_boot_id(&self, peer: NodeId) -> Option<BootId> {
-        self.find_link(peer)?.claim.map(|(_, boot_id)| boot_id)
+        self.find_link(peer)?.claim.map(|claim| claim.process.boot_id)
+    }
+
+    /// Returns the peer format of the current link with `peer`. A message that a later format adds
+    /// may be sent only on a link of that format.
+    pub(crate) fn get_format(&self, peer: NodeId) -> Option<u8> {
+        self.find_link(peer).map(|link| link.format)
     }
 
     /// Returns the secret of the current link with `peer` (R2).

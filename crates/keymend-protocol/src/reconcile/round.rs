@@ -8,7 +8,7 @@ use rand::RngExt;
 use super::decide::{Decision, Outcome};
 use super::task::{Phase, Task};
 use super::view::View;
-use crate::api::{BlockReason, KeyState};
+use crate::api::{BlockReason, KeyState, NodeState};
 use crate::key::{CertifiedRecord, HeldVersion, KeyEntry, Stage, VersionId};
 use crate::{AuditEvent, KeyId, Node, NodeId};
 
@@ -68,6 +68,12 @@ impl Node {
                     }
                 });
                 self.start_repair(key_id, order);
+            }
+            // T3: a starting node does not erase the share of a key that moved away.
+            Decision::Finish(Outcome { successor: Some(_), .. })
+                if self.state != NodeState::Serving =>
+            {
+                self.finish_task_round(key_id, Some(KeyState::Pending), true);
             }
             Decision::Finish(Outcome { updates, successor, block_reason }) => {
                 let has_gap = block_reason.is_some() || !updates.is_empty();
@@ -179,7 +185,8 @@ impl Node {
                 })
             }
         };
-        let has_follow_up = self.follow_up_key(key_id, &entry);
+        // T3: a starting node neither settles nor deals. Its tick takes the key up once it serves.
+        let has_follow_up = self.state == NodeState::Serving && self.follow_up_key(key_id, &entry);
         self.finish_task_round(key_id, Some(state), state != KeyState::Recovered || has_follow_up);
     }
 

@@ -79,6 +79,15 @@ impl Cluster {
         self.start_process(machine_id);
     }
 
+    /// Starts a process from `disk` beside that of `node_id`, which keeps the node's address.
+    pub fn start_copy(&mut self, node_id: NodeId, disk: &Disk) -> MachineId {
+        let original = self.get_machine_id(node_id);
+        let copy = self.add_machine(node_id, disk.clone());
+        self.addresses.insert(node_id, original);
+        self.start_process(copy);
+        copy
+    }
+
     /// Makes the stored entry of `key_id` unreadable. A running process keeps its copy in memory.
     pub fn corrupt_entry(&mut self, node_id: NodeId, key_id: KeyId) {
         self.get_machine_mut(node_id).disk.entries.remove(&key_id);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use keymend_protocol::message::{Frame, Message};
+use keymend_protocol::message::{Frame, Message, PEER_FORMATS};
 use keymend_protocol::{LinkId, LinkInfo, NodeId};
 use rand::RngExt;
 
@@ -190,6 +190,7 @@ impl Cluster {
             public_key: self.machines[far.machine_id.0].disk.identity.get_public_key(),
             secret: near.secret.into(),
             dialed: link_id.0.is_multiple_of(2).then_some(far.node_id),
+            format: *PEER_FORMATS.end(),
         };
         self.drive_process(process_id, |node| node.handle_link_opened(link_id, info));
     }

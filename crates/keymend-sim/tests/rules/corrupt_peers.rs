@@ -371,7 +371,7 @@ fn unapproved_link_holds_a_bounded_number_of_bytes() {
     let public_key = SigningKey::from_seed(&[2; 32]).get_public_key();
     node.handle_link_opened(
         LinkId(1),
-        LinkInfo { public_key, secret: [3; 32].into(), dialed: None },
+        LinkInfo { public_key, secret: [3; 32].into(), dialed: None, format: 2 },
     );
     for _ in 0..16 {
         node.handle_frame(

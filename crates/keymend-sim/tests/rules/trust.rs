@@ -162,7 +162,7 @@ fn concurrent_changes_delay_a_request_only_by_round_trips() {
     let usual_latency = cluster.wait_for_reply(handle).latency;
     cluster.run_for(SECOND);
     drop_messages(&mut cluster, |_, _, message| {
-        matches!(message, Message::Link(LinkMessage::Changes { request_sent_us: None, .. }))
+        matches!(message, Message::Link(LinkMessage::Changes { page: None, .. }))
     });
     for holder in holders {
         let key = SigningKey::from_seed(&[holder.0 as u8; 32]);

@@ -205,6 +205,7 @@ mod tests {
             is_ready: true,
             faults: Default::default(),
             clock_offset_ms: 0,
+            startup: None,
             stored_state_digest: state.get_digest(),
             keys: KeyCounts { awaiting_move: Some(0), ..KeyCounts::default() },
             recovery: RecoveryStatus { is_complete: true, ..RecoveryStatus::default() },

@@ -1,0 +1,153 @@
+//! The pull of the changes that a peer has and this node lacks, page by page (T3).
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::{HEARTBEAT_INTERVAL, LinkMessage};
+use crate::cluster::{ChangeCursor, ChangeError, ChangePage, MergeOutcome, SignedChange};
+use crate::message::Message;
+use crate::{Alarm, ChangeDigest, Instant, LinkId, Node};
+
+/// Asks for the changes from `start` up to `end` that are not among `known`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PageRequest {
+    /// The sender's clock when it requested the first page.
+    pub sent_us: u64,
+    /// The first position.
+    pub start: ChangeCursor,
+    /// The position of the sender's first change after `known`.
+    pub end: Option<ChangeCursor>,
+    /// The sender's changes in that range.
+    pub known: BTreeSet<ChangeDigest>,
+}
+
+/// The range of a page that answers a [`PageRequest`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PageHeader {
+    /// Echoes the request.
+    pub sent_us: u64,
+    /// Echoes the request.
+    pub start: ChangeCursor,
+    /// Where the next page starts; `None` after the last change.
+    pub next: Option<ChangeCursor>,
+}
+
+/// A pull whose first page was not its last.
+pub(super) struct Transfer {
+    sent_us: u64,
+    /// The peer's tag at the first page. A change that it learns later can precede the cursor.
+    tag: u64,
+    next: ChangeCursor,
+    /// When `next` was last requested, or became the next page.
+    requested_at: Instant,
+    staging_id: u64,
+    digests: BTreeSet<ChangeDigest>,
+}
+
+impl Node {
+    /// Starts a pull, or requests again the page that a transfer has awaited for too long.
+    pub(super) fn request_changes(&mut self, link_id: LinkId) {
+        let now = self.get_now();
+        let Some(link) = self.links.links.get_mut(&link_id) else { return };
+        link.sync.has_open_request = true;
+        match &mut link.sync.transfer {
+            None => self.request_change_page(link_id, now.0, ChangeCursor::FIRST),
+            Some(transfer) if now - transfer.requested_at >= HEARTBEAT_INTERVAL => {
+                transfer.requested_at = now;
+                let Transfer { sent_us, next, .. } = *transfer;
+                self.request_change_page(link_id, sent_us, next);
+            }
+            Some(_) => {}
+        }
+    }
+
+    fn request_change_page(&mut self, link_id: LinkId, sent_us: u64, start: ChangeCursor) {
+        let digest_count = self.limits.state_page_bytes.div_ceil(size_of::<ChangeDigest>());
+        let mut changes = self.cluster.scan_changes(start);
+        let known = changes.by_ref().take(digest_count).map(|(_, digest, _)| digest).collect();
+        let end = changes.next().map(|(cursor, ..)| cursor);
+        drop(changes);
+        let request = PageRequest { sent_us, start, end, known };
+        self.send_on_link(link_id, Message::Link(LinkMessage::SyncRequest(request)));
+    }
+
+    pub(super) fn answer_page_request(&mut self, link_id: LinkId, request: &PageRequest) {
+        let PageRequest { sent_us, start, end, ref known } = *request;
+        let ChangePage { changes, next } =
+            self.cluster.read_page((start, end), self.limits.state_page_bytes, |digest| {
+                !known.contains(digest)
+            });
+        if let Some(link) = self.links.links.get_mut(&link_id).filter(|_| next.is_some()) {
+            link.sync.paged_at = self.time.monotonic;
+        }
+        let page = Some(PageHeader { sent_us, start, next });
+        self.send_on_link(link_id, Message::Link(LinkMessage::Changes { page, changes }));
+    }
+
+    /// Handles an answer of a peer whose state has `tag`.
+    pub(super) fn handle_change_page(
+        &mut self,
+        link_id: LinkId,
+        tag: u64,
+        PageHeader { sent_us, start, next }: PageHeader,
+        changes: &[SignedChange],
+    ) {
+        if start == ChangeCursor::FIRST && next.is_none() {
+            return self.finish_pull(link_id, tag, sent_us, changes);
+        }
+        let now = self.get_now();
+        let Some(link) = self.links.links.get_mut(&link_id) else { return };
+        let is_expected = match &link.sync.transfer {
+            Some(transfer) => (transfer.sent_us, transfer.next) == (sent_us, start),
+            None => start == ChangeCursor::FIRST && link.sync.is_waiting,
+        };
+        if !is_expected || next.is_some_and(|next| next <= start) {
+            return;
+        }
+        link.sync.paged_at = now;
+        let previous = link.sync.transfer.take();
+        let staging_id = previous.as_ref().map(|transfer| transfer.staging_id);
+        let Ok((staging_id, outcome)) = self.stage_changes(staging_id, changes) else {
+            return self.request_changes(link_id);
+        };
+        self.report_fork(link_id, &outcome);
+        let Some(staging) = &self.gossip.staging else { return };
+        let (tag, mut digests) =
+            previous.map_or((tag, BTreeSet::new()), |transfer| (transfer.tag, transfer.digests));
+        digests.extend(staging.list_valid_digests(changes));
+        let Some(next) = next else {
+            return self.finish_pull(link_id, tag, sent_us, &staging.list_changes(digests));
+        };
+        // While another link is ahead with the same changes, this one continues only on its timer.
+        let is_redundant = !changes.is_empty()
+            && outcome.accepted.is_empty()
+            && now - staging.progressed_at < HEARTBEAT_INTERVAL;
+        let transfer = Transfer { sent_us, tag, next, requested_at: now, staging_id, digests };
+        self.links.links.entry(link_id).and_modify(|link| link.sync.transfer = Some(transfer));
+        if !is_redundant {
+            self.request_change_page(link_id, sent_us, next);
+        }
+    }
+
+    /// Merges all that the peer knew at the local time `sent_us`, when its state had `tag`.
+    fn finish_pull(&mut self, link_id: LinkId, tag: u64, sent_us: u64, changes: &[SignedChange]) {
+        if !changes.is_empty() {
+            let outcome = self.merge_peer_changes(changes);
+            self.report_fork(link_id, &outcome);
+        }
+        let Some(link) = self.links.links.get_mut(&link_id) else { return };
+        link.sync.has_open_request = link.sync.transfer.is_some();
+        link.sync.merged_tag = Some(tag);
+        link.sync.merged_until = link.sync.merged_until.max(Some(Instant(sent_us)));
+    }
+
+    fn report_fork(&mut self, link_id: LinkId, outcome: &MergeOutcome) {
+        if self.is_link_authenticated(link_id)
+            && let Some((change, _)) =
+                outcome.refused.iter().find(|(_, error)| matches!(error, ChangeError::Fork { .. }))
+        {
+            self.raise_alarm(Alarm::OperatorFork { change: *change });
+        }
+    }
+}

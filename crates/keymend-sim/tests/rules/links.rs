@@ -1,0 +1,185 @@
+//! Two processes with one incarnation key, and the renewal of links (S9).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use keymend_crypto::Scheme;
+use keymend_protocol::link::LinkMessage;
+use keymend_protocol::message::Message;
+use keymend_protocol::{Alarm, AuditEvent, Limits, NodeId};
+use keymend_sim::{Cluster, ClusterOptions};
+
+use crate::support::*;
+
+const LINK_LIFETIME: Duration = Duration::from_secs(12);
+
+fn count_duplicate_alarms(cluster: &Cluster, observer: NodeId, node_id: NodeId) -> usize {
+    let expected = AuditEvent::Alarm { alarm: Alarm::DuplicateIncarnation { node_id } };
+    cluster.get_audit_events(observer).iter().filter(|event| **event == expected).count()
+}
+
+fn start_with_short_links(node_count: u32) -> Cluster {
+    let limits = Limits { link_lifetime: LINK_LIFETIME, ..Limits::default() };
+    let link_delay = Duration::from_millis(5);
+    Cluster::start(ClusterOptions { node_count, limits, link_delay, ..ClusterOptions::default() })
+}
+
+/// The copy replays what the original process sent on another link.
+#[test]
+fn copy_that_claims_the_boot_id_of_the_original_gets_no_share() {
+    let (mut cluster, _, key_id, [copied, ..]) = start_with_key(5);
+    let mut disk = cluster.snapshot_disk(copied);
+    disk.entries.clear();
+    let introductions = record_messages(&mut cluster, move |sender, _, message| match message {
+        Message::Link(LinkMessage::Heartbeat(heartbeat)) if sender == copied => {
+            heartbeat.introduction.clone()
+        }
+        _ => None,
+    });
+    cluster.restart_node(copied);
+    cluster.wait_until_ready();
+    let replayed = introductions.take().pop().unwrap();
+
+    let received = record_messages(&mut cluster, move |sender, recipient, message| {
+        if let Message::Link(LinkMessage::Heartbeat(heartbeat)) = message
+            && let Some(introduction) = heartbeat.introduction.as_mut().filter(|_| sender == copied)
+        {
+            *introduction = replayed.clone();
+        }
+        (recipient == copied && matches!(message, Message::Repair(_))).then_some(())
+    });
+    let copy = cluster.start_copy(copied, &disk);
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.find_machine_node(copy).unwrap().report_key(key_id, None).versions.is_empty());
+    assert_eq!(received.take().len(), 0);
+}
+
+#[test]
+fn copies_raise_an_alarm_although_two_of_them_come_before_the_original_returns() {
+    let (mut cluster, _, _, [copied, observer, ..]) = start_with_key(5);
+    let (disk, original) = (cluster.snapshot_disk(copied), cluster.get_machine_id(copied));
+    cluster.set_machine_paused(original, true);
+    for _ in 0..2 {
+        let copy = cluster.start_copy(copied, &disk);
+        cluster.run_for(SECOND);
+        cluster.set_machine_paused(copy, true);
+    }
+    assert_eq!(count_duplicate_alarms(&cluster, observer, copied), 0);
+    cluster.set_machine_paused(original, false);
+    cluster.run_for(3 * SECOND);
+    assert_eq!(count_duplicate_alarms(&cluster, observer, copied), 1);
+}
+
+#[test]
+fn running_copy_neither_makes_peers_unready_nor_delays_creation() {
+    let mut cluster = Cluster::with_node_count(5);
+    let key = cluster.create_key(Scheme::EcdsaSecp256k1);
+    cluster.wait_until_ready();
+    let [copied, observer] = [1, 2].map(NodeId);
+    let copy = cluster.start_copy(copied, &cluster.snapshot_disk(copied));
+    cluster.run_for(5 * SECOND);
+    assert!(count_duplicate_alarms(&cluster, observer, copied) > 0);
+    for _ in 0..40 {
+        let request = cluster.create_key_request(Scheme::Ed25519);
+        let handle = cluster.send_request(observer, request);
+        let reply = cluster.wait_for_reply(handle);
+        reply.result.unwrap();
+        assert!(reply.latency < SECOND / 10, "latency is {:?}", reply.latency);
+        cluster.sign_with_key(copied, &key).unwrap();
+        for node_id in cluster.list_nodes() {
+            let status = cluster.get_node(node_id).get_status();
+            assert!(status.is_ready && status.peers.iter().all(|peer| peer.can_sign), "{status:?}");
+        }
+        cluster.run_for(SECOND);
+    }
+
+    // The copy takes over when the original ends.
+    cluster.crash_node(copied);
+    cluster.wait_until("the copy is ready", |cluster| {
+        let status = cluster.find_machine_node(copy).unwrap().get_status();
+        status.is_ready && status.keys.held == 41
+    });
+}
+
+/// S9
+#[test]
+fn links_are_renewed_at_different_times_and_delay_no_signature() {
+    let mut cluster = start_with_short_links(5);
+    let keys = [Scheme::Ed25519, Scheme::EcdsaSecp256k1].map(|scheme| cluster.create_key(scheme));
+    cluster.wait_until_ready();
+    let measure_latencies = |cluster: &mut Cluster| {
+        keys.each_ref().map(|key| {
+            let start = cluster.get_time();
+            cluster.sign_with_key(NodeId(1), key).unwrap();
+            cluster.get_time() - start
+        })
+    };
+    measure_latencies(&mut cluster);
+    let expected = measure_latencies(&mut cluster);
+    let renewals = record_messages(&mut cluster, |sender, recipient, message| match message {
+        Message::Link(LinkMessage::Heartbeat(heartbeat)) if sender < recipient => {
+            Some(((sender, recipient), heartbeat.introduction.as_ref()?.renewed_seed_id?))
+        }
+        _ => None,
+    });
+    let (end, mut renewed) = (cluster.get_time() + 3 * LINK_LIFETIME, BTreeMap::new());
+    while cluster.get_time() < end {
+        assert_eq!(measure_latencies(&mut cluster), expected);
+        for renewal in renewals.take() {
+            renewed.entry(renewal).or_insert(cluster.get_time().as_secs());
+        }
+    }
+    for first in 1..=5 {
+        for second in first + 1..=5 {
+            let pair = (NodeId(first), NodeId(second));
+            assert!(renewed.keys().filter(|(other, _)| *other == pair).count() >= 3, "{pair:?}");
+        }
+    }
+    let seconds: BTreeSet<_> = renewed.values().collect();
+    assert!(seconds.len() > 10, "renewals in the seconds {seconds:?}");
+}
+
+/// S9
+#[test]
+fn link_that_cannot_be_renewed_closes_at_its_lifetime() {
+    let mut cluster = start_with_short_links(5);
+    drop_messages(&mut cluster, |_, _, message| {
+        matches!(message, Message::Link(LinkMessage::Heartbeat(heartbeat)) if heartbeat.introduction.is_some())
+    });
+    let count_links = |cluster: &Cluster| {
+        let peers = cluster.get_node(NodeId(1)).get_status().peers;
+        peers.iter().filter(|peer| peer.is_responsive).count()
+    };
+    cluster.run_for(LINK_LIFETIME * 5 / 6 - cluster.get_time());
+    assert_eq!(count_links(&cluster), 4);
+    cluster.run_for(LINK_LIFETIME / 6 + SECOND / 10);
+    assert_eq!(count_links(&cluster), 0);
+}
+
+/// R2, S9: a renewal replaces the mask seed, which only makes a repair retry.
+#[test]
+fn repair_across_renewals_raises_no_alarm() {
+    let limits = Limits { link_lifetime: LINK_LIFETIME, ..Limits::default() };
+    let mut cluster = Cluster::start(ClusterOptions {
+        limits,
+        link_delay: SECOND / 20,
+        max_repair_rate: Some(10),
+        ..ClusterOptions::default()
+    });
+    let key_ids: Vec<_> = (0..300).map(|_| cluster.create_key(Scheme::Ed25519).record.key_id).collect();
+    let list_all = |cluster: &Cluster| -> Vec<_> {
+        key_ids.iter().map(|key_id| list_shares(cluster, NodeId(1), *key_id)).collect()
+    };
+    let expected = list_all(&cluster);
+    let renewals = record_messages(&mut cluster, |_, _, message| {
+        let Message::Link(LinkMessage::Heartbeat(heartbeat)) = message else { return None };
+        heartbeat.introduction.as_ref()?.renewed_seed_id
+    });
+    cluster.replace_node(NodeId(1));
+    cluster.wait_until_ready();
+    assert_eq!(list_all(&cluster), expected);
+    assert!(renewals.take().len() >= 20);
+    for node_id in cluster.list_nodes() {
+        assert_eq!(cluster.get_node(node_id).get_status().alarm_count, 0);
+    }
+}

@@ -1,0 +1,216 @@
+//! T3: what a starting node does before it has merged with a majority of its cell.
+
+use keymend_protocol::api::{ErrorCode, KeyPresence, NodeState};
+use keymend_protocol::cluster::{KeyStatus, Record, StateConfirmation};
+use keymend_protocol::message::Message;
+use keymend_protocol::repair::{RepairMessage, RepairTarget};
+use keymend_protocol::{KeyId, NodeId};
+use keymend_sim::{Cluster, ClusterOptions};
+
+use crate::support::*;
+
+fn get_state(cluster: &Cluster, node_id: NodeId) -> NodeState {
+    cluster.get_node(node_id).get_state()
+}
+
+fn set_key_status(cluster: &mut Cluster, key_id: KeyId, status: KeyStatus) {
+    cluster.publish_records(vec![cluster.get_cluster_state().propose_key_status(key_id, status)]);
+    cluster.run_for(SECOND);
+}
+
+fn destroy_key(cluster: &mut Cluster, key_id: KeyId) {
+    set_key_status(cluster, key_id, KeyStatus::PendingDestruction { not_before_ms: 0 });
+    set_key_status(cluster, key_id, KeyStatus::Destroyed);
+}
+
+fn list_missing_counts(cluster: &Cluster, node_id: NodeId) -> Vec<usize> {
+    let startup = cluster.get_node(node_id).get_status().startup.unwrap();
+    startup.cells.iter().map(|cell| cell.missing_count).collect()
+}
+
+fn propose_confirmation(cluster: &Cluster, node_id: NodeId) -> Record {
+    let boot_id = cluster.get_node(node_id).get_status().startup.unwrap().boot_id;
+    let state_digest = cluster.get_cluster_state().get_digest();
+    Record::ConfirmState(StateConfirmation { node_id, boot_id, state_digest })
+}
+
+/// Restarts `side` in a partition of its own.
+fn restart_in_partition(cluster: &mut Cluster, side: &[NodeId]) {
+    cluster.partition_nodes(side);
+    side.iter().for_each(|node_id| cluster.restart_node(*node_id));
+    cluster.run_for(5 * SECOND);
+}
+
+#[test]
+fn holders_that_missed_a_status_change_do_not_sign_after_a_restart_in_a_minority() {
+    let (mut cluster, key, key_id, holders) = start_with_key(8);
+    // Half of the cell is no majority.
+    let stale = &holders[..4];
+    stale.iter().for_each(|holder| cluster.crash_node(*holder));
+    set_key_status(&mut cluster, key_id, KeyStatus::Disabled);
+    restart_in_partition(&mut cluster, stale);
+    cluster.run_for(120 * SECOND);
+    let result = cluster.sign_with_key(stale[0], &key);
+    assert_eq!(get_error_code(result), Some(ErrorCode::Unavailable));
+    assert_eq!(cluster.get_node(stale[0]).get_key_presence(&key_id), KeyPresence::Unknown);
+    assert_eq!(list_missing_counts(&cluster, stale[0]), [1]);
+
+    cluster.heal_partitions();
+    cluster.wait_until_ready();
+    let result = cluster.sign_with_key(stale[0], &key);
+    assert_eq!(get_error_code(result), Some(ErrorCode::KeyDisabled));
+}
+
+#[test]
+fn restored_backups_do_not_sign_with_a_destroyed_key() {
+    let (mut cluster, key, key_id, holders) = start_with_key(9);
+    let backups = holders.map(|holder| cluster.snapshot_disk(holder));
+    destroy_key(&mut cluster, key_id);
+    for (holder, backup) in holders.iter().zip(&backups).take(3) {
+        cluster.restore_disk(*holder, backup);
+    }
+    cluster.partition_nodes(&holders[..3]);
+    cluster.run_for(60 * SECOND);
+    let result = cluster.sign_with_key(holders[0], &key);
+    assert_eq!(get_error_code(result), Some(ErrorCode::Unavailable));
+}
+
+#[test]
+fn starting_node_repairs_itself_but_helps_no_repair() {
+    let (mut cluster, key, key_id, holders) = start_with_key(12);
+    let [starting, requester, ..] = holders;
+    let expected = list_shares(&cluster, starting, key_id);
+    cluster.corrupt_entry(starting, key_id);
+    cluster.partition_nodes(&holders);
+    cluster.restart_node(starting);
+    cluster.wait_until("the share is repaired", |cluster| {
+        list_shares(cluster, starting, key_id) == expected
+    });
+    assert_eq!(get_state(&cluster, starting), NodeState::Merging);
+
+    let mut helper_sets = keymend_crypto::Quorum::ALL.into_iter();
+    let helpers = helper_sets
+        .find(|set| key.record.get_members(*set) == [starting, holders[2], holders[3]])
+        .unwrap();
+    let target = RepairTarget { key_id, digest: key.record.compute_version_id().digest, helpers };
+    let contributors = record_messages(&mut cluster, |sender, _, message| {
+        matches!(message, Message::Repair(RepairMessage::Response { contribution: Some(_), .. }))
+            .then_some(sender)
+    });
+    for helper in [starting, holders[2]] {
+        let request = RepairMessage::Request { target, needs_record: false };
+        assert!(cluster.inject_message(requester, helper, request));
+    }
+    cluster.run_for(SECOND);
+    assert_eq!(contributors.take(), [holders[2]]);
+}
+
+#[test]
+fn starting_node_erases_no_destroyed_key() {
+    let (mut cluster, _, key_id, [holder, ..]) = start_with_key(5);
+    restart_in_partition(&mut cluster, &[holder]);
+    destroy_key(&mut cluster, key_id);
+    assert!(cluster.get_stored_entry(holder, key_id).is_some());
+    cluster.heal_partitions();
+    cluster.wait_until("the key is erased", |cluster| {
+        cluster.get_stored_entry(holder, key_id).is_none()
+    });
+}
+
+#[test]
+fn starting_node_keeps_the_share_of_a_key_that_moved_away() {
+    let (mut cluster, _, key_id, [drained, ..]) = start_with_key(14);
+    cluster.crash_node(drained);
+    cluster.change_layout(&[], &[drained]);
+    let new_holders = cluster.get_holders(key_id);
+    cluster.run_for(20 * SECOND);
+    cluster.partition_nodes(&[&new_holders[..], &[drained]].concat());
+    cluster.restart_node(drained);
+    cluster.run_for(20 * SECOND);
+    assert_eq!(list_shares(&cluster, drained, key_id).len(), 1);
+    cluster.heal_partitions();
+    cluster.wait_until("the share is erased", |cluster| {
+        list_shares(cluster, drained, key_id).is_empty()
+    });
+}
+
+#[test]
+fn confirmation_starts_one_process_once_it_has_the_confirmed_state() {
+    let (mut cluster, key, key_id, holders) = start_with_key(9);
+    let side = &holders[..3];
+    restart_in_partition(&mut cluster, side);
+    let other_key_id = KeyId::new(key_id.get_seed(), [0; 24]);
+    let record = cluster.get_cluster_state().propose_key_status(other_key_id, KeyStatus::Disabled);
+    let missed = cluster.sign_records(vec![record]);
+    let records = side.iter().map(|node_id| propose_confirmation(&cluster, *node_id)).collect();
+    let confirmation = cluster.sign_records(records);
+
+    cluster.submit_changes(side[0], &[confirmation]);
+    cluster.run_for(3 * SECOND);
+    assert_eq!(get_state(&cluster, side[0]), NodeState::Merging);
+    cluster.submit_changes(side[0], &[missed]);
+    cluster.run_for(3 * SECOND);
+    cluster.sign_with_key(side[0], &key).unwrap();
+
+    cluster.restart_node(side[0]);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(get_state(&cluster, side[0]), NodeState::Merging);
+}
+
+#[test]
+fn confirmation_of_an_earlier_process_cannot_be_replayed_to_a_backup() {
+    let (mut cluster, _, _, [node, ..]) = start_with_key(5);
+    let backup = cluster.snapshot_disk(node);
+    restart_in_partition(&mut cluster, &[node]);
+    let confirmation = [cluster.sign_records(vec![propose_confirmation(&cluster, node)])];
+    cluster.submit_changes(node, &confirmation);
+    assert_eq!(get_state(&cluster, node), NodeState::Serving);
+
+    cluster.restore_disk(node, &backup);
+    cluster.partition_nodes(&[node]);
+    cluster.submit_changes(node, &confirmation);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(get_state(&cluster, node), NodeState::Merging);
+}
+
+#[test]
+fn node_needs_a_majority_of_its_cell_in_every_active_layout() {
+    let mut cluster = Cluster::with_node_count(7);
+    let added: Vec<_> = (0..4).map(|_| cluster.add_node()).collect();
+    cluster.change_layout(&added, &[4, 5, 6, 7].map(NodeId));
+    cluster.wait_until_ready();
+    restart_in_partition(&mut cluster, &[&added[..], &[NodeId(1)]].concat());
+    assert_eq!(list_missing_counts(&cluster, NodeId(1)), [0, 3]);
+    assert_eq!(get_state(&cluster, added[0]), NodeState::Serving);
+}
+
+#[test]
+fn node_in_no_layout_needs_a_majority_of_one_cell() {
+    let mut cluster = Cluster::start(ClusterOptions { node_count: 12, ..Default::default() });
+    let spare = cluster.add_node();
+    cluster.wait_until_ready();
+    cluster.partition_nodes(&(7..=12).map(NodeId).collect::<Vec<_>>());
+    cluster.restart_node(spare);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(list_missing_counts(&cluster, spare), [1]);
+    cluster.heal_partitions();
+    cluster.wait_until_ready();
+}
+
+#[test]
+fn fenced_incarnation_does_not_count_toward_a_majority() {
+    let mut cluster = Cluster::with_node_count(5);
+    let [starting, peer, fenced] = [1, 2, 3].map(NodeId);
+    let backup = cluster.snapshot_disk(fenced);
+    cluster.replace_node(fenced);
+    cluster.wait_until_ready();
+    drop_messages(&mut cluster, move |_, recipient, message| {
+        recipient == fenced
+            && matches!(message, Message::Link(keymend_protocol::link::LinkMessage::Changes { .. }))
+    });
+    cluster.restore_disk(fenced, &backup);
+    cluster.partition_nodes(&[starting, peer, fenced]);
+    cluster.restart_node(starting);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(list_missing_counts(&cluster, starting), [1]);
+}

@@ -1,0 +1,136 @@
+//! T3: cluster state travels in pages.
+
+use keymend_protocol::cluster::{Change, KeyStatus, MoveRate, Record, SignedChange};
+use keymend_protocol::link::{LinkMessage, PageHeader};
+use keymend_protocol::message::Message;
+use keymend_protocol::{Limits, NodeId};
+use keymend_sim::{Cluster, ClusterOptions, FrameFaults};
+
+use crate::support::*;
+
+const PAGE_BYTES: usize = 2048;
+
+fn start_cluster(state_page_bytes: usize) -> Cluster {
+    let limits = Limits { state_page_bytes, ..Limits::default() };
+    Cluster::start(ClusterOptions { node_count: 7, limits, ..ClusterOptions::default() })
+}
+
+/// Publishes `change_count` changes, and returns the length of their bodies.
+fn publish_changes(cluster: &mut Cluster, change_count: u64) -> usize {
+    let sign_change = |sequence| {
+        let record = Record::MoveRate(MoveRate { sequence, keys_per_second: 50 });
+        cluster.sign_records(vec![record]).body.len()
+    };
+    let byte_count = (1..=change_count).map(sign_change).sum();
+    cluster.publish_records(Vec::new());
+    cluster.run_for(SECOND);
+    byte_count
+}
+
+fn wait_until_stored(cluster: &mut Cluster, node_id: NodeId) {
+    cluster.wait_until("the node has stored the state", |cluster| {
+        cluster.get_node(node_id).get_stored_digest() == cluster.get_cluster_state().get_digest()
+    });
+}
+
+#[test]
+fn absent_node_receives_bounded_pages_and_each_change_about_once() {
+    let (mut cluster, absent) = (start_cluster(PAGE_BYTES), NodeId(1));
+    cluster.crash_node(absent);
+    let state_bytes = publish_changes(&mut cluster, 400);
+    // The transfer lasts long enough for the node to ask all its peers.
+    for peer in cluster.list_nodes() {
+        cluster.set_link_delay(peer, absent, SECOND / 50);
+    }
+    let lengths = record_messages(&mut cluster, move |sender, recipient, message| match message {
+        Message::Link(LinkMessage::Changes { page: Some(_), changes }) if recipient == absent => {
+            Some((changes.iter().map(|change| change.body.len()).sum::<usize>(), 0))
+        }
+        Message::Link(LinkMessage::SyncRequest(request)) if sender == absent => {
+            Some((0, 16 * request.known.len()))
+        }
+        _ => None,
+    });
+    cluster.restart_node(absent);
+    wait_until_stored(&mut cluster, absent);
+    let lengths = lengths.take();
+    assert!(lengths.iter().all(|(page, request)| page + request <= PAGE_BYTES));
+    let received_bytes: usize = lengths.iter().map(|(page, _)| page).sum();
+    assert!(received_bytes < state_bytes * 3 / 2, "{received_bytes} of {state_bytes} bytes");
+    cluster.wait_until_ready();
+}
+
+#[test]
+fn node_applies_no_change_before_the_last_page() {
+    let (mut cluster, absent) = (start_cluster(1), NodeId(1));
+    let key_id = cluster.create_key(keymend_crypto::Scheme::Ed25519).record.key_id;
+    let old_digest = cluster.get_cluster_state().get_digest();
+    cluster.partition_nodes(&[absent]);
+    for status in [KeyStatus::Disabled, KeyStatus::Enabled, KeyStatus::Disabled] {
+        cluster.sign_records(vec![cluster.get_cluster_state().propose_key_status(key_id, status)]);
+    }
+    cluster.submit_changes(NodeId(2), &cluster.list_changes());
+    cluster.run_for(20 * SECOND);
+    drop_messages(&mut cluster, |_, _, message| {
+        matches!(
+            message,
+            Message::Link(LinkMessage::Changes { page: Some(PageHeader { next: None, .. }), .. })
+        )
+    });
+    cluster.heal_partitions();
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.get_node(absent).get_cluster_state().get_digest(), old_digest);
+    cluster.clear_frame_hook();
+    wait_until_stored(&mut cluster, absent);
+}
+
+/// The node's own approval is in the pages, so its links stay unauthenticated until the last one.
+#[test]
+fn blank_node_with_an_old_file_joins_although_the_pages_take_a_minute() {
+    let (mut cluster, blank) = (start_cluster(1), NodeId(1));
+    let old_changes = cluster.list_changes();
+    cluster.destroy_node(blank);
+    cluster.start_blank_node(blank);
+    let mut disk = cluster.snapshot_disk(blank);
+    disk.changes = old_changes;
+    cluster.crash_node(blank);
+    cluster.approve_node(blank);
+    publish_changes(&mut cluster, 150);
+    for peer in cluster.list_nodes() {
+        cluster.set_link_delay(peer, blank, SECOND * 2 / 5);
+    }
+    cluster.restore_disk(blank, &disk);
+    wait_until_stored(&mut cluster, blank);
+}
+
+#[test]
+fn pages_cross_a_rotation_and_a_network_that_loses_and_reorders_frames() {
+    let (mut cluster, absent) = (start_cluster(1), NodeId(1));
+    cluster.crash_node(absent);
+    publish_changes(&mut cluster, 20);
+    let operator = keymend_crypto::identity::SigningKey::from_seed(&[9; 32]);
+    let operators = keymend_protocol::cluster::OperatorSet::new(1, [operator.get_public_key()]);
+    let state = cluster.get_cluster_state();
+    let mut changes = vec![SignedChange::new(&state.propose_rotation(operators.unwrap()))];
+    cluster.get_operator_keys().iter().for_each(|key| changes[0].add_approval(key));
+    changes.extend((100..120).map(|sequence| {
+        let records = vec![Record::MoveRate(MoveRate { sequence, keys_per_second: 50 })];
+        SignedChange::new(&Change::Records { cluster_id: state.get_cluster_id(), records })
+    }));
+    changes.iter_mut().for_each(|change| change.add_approval(&operator));
+    cluster.submit_changes(NodeId(2), &changes);
+    cluster.run_for(5 * SECOND);
+    let expected = cluster.get_node(NodeId(2)).get_cluster_state().clone();
+    assert_eq!(expected.get_move_rate().sequence, 119);
+
+    cluster.set_frame_faults(FrameFaults {
+        loss_probability: 0.1,
+        duplication_probability: 0.1,
+        delay_probability: 0.1,
+        max_delay: 2 * SECOND,
+    });
+    cluster.restart_node(absent);
+    cluster.wait_until("the node has stored the state", |cluster| {
+        cluster.get_node(absent).get_stored_digest() == expected.get_digest()
+    });
+}
