@@ -47,7 +47,7 @@ pub struct Limits {
     pub waiters_per_settlement: usize,
     /// Prepared versions of one key. It bounds an entry while a holder withholds its votes.
     pub prepared_versions_per_key: usize,
-    /// Committed versions of one key.
+    /// Unsettled versions of one key. Each layout may use half of what the older ones have left.
     pub committed_versions_per_key: usize,
     /// Signing requests that wait for a coordinator, per protocol.
     pub queued_signing_items: usize,
@@ -105,7 +105,7 @@ impl Default for Limits {
             participations_per_peer: 8192,
             waiters_per_settlement: 16,
             prepared_versions_per_key: 8,
-            committed_versions_per_key: 40,
+            committed_versions_per_key: 56,
             queued_signing_items: 4 * MAX_BATCH_SIZE,
             forwarded_slots_per_peer: 2 * MAX_BATCH_SIZE,
             coordinated_signatures: 8192,

@@ -112,7 +112,12 @@ impl Node {
                 "request_id {} was used with another namespace or scheme",
                 request.item.request_id
             );
-            return Err(RequestError::new(ErrorCode::CreationConflict, message));
+            if certificate.is_some() {
+                return Err(RequestError::new(ErrorCode::CreationConflict, message));
+            }
+            // L2: the other creation can still be dropped, so the conflict is not final.
+            self.settle_version(record, None, Waiters::default());
+            return Err(RequestError::new(ErrorCode::Unavailable, message));
         }
         self.settle_version(record, certificate, Waiters::from_requester(Some(requester)));
         Ok(())

@@ -4,8 +4,10 @@
 //! directly to the 5 recipients, in a creation only after a commitment round (V6). Each recipient
 //! verifies and stores its share, and signs the record digest. The [`crate::settle`] rounds then make the version usable.
 
+mod admission;
 mod commitment;
 mod coordinator;
+mod dealt_log;
 mod participant;
 mod plan;
 
@@ -21,7 +23,7 @@ pub use commitment::{DealingHash, compute_dealing_hash};
 pub use plan::{Plan, Purpose, Reason, Resharing};
 
 use crate::api::{Request, RequestError};
-use crate::key::{Endorsement, KeyRecord};
+use crate::key::{Endorsement, HeldVersion, KeyEntry, KeyRecord, Stage, VersionId};
 use crate::route::Requester;
 use crate::schedule::AdaptiveTimeout;
 use crate::{DealingId, Instant, KeyId, Node, NodeId, Seed};
@@ -70,6 +72,9 @@ pub(crate) struct Dealings {
     opened_counts: BTreeMap<NodeId, usize>,
     /// T4: the origins of the refreshes that settled here, until their requests have expired.
     settled_origins: BTreeMap<(KeyId, Seed), Instant>,
+    dealt_log: dealt_log::DealtLog,
+    /// V7: how this process obtained each version that it holds unsettled.
+    lineages: BTreeMap<(KeyId, VersionId), admission::Lineage>,
     pub(crate) timeout: AdaptiveTimeout,
 }
 
@@ -83,6 +88,8 @@ impl Default for Dealings {
             combining: BTreeMap::new(),
             opened_counts: BTreeMap::new(),
             settled_origins: BTreeMap::new(),
+            dealt_log: dealt_log::DealtLog::default(),
+            lineages: BTreeMap::new(),
             timeout: AdaptiveTimeout::new(Duration::from_secs(3), Duration::from_secs(20)),
         }
     }
@@ -96,6 +103,22 @@ impl Dealings {
     pub(crate) fn count_sessions(&self) -> usize {
         let deferred_count: usize = self.deferred.values().map(Vec::len).sum();
         self.coordinated.len() + self.waiting.len() + deferred_count + self.participations.len()
+    }
+
+    /// V7: returns the versions in `entry` that could undo `held`, if that is an unsettled refresh:
+    /// they are higher, and may have been dealt before it.
+    pub(crate) fn list_rivals<'a>(
+        &'a self,
+        entry: &'a KeyEntry,
+        held: &'a HeldVersion,
+    ) -> impl Iterator<Item = &'a HeldVersion> {
+        let is_at_risk = held.record.is_refresh() && held.get_stage() != Stage::Settled;
+        entry.versions.iter().filter(move |other| {
+            let lineage = self.lineages.get(&(held.record.key_id, other.id));
+            is_at_risk
+                && other.id > held.id
+                && !lineage.is_some_and(|lineage| lineage.is_after(held.id))
+        })
     }
 
     /// Moves the deferred refreshes of `key_id` to the front of the queue, in their order.
@@ -130,13 +153,19 @@ impl Node {
     pub(crate) fn expire_dealings(&mut self) {
         let now = self.get_now();
         self.dealings.settled_origins.retain(|_, expires_at| *expires_at > now);
+        self.dealings.dealt_log.remove_expired(now);
+        self.dealings.lineages.retain(|(key_id, id), _| {
+            let held =
+                self.keys.get_latest(key_id).and_then(|entry| entry.find_version(&id.digest));
+            held.is_some_and(|held| held.get_stage() != Stage::Settled)
+        });
         self.expire_coordinations();
         self.expire_participations();
     }
 
     /// Remembers that the refresh `record` has settled, so that its request is not executed again.
     pub(crate) fn remember_origin(&mut self, record: &KeyRecord) {
-        if record.origin != record.key_id.get_seed() {
+        if record.is_refresh() {
             self.dealings.settled_origins.insert(
                 (record.key_id, record.origin),
                 self.get_now() + Duration::from_millis(crate::api::MAX_EXPIRY_MS),

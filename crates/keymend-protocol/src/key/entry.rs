@@ -118,6 +118,17 @@ impl KeyEntry {
         has_changed
     }
 
+    /// Drops the lowest prepared versions, until at most `max_count` remain.
+    pub(crate) fn drop_prepared_versions(&mut self, max_count: usize) {
+        let prepared_count = self.versions.len() - self.get_committed().count();
+        let mut excess_count = prepared_count.saturating_sub(max_count);
+        self.versions.retain(|held| {
+            let is_dropped = held.certificate.is_none() && excess_count > 0;
+            excess_count -= usize::from(is_dropped);
+            !is_dropped
+        });
+    }
+
     /// Records that the key moved away, after the holders of `successor` have confirmed it.
     pub(crate) fn set_successor(&mut self, successor: CertifiedRecord) {
         if Some(successor.record.compute_version_id()) > self.get_floor() {

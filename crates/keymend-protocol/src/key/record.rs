@@ -128,6 +128,11 @@ impl KeyRecord {
         Ok(())
     }
 
+    /// Returns whether a client's refresh request caused this version.
+    pub fn is_refresh(&self) -> bool {
+        self.origin != self.key_id.get_seed()
+    }
+
     /// Returns the share index of `node_id`, if it is a holder.
     pub fn find_index(&self, node_id: NodeId) -> Option<ShareIndex> {
         find_index(&self.holders, node_id)

@@ -61,11 +61,7 @@ impl Node {
                 continue;
             };
             if age > PREPARED_TIMEOUT && !self.keys.is_writing(&key_id) {
-                self.update_key(
-                    key_id,
-                    |entry| entry.versions.retain(|version| version.certificate.is_some()),
-                    |_, _| {},
-                );
+                self.update_key(key_id, |entry| entry.drop_prepared_versions(0), |_, _| {});
             } else if top.certificate.is_none()
                 && age >= timeout
                 && self.has_spare_dealing_capacity()
@@ -76,8 +72,32 @@ impl Node {
         }
     }
 
+    /// V7: returns the highest committed refresh in `entry`, the latest entry of `key_id`.
+    ///
+    /// It bars older dealings until every participation that was open at its commit has expired. A
+    /// refresh that never settles must not bar them longer, or it could block its own supersession.
+    pub(crate) fn find_pending_refresh(
+        &self,
+        key_id: &KeyId,
+        entry: &KeyEntry,
+    ) -> Option<VersionId> {
+        let highest = entry.get_committed().next()?.id;
+        let durable = self.reconciler.unsettled.get(key_id).and_then(|key| key.committed);
+        let has_stalled = durable.is_some_and(|(id, committed_at)| {
+            id == highest && self.get_now() - committed_at > PREPARED_TIMEOUT
+        });
+        let refresh = entry.get_committed().find(|held| held.record.is_refresh());
+        refresh.map(|held| held.id).filter(|_| !has_stalled)
+    }
+
     /// Returns whether `certified` is not known to lack the holders that it needs to settle.
     pub(crate) fn can_settle(&self, key_id: &KeyId, certified: &CertifiedRecord) -> bool {
+        // L4: its holders do not confirm it any more.
+        if certified.certificate.get_stage() == Stage::Committed
+            && self.needs_move(&certified.record)
+        {
+            return false;
+        }
         let Some((task, entry)) =
             self.reconciler.tasks.get(key_id).zip(self.keys.get_entry(key_id))
         else {
@@ -113,13 +133,18 @@ impl Node {
                     .map(|(holder, _)| (*holder, *version, known.certificate.clone()))
             })
             .collect();
-        // The highest version from which this node and two others can deal.
-        let parent = entry.get_committed().find_map(|held| {
-            let certified = held.to_certified()?;
-            let mut dealers = task.list_helpers(held.id, &certified);
-            dealers.insert(self.id);
+        // The highest version that has 3 dealers. A new holder of the key need not be one of them.
+        let own_index =
+            top.record.find_index(self.id).filter(|_| entry.get_committed().next().is_some());
+        let mut candidates = (task.records.iter().rev())
+            .take_while(|(version, _)| Some(**version) >= entry.get_floor());
+        let parent = candidates.find_map(|(version, certified)| {
+            let held = entry.find_committed(&version.digest);
+            let index = held.map(|held| held.share.get_index()).or(own_index)?;
+            let mut dealers = task.list_helpers(*version, certified);
+            dealers.extend(held.map(|_| self.id));
             dealers.retain(|dealer| self.is_reachable(*dealer));
-            (dealers.len() >= THRESHOLD).then_some((certified, dealers, held.share.get_index()))
+            (dealers.len() >= THRESHOLD).then(|| (certified.clone(), dealers, index))
         });
         let age = self.get_now() - task.opened_at;
         for (holder, version, certificate) in uncertified {

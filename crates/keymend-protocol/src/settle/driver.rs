@@ -10,7 +10,7 @@ use crate::api::{ErrorCode, RequestError, Response};
 use crate::key::{Certificate, CertifiedRecord, Claim, Endorsement, KeyRecord, Stage, VersionId};
 use crate::reconcile::ReconcileMessage;
 use crate::route::Requester;
-use crate::{Instant, KeyId, Node, NodeId, Priority};
+use crate::{Instant, KeyId, Node, NodeId, Priority, RecordDigest};
 
 /// Who is told when a version has settled.
 #[derive(Default)]
@@ -35,7 +35,18 @@ pub(super) struct Settlement {
     round_started_at: Instant,
     endorsements: [Option<Endorsement>; HOLDER_COUNT],
     acknowledgements: [Option<Acknowledgement>; HOLDER_COUNT],
+    /// V7: the higher versions that each holder would drop if it confirmed this one.
+    rivals: [Vec<RecordDigest>; HOLDER_COUNT],
     waiters: Waiters,
+}
+
+impl Settlement {
+    /// A rival that all 5 holders have can settle. If some dropped it while others committed it,
+    /// neither version could, so this one gives way.
+    fn has_unanimous_rival(&self) -> bool {
+        let [first, others @ ..] = &self.rivals;
+        first.iter().any(|rival| others.iter().all(|rivals| rivals.contains(rival)))
+    }
 }
 
 impl Node {
@@ -72,6 +83,7 @@ impl Node {
             round_started_at: self.get_now(),
             endorsements,
             acknowledgements,
+            rivals: Default::default(),
             waiters,
         };
         self.settlements.driven.insert(id, settlement);
@@ -94,6 +106,13 @@ impl Node {
         else {
             return;
         };
+        let answer = match answer {
+            Step::Contested(acknowledgement, rivals) => {
+                settlement.rivals[offset] = rivals;
+                Step::Stored(Stage::Committed, acknowledgement)
+            }
+            answer => answer,
+        };
         match (&settlement.step, answer) {
             (Step::Store(certificate), Step::Stored(stage, acknowledgement))
                 if stage == certificate.get_stage() =>
@@ -108,6 +127,11 @@ impl Node {
                         certificate: certificate.clone(),
                     };
                     self.confirm_settlement(id, certified);
+                } else if settlement.has_unanimous_rival() {
+                    let message =
+                        format!("a concurrent dealing replaces version {}", version.number);
+                    let error = RequestError::new(ErrorCode::VersionConflict, message);
+                    self.finish_settlement(id, Err(error));
                 } else if let Ok(all) = acknowledgements.try_into() {
                     self.start_round(id, Step::Confirm(all));
                 }
@@ -123,17 +147,21 @@ impl Node {
             }
             // The last round needs only 3 holders.
             (step, Step::Refused(error)) if !settlement.is_last_round => {
-                // L2: a creation that a holder has not prepared can never get its certificate.
-                let is_dead_creation = version.number == 1
-                    && matches!(step, Step::Prepare)
-                    && error.code == ErrorCode::VersionConflict;
-                let code =
+                let is_unprepared =
+                    matches!(step, Step::Prepare) && error.code == ErrorCode::VersionConflict;
+                let mut code =
                     if error.code.is_retryable() { error.code } else { ErrorCode::Unavailable };
-                let is_dead_creation =
-                    is_dead_creation || (version.number == 1 && self.is_abandoned(&key_id));
                 // After a restored backup, this node may not know yet that the creation has settled.
-                let is_final = is_dead_creation && self.is_recovery_complete();
-                let code = if is_final { ErrorCode::CreationConflict } else { code };
+                if version.number == 1 && self.is_recovery_complete() {
+                    if self.is_abandoned(&key_id) {
+                        code = ErrorCode::CreationConflict;
+                    } else if is_unprepared {
+                        // L2: prepared shares do not last, so they justify no final error. Dropping
+                        // them is as safe now as after their timeout, and lets a retry deal again.
+                        self.update_key(key_id, |entry| entry.drop_prepared_versions(0), |_, _| {});
+                        code = ErrorCode::Unavailable;
+                    }
+                }
                 self.finish_settlement(id, Err(RequestError::new(code, error.message)));
             }
             _ => {}

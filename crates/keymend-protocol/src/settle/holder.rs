@@ -40,6 +40,32 @@ impl Node {
         let Some(held) = self.find_durable_version(reply_to) else {
             return self.refuse_missing_version(reply_to);
         };
+        if acknowledgements.is_some() && held.get_stage() == Stage::Committed {
+            // L4: this node may have repaired the version after it reported that no key remains.
+            if self.needs_move(&held.record) {
+                let problem = "knows a newer layout than that of";
+                return self.refuse_step(reply_to, ErrorCode::VersionConflict, problem);
+            }
+            let rivals = self.list_rivals(reply_to);
+            if rivals.iter().any(|rival| rival.certificate.is_some()) {
+                let problem = "has committed a concurrent version above";
+                return self.refuse_step(reply_to, ErrorCode::VersionConflict, problem);
+            }
+            // V7: the certificate of a prepared rival could appear later, and undo the refresh.
+            if !rivals.is_empty() {
+                let rival_ids: Vec<_> = rivals.iter().map(|rival| rival.id).collect();
+                return self.update_key(
+                    reply_to.key_id,
+                    |entry| entry.versions.retain(|other| !rival_ids.contains(&other.id)),
+                    move |node, is_durable| match is_durable {
+                        true => node.endorse_version(reply_to, acknowledgements),
+                        false => {
+                            node.reply_to_driver(reply_to, Step::Refused(node.create_write_error()))
+                        }
+                    },
+                );
+            }
+        }
         let digest = reply_to.version.digest;
         let claim = match acknowledgements {
             None => Claim::Prepare,
@@ -67,6 +93,18 @@ impl Node {
                 node.reply_to_driver(reply_to, Step::Endorsed(claim, endorsement))
             },
         );
+    }
+
+    /// V7: returns the rivals of the version that are durable or being written, possibly twice.
+    fn list_rivals(&self, reply_to: ReplyTo) -> Vec<&HeldVersion> {
+        let Some(held) = self.find_durable_version(reply_to) else { return Vec::new() };
+        let entries =
+            [self.keys.get_entry(&reply_to.key_id), self.keys.get_latest(&reply_to.key_id)];
+        entries
+            .into_iter()
+            .flatten()
+            .flat_map(|entry| self.dealings.list_rivals(entry, held))
+            .collect()
     }
 
     pub(super) fn store_certificate(&mut self, reply_to: ReplyTo, certificate: Arc<Certificate>) {
@@ -141,10 +179,14 @@ impl Node {
     }
 
     fn acknowledge_certificate(&mut self, reply_to: ReplyTo, stage: Stage) {
-        self.reply_to_driver(
-            reply_to,
-            Step::Stored(stage, self.compute_acknowledgement(&reply_to.version.digest)),
-        );
+        let acknowledgement = self.compute_acknowledgement(&reply_to.version.digest);
+        let rivals: Vec<_> =
+            self.list_rivals(reply_to).iter().map(|rival| rival.id.digest).collect();
+        let step = match stage == Stage::Committed && !rivals.is_empty() {
+            true => Step::Contested(acknowledgement, rivals),
+            false => Step::Stored(stage, acknowledgement),
+        };
+        self.reply_to_driver(reply_to, step);
     }
 
     fn compute_acknowledgement(&self, digest: &RecordDigest) -> Acknowledgement {

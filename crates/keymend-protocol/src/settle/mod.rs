@@ -19,7 +19,7 @@ pub(crate) use driver::Waiters;
 use crate::api::RequestError;
 use crate::entropy::{EntropySource, Purpose};
 use crate::key::{Certificate, Claim, Endorsement, Stage, VersionId};
-use crate::{KeyId, Node, NodeId};
+use crate::{KeyId, Node, NodeId, RecordDigest};
 
 /// A holder's proof that it has committed a version in its current boot.
 ///
@@ -52,6 +52,9 @@ pub enum Step {
     Endorsed(Claim, Endorsement),
     /// Answers `Store` after the fsync, with the stage of the certificate.
     Stored(Stage, Acknowledgement),
+    /// Answers `Store` of a refresh's prepare certificate, if the holder has versions that
+    /// confirming it would drop (V7).
+    Contested(Acknowledgement, Vec<RecordDigest>),
     /// The holder cannot take the step.
     Refused(RequestError),
 }
@@ -93,7 +96,7 @@ impl Node {
                 self.endorse_version(reply_to, Some(acknowledgements))
             }
             Step::Store(certificate) => self.store_certificate(reply_to, certificate),
-            Step::Endorsed(..) | Step::Stored(..) | Step::Refused(_) => {
+            Step::Endorsed(..) | Step::Stored(..) | Step::Contested(..) | Step::Refused(_) => {
                 self.count_settlement_vote(sender, key_id, version, step)
             }
         }

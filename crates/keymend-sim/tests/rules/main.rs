@@ -3,6 +3,7 @@
 
 mod commitment_round;
 mod corrupt_peers;
+mod dealing_errors;
 mod key_loss;
 mod moves;
 mod recovery;
@@ -10,6 +11,7 @@ mod regressions;
 mod repair;
 mod retirement;
 mod routing;
+mod stale_versions;
 mod support;
 mod trust;
 mod versions;

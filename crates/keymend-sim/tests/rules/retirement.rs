@@ -5,10 +5,9 @@ use keymend_protocol::NodeId;
 use keymend_protocol::api::Response;
 use keymend_protocol::cluster::{Cell, Layout, Record};
 use keymend_protocol::deal::{DealMessage, Purpose};
-use keymend_protocol::key::Claim;
 use keymend_protocol::key::Stage::{Committed, Prepared};
 use keymend_protocol::message::Message;
-use keymend_protocol::settle::Step;
+use keymend_protocol::settle::{SettleMessage, Step};
 use keymend_sim::{Cluster, Verdict};
 
 use crate::support::*;
@@ -83,7 +82,9 @@ fn creation_that_settles_just_before_a_retirement_is_not_lost() {
         let mut cluster = Cluster::with_node_count(5);
         let added = add_nodes::<3>(&mut cluster);
         cluster.set_frame_hook(move |_, _, frame| match get_step(&frame.message) {
-            Some(Step::Endorsed(Claim::Settle(_), _)) => Verdict::Delay(delay),
+            Some(Step::Store(certificate)) if certificate.get_stage() > Committed => {
+                Verdict::Delay(delay)
+            }
             _ => Verdict::Deliver,
         });
         let request = cluster.create_key_request(Scheme::Ed25519);
@@ -184,6 +185,31 @@ fn no_version_is_stored_in_a_superseded_layout() {
     for node_id in added {
         assert_eq!(list_versions(&cluster, node_id, key_id), []);
     }
+}
+
+/// A holder that lacked the version has reported a count of 0, and repairs it from holders that the
+/// operators could not reach.
+#[test]
+fn version_of_a_superseded_layout_never_settles() {
+    let (mut cluster, _, key_id, old_holders) = start_with_key(5);
+    let added = add_nodes::<5>(&mut cluster);
+    drop_messages(&mut cluster, |_, _, message| is_confirmation(message));
+    publish_layout(&mut cluster, 2, &added);
+    cluster.run_for(SECOND);
+    let version = cluster.get_stored_entry(added[0], key_id).unwrap().versions[0].clone();
+    assert_eq!(version.get_stage(), Committed);
+    publish_layout(&mut cluster, 3, &old_holders);
+    let answers = record_messages(&mut cluster, |_, _, message| get_step(message).cloned());
+    let create_message = |step| SettleMessage { key_id, version: version.id, step };
+    let certificate = version.certificate.clone().unwrap();
+    cluster.inject_message(added[1], added[0], create_message(Step::Store(certificate)));
+    cluster.run_for(SECOND / 100);
+    let Some(Step::Stored(_, acknowledgement)) = answers.take().first().cloned() else {
+        panic!("the holder did not acknowledge its commit")
+    };
+    cluster.inject_message(added[1], added[0], create_message(Step::Confirm([acknowledgement; 5])));
+    cluster.run_for(SECOND / 100);
+    assert!(matches!(answers.borrow()[..], [Step::Refused(_)]), "{answers:?}");
 }
 
 /// The write begins before the layout changes, and is durable only after the next sweep.

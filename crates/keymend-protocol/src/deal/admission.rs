@@ -1,0 +1,78 @@
+//! Whether a recipient may prepare a version of an existing key, given what it already holds.
+
+use crate::Limits;
+use crate::key::{HeldVersion, KeyEntry, Stage, VersionId};
+
+/// The unsettled versions that a layout may have, however many the older layouts have used.
+const MIN_LAYOUT_ALLOWANCE: usize = 4;
+
+/// The certified versions that the plan of a resharing names.
+#[derive(Clone, Copy)]
+pub(super) struct Lineage {
+    /// The version whose shares were dealt.
+    pub(super) parent: VersionId,
+    /// The version that justifies the new number.
+    pub(super) highest: VersionId,
+}
+
+impl Lineage {
+    /// V7: returns whether the resharing cannot have begun before `version` was dealt.
+    pub(super) fn is_after(&self, version: VersionId) -> bool {
+        self.parent >= version || self.highest == version
+    }
+}
+
+/// A verified version that a resharing has produced.
+pub(super) struct Candidate {
+    pub(super) id: VersionId,
+    pub(super) lineage: Lineage,
+    /// Whether a recipient coordinates it to supersede a version or to move the key.
+    pub(super) can_use_reserve: bool,
+}
+
+/// Why a recipient does not prepare a [`Candidate`].
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Refusal {
+    #[error("version {0}, which is above the dealt one, has settled")]
+    Obsolete(u64),
+    #[error("the dealing can have begun before version {0} was committed")]
+    Stale(u64),
+    #[error("{0} versions have not settled")]
+    LimitReached(usize),
+}
+
+impl Candidate {
+    /// Returns how many prepared versions `entry` may have, this one included.
+    ///
+    /// `pending_refresh` is a committed refresh that its client may yet see confirmed.
+    pub(super) fn check_admission(
+        &self,
+        entry: &KeyEntry,
+        pending_refresh: Option<VersionId>,
+        limits: &Limits,
+    ) -> Result<usize, Refusal> {
+        let floor = entry.get_floor();
+        if let Some(floor) = floor.filter(|floor| self.id <= *floor) {
+            return Err(Refusal::Obsolete(floor.number));
+        }
+        if let Some(baseline) = floor.max(pending_refresh)
+            && !self.lineage.is_after(baseline)
+        {
+            return Err(Refusal::Stale(baseline.number));
+        }
+        let unsettled = entry.versions.iter().filter(|held| held.get_stage() != Stage::Settled);
+        let (in_layout, elsewhere): (Vec<&HeldVersion>, Vec<_>) =
+            unsettled.partition(|held| held.id.layout == self.id.layout);
+        // V7: a layout gets half of what the others have left, so a drain always has room. Only its
+        // holders get the second half of that; each of them can block the key by its vote anyway.
+        let remainder = limits.committed_versions_per_key.saturating_sub(elsewhere.len());
+        let allowance = (remainder / 2).max(MIN_LAYOUT_ALLOWANCE);
+        let allowance = if self.can_use_reserve { allowance } else { allowance / 2 };
+        let committed_count = in_layout.iter().filter(|held| held.certificate.is_some()).count();
+        // A prepared version needs no further admission to become committed, so it counts too.
+        match allowance.saturating_sub(committed_count) {
+            0 => Err(Refusal::LimitReached(committed_count)),
+            free_count => Ok(free_count.min(limits.prepared_versions_per_key)),
+        }
+    }
+}

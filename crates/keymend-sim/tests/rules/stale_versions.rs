@@ -1,0 +1,288 @@
+//! V7: a corrupt holder can neither undo a confirmed refresh nor prevent its own drain.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use keymend_crypto::Quorum;
+use keymend_protocol::api::Operation;
+use keymend_protocol::deal::{DealMessage, Plan, Purpose, Reason, Resharing};
+use keymend_protocol::key::{Certificate, CertifiedRecord, Claim, Endorsement, KeyRecord, Stage};
+use keymend_protocol::message::Message;
+use keymend_protocol::settle::{SettleMessage, Step};
+use keymend_protocol::{AuditEvent, KeyId, NodeId};
+use keymend_sim::{Cluster, Verdict};
+use rand::RngExt;
+
+use crate::retirement::can_retire;
+use crate::support::*;
+
+type Vote = (NodeId, Arc<KeyRecord>, Endorsement);
+
+/// A key with a corrupt holder, which coordinates dealings and keeps their certificates.
+struct CorruptHolder {
+    cluster: Cluster,
+    key: CertifiedRecord,
+    key_id: KeyId,
+    corrupt: NodeId,
+    honest: [NodeId; 4],
+    /// The prepare votes that the corrupt holder has received.
+    votes: Rc<RefCell<Vec<Vote>>>,
+}
+
+impl CorruptHolder {
+    fn start() -> Self {
+        let (cluster, key, key_id, [honest @ .., corrupt]) = start_with_key(8);
+        let mut fixture = Self { cluster, key, key_id, corrupt, honest, votes: Rc::default() };
+        fixture.set_hook(move |sender, _, message| match message {
+            Message::Settle(_) | Message::Reconcile(_) | Message::Deal(_) if sender == corrupt => {
+                Verdict::Drop
+            }
+            _ => Verdict::Deliver,
+        });
+        fixture
+    }
+
+    fn set_hook(&mut self, judge: impl Fn(NodeId, NodeId, &Message) -> Verdict + 'static) {
+        let (votes, corrupt) = (self.votes.clone(), self.corrupt);
+        self.cluster.set_frame_hook(move |sender, recipient, frame| {
+            if let Message::Deal(DealMessage::Prepared { record, endorsement, .. }) = &frame.message
+                && recipient == corrupt
+            {
+                votes.borrow_mut().push((sender, record.clone(), *endorsement));
+            }
+            judge(sender, recipient, &frame.message)
+        });
+    }
+
+    /// Plans a dealing of `key` by the first 3 holders.
+    fn create_plan(&mut self, highest: Option<CertifiedRecord>, reason: Reason) -> Arc<Plan> {
+        let (parent, dealers) = (self.key.clone(), Quorum::ALL[0]);
+        assert_eq!(parent.record.get_members(dealers), self.honest[..3]);
+        Arc::new(Plan {
+            attempt: self.cluster.get_rng().random(),
+            layout: self.cluster.get_cluster_state().get_newest_layout().unwrap().get_id(),
+            purpose: Purpose::Reshare(Resharing { parent, dealers, highest, reason }),
+        })
+    }
+
+    fn send_plan(&mut self, plan: &Arc<Plan>, participants: &[NodeId]) {
+        for participant in participants {
+            self.cluster.inject_message(
+                self.corrupt,
+                *participant,
+                DealMessage::Start(plan.clone()),
+            );
+        }
+        self.cluster.run_for(SECOND / 50);
+    }
+
+    /// Returns the prepare certificate, if every honest recipient has voted.
+    fn take_certificate(&mut self) -> Option<CertifiedRecord> {
+        let votes = self.votes.take();
+        let record = votes.first()?.1.clone();
+        let message = Claim::Prepare.get_signed_message(&record.compute_version_id().digest);
+        let state = self.cluster.get_cluster_state();
+        let own = Endorsement {
+            incarnation: state.get_current_incarnation(self.corrupt).unwrap().1,
+            signature: self.cluster.get_incarnation_key(self.corrupt).sign_message(&message),
+        };
+        let find_vote = |holder: &NodeId| {
+            let vote = votes.iter().find(|vote| vote.0 == *holder).map(|vote| vote.2);
+            vote.or((*holder == self.corrupt).then_some(own))
+        };
+        let endorsements = record.holders.iter().map(find_vote).collect::<Option<Vec<_>>>()?;
+        let certificate =
+            Certificate { claim: Claim::Prepare, endorsements: endorsements.try_into().unwrap() };
+        Some(CertifiedRecord { record, certificate: certificate.into() })
+    }
+
+    fn deal_version(
+        &mut self,
+        highest: Option<CertifiedRecord>,
+        reason: Reason,
+    ) -> Option<CertifiedRecord> {
+        let plan = self.create_plan(highest, reason);
+        let mut participants = [&self.honest[..], &self.cluster.get_holders(self.key_id)].concat();
+        participants.sort();
+        participants.dedup();
+        participants.retain(|node_id| *node_id != self.corrupt);
+        self.send_plan(&plan, &participants);
+        self.take_certificate()
+    }
+
+    /// Uses a client's refresh request for version 2, and supersedes it up to version `number`.
+    fn deal_withheld_versions(&mut self, number: u64) -> CertifiedRecord {
+        let request = self.cluster.create_request(Operation::RefreshKey(self.key_id));
+        let refresh = self.deal_version(None, Reason::Refresh(request.into())).unwrap();
+        (2..number).fold(refresh, |highest, _| {
+            self.deal_version(Some(highest), Reason::Supersede).unwrap()
+        })
+    }
+
+    fn send_certificate(&mut self, sender: NodeId, recipients: &[NodeId], key: &CertifiedRecord) {
+        let (key_id, version) = (self.key_id, key.record.compute_version_id());
+        for recipient in recipients {
+            let step = Step::Store(key.certificate.clone());
+            self.cluster.inject_message(
+                sender,
+                *recipient,
+                SettleMessage { key_id, version, step },
+            );
+        }
+        self.cluster.run_for(SECOND / 50);
+    }
+
+    /// Commits `highest` and further versions on `recipients`, until one of them refuses.
+    fn exhaust_limit(&mut self, mut highest: Option<CertifiedRecord>, recipients: &[NodeId]) {
+        while let Some(certified) = highest {
+            self.send_certificate(self.corrupt, recipients, &certified);
+            if recipients == self.honest {
+                self.key = certified.clone();
+            }
+            highest = self.deal_version(Some(certified), Reason::Supersede);
+        }
+    }
+
+    /// Has another node present `withheld`, and checks that `refreshed` stays the only version.
+    fn assert_refresh_lasts(&mut self, refreshed: &CertifiedRecord, withheld: &CertifiedRecord) {
+        let (outsider, honest) =
+            (find_outsider(&self.cluster, &self.key.record.holders), self.honest);
+        self.send_certificate(outsider, &honest, withheld);
+        self.cluster.run_for(30 * SECOND);
+        for holder in honest {
+            assert_eq!(self.cluster.get_key(holder, self.key_id).unwrap().record, refreshed.record);
+        }
+    }
+}
+
+/// The runbook's answer to a compromised holder: replace it, then refresh its keys.
+#[test]
+fn confirmed_refresh_makes_the_shares_of_a_fenced_holder_useless() {
+    let mut fixture = CorruptHolder::start();
+    let withheld = fixture.deal_withheld_versions(5);
+    fixture.cluster.replace_node(fixture.corrupt);
+    fixture.cluster.clear_frame_hook();
+    fixture.cluster.wait_until_ready();
+    let refreshed = refresh_and_settle(&mut fixture.cluster, fixture.key_id);
+    assert_eq!(refreshed.record.number, 2);
+    fixture.assert_refresh_lasts(&refreshed, &withheld);
+}
+
+/// The coordinator of the refresh is the only honest holder that lacks the certificate.
+#[test]
+fn refresh_is_not_confirmed_below_a_committed_version() {
+    let mut fixture = CorruptHolder::start();
+    let withheld = fixture.deal_withheld_versions(4);
+    let (corrupt, honest, key_id) = (fixture.corrupt, fixture.honest, fixture.key_id);
+    fixture.send_certificate(corrupt, &honest[1..], &withheld);
+    fixture.cluster.clear_frame_hook();
+    let request = fixture.cluster.create_request(Operation::RefreshKey(key_id));
+    let mut attempts = std::iter::repeat_with(|| {
+        let result = fixture.cluster.execute_key_request(honest[0], request.clone());
+        fixture.cluster.run_for(SECOND);
+        result
+    });
+    let refreshed = attempts.by_ref().take(10).find_map(Result::ok).unwrap();
+    fixture.assert_refresh_lasts(&refreshed, &withheld);
+}
+
+/// The sub-shares leave the dealers before the refresh begins, and arrive after its commit. The
+/// recipients have stored its settle certificate in one case, and not in the other.
+#[test]
+fn dealing_that_began_before_a_refresh_is_not_prepared_after_it() {
+    for is_settled in [false, true] {
+        let mut fixture = CorruptHolder::start();
+        let highest = fixture.deal_withheld_versions(3);
+        let (honest, key_id) = (fixture.honest, fixture.key_id);
+        let plan = fixture.create_plan(Some(highest), Reason::Supersede);
+        let stale_id = plan.compute_id(fixture.corrupt);
+        fixture.set_hook(move |_, _, message| match message {
+            Message::Deal(DealMessage::SubShare { dealing_id, .. }) if *dealing_id == stale_id => {
+                Verdict::Hold
+            }
+            Message::Settle(SettleMessage { step: Step::Store(certificate), .. })
+                if certificate.get_stage() == Stage::Settled && !is_settled =>
+            {
+                Verdict::Drop
+            }
+            _ => Verdict::Deliver,
+        });
+        fixture.send_plan(&plan, &honest);
+        let request = fixture.cluster.create_request(Operation::RefreshKey(key_id));
+        fixture.cluster.send_request(fixture.corrupt, request);
+        fixture.cluster.run_for(SECOND / 10);
+        let stage = if is_settled { Stage::Settled } else { Stage::Committed };
+        assert!(list_versions(&fixture.cluster, honest[0], key_id).contains(&(2, stage)));
+        fixture.votes.take();
+        assert_eq!(fixture.cluster.release_held_frames(), 3 * 4);
+        fixture.cluster.run_for(SECOND / 10);
+        assert_eq!(fixture.votes.borrow().len(), 0, "is_settled: {is_settled}");
+    }
+}
+
+#[test]
+fn holder_that_exhausts_the_version_limit_can_be_drained() {
+    let mut fixture = CorruptHolder::start();
+    let (refresh, honest) = (fixture.deal_withheld_versions(2), fixture.honest);
+    fixture.exhaust_limit(Some(refresh), &honest);
+    assert!(list_versions(&fixture.cluster, honest[0], fixture.key_id).len() > 20);
+    let CorruptHolder { mut cluster, key_id, corrupt, .. } = fixture;
+    cluster.destroy_node(corrupt);
+    cluster.clear_frame_hook();
+    cluster.change_layout(&[], &[corrupt]);
+    cluster.wait_until("the key has moved", can_retire);
+    refresh_and_settle(&mut cluster, key_id);
+}
+
+/// The drained holder coordinates moves, and commits each on one new holder only.
+#[test]
+fn drained_holder_cannot_exhaust_the_limit_of_the_new_layout() {
+    let mut fixture = CorruptHolder::start();
+    let pause = fixture.cluster.get_cluster_state().propose_move_rate(0);
+    fixture.cluster.publish_records(vec![pause]);
+    fixture.cluster.change_layout(&[], &[fixture.corrupt]);
+    fixture.cluster.run_for(SECOND);
+    let old_holders = fixture.key.record.holders;
+    let new_holders = fixture.cluster.get_holders(fixture.key_id);
+    let newcomer = new_holders.into_iter().find(|holder| !old_holders.contains(holder)).unwrap();
+    let first = fixture.deal_version(None, Reason::Move);
+    fixture.exhaust_limit(first, &[newcomer]);
+    let CorruptHolder { mut cluster, key_id, corrupt, .. } = fixture;
+    assert!(list_versions(&cluster, newcomer, key_id).len() > 10);
+    cluster.destroy_node(corrupt);
+    // The other holders drop their prepared shares, so no version of the new layout can settle.
+    drop_messages(&mut cluster, |_, _, message| {
+        matches!(message, Message::Settle(_) | Message::Reconcile(_))
+    });
+    cluster.run_for(70 * SECOND);
+    cluster.clear_frame_hook();
+    cluster.wait_until("the key has moved", can_retire);
+    refresh_and_settle(&mut cluster, key_id);
+}
+
+/// A dealing exports the key to its recipients, even if no version ever settles.
+#[test]
+fn dealer_logs_each_authorization_once() {
+    let mut fixture = CorruptHolder::start();
+    let request = fixture.cluster.create_request(Operation::RefreshKey(fixture.key_id));
+    for _ in 0..20 {
+        let refresh = fixture.deal_version(None, Reason::Refresh(request.clone().into()));
+        fixture.deal_version(refresh, Reason::Supersede).unwrap();
+    }
+    let CorruptHolder { mut cluster, key, key_id, corrupt, honest, .. } = fixture;
+    let list_dealings = |cluster: &Cluster, node_id| -> Vec<_> {
+        let events = cluster.get_audit_events(node_id).iter();
+        events.filter(|event| matches!(event, AuditEvent::Dealt { .. })).cloned().collect()
+    };
+    let create_event =
+        |layout, recipients| AuditEvent::Dealt { key_id, version: 1, layout, recipients };
+    assert_eq!(list_dealings(&cluster, honest[0]), vec![create_event(1, key.record.holders); 2]);
+    assert_eq!(list_dealings(&cluster, honest[3]), []);
+    cluster.destroy_node(corrupt);
+    cluster.change_layout(&[], &[corrupt]);
+    cluster.wait_until("the key has moved", can_retire);
+    let moved = create_event(2, cluster.get_holders(key_id));
+    let has_logged = |holder: &&NodeId| list_dealings(&cluster, **holder).contains(&moved);
+    assert!(honest.iter().filter(has_logged).count() >= 3);
+}
