@@ -276,11 +276,12 @@ impl Node {
         }
     }
 
-    /// S7
+    /// S7. The holders in an omitted layout cannot be asked (T6).
     pub(crate) fn is_certainly_absent(&self, key_id: &KeyId) -> bool {
         self.keys.get_latest(key_id).is_none()
             && !self.reconciler.has_task(key_id)
             && self.has_heard_holders(key_id)
+            && !self.cluster.has_omitted_layout()
     }
 
     /// V4: returns the error for the first of `node_ids` that is unreachable.
