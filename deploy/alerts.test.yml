@@ -1,5 +1,5 @@
 # Run with: promtool test rules deploy/alerts.test.yml
-# Every series is healthy for 10 samples and faulty afterwards.
+# In the first test, every series is healthy for 10 samples and faulty afterwards.
 rule_files: [alerts.yml]
 evaluation_interval: 30s
 tests:
@@ -19,6 +19,12 @@ tests:
         values: 0x21
       - series: 'keymend_recovery_keys{job="keymend", instance="n1", state="repaired"}'
         values: 0+5x10 50x10
+      - series: 'keymend_state{job="keymend", instance="n1", state="serving"}'
+        values: 1x21
+      - series: 'keymend_uptime_seconds{job="keymend", instance="n1"}'
+        values: 600+30x21
+      - series: 'keymend_fault{job="keymend", instance="n1", fault="wrong_clock"}'
+        values: 0x10 1x10
       - series: 'keymend_alarms_total{job="keymend", instance="n1"}'
         values: 0x10 1x10
       - series: 'keymend_request_duration_seconds_bucket{job="keymend", instance="n1", operation="sign", le="0.3"}'
@@ -50,6 +56,13 @@ tests:
           - exp_labels: { job: keymend, severity: warning, instance: n1 }
             exp_annotations:
               summary: "n1 is not ready. Its /readyz names the reason."
+      - { alertname: KeymendNodeFaulty, eval_time: 5m, exp_alerts: [] }
+      - alertname: KeymendNodeFaulty
+        eval_time: 10m30s
+        exp_alerts:
+          - exp_labels: { job: keymend, severity: warning, instance: n1, fault: wrong_clock }
+            exp_annotations:
+              summary: "n1 has the fault wrong_clock. Creations avoid it, and its keys' refreshes and moves can wait."
       - { alertname: KeymendKeysWithoutSpareHolder, eval_time: 5m, exp_alerts: [] }
       - alertname: KeymendKeysWithoutSpareHolder
         eval_time: 10m30s
@@ -113,3 +126,118 @@ tests:
           - exp_labels: { job: keymend, severity: warning, instance: n1 }
             exp_annotations:
               summary: "n1 has failed writes or damaged records."
+
+  # The other tests use Prometheus's default scrape interval.
+  - name: one node stops, then all, and then they start but cannot serve
+    interval: 1m
+    input_series:
+      - series: 'up{job="keymend", instance="n1"}'
+        values: 1x2 0x9 1x5
+      - series: 'up{job="keymend", instance="n2"}'
+        values: 1x6 0x5 1x5
+      - series: 'up{job="keymend", instance="n3"}'
+        values: 1x6 0x5 1x5
+      - series: 'keymend_state{job="keymend", instance="n1", state="serving"}'
+        values: 1x2 stale _x9 0x5
+      - series: 'keymend_state{job="keymend", instance="n2", state="serving"}'
+        values: 1x6 stale _x5 0x5
+      - series: 'keymend_state{job="keymend", instance="n3", state="serving"}'
+        values: 1x6 stale _x5 0x5
+    alert_rule_test:
+      - { alertname: KeymendClusterDown, eval_time: 6m, exp_alerts: [] }
+      - alertname: KeymendClusterDown
+        eval_time: 7m30s
+        exp_alerts:
+          - exp_labels: { job: keymend, severity: critical }
+            exp_annotations:
+              summary: "Only 0% of the nodes answer and serve requests."
+      - alertname: KeymendClusterDown
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { job: keymend, severity: critical }
+            exp_annotations:
+              summary: "Only 0% of the nodes answer and serve requests."
+
+  - name: zone c is cut off, and the only node of zone d restarts
+    interval: 1m
+    input_series:
+      - series: 'keymend_zone_peers{job="keymend", instance="a1", zone="c"}'
+        values: 16x9
+      - series: 'keymend_zone_responsive_peers{job="keymend", instance="a1", zone="c"}'
+        values: 16 1x3 0x4
+      - series: 'keymend_zone_peers{job="keymend", instance="a1", zone="d"}'
+        values: 1x9
+      - series: 'keymend_zone_responsive_peers{job="keymend", instance="a1", zone="d"}'
+        values: 1 0x8
+      - series: 'keymend_zone_peers{job="keymend", instance="c1", zone="a"}'
+        values: 16x9
+      - series: 'keymend_zone_responsive_peers{job="keymend", instance="c1", zone="a"}'
+        values: 16x4 0x4
+      - series: 'keymend_zone_responsive_peers{job="keymend", instance="b1", zone="a"}'
+        values: 16x9
+    alert_rule_test:
+      - { alertname: KeymendZoneLost, eval_time: 4m30s, exp_alerts: [] }
+      - alertname: KeymendZoneLost
+        eval_time: 5m30s
+        exp_alerts:
+          - exp_labels: { job: keymend, severity: critical, zone: c }
+            exp_annotations:
+              summary: "No other zone can reach a node in zone c."
+
+  - name: every signing request is refused as unauthenticated
+    interval: 1m
+    input_series:
+      - series: 'keymend_request_duration_seconds_count{job="keymend", instance="n1", operation="sign"}'
+        values: 0+600x15
+      - series: 'keymend_failed_requests_total{job="keymend", instance="n1", operation="sign"}'
+        values: 0+6x5 630+600x2 1830x6
+    alert_rule_test:
+      - { alertname: KeymendRequestsFailing, eval_time: 5m, exp_alerts: [] }
+      - alertname: KeymendRequestsFailing
+        eval_time: 6m30s
+        exp_alerts:
+          - exp_labels: { job: keymend, severity: critical, operation: sign }
+            exp_annotations:
+              summary: "More than 25% of sign requests fail. keymend_requests_total has their codes."
+      - { alertname: KeymendRequestsFailing, eval_time: 12m, exp_alerts: [] }
+
+  - name: one request fails and one is late in a quiet cluster
+    interval: 1m
+    input_series:
+      - series: 'keymend_request_duration_seconds_count{job="keymend", instance="n1", operation="sign"}'
+        values: 0x3 2x9
+      - series: 'keymend_request_duration_seconds_bucket{job="keymend", instance="n1", operation="sign", le="0.3"}'
+        values: 0x3 1x9
+      - series: 'keymend_failed_requests_total{job="keymend", instance="n1", operation="sign"}'
+        values: 0x3 1x9
+    alert_rule_test:
+      - { alertname: KeymendRequestsFailing, eval_time: 5m, exp_alerts: [] }
+      - { alertname: KeymendSigningSlow, eval_time: 7m, exp_alerts: [] }
+
+  - name: a replacement waits for its approval, repairs, and stalls
+    interval: 1m
+    input_series:
+      - series: 'keymend_uptime_seconds{job="keymend", instance="n1"}'
+        values: 0+60x20
+      - series: 'keymend_state{job="keymend", instance="n1", state="serving"}'
+        values: 0x8 1x11
+      - series: 'keymend_recovery_complete{job="keymend", instance="n1"}'
+        values: 0x20
+      - series: 'keymend_recovery_keys{job="keymend", instance="n1", state="repaired"}'
+        values: 0x9 10+10x3 40x6
+    alert_rule_test:
+      - { alertname: KeymendRecoveryStalled, eval_time: 8m, exp_alerts: [] }
+      - { alertname: KeymendRecoveryStalled, eval_time: 9m30s, exp_alerts: [] }
+      - { alertname: KeymendRecoveryStalled, eval_time: 14m, exp_alerts: [] }
+      - alertname: KeymendRecoveryStalled
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: { job: keymend, severity: critical, instance: n1 }
+            exp_annotations:
+              summary: "The recovery of n1 makes no progress."
+      - alertname: KeymendRecoveryStalled
+        eval_time: 17m30s
+        exp_alerts:
+          - exp_labels: { job: keymend, severity: critical, instance: n1 }
+            exp_annotations:
+              summary: "The recovery of n1 makes no progress."

@@ -1,7 +1,31 @@
 # Prometheus alert rules. They expect one scrape job per cluster, whose name starts with "keymend".
+# Every range holds at least 3 samples at the default scrape interval of 1 minute.
 groups:
   - name: keymend
+    interval: 15s
     rules:
+      - alert: KeymendClusterDown
+        # The other critical alerts need metrics from nodes, and so resolve when none answers.
+        expr: >-
+          (
+            sum by (job) (keymend_state{state="serving"})
+            or 0 * count by (job) (up{job=~"keymend.*"})
+          ) / count by (job) (up{job=~"keymend.*"}) <= 0.5
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of the nodes answer and serve requests."
+
+      - alert: KeymendZoneLost
+        # The other zones' nodes report it, so it also covers a zone that only Prometheus can reach.
+        expr: >-
+          max by (job, zone) (keymend_zone_responsive_peers) == 0
+          and max by (job, zone) (keymend_zone_peers) > 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "No other zone can reach a node in zone {{ $labels.zone }}."
+
       - alert: KeymendNodeDown
         expr: up{job=~"keymend.*"} == 0
         for: 1m
@@ -15,6 +39,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is not ready. Its /readyz names the reason."
+
+      - alert: KeymendNodeFaulty
+        expr: keymend_fault{fault!="audit_unavailable"} == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has the fault {{ $labels.fault }}. Creations avoid it, and its keys' refreshes and moves can wait."
 
       - alert: KeymendKeysWithoutSpareHolder
         expr: sum by (job) (keymend_keys_by_holder_count{holders=~"[0-3]"}) > 0
@@ -30,10 +61,12 @@ groups:
           summary: "{{ $labels.instance }} reports {{ $value }} unrecoverable keys."
 
       - alert: KeymendRecoveryStalled
+        # A replacement that waits for its approval is not serving.
         expr: >-
-          keymend_recovery_complete == 0
-          and ignoring (state) delta(keymend_recovery_keys{state="repaired"}[1m]) == 0
-        for: 1m
+          max_over_time(keymend_recovery_complete[3m]) == 0
+          and ignoring (state) delta(keymend_recovery_keys{state="repaired"}[3m]) == 0
+          and ignoring (state) min_over_time(keymend_state{state="serving"}[3m]) == 1
+          and keymend_uptime_seconds > 180
         labels: { severity: critical }
         annotations:
           summary: "The recovery of {{ $labels.instance }} makes no progress."
@@ -47,10 +80,23 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has evidence of a faulty peer, disk or operator. Read its log."
 
+      - alert: KeymendRequestsFailing
+        expr: >-
+          sum by (job, operation) (rate(keymend_failed_requests_total{operation=~"sign|create_key"}[3m]))
+          / sum by (job, operation) (rate(keymend_request_duration_seconds_count[3m])) > 0.25
+          and sum by (job, operation) (increase(keymend_failed_requests_total[3m])) >= 3
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "More than 25% of {{ $labels.operation }} requests fail. keymend_requests_total has their codes."
+
       - alert: KeymendSigningSlow
+        # The second term keeps one late request in a quiet cluster from paging.
         expr: >-
           sum by (job) (rate(keymend_request_duration_seconds_bucket{operation="sign", le="0.3"}[5m]))
           / sum by (job) (rate(keymend_request_duration_seconds_count{operation="sign"}[5m])) < 0.999
+          and sum by (job) (increase(keymend_request_duration_seconds_count{operation="sign"}[5m]))
+          - sum by (job) (increase(keymend_request_duration_seconds_bucket{operation="sign", le="0.3"}[5m])) >= 5
         for: 2m
         labels: { severity: critical }
         annotations:

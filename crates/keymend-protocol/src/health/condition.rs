@@ -41,11 +41,12 @@ impl Node {
         self.health.clock_offset_ms.unsigned_abs() > MAX_CLOCK_OFFSET_MS
     }
 
-    /// Returns whether this node has its shares and no fault. A peer's later fault does not change that.
+    /// Returns whether this node has started and has no fault.
+    ///
+    /// The start is latched, because a peer that restarts or joins reopens setups and the recovery.
     pub(crate) fn is_ready(&self) -> bool {
         self.state == NodeState::Serving
             && self.has_started()
-            && !self.reconciler.has_unrecovered_keys()
             && !self.has_startup_backlog()
             && self.list_faults().is_empty()
     }

@@ -126,8 +126,7 @@ impl Reconciler {
         self.tasks.contains_key(key_id)
     }
 
-    /// Returns whether a settled key is pending or blocked.
-    pub(crate) fn has_unrecovered_keys(&self) -> bool {
+    fn has_unrecovered_keys(&self) -> bool {
         self.get_task_counts().any(|(state, can_delay, _)| {
             can_delay && matches!(state, KeyState::Pending | KeyState::Blocked(_))
         })
