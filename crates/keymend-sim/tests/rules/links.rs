@@ -143,9 +143,10 @@ fn links_are_renewed_at_different_times_and_delay_no_signature() {
 #[test]
 fn link_that_cannot_be_renewed_closes_at_its_lifetime() {
     let mut cluster = start_with_short_links(5);
-    drop_messages(&mut cluster, |_, _, message| {
-        matches!(message, Message::Link(LinkMessage::Heartbeat(heartbeat)) if heartbeat.introduction.is_some())
-    });
+    drop_messages(
+        &mut cluster,
+        |_, _, message| matches!(message, Message::Link(LinkMessage::Heartbeat(heartbeat)) if heartbeat.introduction.is_some()),
+    );
     let count_links = |cluster: &Cluster| {
         let peers = cluster.get_node(NodeId(1)).get_status().peers;
         peers.iter().filter(|peer| peer.is_responsive).count()
@@ -166,7 +167,8 @@ fn repair_across_renewals_raises_no_alarm() {
         max_repair_rate: Some(10),
         ..ClusterOptions::default()
     });
-    let key_ids: Vec<_> = (0..300).map(|_| cluster.create_key(Scheme::Ed25519).record.key_id).collect();
+    let key_ids: Vec<_> =
+        (0..300).map(|_| cluster.create_key(Scheme::Ed25519).record.key_id).collect();
     let list_all = |cluster: &Cluster| -> Vec<_> {
         key_ids.iter().map(|key_id| list_shares(cluster, NodeId(1), *key_id)).collect()
     };
