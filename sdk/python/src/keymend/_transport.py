@@ -6,7 +6,6 @@ import functools
 import json
 import math
 import random
-import ssl
 import time
 from collections import defaultdict
 from collections.abc import Coroutine
@@ -15,9 +14,8 @@ from http import HTTPStatus
 from typing import Any
 
 import aiohttp
-from cryptography import x509
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
+from keymend._connector import CachingResolver, PinningConnector
 from keymend._encoding import Json, reject_malformed, require
 from keymend._state_file import merge_into_file
 from keymend.cluster import ClusterState
@@ -62,10 +60,17 @@ class Transport:
         self._saved_digest = state.compute_digest()
 
     @functools.cached_property
+    def _resolver(self) -> CachingResolver:
+        return CachingResolver(aiohttp.ThreadedResolver())
+
+    @functools.cached_property
+    def _connector(self) -> PinningConnector:
+        return PinningConnector(self._resolver)
+
+    @functools.cached_property
     def _session(self) -> aiohttp.ClientSession:
-        # Without a connection limit, requests to silent nodes cannot block the others.
         return aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0),
+            connector=self._connector,
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
             auto_decompress=False,
@@ -81,6 +86,7 @@ class Transport:
         await asyncio.gather(*self._tasks, return_exceptions=True)
         await self._save_state()
         await self._session.close()
+        await self._resolver.close()
 
     async def send_request(self, node_id: int, method: str, path: str, **options: Any) -> Json:
         """Return the JSON that the current incarnation of `node_id` answers."""
@@ -154,7 +160,7 @@ class Transport:
             async with self._session.request(
                 method,
                 f"https://{address}{path}",
-                ssl=_create_tls_context(public_key),
+                ssl=self._connector.get_tls_context(public_key),
                 server_hostname=_SERVER_NAME,
                 allow_redirects=False,
                 **options,
@@ -201,33 +207,3 @@ def _decode_response(status: int, body: bytearray) -> Json:
         if status != HTTPStatus.OK:
             raise parse_error(content["error"])
         return content
-
-
-@functools.lru_cache(maxsize=4096)
-def _create_tls_context(public_key: bytes | None) -> ssl.SSLContext:
-    """T2: the handshake fails unless the server has `public_key`. `None` accepts any key.
-
-    Connections are pooled by context, so those to a fenced incarnation are never used again.
-    """
-
-    class PinnedConnection(ssl.SSLObject):
-        def do_handshake(self) -> None:
-            super().do_handshake()
-            if public_key is not None and _read_public_key(self) != public_key:
-                raise ssl.SSLError(ssl.SSL_ERROR_SSL, "the key is not the approved incarnation")
-
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
-    context.check_hostname = False
-    context.verify_mode = ssl.CERT_NONE
-    context.sslobject_class = PinnedConnection
-    return context
-
-
-def _read_public_key(connection: ssl.SSLObject) -> bytes | None:
-    with contextlib.suppress(ValueError):
-        certificate = connection.getpeercert(binary_form=True) or b""
-        key = x509.load_der_x509_certificate(certificate).public_key()
-        if isinstance(key, Ed25519PublicKey):
-            return key.public_bytes_raw()
-    return None

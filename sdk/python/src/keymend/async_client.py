@@ -21,6 +21,7 @@ from keymend._items import (
     generate_request_id,
 )
 from keymend._listing import Listing
+from keymend._state_file import load_state
 from keymend._transport import Transport
 from keymend.cluster import ClusterState
 from keymend.errors import (
@@ -79,7 +80,7 @@ class AsyncClient:
         timeout_s: float = DEFAULT_TIMEOUT_S,
     ) -> Self:
         """Read a cluster file and a private key file."""
-        return cls(ClusterState.from_file(cluster_path), ClientKey.from_file(key_path), timeout_s)
+        return cls(load_state(cluster_path), ClientKey.from_file(key_path), timeout_s)
 
     async def __aenter__(self) -> Self:
         return self

@@ -10,6 +10,7 @@ from typing import Concatenate, ParamSpec, Self
 
 from keymend._items import T
 from keymend.async_client import DEFAULT_TIMEOUT_S, AsyncClient
+from keymend.errors import InvalidInputError
 from keymend.keys import Key
 
 _Parameters = ParamSpec("_Parameters")
@@ -31,12 +32,13 @@ def _make_blocking(
 class Client:
     """Has the methods of `AsyncClient`, but blocks. Several threads may share one.
 
-    It runs an event loop on a thread of its own, so create it after any `fork`. Use it as a context
-    manager, or call `close`.
+    It runs an event loop on a thread of its own, which a forked process lacks: there, each call
+    raises `InvalidInputError`. Use it as a context manager, or call `close`.
     """
 
     def __init__(self, client: AsyncClient) -> None:
         self._client = client
+        self._process_id = os.getpid()
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="keymend", daemon=True)
         self._thread.start()
@@ -58,8 +60,8 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Close all connections and end the thread."""
-        if not self._loop.is_closed():
+        """Close all connections and end the thread. A forked process leaves them to its parent."""
+        if os.getpid() == self._process_id and not self._loop.is_closed():
             self._run_call(self._client.close)
             self._loop.call_soon_threadsafe(self._loop.stop)
             self._thread.join()
@@ -90,6 +92,11 @@ class Client:
             yield from keys
 
     def _run_call(self, call: Callable[[], Awaitable[T]]) -> T:
+        if os.getpid() != self._process_id:
+            raise InvalidInputError(
+                f"this Client belongs to process {self._process_id}; create one after the fork"
+            )
+
         async def await_call() -> T:
             return await call()
 
