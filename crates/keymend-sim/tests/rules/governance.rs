@@ -1,0 +1,257 @@
+//! P10: proposals that other changes have passed (T6, T7).
+
+use keymend_crypto::Scheme;
+use keymend_crypto::identity::SigningKey;
+use keymend_protocol::api::{ErrorCode, KeyPresence, NodeState};
+use keymend_protocol::cluster::{
+    Cell, Change, ChangeError, KeyStatus, Layout, OperatorSet, Record, SignedChange,
+};
+use keymend_protocol::{Alarm, KeyId, NodeId};
+use keymend_sim::Cluster;
+
+use crate::support::*;
+
+fn list_all_shares(cluster: &Cluster, key_id: KeyId) -> Vec<Vec<[u8; 32]>> {
+    cluster.list_nodes().into_iter().map(|node_id| list_shares(cluster, node_id, key_id)).collect()
+}
+
+fn revoke_client(cluster: &mut Cluster) -> SignedChange {
+    let client = cluster.get_client_key().get_public_key();
+    let record = cluster.get_cluster_state().propose_client(client, "client".into(), Vec::new());
+    cluster.sign_records(vec![record])
+}
+
+fn restart_all_nodes(cluster: &mut Cluster) {
+    for node_id in cluster.list_running_nodes() {
+        cluster.cut_power(node_id);
+        cluster.restart_node(node_id);
+    }
+    cluster.run_for(30 * SECOND);
+}
+
+/// T7
+#[test]
+fn cancellation_wins_against_an_earlier_destruction_proposal() {
+    let (mut cluster, key, key_id, holders) = start_with_key(5);
+    let shares = list_all_shares(&cluster, key_id);
+    cluster.schedule_destruction(key_id);
+    let destruction = cluster.propose_destruction(key_id);
+    cluster.set_key_status(key_id, KeyStatus::Enabled);
+    assert!(cluster.publish_proposal(&destruction));
+    cluster.run_for(60 * SECOND);
+    restart_all_nodes(&mut cluster);
+    assert_eq!(list_all_shares(&cluster, key_id), shares);
+    cluster.sign_with_key(holders[0], &key).unwrap();
+
+    cluster.schedule_destruction(key_id);
+    assert!(cluster.publish_proposal(&cluster.propose_destruction(key_id)));
+    cluster.run_for(5 * SECOND);
+    assert!(list_all_shares(&cluster, key_id).concat().is_empty());
+}
+
+/// T7
+#[test]
+fn holders_that_see_a_destruction_before_its_cancellation_repair_their_shares() {
+    let (mut cluster, key, key_id, holders) = start_with_key(5);
+    let shares = list_all_shares(&cluster, key_id);
+    cluster.schedule_destruction(key_id);
+    let destruction = cluster.propose_destruction(key_id);
+    cluster.partition_nodes(&holders[..2]);
+    let record = cluster.get_cluster_state().propose_key_status(key_id, KeyStatus::Enabled);
+    let cancellation = cluster.sign_records(vec![record]);
+    cluster.submit_changes(holders[4], &[cancellation]);
+    cluster.submit_changes(holders[0], &[destruction]);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(list_all_shares(&cluster, key_id).concat().len(), 3);
+
+    cluster.heal_partitions();
+    cluster.wait_until("the shares return", |cluster| list_all_shares(cluster, key_id) == shares);
+    cluster.sign_with_key(holders[0], &key).unwrap();
+}
+
+/// T7
+#[test]
+fn abandoned_approval_does_not_fence_the_replacement() {
+    // The two keys are the least and the greatest, so that a tie by public key fails with one.
+    for key_byte in [0, 0xff] {
+        let (mut cluster, _, key_id, holders) = start_with_key(5);
+        let (shares, replaced, stale) = (list_all_shares(&cluster, key_id), holders[0], holders[1]);
+        let abandoned_key = keymend_crypto::identity::PublicKey([key_byte; 32]);
+        let state = cluster.get_cluster_state();
+        let record = state.propose_incarnation(replaced, abandoned_key, cluster.get_unix_ms());
+        let abandoned = cluster.approve_records(vec![record]);
+        cluster.run_for(SECOND);
+
+        // One node accepts the abandoned approval first, and then spreads it.
+        cluster.partition_nodes(&[stale]);
+        cluster.submit_changes(stale, &[abandoned]);
+        cluster.destroy_node(replaced);
+        cluster.start_blank_node(replaced);
+        let approval = cluster.sign_records(vec![cluster.propose_approval(replaced)]);
+        cluster.submit_changes(holders[2], &[approval]);
+        cluster.run_for(10 * SECOND);
+        cluster.heal_partitions();
+        cluster.run_for(30 * SECOND);
+        let expected = cluster.get_cluster_state().get_current_incarnation(replaced);
+        for node_id in holders {
+            let state = cluster.get_node(node_id).get_cluster_state();
+            assert_eq!(state.get_incarnations().len(), 7);
+            assert_eq!(state.get_current_incarnation(replaced), expected);
+        }
+        assert_eq!(list_all_shares(&cluster, key_id), shares);
+    }
+}
+
+/// T6
+#[test]
+fn outdated_rotation_does_not_undo_a_revocation() {
+    let (mut cluster, key, _, holders) = start_with_key(5);
+    let rotation = cluster.propose_rotation();
+    let revocation = revoke_client(&mut cluster);
+    cluster.submit_changes(holders[0], std::slice::from_ref(&revocation));
+    cluster.run_for(5 * SECOND);
+    cluster.publish_rotation(rotation);
+    cluster.run_for(5 * SECOND);
+    restart_all_nodes(&mut cluster);
+    let alarm = Alarm::ChangeOmitted { change: revocation.compute_digest() };
+    for node_id in holders {
+        let error = cluster.sign_with_key(node_id, &key).unwrap_err();
+        assert!(error.code == ErrorCode::Unauthenticated && error.message.ends_with("is revoked"));
+        assert_eq!(cluster.list_alarms(node_id), [&alarm; 2]);
+    }
+    cluster.lift_omitted_changes();
+    cluster.sign_with_key(holders[0], &key).unwrap();
+}
+
+/// T3, T6
+#[test]
+fn nodes_that_differ_in_their_omitted_changes_work_together() {
+    let (mut cluster, key, key_id, holders) = start_with_key(5);
+    let other_key = cluster.create_key(Scheme::Ed25519);
+    let rotation = cluster.propose_rotation();
+    let record = cluster.get_cluster_state().propose_key_status(key_id, KeyStatus::Disabled);
+    let change = cluster.sign_records(vec![record]);
+    cluster.partition_nodes(&holders[..2]);
+    cluster.submit_changes(holders[0], &[change]);
+    cluster.run_for(5 * SECOND);
+    cluster.publish_rotation(rotation);
+    cluster.heal_partitions();
+    cluster.run_for(5 * SECOND);
+    restart_all_nodes(&mut cluster);
+
+    // Retired keys may have signed the change, so it does not spread.
+    let count_omissions =
+        |node_id| cluster.get_node(node_id).get_cluster_state().list_omitted_changes().count();
+    assert_eq!(holders.map(count_omissions), [1, 1, 0, 0, 0]);
+    let digest = cluster.get_cluster_state().get_digest();
+    assert_eq!(holders.map(|node_id| cluster.get_node(node_id).get_stored_digest()), [digest; 5]);
+    refresh_and_settle(&mut cluster, other_key.record.key_id);
+
+    cluster.adopt_omitted_changes();
+    for node_id in holders {
+        let code = get_error_code(cluster.sign_with_key(node_id, &key));
+        assert_eq!(code, Some(ErrorCode::KeyDisabled));
+    }
+}
+
+/// T6
+#[test]
+fn outdated_rotation_does_not_drop_a_layout_that_holds_keys() {
+    for are_approvals_omitted in [true, false] {
+        let (mut cluster, moved_key, _, old_holders) = start_with_key(5);
+        let early_rotation = cluster.propose_rotation();
+        let added = [(); 3].map(|()| cluster.add_node());
+        let rotation =
+            if are_approvals_omitted { early_rotation } else { cluster.propose_rotation() };
+        let holders = [old_holders[3], old_holders[4], added[0], added[1], added[2]];
+        let members = holders.map(|node_id| cluster.create_member(node_id)).into();
+        let layout = Layout { number: 2, cells: vec![Cell { cell_id: 0, members }] };
+        cluster.publish_records(vec![Record::Layout(layout)]);
+        cluster.run_for(30 * SECOND);
+        let request = cluster.create_key_request(Scheme::Ed25519);
+        let new_key = cluster.execute_key_request(added[0], request).unwrap();
+        cluster.wait_until_settled(&new_key);
+        let keys = [moved_key, new_key];
+        let list_both = |cluster: &Cluster| {
+            keys.each_ref().map(|key| list_all_shares(cluster, key.record.key_id))
+        };
+        let shares = list_both(&cluster);
+        assert!(
+            old_holders[..3].iter().all(|node_id| shares[0][node_id.0 as usize - 1].is_empty())
+        );
+
+        cluster.publish_rotation(rotation);
+        cluster.run_for(300 * SECOND);
+        restart_all_nodes(&mut cluster);
+        assert_eq!(list_both(&cluster), shares);
+        for node_id in cluster.list_nodes() {
+            let (node, alarms) = (cluster.get_node(node_id), cluster.list_alarms(node_id));
+            let is_refused = are_approvals_omitted && added.contains(&node_id);
+            assert_eq!(node.get_state() == NodeState::AwaitingApproval, is_refused);
+            assert_ne!(node.get_key_presence(&keys[1].record.key_id), KeyPresence::Absent);
+            let is_omission = |alarm: &&Alarm| matches!(alarm, Alarm::ChangeOmitted { .. });
+            assert!(!alarms.is_empty() && alarms.iter().all(is_omission), "{alarms:?}");
+        }
+
+        cluster.adopt_omitted_changes();
+        cluster.wait_until_ready();
+        for key in &keys {
+            cluster.sign_with_key(added[0], key).unwrap();
+        }
+        assert_eq!(list_both(&cluster), shares);
+    }
+}
+
+/// T6
+#[test]
+fn outdated_rotation_does_not_revive_a_fenced_incarnation() {
+    let (mut cluster, key, key_id, holders) = start_with_key(5);
+    let (replaced, rotation) = (holders[0], cluster.propose_rotation());
+    let stolen_disk = cluster.snapshot_disk(replaced);
+    cluster.replace_node(replaced);
+    cluster.wait_until_ready();
+    refresh_and_settle(&mut cluster, key_id);
+    let replacement_disk = cluster.snapshot_disk(replaced);
+    cluster.publish_rotation(rotation);
+
+    cluster.restore_disk(replaced, &stolen_disk);
+    cluster.run_for(60 * SECOND);
+    assert!(list_versions(&cluster, replaced, key_id).iter().all(|(number, _)| *number == 1));
+    cluster.sign_with_key(holders[1], &key).unwrap();
+
+    cluster.restore_disk(replaced, &replacement_disk);
+    cluster.adopt_omitted_changes();
+    cluster.wait_until_ready();
+}
+
+/// T6
+#[test]
+fn node_refuses_a_submitted_rotation_without_the_new_quorum_and_accepts_a_stored_one() {
+    let mut cluster = Cluster::with_node_count(5);
+    let lost_keys = [7, 8].map(|byte| SigningKey::from_seed(&[byte; 32]).get_public_key());
+    let operators = OperatorSet::new(2, lost_keys).unwrap();
+    let mut rotation = cluster.get_cluster_state().propose_rotation(operators.clone());
+    let mut submit_rotation = |rotation: &Change| {
+        let mut signed = SignedChange::new(rotation);
+        cluster.get_operator_keys().iter().for_each(|key| signed.add_approval(key));
+        let changes = [signed.clone()];
+        let outcome = cluster.with_node(NodeId(1), |node| node.submit_changes(&changes));
+        (signed, outcome.refused.into_iter().map(|(_, error)| error).collect::<Vec<_>>())
+    };
+    let expected = ChangeError::TooFewNewApprovals { approval_count: 0, threshold: 2 };
+    assert_eq!(submit_rotation(&rotation).1, [expected]);
+    if let Change::Rotation { requires_new_quorum, .. } = &mut rotation {
+        *requires_new_quorum = false;
+    }
+    let (old_form, errors) = submit_rotation(&rotation);
+    assert_eq!(errors, [ChangeError::UnprovenRotation]);
+
+    let mut disk = cluster.snapshot_disk(NodeId(1));
+    disk.changes.push(old_form);
+    cluster.restore_disk(NodeId(1), &disk);
+    cluster.start_blank_node(NodeId(6));
+    cluster.wait_until("every node has the rotation", |cluster| {
+        let get_operators = |node_id| cluster.get_node(node_id).get_cluster_state().get_operators();
+        cluster.list_nodes().into_iter().all(|node_id| *get_operators(node_id) == operators)
+    });
+}
