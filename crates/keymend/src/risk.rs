@@ -66,7 +66,14 @@ pub async fn assess_risk(
         }
         Err(error) => return Err(error.into()),
     };
-    let key_ids: BTreeSet<_> = reports.iter().flatten().map(|key| key.key_id).collect();
+    // T8: a key that the nodes cannot hold loses no share with them.
+    let is_affected = |key_id: &KeyId| {
+        let layouts = state.get_active_layouts();
+        let mut holders = layouts.flat_map(|layout| layout.select_holders(key_id.get_seed()));
+        requirement == Requirement::Signing || holders.any(|holder| node_ids.contains(&holder))
+    };
+    let key_ids: BTreeSet<_> =
+        reports.iter().flatten().map(|key| key.key_id).filter(is_affected).collect();
     if key_ids.is_empty() && count_placeable_holders(&state, &uninformed) == HOLDER_COUNT {
         return Ok(Risk::Unknown(format!(
             "nodes {} are unreachable, recovering or replaced, so their keys are unknown",

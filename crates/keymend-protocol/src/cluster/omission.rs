@@ -60,6 +60,7 @@ impl Restrictions {
             }
             Record::RetireLayout(_)
             | Record::ConfirmState(_)
+            | Record::AcceptKeyLoss(_)
             | Record::Adopt(_)
             | Record::Lift(_) => {}
         }

@@ -29,6 +29,9 @@ pub enum Record {
     KeyStatus(KeyStatusRecord),
     /// Lets one process serve although it cannot reach a majority of its cell (T3).
     ConfirmState(StateConfirmation),
+    /// Shows that the approvers accept fewer than 3 shares for the keys of this node, which the same
+    /// change fences (T8). It has no effect on the state.
+    AcceptKeyLoss(NodeId),
     /// Ends the restrictions of an omitted change, whose records follow in the same change (T6).
     Adopt(ChangeDigest),
     /// Ends the restrictions of the omitted change with this body, which approvers must see (T6).

@@ -117,6 +117,10 @@ fn describe_record(record: &Record, state: &ClusterState) -> Vec<String> {
                 layout_id.number
             )
         }
+        Record::AcceptKeyLoss(node_id) => format!(
+            "ACCEPT THE LOSS of any keys that have fewer than 3 shares without the disk of node \
+             {node_id}. They do not sign again unless an old disk is salvaged."
+        ),
         Record::ConfirmState(confirmation) => format!(
             "Let the process {} of node {} serve with the cluster state {}, without a majority of \
              its cell. It ignores any revocation or disabled key that this state lacks.",

@@ -4,6 +4,7 @@
 //! approved at once with local keys, or written to a proposal file that collects approvals offline.
 
 mod description;
+mod fencing;
 mod preconditions;
 mod proposal;
 mod rotation;
@@ -68,7 +69,7 @@ impl ApprovalArguments {
         if !self.dry_run && self.propose.is_none() {
             return session.submit_change(signed).await;
         }
-        session.check_change(&change)?;
+        session.check_change(&change).await?;
         if let Some(path) = &self.propose {
             write_proposal(path, &signed, WriteMode::CreatePublic)?;
         }

@@ -100,7 +100,10 @@ fn find_problem(record: &Record, records: &[Record], state: &ClusterState) -> Op
         Record::Adopt(digest) => {
             return Some(format!("the adoption of {digest} is not the first record"));
         }
-        Record::RetireLayout(_) | Record::ConfirmState(_) | Record::Lift(_) => return None,
+        Record::RetireLayout(_)
+        | Record::ConfirmState(_)
+        | Record::AcceptKeyLoss(_)
+        | Record::Lift(_) => return None,
     };
     if expected != *record {
         return Some(describe_staleness(&subject));

@@ -12,6 +12,7 @@ use keymend_protocol::api::NodeStatus;
 use keymend_protocol::cluster::{Change, ClusterState, Record, SignedChange};
 use serde::Serialize;
 
+use super::fencing::check_fencing;
 use super::preconditions::{check_against_nodes, check_against_state};
 use super::{ChangeReport, check_omissions};
 use crate::context::Context;
@@ -84,7 +85,7 @@ impl<'a> Session<'a> {
         let mut report = ChangeReport::new(&signed, &state)?;
         let mut save_result = Ok(());
         if !state.get_changes().contains_key(&report.digest) {
-            self.check_change(&change)?;
+            self.check_change(&change).await?;
             // The cluster file must not gain a change that the nodes refuse.
             let changes = [signed];
             if let Some((_, error)) = (*state).clone().merge_submission(&changes).refused.pop() {
@@ -135,13 +136,14 @@ impl<'a> Session<'a> {
     }
 
     /// Checks the preconditions of `change`.
-    pub(super) fn check_change(&self, change: &Change) -> Result<()> {
+    pub(super) async fn check_change(&self, change: &Change) -> Result<()> {
         let state = self.get_state();
         check_against_state(change, &state)?;
         if !self.allows_omissions {
             check_omissions(change, &state)?;
         }
-        check_against_nodes(change, &state, self.survey.as_ref())
+        check_against_nodes(change, &state, self.survey.as_ref())?;
+        check_fencing(self, change).await
     }
 }
 

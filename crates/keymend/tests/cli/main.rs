@@ -4,6 +4,7 @@
 
 mod approval;
 mod docs;
+mod fencing;
 mod format_1;
 mod input;
 mod key_status;

@@ -1,6 +1,7 @@
 //! `keymend node`.
 
 mod host;
+mod salvage;
 mod status;
 
 use std::path::PathBuf;
@@ -52,9 +53,14 @@ pub enum Command {
         /// Replace the node although its current incarnation still answers
         #[arg(long)]
         fence_running: bool,
+        /// Replace the node although keys may be left with fewer than 3 shares; approvers see this
+        #[arg(long)]
+        accept_key_loss: bool,
         #[command(flatten)]
         approval: ApprovalArguments,
     },
+    /// Merge the shares of a fenced disk or a backup into this host's stopped node
+    Salvage(salvage::Arguments),
     /// Change the addresses at which a node is dialed; no share changes
     #[command(mut_group("addresses", |group| group.required(true)))]
     SetAddress {
@@ -105,7 +111,15 @@ impl Command {
             Self::Preflight(arguments) => {
                 host::check_host(context, &Config::load_file(arguments.config)?)
             }
-            Self::Approve { node_id, public_key, addresses, watch, fence_running, approval } => {
+            Self::Approve {
+                node_id,
+                public_key,
+                addresses,
+                watch,
+                fence_running,
+                accept_key_loss,
+                approval,
+            } => {
                 context.run_until_interrupted(async {
                     let session = approval.open_session(context).await?;
                     let state = session.get_state();
@@ -125,6 +139,7 @@ impl Command {
                         public_key,
                         get_unix_time_ms(),
                     ));
+                    records.extend(accept_key_loss.then_some(Record::AcceptKeyLoss(node_id)));
                     let result =
                         approval.apply_change(&session, session.build_change(records)).await;
                     let is_approved = session.get_state().get_digest() != state.get_digest();
@@ -136,6 +151,7 @@ impl Command {
                     result
                 })
             }
+            Self::Salvage(arguments) => arguments.run(context),
             Self::SetAddress { node_id, addresses, approval } => context.run_until_interrupted(
                 approval.apply_records(context, |state| addresses.propose_update(state, node_id)),
             ),

@@ -25,7 +25,8 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self, context: &Context) -> Result<()> {
         let config = Config::load_file(self.config.config)?;
-        let source_key = self.source_sealing_key.map(|path| SealingKeySource::File(path).load_key());
+        let source_key =
+            self.source_sealing_key.map(|path| SealingKeySource::File(path).load_key());
         let source_key = source_key.transpose().context("--source-sealing-key")?;
         let report = salvage_shares(&config, &self.source, source_key).map_err(add_advice)?;
         let text = format!(

@@ -1,0 +1,199 @@
+//! T8: the guard of `node approve`, and `node salvage`.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+
+use keymend_protocol::NodeId;
+use keymend_protocol::key::KeyEntry;
+use keymend_store::{DataDirectory, ShareStore, WriteOperation};
+use keymend_testbed::LocalCluster;
+
+use crate::support::{APPROVAL, Workspace, wait_until};
+
+const KEY_COUNT: usize = 20;
+const REFUSAL: &str = "leaves 20 keys with fewer than 3 shares";
+
+/// Returns 5 nodes and the ID of one of their keys.
+async fn start_populated_cluster(workspace: &Workspace) -> (LocalCluster, String) {
+    let cluster = workspace.start_cluster(5).await;
+    let key_ids =
+        workspace.run_command(&format!("key create --scheme ed25519 --count {KEY_COUNT}"));
+    wait_for_all_holders(workspace);
+    (cluster, key_ids.lines().next().unwrap().to_owned())
+}
+
+fn wait_for_all_holders(workspace: &Workspace) {
+    wait_until("every key has 5 holders", || {
+        workspace.run_json("cluster status")["keys_by_holder_count"][5] == KEY_COUNT
+    });
+}
+
+/// Stops the node and moves its disk and sealing key to `old-N`. Initializes a blank directory with
+/// a new sealing key, and returns the command that approves it.
+async fn prepare_replacement(
+    workspace: &Workspace,
+    cluster: &LocalCluster,
+    node_id: u32,
+) -> String {
+    cluster.kill_node(NodeId(node_id)).await.unwrap();
+    fs::create_dir(workspace.get_path(&format!("old-{node_id}"))).unwrap();
+    for name in ["data", "sealing.key"] {
+        let [source, target] =
+            ["node", "old"].map(|prefix| workspace.get_path(&format!("{prefix}-{node_id}/{name}")));
+        fs::rename(source, target).unwrap();
+    }
+    let public_key = workspace.run_command(&format!("node init --config node-{node_id}/node.toml"));
+    format!("node approve {node_id} --public-key {public_key}")
+}
+
+fn read_source_files(workspace: &Workspace, node_id: u32) -> BTreeMap<PathBuf, Vec<u8>> {
+    let entries = fs::read_dir(workspace.get_path(&format!("old-{node_id}/data"))).unwrap();
+    let paths = entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_file());
+    paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn approval_that_leaves_fewer_than_three_shares_needs_a_signed_option() {
+    let workspace = Workspace::new();
+    let (cluster, _) = start_populated_cluster(&workspace).await;
+    let approve = prepare_replacement(&workspace, &cluster, 1).await;
+    cluster.kill_node(NodeId(2)).await.unwrap();
+    // 2 lost nodes need neither the option nor a client key.
+    workspace
+        .run_command(&format!("{approve} {APPROVAL} --propose early.json --client-key absent"));
+    workspace.expect_error(1, &format!("{approve} {APPROVAL} --offline"), "cannot ask the nodes");
+
+    cluster.kill_node(NodeId(3)).await.unwrap();
+    let cluster_file = workspace.read_file("cluster.json");
+    wait_until("the live nodes have noticed the loss", || {
+        workspace.run_json("cluster status")["keys_by_holder_count"][2] == KEY_COUNT
+    });
+    for option in ["--dry-run", "--propose refused.json", APPROVAL] {
+        workspace.expect_error(1, &format!("{approve} {option}"), REFUSAL);
+    }
+    workspace.expect_error(1, "proposal submit early.json", REFUSAL);
+    workspace.expect_error(1, "proposal submit early.json --offline", "cannot ask the nodes");
+    workspace.expect_error(1, "proposal submit early.json --client-key absent", "may leave keys");
+    assert_eq!(workspace.read_file("cluster.json"), cluster_file);
+
+    workspace.run_command(&format!("{approve} {APPROVAL} --propose late.json --accept-key-loss"));
+    assert!(workspace.run_command("proposal show late.json").contains("ACCEPT THE LOSS"));
+    assert!(!workspace.run_command("proposal show early.json").contains("ACCEPT THE LOSS"));
+    let (report, warning) = workspace.run_with_code(4, "proposal submit late.json");
+    assert!(report.contains("Incarnation 1 is fenced") && warning.contains(REFUSAL), "{warning}");
+}
+
+/// The first two replacements answer, but cannot recover while the third node is down.
+#[tokio::test(flavor = "multi_thread")]
+async fn live_blank_replacements_do_not_count_and_salvage_restores_their_keys() {
+    let workspace = Workspace::new();
+    let (cluster, key_id) = start_populated_cluster(&workspace).await;
+    let mut approvals = Vec::new();
+    for node_id in 1..=3 {
+        approvals.push(prepare_replacement(&workspace, &cluster, node_id).await);
+    }
+    for (node_id, approve) in (1..).zip(&approvals) {
+        if node_id == 3 {
+            workspace.expect_error(1, &format!("{approve} {APPROVAL}"), REFUSAL);
+        }
+        let mut command =
+            workspace.build_command(&format!("{approve} {APPROVAL} --accept-key-loss"));
+        assert!(matches!(command.output().unwrap().status.code(), Some(0 | 4)));
+        let node_file = workspace.get_path(&format!("node-{node_id}/cluster.json"));
+        fs::remove_file(&node_file).unwrap();
+        fs::copy(workspace.get_path("cluster.json"), node_file).unwrap();
+        cluster.restart_node(NodeId(node_id)).await.unwrap();
+        wait_until("the replacement answers", || {
+            let mut command = workspace.build_command(&format!("node status {node_id}"));
+            command.output().unwrap().status.success()
+        });
+    }
+    wait_until("the keys are unrecoverable", || {
+        let status = workspace.run_command("node status 3 --unrecovered");
+        status.lines().filter(|line| line.ends_with("unrecoverable")).count() >= KEY_COUNT
+    });
+    // Node 4 has one of the last 2 shares.
+    let public_key = workspace.run_command("client keygen unused.key");
+    let approve = format!("node approve 4 --public-key {public_key} --fence-running --dry-run");
+    workspace.expect_error(1, &approve, REFUSAL);
+    let new_key_id = workspace.run_command("key create --scheme bip340 --timeout 5m");
+
+    let source_files = read_source_files(&workspace, 3);
+    let salvage = "node salvage old-3/data --config node-3/node.toml";
+    let salvage_with_key = format!("{salvage} --source-sealing-key old-3/sealing.key");
+    workspace.expect_error(2, &salvage_with_key, "stop the node first");
+    cluster.kill_node(NodeId(3)).await.unwrap();
+    workspace.expect_error(2, salvage, "needs --source-sealing-key");
+    workspace.expect_error(2, &salvage_with_key.replace("old-3", "old-2"), "belongs to node 2");
+    workspace.expect_error(2, &salvage.replace("old-3/data", "old-3"), "old-3/shares");
+    assert_eq!(workspace.run_json(&salvage_with_key)["salvaged_key_count"], KEY_COUNT);
+    assert_eq!(workspace.run_json(&salvage_with_key)["salvaged_key_count"], 0);
+    assert!(read_source_files(&workspace, 3) == source_files);
+    assert_eq!(read_entries(&cluster, 3).1.len(), KEY_COUNT + 1);
+
+    cluster.restart_node(NodeId(3)).await.unwrap();
+    workspace.run_command("cluster status --wait 5m");
+    for key_id in [key_id, new_key_id] {
+        workspace.run_command(&format!("sign {key_id} --message 00"));
+    }
+}
+
+/// Opens the store of a stopped node.
+fn read_entries(cluster: &LocalCluster, node_id: u32) -> (ShareStore, Vec<([u8; 40], KeyEntry)>) {
+    let files = cluster.get_node_files(NodeId(node_id)).unwrap();
+    let cluster_id = cluster.get_cluster_state().get_cluster_id().0;
+    let sealing_key = files.read_sealing_key().unwrap();
+    let directory =
+        DataDirectory::open(files.get_data_directory(), cluster_id, node_id, &sealing_key);
+    let mut entries = Vec::new();
+    let add_entry =
+        |key: &[u8; 40], value: &[u8]| entries.push((*key, KeyEntry::decode(value).unwrap()));
+    (ShareStore::open(&directory.unwrap(), add_entry).unwrap().0, entries)
+}
+
+/// V5
+#[tokio::test(flavor = "multi_thread")]
+async fn salvage_restores_no_share_that_a_refresh_has_replaced() {
+    let workspace = Workspace::new();
+    let (cluster, key_id) = start_populated_cluster(&workspace).await;
+    fs::copy(workspace.get_path("node-1/data/shares"), workspace.get_path("backup")).unwrap();
+    workspace.run_command(&format!("key refresh {key_id}"));
+    wait_until("the refresh has settled", || {
+        let status = workspace.run_json("node status 1");
+        status.to_string().contains(r#""unsettled":0"#)
+    });
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    let report = workspace.run_json("node salvage backup --config node-1/node.toml");
+    assert_eq!(
+        (&report["source_key_count"], &report["salvaged_key_count"]),
+        (&KEY_COUNT.into(), &0.into())
+    );
+    assert!(read_entries(&cluster, 1).1.iter().all(|(_, entry)| entry.versions.len() == 1));
+}
+
+/// R7
+#[tokio::test(flavor = "multi_thread")]
+async fn salvage_skips_and_reports_records_that_do_not_verify() {
+    let workspace = Workspace::new();
+    let (cluster, _) = start_populated_cluster(&workspace).await;
+    cluster.kill_all_nodes();
+    let other_holder_entries: BTreeMap<_, _> = read_entries(&cluster, 2).1.into_iter().collect();
+    let (mut store, mut entries) = read_entries(&cluster, 1);
+    entries[1].1.versions[0].certificate = entries[0].1.versions[0].certificate.clone();
+    entries[2].1 = other_holder_entries[&entries[2].0].clone();
+    let mut values: Vec<_> = entries.iter().map(|(_, entry)| entry.encode()).collect();
+    // The share precedes the final byte.
+    let index = values[0].len() - 16;
+    values[0][index] ^= 1;
+    for ((key, _), value) in entries.iter().zip(&values).take(3) {
+        store.write_batch(&[WriteOperation::Put { key: *key, value }]).unwrap();
+    }
+    drop(store);
+
+    prepare_replacement(&workspace, &cluster, 1).await;
+    let salvage =
+        "node salvage old-1/data --config node-1/node.toml --source-sealing-key old-1/sealing.key";
+    workspace.expect_error(4, salvage, "3 keys of the source do not verify");
+    assert_eq!(read_entries(&cluster, 1).1.len(), KEY_COUNT - 3);
+}
