@@ -7,7 +7,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use keymend_protocol::NodeId;
-use keymend_store::audit::AUDIT_DIRECTORY_NAME;
+use keymend_store::audit::{AUDIT_DIRECTORY_NAME, AuditOptions};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeError;
@@ -79,6 +79,23 @@ pub struct AuditConfig {
     pub max_file_count: Option<NonZeroUsize>,
     /// The free space of the volume below which the log starts no further file.
     pub min_free_bytes: Option<u64>,
+    /// A program and its arguments. It receives the path of a closed file as a further argument,
+    /// and the file is deleted if it exits with 0.
+    pub archive_command: Option<Vec<String>>,
+    /// The average rate for which `node preflight` checks the volume.
+    pub expected_events_per_second: Option<u32>,
+}
+
+impl AuditConfig {
+    /// Returns the limits of the log, with the default for each missing setting.
+    pub fn get_options(&self) -> AuditOptions {
+        let defaults = AuditOptions::default();
+        AuditOptions {
+            max_file_size: self.max_file_size.map_or(defaults.max_file_size, u64::from),
+            max_file_count: self.max_file_count,
+            min_free_bytes: self.min_free_bytes.unwrap_or(defaults.min_free_bytes),
+        }
+    }
 }
 
 /// The encoding of log lines.
@@ -149,6 +166,9 @@ impl Config {
             .map_err(|cause| NodeError::from_file("config file", path, cause))?;
         let mut config: Self = toml::from_str(&text)
             .map_err(|cause| NodeError::from_file("config file", path, cause))?;
+        if config.audit.archive_command.as_ref().is_some_and(Vec::is_empty) {
+            return Err(NodeError::InvalidConfig("audit.archive_command is empty".into()));
+        }
         config.resolve_paths(path.parent().unwrap_or(path))?;
         Ok(config)
     }
@@ -162,6 +182,12 @@ impl Config {
     pub fn get_audit_directory(&self) -> PathBuf {
         let directory = self.audit.directory.clone();
         directory.unwrap_or_else(|| self.data_directory.join(AUDIT_DIRECTORY_NAME))
+    }
+
+    /// Returns the directory of the audit log, or its nearest ancestor that exists.
+    pub fn find_audit_volume(&self) -> PathBuf {
+        let directory = self.get_audit_directory();
+        directory.ancestors().find(|path| path.exists()).unwrap_or(Path::new(".")).to_owned()
     }
 
     pub(crate) fn get_worker_thread_count(&self) -> NonZeroUsize {

@@ -30,3 +30,4 @@ pub use identity::initialize_node;
 pub use node_server::NodeServer;
 pub use process::{LimitError, SwapProtection, check_process_limits, protect_from_swap, run_node};
 pub use salvage::{SalvageReport, salvage_shares};
+pub use storage::{AUDIT_WARNING_DAYS, AuditCapacity};

@@ -28,6 +28,8 @@ pub(crate) struct Metrics {
     pub damaged_records: Counter,
     pub audit_available: Gauge,
     pub audit_free_bytes: Gauge,
+    pub audit_remaining_days: Gauge,
+    pub audit_archive_failures: Counter,
     pub warmed_up: Gauge,
     /// Read for each response. A scrape exports the faults by kind.
     pub fault_count: Gauge,
@@ -90,6 +92,8 @@ impl Metrics {
             damaged_records: Counter::default(),
             audit_available: Gauge::default(),
             audit_free_bytes: Gauge::default(),
+            audit_remaining_days: Gauge::default(),
+            audit_archive_failures: Counter::default(),
             warmed_up: Gauge::default(),
             fault_count: Gauge::default(),
             received_frames: Counter::default(),
@@ -143,6 +147,8 @@ impl Metrics {
         registry.register("audit_available", "1 while the audit log keeps up", is_available);
         let free_bytes = self.audit_free_bytes.clone();
         registry.register("audit_free_bytes", "Free space of the audit log's volume", free_bytes);
+        let days = self.audit_remaining_days.clone();
+        registry.register("audit_remaining_days", "Days until the audit volume is full", days);
         let has_warmed_up = self.warmed_up.clone();
         registry.register(
             "warmed_up",
@@ -152,6 +158,7 @@ impl Metrics {
         for (name, help, counter) in [
             ("storage_failures", "Failed storage operations", &self.storage_failures),
             ("damaged_records", "Damaged records that the scrubber found", &self.damaged_records),
+            ("audit_archive_failures", "Failed archive passes", &self.audit_archive_failures),
             ("peer_received_frames", "Frames received from peers", &self.received_frames),
             ("peer_received_bytes", "Frame bytes received from peers", &self.received_bytes),
             ("peer_dropped_frames", "Frames dropped by a full send queue", &self.dropped_frames),

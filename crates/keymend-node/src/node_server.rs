@@ -69,7 +69,12 @@ impl NodeServer {
         let services = Services {
             clock,
             connector: connector.clone(),
-            audit: AuditWriter::start_thread(config, key.clone())?,
+            audit: AuditWriter::start_thread(
+                config,
+                key.clone(),
+                events.clone(),
+                Arc::clone(&metrics),
+            )?,
             store: StoreWriter::start_thread(
                 StoredData::new(
                     directory,

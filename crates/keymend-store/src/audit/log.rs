@@ -132,11 +132,6 @@ impl AuditLog {
         Ok(())
     }
 
-    /// Returns the free space of the log's volume.
-    pub fn count_free_bytes(&self) -> Result<u64, StoreError> {
-        count_free_bytes(&self.directory)
-    }
-
     /// Returns the first sequence number of the open file. All files before it are closed.
     pub fn get_open_sequence(&self) -> u64 {
         self.current_file.name.first_sequence

@@ -140,3 +140,23 @@ async fn preflight_fails_for_low_limits() {
         assert!(check["passed"] == false && check.to_string().contains(setting), "{check}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn preflight_fails_for_an_audit_volume_that_fills_within_a_week() {
+    let workspace = create_stopped_cluster().await;
+    let mut config = load_config(&workspace);
+    let check_volume =
+        |config: &Config| run_preflight_check(&workspace, "true", config, "audit volume");
+    config.audit.expected_events_per_second = Some(1);
+    assert_eq!(check_volume(&config)["passed"], true);
+    config.audit.expected_events_per_second = Some(u32::MAX);
+    let check = check_volume(&config);
+    assert!(check["passed"] == false && check.to_string().contains("last 0 days"), "{check}");
+    config.audit.max_file_count = std::num::NonZeroUsize::new(2);
+    assert_eq!(check_volume(&config)["passed"], true);
+    config.audit.max_file_count = None;
+    config.audit.archive_command = Some(vec!["true".into()]);
+    assert_eq!(check_volume(&config)["passed"], true);
+    config.audit.directory = Some(workspace.get_path("cluster.json/audit"));
+    assert_eq!(check_volume(&config)["passed"], false);
+}

@@ -7,10 +7,11 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, ensure};
+use indicatif::DecimalBytes;
 use keymend_api::{ClusterFile, WriteMode, write_file};
 use keymend_node::{
-    Config, SealingKeySource, SwapProtection, check_process_limits, initialize_node,
-    protect_from_swap,
+    AUDIT_WARNING_DAYS, AuditCapacity, Config, SealingKeySource, SwapProtection,
+    check_process_limits, initialize_node, protect_from_swap,
 };
 use keymend_store::SealingKey;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
@@ -63,9 +64,40 @@ pub fn check_host(context: &Context, config: &Config) -> Result<()> {
         checklist.add_check("TLS key", check_private(path));
     }
     checklist.add_check("fsync latency", check_fsync_latency(&config.data_directory));
+    checklist.add_check("audit volume", check_audit_volume(config));
     checklist.add_check("resource limits", check_limits());
     checklist.add_check("swap", Ok(describe_swap_protection()));
     checklist.finish(context.output)
+}
+
+/// Checks that the node can write the log, and that it cannot fill its volume unnoticed.
+fn check_audit_volume(config: &Config) -> Result<String> {
+    let directory = config.find_audit_volume();
+    tempfile::tempfile_in(&directory).with_context(|| format!("cannot write in {directory:?}"))?;
+    let AuditCapacity { usable_bytes, log_bytes, bytes_per_day, remaining_days } =
+        AuditCapacity::measure(config)?;
+    let forecast = format!(
+        "{} beyond audit.min_free_bytes last {remaining_days} days at {} a day",
+        DecimalBytes(usable_bytes),
+        DecimalBytes(bytes_per_day)
+    );
+    let options = config.audit.get_options();
+    if let Some(file_count) = options.max_file_count {
+        let retained_bytes = options.max_file_size.saturating_mul(file_count.get() as u64);
+        if retained_bytes <= usable_bytes + log_bytes {
+            return Ok(format!("{forecast}; rotation deletes all but {file_count} files"));
+        }
+    }
+    if config.audit.archive_command.is_some() {
+        ensure!(usable_bytes >= options.max_file_size, "{forecast}; expected space for one file");
+        return Ok(format!("{forecast}, if audit.archive_command fails"));
+    }
+    ensure!(
+        remaining_days >= AUDIT_WARNING_DAYS,
+        "{forecast}; expected {AUDIT_WARNING_DAYS} days. Enlarge the volume of {directory:?}, set \
+         audit.archive_command, or correct audit.expected_events_per_second"
+    );
+    Ok(forecast)
 }
 
 fn check_limits() -> Result<String> {

@@ -1,0 +1,268 @@
+//! The audit thread, which appends events in batches and reports whether the log keeps up.
+//!
+//! Only that thread and the archive thread touch the audit volume, so a node starts and repairs
+//! whatever the state of that volume (R10).
+
+mod archive;
+mod capacity;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use keymend_crypto::identity::SigningKey;
+use keymend_protocol::AuditEvent;
+use keymend_store::StoreError;
+use keymend_store::audit::{AuditLog, AuditOptions, CheckpointSigner, count_free_bytes};
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use self::archive::Archiver;
+pub use self::capacity::{AUDIT_WARNING_DAYS, AuditCapacity};
+use self::capacity::{GrowthRate, MAX_REMAINING_DAYS, compute_remaining_days};
+use super::JoinGuard;
+use crate::driver::{Event, EventSender};
+use crate::metrics::Metrics;
+use crate::{Config, NodeError};
+
+/// How long events accumulate before one write. The event loop wakes no thread during that time.
+const BATCH_DELAY: Duration = Duration::from_millis(50);
+/// A checkpoint makes the log durable after this time or [`CHECKPOINT_BYTES`].
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
+const CHECKPOINT_BYTES: usize = 2 << 20;
+/// D3: once an event or an operation has been pending this long, the log is unavailable.
+const MAX_PENDING_AGE: Duration = Duration::from_secs(3);
+/// With this many unwritten events the log is unavailable, which stops signing.
+const MAX_AVAILABLE_BACKLOG: usize = 1 << 15;
+/// With this many unwritten events, further ones are only counted (S6).
+const MAX_BACKLOG: usize = 1 << 16;
+
+/// Sends events to the audit thread. Dropping it waits for a final checkpoint.
+pub(crate) struct AuditWriter {
+    sender: Sender<TimedEvent>,
+    was_stalled: AtomicBool,
+    _thread: JoinGuard,
+    health: HealthGuard,
+    _archiver: Archiver,
+}
+
+#[derive(Default)]
+struct Health {
+    backlog_count: AtomicUsize,
+    dropped_count: AtomicU64,
+    free_bytes: AtomicU64,
+    /// Whether the log is open, and its last operation succeeded.
+    is_working: AtomicBool,
+    /// The time of the oldest event that the thread is writing, or the start of its operation.
+    pending_since: Mutex<Option<Instant>>,
+    /// The first sequence number of the open file.
+    open_sequence: AtomicU64,
+    /// Whether `audit.archive_command` is set, and its last run did not fail.
+    is_archiving: AtomicBool,
+}
+
+/// Reports the events that the process loses when it exits.
+struct HealthGuard(Arc<Health>);
+
+#[derive(Serialize)]
+struct TimedEvent {
+    #[serde(skip)]
+    queued_at: Instant,
+    time_ms: u64,
+    #[serde(flatten)]
+    event: AuditEvent,
+}
+
+struct AuditThread {
+    directory: PathBuf,
+    options: AuditOptions,
+    key: SigningKey,
+    log: Option<AuditLog>,
+    health: Arc<Health>,
+    events: EventSender,
+    metrics: Arc<Metrics>,
+    unwritten_lines: Vec<Vec<u8>>,
+    unsynced_byte_count: usize,
+    last_checkpoint: Instant,
+    growth_rate: GrowthRate,
+}
+
+impl AuditWriter {
+    /// Starts the thread, which opens the log and signs its checkpoints with `key`.
+    pub fn start_thread(
+        config: &Config,
+        key: SigningKey,
+        events: EventSender,
+        metrics: Arc<Metrics>,
+    ) -> Result<Self, NodeError> {
+        let health = Arc::<Health>::default();
+        metrics.audit_remaining_days.set(MAX_REMAINING_DAYS.into());
+        let _archiver = Archiver::start_thread(
+            config,
+            key.get_public_key(),
+            Arc::clone(&health),
+            Arc::clone(&metrics),
+        )?;
+        let thread = AuditThread {
+            directory: config.get_audit_directory(),
+            options: config.audit.get_options(),
+            key,
+            log: None,
+            health: Arc::clone(&health),
+            events,
+            metrics,
+            unwritten_lines: Vec::new(),
+            unsynced_byte_count: 0,
+            last_checkpoint: Instant::now(),
+            growth_rate: GrowthRate::default(),
+        };
+        let (sender, receiver) = mpsc::channel();
+        let _thread = JoinGuard::spawn_thread("audit", move || thread.run_loop(&receiver))?;
+        Ok(Self {
+            sender,
+            was_stalled: false.into(),
+            _thread,
+            health: HealthGuard(health),
+            _archiver,
+        })
+    }
+
+    /// Queues `event`, which happened `time_ms` after the Unix epoch.
+    pub fn record_event(&self, time_ms: u64, event: AuditEvent) {
+        let health = &self.health.0;
+        if health.backlog_count.load(Relaxed) >= MAX_BACKLOG {
+            health.dropped_count.fetch_add(1, Relaxed);
+            return;
+        }
+        health.backlog_count.fetch_add(1, Relaxed);
+        let result = self.sender.send(TimedEvent { queued_at: Instant::now(), time_ms, event });
+        assert!(result.is_ok(), "the audit thread runs until its sender is dropped");
+    }
+
+    /// Returns the free space of the log's volume.
+    pub fn get_free_bytes(&self) -> u64 {
+        self.health.0.free_bytes.load(Relaxed)
+    }
+
+    /// Returns whether the last write succeeded and the log keeps up with the events.
+    pub fn is_available(&self) -> bool {
+        let health = &self.health.0;
+        let pending_since = *health.pending_since.lock();
+        let is_stalled = pending_since.is_some_and(|since| since.elapsed() > MAX_PENDING_AGE);
+        if !self.was_stalled.swap(is_stalled, Relaxed) && is_stalled {
+            tracing::error!(timeout = ?MAX_PENDING_AGE, "the audit log is stalled; signing stops");
+        }
+        !is_stalled
+            && health.is_working.load(Relaxed)
+            && health.backlog_count.load(Relaxed) < MAX_AVAILABLE_BACKLOG
+    }
+}
+
+impl Drop for HealthGuard {
+    fn drop(&mut self) {
+        let event_count =
+            self.0.backlog_count.load(Relaxed) as u64 + self.0.dropped_count.load(Relaxed);
+        if event_count > 0 {
+            tracing::error!(event_count, "the node exits with audit events that it cannot write");
+        }
+    }
+}
+
+impl AuditThread {
+    fn run_loop(mut self, receiver: &Receiver<TimedEvent>) {
+        let (mut timeout, mut has_failed) = (Duration::ZERO, false);
+        loop {
+            let first_event = receiver.recv_timeout(timeout);
+            let is_final = matches!(first_event, Err(RecvTimeoutError::Disconnected));
+            let since = first_event.as_ref().map_or(Instant::now(), |event| event.queued_at);
+            *self.health.pending_since.lock() = Some(since);
+            if let Ok(first_event) = first_event {
+                thread::sleep(BATCH_DELAY);
+                let events = [first_event].into_iter().chain(receiver.try_iter());
+                self.unwritten_lines.extend(events.map(|event| encode_event(&event)));
+            }
+            let result = self.write_lines(is_final || !self.health.is_working.load(Relaxed));
+            match (&result, has_failed) {
+                (Err(error), false) => {
+                    tracing::error!(%error, "the audit log failed; signing stops")
+                }
+                (Ok(()), true) => tracing::info!("the audit log works again; signing resumes"),
+                _ => {}
+            }
+            has_failed = result.is_err();
+            if let Some(path) = self.log.as_mut().and_then(AuditLog::take_changed_path) {
+                self.events.send_event(Event::FileChanged(path));
+            }
+            self.update_capacity();
+            self.health.is_working.store(!has_failed, Relaxed);
+            *self.health.pending_since.lock() = None;
+            if is_final {
+                return;
+            }
+            timeout = if has_failed { BATCH_DELAY } else { CHECKPOINT_INTERVAL / 5 };
+        }
+    }
+
+    fn update_capacity(&mut self) {
+        let free_bytes = count_free_bytes(&self.directory).unwrap_or(0);
+        let usable_bytes = free_bytes.saturating_sub(self.options.min_free_bytes);
+        let frees_space = self.options.max_file_count.is_some()
+            || (self.health.is_archiving.load(Relaxed) && usable_bytes > 0);
+        let bytes_per_day = self.growth_rate.estimate_bytes_per_day(Instant::now());
+        let remaining_days = match frees_space {
+            true => MAX_REMAINING_DAYS,
+            false => compute_remaining_days(usable_bytes, bytes_per_day),
+        };
+        self.health.free_bytes.store(free_bytes, Relaxed);
+        self.metrics.audit_remaining_days.set(remaining_days.into());
+    }
+
+    /// After an error, the lines stay queued for the next call.
+    fn write_lines(&mut self, needs_checkpoint: bool) -> Result<(), StoreError> {
+        let log = match &mut self.log {
+            Some(log) => log,
+            None => {
+                let key = self.key.clone();
+                let signer = CheckpointSigner::new(key.get_public_key().0, move |bytes| {
+                    key.sign_message(bytes).0
+                });
+                self.log.insert(AuditLog::open(&self.directory, self.options, signer)?)
+            }
+        };
+        // The archive thread frees space also when the next write fails.
+        self.health.open_sequence.store(log.get_open_sequence(), Relaxed);
+        log.append_events(&self.unwritten_lines)?;
+        self.health.backlog_count.fetch_sub(self.unwritten_lines.len(), Relaxed);
+        let written_lines = std::mem::take(&mut self.unwritten_lines);
+        let byte_count = written_lines.iter().map(Vec::len).sum::<usize>();
+        self.unsynced_byte_count += byte_count;
+        self.growth_rate.add_events(written_lines.len(), byte_count);
+
+        let dropped_count = self.health.dropped_count.load(Relaxed);
+        if dropped_count > 0 {
+            let line = format!(r#"{{"event":"events_dropped","count":{dropped_count}}}"#);
+            log.append_events(&[line])?;
+            self.health.dropped_count.fetch_sub(dropped_count, Relaxed);
+        }
+        if needs_checkpoint
+            || self.unsynced_byte_count >= CHECKPOINT_BYTES
+            || self.last_checkpoint.elapsed() >= CHECKPOINT_INTERVAL
+        {
+            log.write_checkpoint()?;
+            (self.unsynced_byte_count, self.last_checkpoint) = (0, Instant::now());
+        }
+        log.check_writable()
+    }
+}
+
+fn encode_event(event: &TimedEvent) -> Vec<u8> {
+    /// Holds the longest common event without reallocation.
+    const LINE_CAPACITY: usize = 448;
+    let mut line = Vec::with_capacity(LINE_CAPACITY);
+    serde_json::to_writer(&mut line, event).expect("audit events are valid JSON");
+    line
+}

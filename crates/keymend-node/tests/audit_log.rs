@@ -1,0 +1,127 @@
+//! Real nodes whose audit volume is missing, full, stalled, changed or archived.
+#![allow(clippy::unwrap_used, reason = "shared test functions fail like tests")]
+
+mod support;
+
+use std::fs;
+use std::num::NonZeroU64;
+use std::path::Path;
+
+use keymend_protocol::api::ErrorCode;
+use keymend_store::audit::{list_log_files, verify_log};
+use support::{NODE_IDS, TestCluster, wait_until};
+
+async fn wait_for_metric(cluster: &TestCluster, node_id: u32, line: &str) {
+    let line = format!("\n{line}\n");
+    wait_until(&line, async || cluster.fetch_path(node_id, "/metrics").await.contains(&line)).await;
+}
+
+fn count_events(directory: &Path, event: &str) -> usize {
+    let files = list_log_files(directory).unwrap_or_default();
+    let readers = files.iter().filter_map(|file| file.open_reader().ok());
+    let pattern = format!(r#""event":"{event}""#);
+    readers.map(|reader| std::io::read_to_string(reader).unwrap().matches(&pattern).count()).sum()
+}
+
+/// R10
+#[tokio::test]
+async fn nodes_start_and_repair_without_an_audit_volume_and_log_it_later() {
+    let mut cluster = TestCluster::start().await;
+    let key_ids = cluster.create_keys(3).await;
+    NODE_IDS.into_iter().for_each(|node_id| drop(cluster.remove_node(node_id)));
+    fs::remove_file(cluster.configs[&5].data_directory.join("shares")).unwrap();
+    let volume = cluster.directory.path().join("volume");
+    fs::write(&volume, "not a directory").unwrap();
+    for node_id in NODE_IDS {
+        let config = cluster.configs.get_mut(&node_id).unwrap();
+        config.audit.directory = Some(volume.join(node_id.to_string()));
+        cluster.start_node(node_id);
+    }
+    cluster.wait_for_status(5, |status| status.keys.held == 3).await;
+    let error = cluster.sign_with_keys(1, &key_ids).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unavailable);
+
+    fs::remove_file(&volume).unwrap();
+    wait_until("the events are logged", async || {
+        let count_contributions =
+            |id: u32| count_events(&volume.join(id.to_string()), "contributed");
+        count_events(&volume.join("5"), "repaired") == 3
+            && NODE_IDS.map(count_contributions).iter().sum::<usize>() >= 3 * 3
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn full_volume_is_unavailable_before_the_first_signature() {
+    let mut cluster = TestCluster::new();
+    let config = cluster.configs.get_mut(&1).unwrap();
+    (config.audit.max_file_size, config.audit.min_free_bytes) =
+        (NonZeroU64::new(1), Some(u64::MAX));
+    cluster.start_node(1);
+    wait_until("the log is open", async || {
+        !cluster.fetch_path(1, "/metrics").await.contains("\nkeymend_audit_free_bytes 0\n")
+    })
+    .await;
+    wait_for_metric(&cluster, 1, "keymend_audit_available 0").await;
+    wait_for_metric(&cluster, 1, "keymend_audit_remaining_days 0").await;
+}
+
+/// D3, S6: opening a FIFO blocks, as any operation does on a stalled volume.
+#[tokio::test]
+async fn stalled_log_is_unavailable_and_does_not_hold_the_exit() {
+    let mut cluster = TestCluster::start().await;
+    let file = list_log_files(&cluster.configs[&1].get_audit_directory()).unwrap().remove(0);
+    let temporary_path = file.get_path().with_added_extension("tmp");
+    assert!(std::process::Command::new("mkfifo").arg(temporary_path).status().unwrap().success());
+    wait_for_metric(&cluster, 1, "keymend_audit_available 1").await;
+    file.remove().unwrap();
+    wait_for_metric(&cluster, 1, "keymend_audit_available 0").await;
+    assert!(cluster.fetch_path(1, "/livez").await.starts_with("HTTP/1.1 200"));
+
+    let node = cluster.remove_node(1);
+    let stop_thread = std::thread::spawn(move || drop(node));
+    wait_until("the node exits", async || stop_thread.is_finished()).await;
+}
+
+/// D2
+#[tokio::test]
+async fn removed_log_raises_an_alarm_and_loses_no_event() {
+    let mut cluster = TestCluster::start().await;
+    let key_ids = cluster.create_keys(5).await;
+    cluster.sign_with_keys(1, &key_ids).await.unwrap();
+    let directory = cluster.configs[&1].get_audit_directory();
+    fs::remove_dir_all(&directory).unwrap();
+    cluster.wait_for_status(1, |status| status.alarm_count == 1).await;
+    drop(cluster.remove_node(1));
+    assert_eq!(count_events(&directory, "version_settled"), 5);
+    assert!(count_events(&directory, "signed") >= 5);
+    assert_eq!(verify_log(&directory, |_, _, _| true).unwrap().first_sequence, 0);
+}
+
+#[tokio::test]
+async fn file_is_deleted_only_after_the_archive_command_succeeds() {
+    let mut cluster = TestCluster::new();
+    let archive = cluster.directory.path().join("archive");
+    let config = cluster.configs.get_mut(&1).unwrap();
+    config.audit.max_file_size = NonZeroU64::new(1);
+    config.audit.archive_command =
+        Some(["cp", "-t", archive.to_str().unwrap()].map(String::from).into());
+    let directory = config.get_audit_directory();
+    cluster.start_all().await;
+    cluster.create_keys(5).await;
+    wait_for_metric(&cluster, 1, "keymend_audit_archive_failures_total 1").await;
+    let oldest_file = list_log_files(&directory).unwrap().remove(0);
+    assert!(oldest_file.first_sequence == 0 && oldest_file.get_path().exists());
+    assert!(oldest_file.is_compressed());
+
+    fs::create_dir(&archive).unwrap();
+    wait_until("the files are archived", async || list_log_files(&directory).unwrap().len() == 1)
+        .await;
+    assert!(verify_log(&directory, |_, _, _| true).unwrap().checkpoint_count > 0);
+    drop(cluster.remove_node(1));
+    for path in list_log_files(&directory).unwrap().iter().map(|file| file.get_path()) {
+        fs::copy(&path, archive.join(path.file_name().unwrap())).unwrap();
+    }
+    assert_eq!(verify_log(&archive, |_, _, _| true).unwrap().first_sequence, 0);
+    assert_eq!(count_events(&archive, "version_settled"), 5);
+}
