@@ -149,6 +149,8 @@ pub enum AuditEvent {
     Erased { key_id: KeyId },
     /// Something happened that correct nodes and hardware do not cause.
     Alarm { alarm: Alarm },
+    /// `count` events of the same source as `last_event`, itself included, exceeded their budget.
+    Summary { count: u64, last_event: Box<AuditEvent> },
 }
 
 /// Evidence of a faulty peer, disk or operator.

@@ -6,6 +6,7 @@
 
 mod action;
 pub mod api;
+mod audit_budget;
 mod authorize;
 mod backlog;
 pub mod cluster;

@@ -7,6 +7,7 @@ use chacha20::ChaCha12Rng;
 use keymend_crypto::identity::SigningKey;
 
 use crate::api::NodeState;
+use crate::audit_budget::{AuditBudget, Cause};
 use crate::authorize::Verifiers;
 use crate::cluster::ClusterState;
 use crate::deal::Dealings;
@@ -28,9 +29,8 @@ use crate::{
     Action, Alarm, AuditEvent, BootId, IncarnationDigest, Instant, KeyId, Limits, NodeId, Time,
 };
 
-/// S6: refusals and peers' faults need no credential, and must not rotate the audit log away or
-/// fill its queue, which stops signing. This many of each are logged per heartbeat interval.
-const MAX_UNTRUSTED_EVENTS: u32 = 100;
+/// S6: bounds the text of an alarm, which can quote a peer's message.
+const MAX_PROBLEM_LENGTH: usize = 256;
 
 /// The settings of a node.
 #[derive(Clone, Copy, Debug)]
@@ -64,8 +64,7 @@ pub struct Node {
     pub(crate) entropy: EntropySource,
     pub(crate) is_audit_available: bool,
     pub(crate) alarm_count: u64,
-    /// The refusals and the peers' faults that were logged in this heartbeat interval.
-    pub(crate) untrusted_event_counts: [u32; 2],
+    pub(crate) audit_budget: AuditBudget,
 
     pub(crate) actions: VecDeque<Action>,
     /// Messages from this node to itself, so that the state machines treat all holders alike.
@@ -113,7 +112,7 @@ impl Node {
             started_at: time.monotonic,
             is_audit_available: true,
             alarm_count: 0,
-            untrusted_event_counts: [0; 2],
+            audit_budget: AuditBudget::default(),
             actions: VecDeque::new(),
             loopback: VecDeque::new(),
             timers: Timers::default(),
@@ -172,7 +171,7 @@ impl Node {
         self.state
     }
 
-    /// While the audit log cannot be written, the node neither signs, deals nor contributes.
+    /// While the audit log cannot be written, the node neither signs nor deals. It still repairs.
     pub fn set_audit_available(&mut self, is_available: bool) {
         if std::mem::replace(&mut self.is_audit_available, is_available) != is_available {
             self.announce_condition();
@@ -226,26 +225,31 @@ impl Node {
     }
 
     pub(crate) fn record_event(&mut self, event: AuditEvent) {
-        let count = match event {
-            AuditEvent::Refused { .. } => &mut self.untrusted_event_counts[0],
-            AuditEvent::Alarm { alarm: Alarm::PeerMisbehaved { .. } } => {
-                &mut self.untrusted_event_counts[1]
-            }
-            _ => &mut 0,
-        };
-        if *count < MAX_UNTRUSTED_EVENTS {
-            *count += 1;
-            self.actions.push_back(Action::Audit(event));
-        }
+        let cause = Cause::from_event(&event, self.time.unix_ms);
+        self.record_caused_event(event, cause);
     }
 
-    pub(crate) fn raise_alarm(&mut self, alarm: Alarm) {
+    /// Logs `event` if `cause` is new, and otherwise within the budget of its source.
+    pub(crate) fn record_caused_event(&mut self, event: AuditEvent, cause: Option<Cause>) {
+        let event = self.audit_budget.admit_event(event, cause, self.get_now());
+        self.actions.extend(event.map(Action::Audit));
+    }
+
+    /// Logs the summaries that are due at `now`. Before it exits, a driver passes `None` for all.
+    pub fn flush_audit_summaries(&mut self, now: Option<Instant>) {
+        self.actions.extend(self.audit_budget.take_summaries(now).into_iter().map(Action::Audit));
+        self.audit_budget.remove_expired_causes(self.time.unix_ms);
+    }
+
+    /// Counts `alarm` and logs it. A driver calls this for the faults that it detects itself.
+    pub fn raise_alarm(&mut self, alarm: Alarm) {
         self.alarm_count += 1;
         self.record_event(AuditEvent::Alarm { alarm });
     }
 
     /// Raises the alarm for a message that a correct node never sends.
     pub(crate) fn report_misbehavior(&mut self, node_id: NodeId, problem: impl ToString) {
-        self.raise_alarm(Alarm::PeerMisbehaved { node_id, problem: problem.to_string() });
+        let problem = problem.to_string().chars().take(MAX_PROBLEM_LENGTH).collect();
+        self.raise_alarm(Alarm::PeerMisbehaved { node_id, problem });
     }
 }

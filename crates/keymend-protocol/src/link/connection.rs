@@ -108,7 +108,7 @@ impl Node {
                     node.send_heartbeat(link_id);
                 }
             }
-            node.untrusted_event_counts = [0; 2];
+            node.flush_audit_summaries(Some(node.get_now()));
             node.dial_permanent_peers();
             node.dial_replacement_links();
             node.expire_staging();

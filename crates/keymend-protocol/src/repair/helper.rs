@@ -4,7 +4,8 @@ use keymend_crypto::repair::{RepairContext, compute_contribution};
 
 use super::queue::QueuedRequest;
 use super::{Contribution, RepairMessage, RepairTarget};
-use crate::{AuditEvent, Node, NodeId};
+use crate::audit_budget::Cause;
+use crate::{AuditEvent, IncarnationDigest, Node, NodeId};
 
 impl Node {
     pub(super) fn admit_repair_request(&mut self, request: QueuedRequest) {
@@ -43,11 +44,8 @@ impl Node {
         needs_record: bool,
     ) -> Option<Contribution> {
         let RepairTarget { key_id, digest, helpers } = target;
-        let version = self
-            .keys
-            .get_entry(&key_id)?
-            .find_committed(&digest)
-            .filter(|_| self.is_audit_available)?;
+        // R10: this does not depend on the audit log.
+        let version = self.keys.get_entry(&key_id)?.find_committed(&digest)?;
         let helper_node_ids = version.record.get_members(helpers);
         let context = RepairContext {
             cluster_id: self.cluster.get_cluster_id().0,
@@ -70,12 +68,11 @@ impl Node {
             certificate_hash: version.certificate.as_ref()?.compute_hash(),
             certified: version.to_certified().filter(|_| needs_record),
         };
-        self.record_event(AuditEvent::Contributed {
-            key_id,
-            record: digest,
-            requester,
-            helpers: helper_node_ids,
-        });
+        let event =
+            AuditEvent::Contributed { key_id, record: digest, requester, helpers: helper_node_ids };
+        let incarnation = IncarnationDigest(context.requester_incarnation);
+        let cause = Cause::from_repair(incarnation, digest, self.time.unix_ms);
+        self.record_caused_event(event, Some(cause));
         Some(contribution)
     }
 }

@@ -7,6 +7,7 @@ use keymend_crypto::{Quorum, Scheme};
 
 use super::{AttemptId, Proposal, Protocol, Refusal, SignMessage};
 use crate::api::{ErrorCode, Operation, Payload, Request, RequestError, SignArguments};
+use crate::audit_budget::Cause;
 use crate::authorize::SignatureCheck;
 use crate::key::{HeldVersion, KeyDescriptor, KeyRecord};
 use crate::{AuditEvent, Node, NodeId};
@@ -142,7 +143,11 @@ impl Node {
             let message = format!("node_id {} cannot write its audit log", self.id);
             return Err(RequestError::new(ErrorCode::Unavailable, message));
         }
-        self.record_event(event);
+        let cause = match &event {
+            AuditEvent::Signed { item_hash, .. } => Some(Cause::from_request(request, item_hash)),
+            _ => None,
+        };
+        self.record_caused_event(event, cause);
         Ok(())
     }
 }

@@ -428,22 +428,3 @@ fn appended_approvals_are_bounded_and_not_logged() {
         });
     assert_eq!(logged_count, Some(valid_count));
 }
-
-/// S6
-#[test]
-fn unauthenticated_requests_cannot_flood_the_audit_log() {
-    let (mut cluster, _, key_id, [holder, ..]) = start_with_key(5);
-    let mut request = cluster.create_request(Operation::GetKey(key_id));
-    request.authorization.client = SigningKey::from_seed(&[2; 32]).get_public_key();
-    for expected_count in [100, 200] {
-        for _ in 0..1000 {
-            cluster.send_request(holder, request.clone());
-        }
-        cluster.run_for(2 * SECOND);
-        let events = cluster.get_audit_events(holder).iter();
-        assert_eq!(
-            events.filter(|event| matches!(event, AuditEvent::Refused { .. })).count(),
-            expected_count
-        );
-    }
-}

@@ -1,6 +1,7 @@
 //! Directed tests of the rules for trust, placement, versions and recovery.
 #![allow(clippy::unwrap_used, reason = "shared test functions fail like tests")]
 
+mod audit_log;
 mod commitment_round;
 mod corrupt_peers;
 mod dealing_errors;

@@ -80,8 +80,9 @@ async fn verifies_an_audit_log_only_for_its_node_and_unmodified() {
     let cluster = workspace.start_cluster(5).await;
     workspace.run_command("key create --scheme ed25519");
     let verify = "audit verify node-1/data/audit --node 1";
-    wait_until("a checkpoint exists", || {
+    wait_until("a checkpoint and an event exist", || {
         workspace.build_command(verify).output().unwrap().status.success()
+            && workspace.run_json(verify)["event_count"] != 0
     });
     cluster.kill_node(NodeId(1)).await.unwrap();
     workspace.expect_error(1, "audit verify node-1/data/audit --node 2", "not trusted");

@@ -55,8 +55,7 @@ struct Health {
     backlog_count: AtomicUsize,
     dropped_count: AtomicU64,
     free_bytes: AtomicU64,
-    /// Whether the log is open, and its last operation succeeded.
-    is_working: AtomicBool,
+    is_failing: AtomicBool,
     /// The time of the oldest event that the thread is writing, or the start of its operation.
     pending_since: Mutex<Option<Instant>>,
     /// The first sequence number of the open file.
@@ -157,7 +156,7 @@ impl AuditWriter {
             tracing::error!(timeout = ?MAX_PENDING_AGE, "the audit log is stalled; signing stops");
         }
         !is_stalled
-            && health.is_working.load(Relaxed)
+            && !health.is_failing.load(Relaxed)
             && health.backlog_count.load(Relaxed) < MAX_AVAILABLE_BACKLOG
     }
 }
@@ -185,7 +184,7 @@ impl AuditThread {
                 let events = [first_event].into_iter().chain(receiver.try_iter());
                 self.unwritten_lines.extend(events.map(|event| encode_event(&event)));
             }
-            let result = self.write_lines(is_final || !self.health.is_working.load(Relaxed));
+            let result = self.write_lines(is_final || has_failed || self.log.is_none());
             match (&result, has_failed) {
                 (Err(error), false) => {
                     tracing::error!(%error, "the audit log failed; signing stops")
@@ -198,7 +197,7 @@ impl AuditThread {
                 self.events.send_event(Event::FileChanged(path));
             }
             self.update_capacity();
-            self.health.is_working.store(!has_failed, Relaxed);
+            self.health.is_failing.store(has_failed, Relaxed);
             *self.health.pending_since.lock() = None;
             if is_final {
                 return;

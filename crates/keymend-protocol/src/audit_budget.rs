@@ -1,0 +1,197 @@
+//! Bounds the audit events that need no new authorization by a client or the operators (S6).
+//!
+//! An event whose [`Cause`] is new is always logged. Any other event that an anonymous client or
+//! a peer can provoke spends the budget of its [`Source`], and beyond it is counted in a summary.
+
+use std::collections::BTreeSet;
+use std::mem::{Discriminant, discriminant};
+use std::time::Duration;
+
+use crate::api::{ErrorCode, Request};
+use crate::{Alarm, AuditEvent, IncarnationDigest, Instant, NodeId, RecordDigest};
+
+/// A source can log this many events at once, and then one per [`REFILL_INTERVAL`].
+const BURST_EVENT_COUNT: u32 = 100;
+const REFILL_INTERVAL: Duration = Duration::from_secs(10);
+/// The time from the first counted event to its summary.
+const SUMMARY_DELAY: Duration = Duration::from_secs(60);
+const DAY_MS: u64 = 86_400_000;
+
+/// The authorization of an event. It entitles to one line until it expires.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Cause {
+    expires_at_ms: u64,
+    digest: [u8; 16],
+}
+
+impl Cause {
+    /// Identifies an item that a client has signed. `item_hash` is the hash of `request.item`.
+    pub(crate) fn from_request(request: &Request, item_hash: &[u8; 32]) -> Self {
+        let authorization = &request.authorization;
+        Self::new(authorization.expires_at_ms, [&authorization.client.0, item_hash])
+    }
+
+    /// Identifies the repair of one version by one incarnation on the day of `unix_ms`.
+    pub(crate) fn from_repair(
+        requester: IncarnationDigest,
+        record: RecordDigest,
+        unix_ms: u64,
+    ) -> Self {
+        Self::new(compute_day_end(unix_ms), [&requester.0, &record.0])
+    }
+
+    /// Identifies the dealings of one key to one set of recipients on the day of `unix_ms`. A
+    /// holder can start them again and again.
+    pub(crate) fn from_event(event: &AuditEvent, unix_ms: u64) -> Option<Self> {
+        let AuditEvent::Dealt { key_id, recipients, .. } = event else { return None };
+        let recipients = recipients.map(|node_id| node_id.0.to_le_bytes());
+        Some(Self::new(compute_day_end(unix_ms), [&key_id.0, recipients.as_flattened()]))
+    }
+
+    fn new(expires_at_ms: u64, [first, second]: [&[u8]; 2]) -> Self {
+        let mut digest = [0; 16];
+        blake3::Hasher::new().update(first).update(second).finalize_xof().fill(&mut digest);
+        Self { expires_at_ms, digest }
+    }
+}
+
+fn compute_day_end(unix_ms: u64) -> u64 {
+    (unix_ms / DAY_MS + 1) * DAY_MS
+}
+
+/// The events that share a budget. Nobody can choose among many sources.
+#[derive(PartialEq, Eq)]
+enum Source {
+    Refusal(ErrorCode),
+    Signature,
+    Dealing,
+    Contribution(NodeId),
+    Alarm(Discriminant<Alarm>, Option<NodeId>),
+}
+
+impl Source {
+    /// Returns `None` for an event that only a durable change of the node's state causes.
+    fn from_event(event: &AuditEvent) -> Option<Self> {
+        match event {
+            AuditEvent::Refused { code, .. } => Some(Self::Refusal(*code)),
+            AuditEvent::Signed { .. } => Some(Self::Signature),
+            AuditEvent::Dealt { .. } => Some(Self::Dealing),
+            AuditEvent::Contributed { requester, .. } => Some(Self::Contribution(*requester)),
+            AuditEvent::Alarm { alarm } => {
+                let peer = match alarm {
+                    Alarm::PeerMisbehaved { node_id, .. }
+                    | Alarm::DuplicateIncarnation { node_id } => Some(*node_id),
+                    _ => None,
+                };
+                Some(Self::Alarm(discriminant(alarm), peer))
+            }
+            AuditEvent::ChangeAccepted { .. }
+            | AuditEvent::VersionSettled { .. }
+            | AuditEvent::Repaired { .. }
+            | AuditEvent::Erased { .. }
+            | AuditEvent::Summary { .. } => None,
+        }
+    }
+}
+
+struct Account {
+    source: Source,
+    /// When the whole burst is available again.
+    refilled_at: Instant,
+    excess: Option<Excess>,
+}
+
+/// The events of one source that await their summary.
+struct Excess {
+    due_at: Instant,
+    count: u64,
+    last_event: AuditEvent,
+}
+
+/// Decides which events become lines of the audit log.
+#[derive(Default)]
+pub(crate) struct AuditBudget {
+    logged_causes: BTreeSet<Cause>,
+    accounts: Vec<Account>,
+}
+
+impl AuditBudget {
+    /// Returns `event` if it is to be logged, and otherwise counts it.
+    pub(crate) fn admit_event(
+        &mut self,
+        event: AuditEvent,
+        cause: Option<Cause>,
+        now: Instant,
+    ) -> Option<AuditEvent> {
+        if cause.is_some_and(|cause| self.logged_causes.insert(cause)) {
+            return Some(event);
+        }
+        let Some(source) = Source::from_event(&event) else { return Some(event) };
+        let account = match self.accounts.iter().position(|account| account.source == source) {
+            Some(index) => &mut self.accounts[index],
+            None => self.accounts.push_mut(Account { source, refilled_at: now, excess: None }),
+        };
+        let refilled_at = account.refilled_at.max(now) + REFILL_INTERVAL;
+        if refilled_at <= now + BURST_EVENT_COUNT * REFILL_INTERVAL {
+            account.refilled_at = refilled_at;
+            return Some(event);
+        }
+        let excess = account.excess.take();
+        let (due_at, count) =
+            excess.map_or((now + SUMMARY_DELAY, 0), |old| (old.due_at, old.count));
+        account.excess = Some(Excess { due_at, count: count + 1, last_event: event });
+        None
+    }
+
+    /// Returns the summaries that are due at `now`, or all of them for `None`.
+    pub(crate) fn take_summaries(&mut self, now: Option<Instant>) -> Vec<AuditEvent> {
+        let is_due = |excess: &mut Excess| now.is_none_or(|now| excess.due_at <= now);
+        (self.accounts.iter_mut())
+            .filter_map(|account| account.excess.take_if(is_due))
+            .map(|excess| AuditEvent::Summary {
+                count: excess.count,
+                last_event: Box::new(excess.last_event),
+            })
+            .collect()
+    }
+
+    /// Frees the causes that no valid message can repeat at `unix_ms`.
+    pub(crate) fn remove_expired_causes(&mut self, unix_ms: u64) {
+        let first_valid = Cause { expires_at_ms: unix_ms, digest: [0; 16] };
+        self.logged_causes = self.logged_causes.split_off(&first_valid);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::KeyId;
+
+    #[test]
+    fn repeated_dealings_spend_the_budget_and_each_key_is_logged_daily() {
+        let mut budget = AuditBudget::default();
+        let mut count_logged = |unix_ms: u64, key_count: u64| {
+            budget.remove_expired_causes(unix_ms);
+            let is_logged = |version: &u64| {
+                let event = AuditEvent::Dealt {
+                    key_id: KeyId([(version % key_count) as u8; 40]),
+                    version: *version,
+                    layout: 1,
+                    recipients: [1, 2, 3, 4, 5].map(NodeId),
+                };
+                let cause = Cause::from_event(&event, unix_ms);
+                budget.admit_event(event, cause, Instant(unix_ms * 1000)).is_some()
+            };
+            (0..1000).filter(is_logged).count()
+        };
+        assert_eq!(count_logged(0, 200), 200 + 100);
+        assert_eq!(count_logged(30_000, 201), 1 + 3);
+        assert_eq!(count_logged(DAY_MS + 1, 50), 50 + 100);
+        assert_eq!(budget.logged_causes.len(), 50);
+        let summaries = budget.take_summaries(None);
+        assert!(
+            matches!(summaries[..], [AuditEvent::Summary { count: 2546, .. }]),
+            "{summaries:?}"
+        );
+    }
+}

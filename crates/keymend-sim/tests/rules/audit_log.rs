@@ -1,0 +1,113 @@
+//! R10: repair does not depend on the audit log. S6: nobody can fill that log without a credential.
+
+use keymend_crypto::Quorum;
+use keymend_crypto::identity::SigningKey;
+use keymend_protocol::api::Operation;
+use keymend_protocol::repair::{RepairMessage, RepairTarget};
+use keymend_protocol::{Alarm, AuditEvent, NodeId};
+use keymend_sim::{Cluster, create_sign_arguments};
+
+use crate::support::*;
+
+/// The budget of one source during a few seconds, and the first occurrence of an event.
+const MAX_LOGGED_COUNT: u64 = 101;
+
+/// Waits for the summaries. Returns how many matching events `node_id` logged and summarized.
+fn count_events(
+    cluster: &mut Cluster,
+    node_id: NodeId,
+    is_match: impl Fn(&AuditEvent) -> bool,
+) -> (u64, u64) {
+    cluster.run_for(65 * SECOND);
+    let events = cluster.get_audit_events(node_id);
+    let summarized_counts = events.iter().map(|event| match event {
+        AuditEvent::Summary { count, last_event } if is_match(last_event) => *count,
+        _ => 0,
+    });
+    (events.iter().filter(|event| is_match(event)).count() as u64, summarized_counts.sum())
+}
+
+#[test]
+fn helpers_and_requester_repair_without_an_audit_log() {
+    let (mut cluster, key, _, holders) = start_with_key(5);
+    cluster.replace_node(holders[4]);
+    for holder in holders {
+        cluster.with_node(holder, |node| node.set_audit_available(false));
+    }
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.get_node(holders[4]).get_status().keys.held, 1);
+    cluster.sign_with_key(holders[0], &key).unwrap_err();
+}
+
+#[test]
+fn unauthenticated_requests_cannot_flood_the_audit_log() {
+    let (mut cluster, _, key_id, [holder, ..]) = start_with_key(5);
+    let mut request = cluster.create_request(Operation::GetKey(key_id));
+    request.authorization.client = SigningKey::from_seed(&[2; 32]).get_public_key();
+    for _ in 0..11 {
+        for _ in 0..1000 {
+            cluster.send_request(holder, request.clone());
+        }
+        cluster.run_for(SECOND / 2);
+    }
+    let is_refusal = |event: &AuditEvent| matches!(event, AuditEvent::Refused { .. });
+    assert_eq!(count_events(&mut cluster, holder, is_refusal), (100, 10_900));
+}
+
+#[test]
+fn repeated_repair_requests_cannot_flood_the_audit_log() {
+    let (mut cluster, key, key_id, holders) = start_with_key(5);
+    let (requester, helper) = (holders[4], holders[0]);
+    let digest = key.record.compute_version_id().digest;
+    let helper_sets = Quorum::ALL.into_iter().filter(|quorum| {
+        let members = key.record.get_members(*quorum);
+        members.contains(&helper) && !members.contains(&requester)
+    });
+    let request_repair = |cluster: &mut Cluster, requester, helpers| {
+        let target = RepairTarget { key_id, digest, helpers };
+        let message = RepairMessage::Request { target, needs_record: false };
+        cluster.inject_message(requester, helper, message);
+        cluster.run_for(SECOND / 1000);
+    };
+    for helpers in helper_sets.cycle().take(3000) {
+        request_repair(&mut cluster, requester, helpers);
+    }
+    let is_contribution = |event: &AuditEvent| matches!(event, AuditEvent::Contributed { .. });
+    let counts = count_events(&mut cluster, helper, is_contribution);
+    assert_eq!(counts, (MAX_LOGGED_COUNT, 3000 - MAX_LOGGED_COUNT));
+}
+
+#[test]
+fn replays_cannot_flood_the_audit_log_or_hide_a_new_signature() {
+    let (mut cluster, key, _, [holder, ..]) = start_with_key(5);
+    let create_request = |cluster: &mut Cluster, index: u8| {
+        cluster.create_request(Operation::Sign(create_sign_arguments(&key, [index; 32])))
+    };
+    let replayed_request = create_request(&mut cluster, 0);
+    let new_requests: Vec<_> = (1..=200).map(|index| create_request(&mut cluster, index)).collect();
+    for request in std::iter::repeat_n(replayed_request, 400).chain(new_requests) {
+        cluster.send_request(holder, request);
+        cluster.run_for(SECOND / 100);
+    }
+    let is_signature = |event: &AuditEvent| matches!(event, AuditEvent::Signed { .. });
+    let counts = count_events(&mut cluster, holder, is_signature);
+    assert_eq!(counts, (MAX_LOGGED_COUNT + 200, 400 - MAX_LOGGED_COUNT));
+}
+
+#[test]
+fn alarms_of_any_kind_cannot_flood_the_audit_log_or_hide_another_alarm() {
+    let (mut cluster, _, key_id, [holder, first_peer, second_peer, ..]) = start_with_key(5);
+    let alarms = [
+        Alarm::CommitmentCheckFailed { key_id, suspects: [first_peer; 3], likeliest: Vec::new() },
+        Alarm::DuplicateIncarnation { node_id: first_peer },
+        Alarm::PeerMisbehaved { node_id: first_peer, problem: "first".into() },
+        Alarm::PeerMisbehaved { node_id: second_peer, problem: "second".into() },
+    ];
+    for alarm in &alarms {
+        cluster.with_node(holder, |node| (0..500).for_each(|_| node.raise_alarm(alarm.clone())));
+    }
+    for alarm in alarms {
+        let expected = AuditEvent::Alarm { alarm };
+        assert_eq!(count_events(&mut cluster, holder, |event| *event == expected), (100, 400));
+    }
+}
