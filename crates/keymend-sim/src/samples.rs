@@ -173,6 +173,8 @@ fn derive_rare_messages(message: &Message) -> Vec<Message> {
         Message::Settle(SettleMessage { key_id, version, .. }) => vec![
             SettleMessage { key_id, version, step: Step::Prepare }.into(),
             SettleMessage { key_id, version, step: Step::Refused(error) }.into(),
+            SettleMessage { key_id, version, step: Step::Contested([1; 16], vec![version.digest]) }
+                .into(),
             ReconcileMessage::Changed(key_id).into(),
         ],
         _ => Vec::new(),

@@ -308,6 +308,7 @@ impl Node {
         {
             self.dealings.timeout.record_sample(self.get_now() - started_at);
             let mut waiters = Waiters::from_requester(requester);
+            waiters.is_first_attempt = true;
             if let Purpose::Reshare(resharing) = &plan.purpose {
                 waiters.departing_holders.extend(
                     resharing

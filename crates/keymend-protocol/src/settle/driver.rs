@@ -18,11 +18,13 @@ pub(crate) struct Waiters {
     requesters: Vec<Requester>,
     /// Holders of the previous version that do not hold this one.
     pub(crate) departing_holders: Vec<NodeId>,
+    /// Whether the version was dealt just now, as opposed to resumed.
+    pub(crate) is_first_attempt: bool,
 }
 
 impl Waiters {
     pub(crate) fn from_requester(requester: Option<Requester>) -> Self {
-        Self { requesters: requester.into_iter().collect(), departing_holders: Vec::new() }
+        Self { requesters: requester.into_iter().collect(), ..Self::default() }
     }
 }
 
@@ -42,10 +44,12 @@ pub(super) struct Settlement {
 
 impl Settlement {
     /// A rival that all 5 holders have can settle. If some dropped it while others committed it,
-    /// neither version could, so this one gives way.
-    fn has_unanimous_rival(&self) -> bool {
+    /// neither version could, so this one gives way. A later attempt does not, because the rival's
+    /// coordinator may have stopped.
+    fn must_give_way(&self) -> bool {
         let [first, others @ ..] = &self.rivals;
-        first.iter().any(|rival| others.iter().all(|rivals| rivals.contains(rival)))
+        self.waiters.is_first_attempt
+            && first.iter().any(|rival| others.iter().all(|rivals| rivals.contains(rival)))
     }
 }
 
@@ -127,7 +131,7 @@ impl Node {
                         certificate: certificate.clone(),
                     };
                     self.confirm_settlement(id, certified);
-                } else if settlement.has_unanimous_rival() {
+                } else if settlement.must_give_way() {
                     let message =
                         format!("a concurrent dealing replaces version {}", version.number);
                     let error = RequestError::new(ErrorCode::VersionConflict, message);

@@ -157,6 +157,7 @@ impl ByzantineNodes {
     fn edit_deal_message(&mut self, message: &mut DealMessage) {
         match (&mut *message, self.rng.random()) {
             (DealMessage::Start(plan), _) => self.edit_plan(Arc::make_mut(plan)),
+            (DealMessage::Commitment(_, hash), _) => *hash = self.rng.random(),
             (DealMessage::SubShare { sub_share, .. }, true) => *sub_share = self.create_scalar(),
             // A well-formed dealing of another secret, and a different one for each recipient.
             (DealMessage::SubShare { dealing_id, public, sub_share }, false) => {

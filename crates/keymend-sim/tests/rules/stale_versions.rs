@@ -169,6 +169,30 @@ fn confirmed_refresh_makes_the_shares_of_a_fenced_holder_useless() {
     fixture.assert_refresh_lasts(&refreshed, &withheld);
 }
 
+/// V3: all 5 holders have prepared a higher version, whose coordinator never sends its certificate.
+#[test]
+fn refresh_does_not_give_way_to_a_rival_forever() {
+    let mut fixture = CorruptHolder::start();
+    let highest = fixture.deal_withheld_versions(2);
+    let plan = fixture.create_plan(Some(highest), Reason::Supersede);
+    let (corrupt, honest, key_id) = (fixture.corrupt, fixture.honest, fixture.key_id);
+    drop_messages(&mut fixture.cluster, |_, _, message| {
+        matches!(get_step(message), Some(Step::Prepare))
+    });
+    let all_holders = [&honest[..], &[corrupt]].concat();
+    let outsider = find_outsider(&fixture.cluster, &all_holders);
+    for holder in all_holders {
+        fixture.cluster.inject_message(outsider, holder, DealMessage::Start(plan.clone()));
+    }
+    fixture.cluster.run_for(SECOND / 10);
+    let request = fixture.cluster.create_request(Operation::RefreshKey(key_id));
+    let error = fixture.cluster.execute_key_request(honest[0], request).unwrap_err();
+    assert!(error.message.contains("a concurrent dealing replaces version 2"), "{error}");
+    fixture.cluster.wait_until("the refresh settles", |cluster| {
+        honest.iter().all(|holder| list_versions(cluster, *holder, key_id) == [(2, Stage::Settled)])
+    });
+}
+
 /// The coordinator of the refresh is the only honest holder that lacks the certificate.
 #[test]
 fn refresh_is_not_confirmed_below_a_committed_version() {
