@@ -67,6 +67,12 @@ impl Cluster {
         self.start_process(machine_id);
     }
 
+    /// Gives the node's address to a second machine with a copy of its disk. Both keep running.
+    pub fn start_duplicate_node(&mut self, node_id: NodeId) {
+        let machine_id = self.add_machine(node_id, self.snapshot_disk(node_id));
+        self.start_process(machine_id);
+    }
+
     /// Returns a backup of the node's disk.
     pub fn snapshot_disk(&self, node_id: NodeId) -> Disk {
         self.get_disk(node_id).clone()

@@ -3,8 +3,10 @@
 
 mod audit_log;
 mod commitment_round;
+mod conditions;
 mod corrupt_peers;
 mod dealing_errors;
+mod holder_counts;
 mod key_loss;
 mod links;
 mod moves;
@@ -18,4 +20,5 @@ mod startup;
 mod state_pages;
 mod support;
 mod trust;
+mod unrecoverable;
 mod versions;

@@ -1,0 +1,172 @@
+//! D3: a node that cannot work says so, and its readiness describes only itself.
+
+use std::time::Duration;
+
+use keymend_crypto::Scheme;
+use keymend_protocol::NodeId;
+use keymend_protocol::api::{ErrorCode, NodeFault};
+use keymend_protocol::link::LinkMessage;
+use keymend_protocol::message::Message;
+use keymend_sim::Cluster;
+
+use crate::support::*;
+
+fn list_unready_nodes(cluster: &Cluster, node_ids: &[NodeId]) -> Vec<NodeId> {
+    let is_unready = |node_id: &NodeId| !cluster.get_node(*node_id).get_status().is_ready;
+    node_ids.iter().copied().filter(is_unready).collect()
+}
+
+/// Checks that only `node_id` is not ready, and that `fault` is its only reason.
+#[track_caller]
+fn assert_sole_fault(cluster: &Cluster, node_id: NodeId, fault: NodeFault) {
+    assert_eq!(list_unready_nodes(cluster, &cluster.list_nodes()), [node_id]);
+    let status = cluster.get_node(node_id).get_status();
+    assert_eq!(status.describe_unreadiness(), Some(fault.to_string()));
+    assert!(!status.can_deal());
+}
+
+/// Checks after every event of `duration` that all of `node_ids` are ready.
+#[track_caller]
+fn assert_continuous_readiness(cluster: &mut Cluster, node_ids: &[NodeId], duration: Duration) {
+    let deadline = cluster.get_time() + duration;
+    while cluster.step(deadline) {
+        assert_eq!(list_unready_nodes(cluster, node_ids), [], "at {:?}", cluster.get_time());
+    }
+}
+
+#[test]
+fn full_disk_is_announced_until_a_probe_succeeds() {
+    let (mut cluster, key, key_id, [coordinator, full, ..]) = start_with_key(5);
+    cluster.set_disk_full(full, true);
+    cluster.refresh_key(coordinator, key_id).unwrap_err();
+    cluster.run_for(100 * SECOND);
+    assert_sole_fault(&cluster, full, NodeFault::StoreFailing);
+
+    let error = cluster.refresh_key(coordinator, key_id).unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unavailable);
+    assert!(error.message.contains(&format!("node_id {full} reports a fault")), "{error}");
+    cluster.sign_with_key(full, &key).unwrap();
+
+    cluster.set_disk_full(full, false);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(list_unready_nodes(&cluster, &cluster.list_nodes()), []);
+    refresh_and_settle(&mut cluster, key_id);
+}
+
+/// No other write is due, because the failed creation left nothing on the node.
+#[test]
+fn node_without_keys_recovers_from_a_full_disk() {
+    let mut cluster = Cluster::with_node_count(5);
+    cluster.set_disk_full(NodeId(2), true);
+    let request = cluster.create_key_request(Scheme::Ed25519);
+    cluster.execute_request(NodeId(1), request).unwrap_err();
+    cluster.run_for(100 * SECOND);
+    assert_sole_fault(&cluster, NodeId(2), NodeFault::StoreFailing);
+    cluster.set_disk_full(NodeId(2), false);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(list_unready_nodes(&cluster, &cluster.list_nodes()), []);
+}
+
+#[test]
+fn stalled_disk_is_announced_until_its_writes_finish() {
+    let (mut cluster, _, key_id, [coordinator, stalled, ..]) = start_with_key(5);
+    cluster.set_disk_step_time(stalled, 100 * SECOND);
+    cluster.refresh_key(coordinator, key_id).unwrap_err();
+    cluster.run_for(4 * SECOND);
+    assert_sole_fault(&cluster, stalled, NodeFault::StoreStalled);
+
+    let started_at = cluster.get_time();
+    let error = cluster.refresh_key(coordinator, key_id).unwrap_err();
+    assert!(cluster.get_time() - started_at < SECOND / 10, "{error}");
+
+    cluster.set_disk_step_time(stalled, SECOND / 1000);
+    cluster.run_for(100 * SECOND);
+    assert_eq!(list_unready_nodes(&cluster, &cluster.list_nodes()), []);
+    refresh_and_settle(&mut cluster, key_id);
+}
+
+#[test]
+fn wrong_clock_is_announced_and_refuses_no_request_for_good() {
+    let (mut cluster, key, _, [skewed, ..]) = start_with_key(5);
+    for skew_ms in [45_000, -45_000, 3_600_000] {
+        cluster.set_clock_skew(skewed, skew_ms);
+        cluster.run_for(3 * SECOND);
+        assert_sole_fault(&cluster, skewed, NodeFault::WrongClock);
+    }
+    assert_eq!(get_error_code(cluster.sign_with_key(skewed, &key)), Some(ErrorCode::Unavailable));
+    cluster.set_clock_skew(skewed, 5000);
+    cluster.run_for(3 * SECOND);
+    assert_eq!(list_unready_nodes(&cluster, &cluster.list_nodes()), []);
+}
+
+#[test]
+fn two_lying_peers_cannot_make_a_clock_wrong() {
+    let (mut cluster, _, _, [first_liar, second_liar, honest, others @ ..]) = start_with_key(5);
+    let lies = record_messages(&mut cluster, move |sender, _, message| {
+        let Message::Link(LinkMessage::Heartbeat(heartbeat)) = message else { return None };
+        [first_liar, second_liar].contains(&sender).then(|| heartbeat.unix_ms = 0)
+    });
+    assert_continuous_readiness(&mut cluster, &[honest], 5 * SECOND);
+    // The liars are now the majority of the live peers, and then all of them.
+    for node_id in others {
+        cluster.crash_node(node_id);
+        assert_continuous_readiness(&mut cluster, &[honest], 5 * SECOND);
+    }
+    assert!(!lies.borrow().is_empty());
+}
+
+#[test]
+fn delayed_heartbeats_do_not_make_a_clock_wrong() {
+    let (mut cluster, _, _, [distant, others @ ..]) = start_with_key(5);
+    for delay_s in 1..=14 {
+        others.iter().for_each(|other| cluster.set_link_delay(*other, distant, delay_s * SECOND));
+        assert_continuous_readiness(&mut cluster, &[distant], 3 * SECOND);
+    }
+    assert_continuous_readiness(&mut cluster, &[distant], 20 * SECOND);
+}
+
+fn start_with_ecdsa_keys(node_count: u32) -> Cluster {
+    let mut cluster = Cluster::with_node_count(node_count);
+    (0..4).for_each(|_| drop(cluster.create_key(Scheme::EcdsaSecp256k1)));
+    cluster.wait_until_ready();
+    cluster.run_for(2 * SECOND);
+    cluster
+}
+
+#[test]
+fn peers_that_start_or_join_leave_a_node_ready() {
+    let mut cluster = start_with_ecdsa_keys(7);
+    let node_ids = cluster.list_nodes();
+    let (restarted, others) = node_ids.split_at(3);
+    restarted.iter().for_each(|node_id| cluster.restart_node(*node_id));
+    assert_continuous_readiness(&mut cluster, others, 5 * SECOND);
+
+    let added = [(); 5].map(|()| cluster.add_node());
+    cluster.run_for(3 * SECOND);
+    added[1..].iter().for_each(|node_id| cluster.crash_node(*node_id));
+    cluster.change_layout(&added, &[]);
+    assert_continuous_readiness(&mut cluster, others, 10 * SECOND);
+}
+
+#[test]
+fn second_process_of_a_peer_leaves_a_node_ready() {
+    let mut cluster = start_with_ecdsa_keys(5);
+    let node_ids = cluster.list_nodes();
+    cluster.start_duplicate_node(node_ids[0]);
+    assert_continuous_readiness(&mut cluster, &node_ids[1..], 10 * SECOND);
+}
+
+#[test]
+fn start_waits_for_setups_with_all_but_two_peers() {
+    for (mute_count, is_ready) in [(2, true), (3, false)] {
+        let mut cluster = start_with_ecdsa_keys(5);
+        drop_messages(&mut cluster, move |sender, _, message| {
+            sender.0 <= mute_count && matches!(message, Message::Sign(_))
+        });
+        cluster.restart_node(NodeId(5));
+        cluster.run_for(3 * SECOND);
+        let status = cluster.get_node(NodeId(5)).get_status();
+        assert_eq!(status.is_ready, is_ready, "mute_count {mute_count}");
+        assert!(!status.is_ready_with_all_peers());
+    }
+}
