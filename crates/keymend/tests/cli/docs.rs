@@ -69,9 +69,11 @@ fn documented_commands_deploy_and_recover_a_cluster() {
         "Retire layout 1.",
         "Remove node 2 from the cluster.",
         "verified checkpoints",
+        "ACCEPT THE LOSS",
         "are unrecoverable",
         "exit code 4",
         " unrecoverable",
+        "Salvaged the shares of",
         "DESTROY key",
         "(healthy)",
     ] {
