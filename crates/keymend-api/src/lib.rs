@@ -10,6 +10,7 @@ mod locked_file;
 mod query;
 mod request;
 mod response;
+mod state_page;
 mod text;
 
 pub use decode::{decode_json, decode_query};
@@ -26,6 +27,7 @@ pub use response::{
     KeyPageBody, KeySummaryBody, Outcome, ResponseBody, SignatureBody, derive_public_key,
     describe_mismatch,
 };
+pub use state_page::{ClusterPage, ClusterQuery, STATE_PAGE_BYTES, UploadPage, UploadReceipt};
 pub use text::{
     Hex, TweakName, format_authorization, format_derivation_path, format_entity_tag,
     parse_authorization, parse_derivation_path, parse_hex, parse_tweak, quote_value,

@@ -1,12 +1,13 @@
 //! The client's copy of the cluster state, and an endpoint for each of its nodes.
 
+pub(crate) mod pages;
+
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use http::header::{ETAG, IF_NONE_MATCH};
-use http::{HeaderValue, StatusCode};
-use keymend_api::{ClusterFile, Resolver, format_entity_tag};
+use http::HeaderValue;
+use keymend_api::{Resolver, format_entity_tag};
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{ClusterState, MergeOutcome, SignedChange};
 use parking_lot::{Mutex, RwLock};
@@ -14,9 +15,9 @@ use rand::seq::SliceRandom;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
+use self::pages::{Download, download_state};
 use crate::connection::{HttpRequest, HttpResponse};
 use crate::endpoint::Endpoint;
-use crate::exchange::decode_response;
 use crate::state_file::StateFile;
 use crate::{ClientOptions, Error, Result};
 
@@ -136,18 +137,26 @@ impl Cluster {
     pub(crate) async fn fetch_changes<F: Future<Output = Result<HttpResponse>>>(
         self: &Arc<Self>,
         node_id: NodeId,
-        send_request: impl FnOnce(HttpRequest) -> F,
+        send_request: impl Fn(HttpRequest) -> F,
     ) -> Result<()> {
-        let mut tags = vec![format_entity_tag(self.get_state().get_digest())];
+        self.fetch_pages(node_id, Duration::MAX, send_request).await
+    }
+
+    async fn fetch_pages<F: Future<Output = Result<HttpResponse>>>(
+        self: &Arc<Self>,
+        node_id: NodeId,
+        first_page_timeout: Duration,
+        send_request: impl Fn(HttpRequest) -> F,
+    ) -> Result<()> {
+        let state = self.get_state();
+        let mut tags = vec![format_entity_tag(state.get_digest())];
         tags.extend(self.merged_tags.lock().get(&node_id).cloned());
-        let header = HeaderValue::try_from(tags.join(", ")).ok().map(|tags| (IF_NONE_MATCH, tags));
-        let request = HttpRequest { header, ..HttpRequest::from_path("/v1/cluster") };
-        let response = send_request(request).await?;
-        if response.status() != StatusCode::NOT_MODIFIED {
-            self.merge_changes(&decode_response::<ClusterFile>(&response)?.changes);
-            if let Some(Ok(tag)) = response.headers().get(ETAG).map(HeaderValue::to_str) {
-                self.merged_tags.lock().insert(node_id, tag.into());
-            }
+        let tags = HeaderValue::try_from(tags.join(", ")).ok();
+        if let Some(Download { file, tag }) =
+            download_state(&state, tags, first_page_timeout, send_request).await?
+        {
+            self.merge_changes(&file.changes);
+            self.merged_tags.lock().extend(tag.map(|tag| (node_id, tag)));
         }
         Ok(())
     }
@@ -165,7 +174,8 @@ async fn run_sync(cluster: Weak<Cluster>, requests: Arc<Notify>, interval: Durat
         let Some(cluster) = cluster.upgrade() else { return };
         if let Some(endpoint) = cluster.get_view().shuffle_endpoints().first() {
             // The next fetch picks another node, so a failure needs no handling.
-            let _ = timeout(SYNC_TIMEOUT, cluster.sync_with(endpoint)).await;
+            let send_request = |request| endpoint.send_direct(request);
+            let _ = cluster.fetch_pages(endpoint.node_id, SYNC_TIMEOUT, send_request).await;
         }
         drop(cluster);
         sleep(MIN_SYNC_INTERVAL).await;

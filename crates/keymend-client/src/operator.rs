@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures_util::future::join_all;
@@ -15,13 +15,12 @@ use keymend_protocol::api::{
     InspectFilter, InspectionPage, KeyPresence, NodeStatus, Operation, Response,
 };
 use keymend_protocol::cluster::{ClusterState, MergeOutcome, SignedChange};
-use keymend_protocol::{KeyId, NodeId};
+use keymend_protocol::{ChangeDigest, KeyId, NodeId};
 
 use crate::client::build_item;
+use crate::cluster::pages::{download_state, upload_changes};
 use crate::connection::{Connection, HttpRequest, HttpResponse};
-use crate::exchange::{
-    check_status, decode_response, decode_results, encode_post, encode_requests,
-};
+use crate::exchange::{decode_response, decode_results, encode_requests};
 use crate::{Client, Error, Result};
 
 /// Bounds the handshakes and requests that a call to every node runs at once.
@@ -97,8 +96,10 @@ impl Client {
 
     /// Returns the cluster state of `node_id` as that node reports it, and merges its valid changes.
     pub async fn fetch_cluster_state(&self, node_id: NodeId) -> Result<ClusterFile> {
-        let response = self.call_node(node_id, HttpRequest::from_path("/v1/cluster")).await?;
-        let file: ClusterFile = decode_response(&response)?;
+        let send_request = |request| self.call_node(node_id, request);
+        let download =
+            download_state(&self.get_cluster_state(), None, Duration::MAX, send_request).await?;
+        let file = download.ok_or_else(|| Error::from_invalid_response("the status is 304"))?.file;
         self.merge_changes(&file.changes);
         Ok(file)
     }
@@ -107,8 +108,8 @@ impl Client {
     ///
     /// If one of them is invalid, no node is contacted.
     pub async fn submit_changes(&self, changes: Vec<SignedChange>) -> Result<SubmitReport> {
-        let request = self.prepare_submission(changes)?;
-        Ok(self.call_every_node(|node_id| self.send_submission(node_id, request.clone())).await)
+        let digests = self.prepare_submission(changes)?;
+        Ok(self.call_every_node(|node_id| self.send_submission(node_id, &digests)).await)
     }
 
     /// Merges `changes` into the client's state, and returns once `node_id` has stored them.
@@ -117,7 +118,7 @@ impl Client {
         node_id: NodeId,
         changes: Vec<SignedChange>,
     ) -> Result<()> {
-        self.send_submission(node_id, self.prepare_submission(changes)?).await
+        self.send_submission(node_id, &self.prepare_submission(changes)?).await
     }
 
     /// Returns the status of `node_id`, whose TLS key must be its approved incarnation.
@@ -127,26 +128,29 @@ impl Client {
 
     /// Asks the holders whether `key_id` exists. This needs no client key.
     ///
-    /// S7: it is present on the word of 3 holders, and absent on that of 3 in each active layout.
+    /// S7: it is present on the word of 3 holders, and absent on that of 3 in each layout.
     pub async fn get_key_presence(&self, key_id: KeyId) -> KeyPresence {
         let state = self.get_cluster_state();
         let placements: Vec<_> = state
             .get_active_layouts()
             .map(|layout| layout.select_holders(key_id.get_seed()))
             .collect();
+        let former_holders = state.list_possible_former_holders(&key_id, &BTreeSet::new());
         let target = format!("/v1/status/keys/{key_id}").try_into().expect("a key ID is hex");
         let request = HttpRequest { target, header: None, body: None };
         let mut responses = stream::FuturesUnordered::new();
-        for node_id in BTreeSet::from_iter(placements.concat()) {
+        for node_id in
+            placements.concat().into_iter().chain(former_holders).collect::<BTreeSet<_>>()
+        {
             responses.push(
                 self.call_node(node_id, request.clone()).map(move |result| (node_id, result)),
             );
         }
-        let (mut present_count, mut absent) = (0, Vec::new());
+        let (mut present_count, mut absent) = (0, BTreeSet::new());
         while let Some((node_id, response)) = responses.next().await {
             match response.and_then(|response| decode_response(&response)) {
                 Ok(KeyPresence::Present) => present_count += 1,
-                Ok(KeyPresence::Absent) => absent.push(node_id),
+                Ok(KeyPresence::Absent) => drop(absent.insert(node_id)),
                 _ => {}
             }
             if present_count >= THRESHOLD {
@@ -154,7 +158,8 @@ impl Client {
             }
             if placements.iter().all(|holders| {
                 holders.iter().filter(|holder| absent.contains(holder)).count() >= THRESHOLD
-            }) {
+            }) && state.list_possible_former_holders(&key_id, &absent).is_empty()
+            {
                 return KeyPresence::Absent;
             }
         }
@@ -201,23 +206,26 @@ impl Client {
         }
     }
 
-    fn prepare_submission(&self, changes: Vec<SignedChange>) -> Result<HttpRequest> {
+    fn prepare_submission(&self, changes: Vec<SignedChange>) -> Result<BTreeSet<ChangeDigest>> {
         if let Some((_, error)) = self.merge_changes(&changes).refused.pop() {
             return Err(error.into());
         }
-        Ok(encode_post("/v1/cluster", &ClusterFile { cluster_id: self.shared.cluster_id, changes }))
+        Ok(changes.iter().map(SignedChange::compute_digest).collect())
     }
 
-    async fn send_submission(&self, node_id: NodeId, request: HttpRequest) -> Result<()> {
-        self.apply_timeout(async {
-            if check_status(&self.call_node(node_id, request).await?).is_ok() {
-                return Ok(());
-            }
+    /// The timeout applies to each page.
+    async fn send_submission(
+        &self,
+        node_id: NodeId,
+        digests: &BTreeSet<ChangeDigest>,
+    ) -> Result<()> {
+        let (state, send_request) =
+            (self.get_cluster_state(), |request| self.call_node(node_id, request));
+        match upload_changes(&state, |digest| digests.contains(digest), send_request).await {
             // The node may lack the rotation that authorizes the changes.
-            let file = ClusterFile::from_state(&self.get_cluster_state());
-            check_status(&self.call_node(node_id, encode_post("/v1/cluster", &file)).await?)
-        })
-        .await
+            Err(Error::Refused(_)) => upload_changes(&state, |_| true, send_request).await,
+            result => result,
+        }
     }
 
     async fn call_every_node<F: Future<Output = Result<()>>>(

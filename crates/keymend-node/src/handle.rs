@@ -1,7 +1,7 @@
 //! The interface through which HTTP handlers reach the event loop.
 
 use keymend_protocol::api::{ErrorCode, KeyPresence, NodeStatus, Request, RequestError, Response};
-use keymend_protocol::cluster::{MergeOutcome, SignedChange};
+use keymend_protocol::cluster::{ChangeCursor, ChangePage, MergeOutcome, SignedChange};
 use keymend_protocol::{ClusterId, KeyId};
 use tokio::sync::oneshot;
 
@@ -26,8 +26,18 @@ pub(crate) enum Command {
     SubmitRequests(Vec<Request>, oneshot::Sender<BatchResults>),
     GetStatus(oneshot::Sender<NodeStatus>),
     GetKeyPresence(KeyId, oneshot::Sender<KeyPresence>),
-    GetChanges(oneshot::Sender<Vec<SignedChange>>),
+    ReadChanges {
+        start: ChangeCursor,
+        max_bytes: usize,
+        reply: oneshot::Sender<ChangePage>,
+    },
+    StageChanges(
+        Option<u64>,
+        Vec<SignedChange>,
+        oneshot::Sender<Result<(u64, MergeOutcome), RequestError>>,
+    ),
     SubmitChanges(Vec<SignedChange>, MergeReply),
+    SubmitStagedChanges(u64, MergeReply),
 }
 
 impl NodeHandle {
@@ -60,7 +70,33 @@ impl NodeHandle {
 
     /// Returns every change in the node's cluster state.
     pub async fn get_cluster_changes(&self) -> Result<Vec<SignedChange>, RequestError> {
-        self.call_node(Command::GetChanges).await
+        Ok(self.read_changes(ChangeCursor::FIRST, usize::MAX).await?.changes)
+    }
+
+    /// Returns one page of the node's cluster state.
+    pub(crate) async fn read_changes(
+        &self,
+        start: ChangeCursor,
+        max_bytes: usize,
+    ) -> Result<ChangePage, RequestError> {
+        self.call_node(|reply| Command::ReadChanges { start, max_bytes, reply }).await
+    }
+
+    /// Verifies and keeps one page of an upload, and returns the `upload_id` of the next.
+    pub(crate) async fn stage_changes(
+        &self,
+        upload_id: Option<u64>,
+        changes: Vec<SignedChange>,
+    ) -> Result<(u64, MergeOutcome), RequestError> {
+        self.call_node(|reply| Command::StageChanges(upload_id, changes, reply)).await?
+    }
+
+    /// Like [`Self::submit_changes`], for all pages of an upload.
+    pub(crate) async fn submit_staged_changes(
+        &self,
+        upload_id: u64,
+    ) -> Result<MergeOutcome, RequestError> {
+        self.call_node(|reply| Command::SubmitStagedChanges(upload_id, reply)).await?
     }
 
     /// Merges `changes` into the cluster state, and returns once that state is durable.

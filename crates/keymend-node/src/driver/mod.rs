@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use keymend_protocol::api::{ErrorCode, NodeFault, NodeState, RequestError};
-use keymend_protocol::cluster::MergeOutcome;
+use keymend_protocol::cluster::{MergeOutcome, SignedChange};
 use keymend_protocol::message::Frame;
 use keymend_protocol::{
     Action, AuditEvent, Completion, Job, LinkId, LinkInfo, Node, NodeId, WriteId,
@@ -32,7 +32,7 @@ use self::scheduler::Scheduler;
 use crate::handle::{Command, MergeReply};
 use crate::metrics::Metrics;
 use crate::peer::{Connection, Connector, LinkSet};
-use crate::storage::{AuditWriter, StoreWriter, Write, list_changes};
+use crate::storage::{AuditWriter, StoreWriter, Write};
 
 /// Bounds the time between two polls of the sockets.
 const MAX_EVENTS_PER_TURN: usize = 512;
@@ -192,15 +192,27 @@ impl Driver {
             Command::GetKeyPresence(key_id, reply) => {
                 let _ = reply.send(self.node.get_key_presence(&key_id));
             }
-            Command::GetChanges(reply) => {
-                drop(reply.send(list_changes(self.node.get_cluster_state())));
+            Command::ReadChanges { start, max_bytes, reply } => {
+                let state = self.node.get_cluster_state();
+                drop(reply.send(state.read_page((start, None), max_bytes, |_| true)));
             }
-            Command::SubmitChanges(changes, reply) => {
-                self.pending_merges.retain(|(_, reply)| !reply.is_closed());
-                self.pending_merges.push((self.node.submit_changes(&changes), reply));
-                self.answer_merges(true);
+            Command::StageChanges(upload_id, changes, reply) => {
+                drop(reply.send(self.node.stage_changes(upload_id, &changes)));
+            }
+            Command::SubmitChanges(changes, reply) => self.submit_changes(&changes, reply),
+            Command::SubmitStagedChanges(upload_id, reply) => {
+                match self.node.list_staged_changes(upload_id) {
+                    Ok(changes) => self.submit_changes(&changes, reply),
+                    Err(error) => drop(reply.send(Err(error))),
+                }
             }
         }
+    }
+
+    fn submit_changes(&mut self, changes: &[SignedChange], reply: MergeReply) {
+        self.pending_merges.retain(|(_, reply)| !reply.is_closed());
+        self.pending_merges.push((self.node.submit_changes(changes), reply));
+        self.answer_merges(true);
     }
 
     /// T3: a merge succeeds only when its result is durable.

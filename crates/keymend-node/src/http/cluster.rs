@@ -6,11 +6,16 @@ use axum::extract::State;
 use axum::http::header::{DATE, ETAG, IF_NONE_MATCH};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
-use keymend_api::{ClusterFile, format_entity_tag};
+use keymend_api::{
+    ClusterFile, ClusterPage, ClusterQuery, STATE_PAGE_BYTES, UploadPage, UploadReceipt,
+    format_entity_tag, quote_value,
+};
+use keymend_protocol::ClusterId;
 use keymend_protocol::api::{KeyPresence, NodeStatus};
+use keymend_protocol::cluster::{ChangeCursor, ChangePage, MergeOutcome};
 
 use super::error::{HttpError, Json, JsonResult};
-use super::extract::{Body, PathKeyId};
+use super::extract::{Body, PathKeyId, Query};
 use crate::NodeHandle;
 
 /// Returns this node's status, with its clock in the `Date` header.
@@ -38,25 +43,35 @@ pub(super) async fn get_key_presence(
     Ok(Json(node.get_key_presence(key_id).await?))
 }
 
-/// Returns this node's cluster state, unless `If-None-Match` contains its `ETag`.
+/// Returns this node's cluster state or one page of it, unless `If-None-Match` contains its `ETag`.
 #[utoipa::path(
     get,
     path = "/v1/cluster",
-    responses((status = OK, body = ClusterFile), (status = NOT_MODIFIED), HttpError),
+    params(ClusterQuery),
+    responses((status = OK, body = ClusterPage), (status = NOT_MODIFIED), HttpError),
 )]
 pub(super) async fn get_cluster(
     State(node): State<NodeHandle>,
+    Query(ClusterQuery { cursor }): Query<ClusterQuery>,
     headers: HeaderMap,
 ) -> Result<Response, HttpError> {
+    let parse_cursor = |text: String| {
+        text.parse().map(|start| (start, STATE_PAGE_BYTES)).map_err(|_| {
+            let message = format!("cursor {} is neither 0 nor a next_cursor", quote_value(&text));
+            HttpError::new(StatusCode::BAD_REQUEST, message)
+        })
+    };
+    let (start, max_bytes) = cursor.map_or(Ok((ChangeCursor::FIRST, usize::MAX)), parse_cursor)?;
     // The tag is read first, so it never stands for a newer state than the body.
     let tag = format_entity_tag(node.get_status().await?.stored_state_digest);
     let known_tags = headers.get(IF_NONE_MATCH).and_then(|tags| tags.to_str().ok());
     if known_tags.is_some_and(|tags| tags.contains(&tag)) {
         return Ok((StatusCode::NOT_MODIFIED, [(ETAG, tag)]).into_response());
     }
-    let changes = node.get_cluster_changes().await?;
-    let file = ClusterFile { cluster_id: node.get_cluster_id(), changes };
-    Ok(([(ETAG, tag)], Json(file)).into_response())
+    let ChangePage { changes, next } = node.read_changes(start, max_bytes).await?;
+    let next_cursor = next.map(|cursor| cursor.to_string());
+    let page = ClusterPage { cluster_id: node.get_cluster_id(), changes, next_cursor };
+    Ok(([(ETAG, tag)], Json(page)).into_response())
 }
 
 /// Merges operator-signed changes, and answers once this node has stored them.
@@ -70,13 +85,41 @@ pub(super) async fn submit_changes(
     State(node): State<NodeHandle>,
     Body(ClusterFile { cluster_id, changes }): Body<ClusterFile>,
 ) -> Result<StatusCode, HttpError> {
-    let reject = |message| Err(HttpError::new(StatusCode::BAD_REQUEST, message));
+    check_cluster_id(&node, cluster_id)?;
+    check_outcome(&node.submit_changes(changes).await?)?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Takes changes that exceed the limit of one body. The node applies and stores all pages together.
+#[utoipa::path(
+    post,
+    path = "/v1/cluster/pages",
+    request_body = UploadPage,
+    responses((status = OK, body = UploadReceipt), HttpError),
+)]
+pub(super) async fn upload_page(
+    State(node): State<NodeHandle>,
+    Body(UploadPage { cluster_id, changes, upload_id, is_last }): Body<UploadPage>,
+) -> JsonResult<UploadReceipt> {
+    check_cluster_id(&node, cluster_id)?;
+    let (upload_id, outcome) = node.stage_changes(upload_id, changes).await?;
+    check_outcome(&outcome)?;
+    if is_last {
+        check_outcome(&node.submit_staged_changes(upload_id).await?)?;
+    }
+    Ok(Json(UploadReceipt { upload_id }))
+}
+
+fn check_cluster_id(node: &NodeHandle, cluster_id: ClusterId) -> Result<(), HttpError> {
     let expected_id = node.get_cluster_id();
-    if cluster_id != expected_id {
-        return reject(format!("cluster_id {cluster_id} differs from this node's, {expected_id}"));
+    if cluster_id == expected_id {
+        return Ok(());
     }
-    match node.submit_changes(changes).await?.refused.first() {
-        Some((digest, error)) => reject(format!("change {digest} was refused: {error}")),
-        None => Ok(StatusCode::NO_CONTENT),
-    }
+    let message = format!("cluster_id {cluster_id} differs from this node's, {expected_id}");
+    Err(HttpError::new(StatusCode::BAD_REQUEST, message))
+}
+
+fn check_outcome(outcome: &MergeOutcome) -> Result<(), HttpError> {
+    let Some((digest, error)) = outcome.refused.first() else { return Ok(()) };
+    Err(HttpError::new(StatusCode::BAD_REQUEST, format!("change {digest} was refused: {error}")))
 }

@@ -27,6 +27,7 @@ use super::{cluster, keys};
         cluster::get_key_presence,
         cluster::get_cluster,
         cluster::submit_changes,
+        cluster::upload_page,
     ),
     components(schemas(ErrorResponse, Hex, TweakName))
 )]

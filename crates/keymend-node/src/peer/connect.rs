@@ -1,15 +1,17 @@
 //! Dials and accepts connections, up to the end of the TLS handshake.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use keymend_api::{Resolver, connect_first};
 use keymend_crypto::identity::{PublicKey, SigningKey};
 use keymend_protocol::message::PEER_FORMATS;
-use tokio::net::{TcpListener, TcpStream, lookup_host};
+use rustls::AlertDescription::NoApplicationProtocol;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -30,7 +32,18 @@ pub(crate) struct Connector {
     client: TlsConnector,
     server: TlsAcceptor,
     source_ip: IpAddr,
+    resolver: Resolver,
+    /// The addresses whose lack of a common peer format has been logged.
+    incompatible_addresses: Arc<Mutex<BTreeSet<String>>>,
 }
+
+/// The peer runs a release that this one cannot link with.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the peer supports none of the peer formats {PEER_FORMATS:?}; keymend 0.1.0 has only format 1, \
+     and CHANGELOG.md has the upgrade steps"
+)]
+struct NoCommonFormat;
 
 /// A connection whose peer has proved possession of `public_key`.
 pub(crate) struct Connection {
@@ -57,23 +70,39 @@ impl Connector {
     ) -> Self {
         let (client, server) = create_configs(public_key, key, formats)
             .expect("aws-lc-rs supports TLS 1.3 with Ed25519");
-        Self { client: Arc::new(client).into(), server: Arc::new(server).into(), source_ip }
+        Self {
+            client: Arc::new(client).into(),
+            server: Arc::new(server).into(),
+            source_ip,
+            resolver: Resolver::default(),
+            incompatible_addresses: Arc::default(),
+        }
     }
 
     /// Connects to the first address of `host:port` that accepts.
     pub async fn dial_peer(&self, host_and_port: &str) -> io::Result<Connection> {
-        let mut last_error = io::Error::other("the host has no address");
-        for address in timeout(HANDSHAKE_TIMEOUT, lookup_host(host_and_port)).await?? {
-            match self.connect_socket(address).await {
-                Ok(socket) => {
-                    let handshake = self.client.connect(address.ip().into(), socket);
-                    let (socket, tls) = timeout(HANDSHAKE_TIMEOUT, handshake).await??.into_inner();
-                    return Connection::new(socket, tls.into());
-                }
-                Err(error) => last_error = error,
-            }
+        // No timeout covers the lookup, which takes 5 s if the first name server is silent.
+        let addresses =
+            self.resolver.resolve_address(host_and_port).await.map_err(io::Error::other)?;
+        let socket = connect_first(addresses, |address| self.connect_socket(address)).await?;
+        let handshake = self.client.connect(socket.peer_addr()?.ip().into(), socket);
+        let result = timeout(HANDSHAKE_TIMEOUT, handshake).await?;
+        let (socket, tls) = self.check_format(host_and_port, result)?.into_inner();
+        Connection::new(socket, tls.into())
+    }
+
+    /// Names a handshake's failure for lack of a common format, and logs it once per peer.
+    fn check_format<T>(&self, address: &str, result: io::Result<T>) -> io::Result<T> {
+        let cause = result.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());
+        let mut logged = self.incompatible_addresses.lock().expect("no holder of the lock panics");
+        if cause != Some(&rustls::Error::AlertReceived(NoApplicationProtocol)) {
+            logged.remove(address);
+            return result;
         }
-        Err(last_error)
+        if logged.insert(address.into()) {
+            tracing::warn!(address, error = %NoCommonFormat, "cannot link with a peer");
+        }
+        Err(io::Error::other(NoCommonFormat))
     }
 
     async fn connect_socket(&self, address: SocketAddr) -> io::Result<TcpStream> {
@@ -205,6 +234,35 @@ pub(super) mod tests {
                 );
             }
         }
+    }
+
+    #[tokio::test]
+    async fn names_the_formats_when_a_peer_has_only_format_1() {
+        let error =
+            connect_pair(&create_connector(1), &create_release(1..=1)).await.0.err().unwrap();
+        assert!(
+            error.to_string().starts_with("the peer supports none of the peer formats"),
+            "{error}"
+        );
+    }
+
+    #[tokio::test]
+    async fn dials_after_a_lookup_that_exceeds_the_timeouts_and_while_the_next_one_hangs() {
+        let listener = TcpListener::bind((LOOPBACK, 0)).await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(create_connector(2).accept_peers(listener, drop));
+        let (answers, receiver) = std::sync::mpsc::channel();
+        let receiver = Mutex::new(receiver);
+        let resolver =
+            Resolver::new(move |_| receiver.lock().unwrap().recv().map_err(io::Error::other));
+        let connector = Connector { resolver, ..create_connector(1) };
+        let answer_late = async {
+            tokio::time::sleep(HANDSHAKE_TIMEOUT + CONNECT_TIMEOUT).await;
+            answers.send(vec![address]).unwrap();
+        };
+        let (result, ()) = tokio::join!(connector.dial_peer("peer.invalid:1"), answer_late);
+        result.unwrap();
+        connector.dial_peer("peer.invalid:1").await.unwrap();
     }
 
     #[tokio::test]

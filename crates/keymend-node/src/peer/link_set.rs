@@ -18,9 +18,9 @@ use crate::metrics::Metrics;
 
 /// The most that one link reads before the others get their turn.
 const READ_BUFFER_LENGTH: usize = 128 * 1024;
-const MAX_FRAME_LENGTH: usize = 16 << 20;
-/// Admits the cluster state of several thousand nodes.
-const MAX_UNAUTHENTICATED_FRAME_LENGTH: usize = 4 << 20;
+/// Any change that the HTTP API accepts fits, because a blank node needs it before it can
+/// authenticate a link (T3).
+const MAX_FRAME_LENGTH: usize = keymend_api::MAX_BODY_BYTES;
 const MAX_UNAUTHENTICATED_LINK_COUNT: usize = 128;
 /// Limits what all unauthenticated links buffer together, in both directions.
 const MAX_UNAUTHENTICATED_BYTES: usize = 32 << 20;
@@ -111,13 +111,8 @@ impl LinkSet {
             state.flush = Flush::Urgent;
             self.urgent_ids.push(link_id);
         }
-        let max_frame_length = if self.unauthenticated_ids.contains(&link_id) {
-            MAX_UNAUTHENTICATED_FRAME_LENGTH
-        } else {
-            MAX_FRAME_LENGTH
-        };
         let context = &mut Context::from_waker(&state.waker);
-        state.link.receive_frames(context, &mut self.read_buffer, max_frame_length, |bytes| {
+        state.link.receive_frames(context, &mut self.read_buffer, MAX_FRAME_LENGTH, |bytes| {
             #[cfg(feature = "plaintext-tap")]
             crate::tap::record_frame(link_id, bytes);
             self.metrics.received_frames.inc();
@@ -263,10 +258,12 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn only_an_authenticated_link_may_send_a_large_frame() {
-        let length = MAX_UNAUTHENTICATED_FRAME_LENGTH + 1;
-        assert!(receive_invalid_frame(length, false).await.contains("the limit is 4194304"));
-        for (length, is_authenticated) in [(0, false), (100, false), (length, true)] {
+    async fn link_carries_the_largest_change_and_no_larger_frame() {
+        let length = MAX_FRAME_LENGTH;
+        assert!(receive_invalid_frame(length + 1, false).await.contains("the limit is 16777216"));
+        for (length, is_authenticated) in
+            [(0, false), (100, false), (length, false), (length, true)]
+        {
             let message = receive_invalid_frame(length, is_authenticated).await;
             assert!(message.contains(&format!("{length} bytes")), "{message}");
         }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 pub(crate) use audit::AuditWriter;
 pub use audit::{AUDIT_WARNING_DAYS, AuditCapacity};
-pub(crate) use cluster::{ClusterStore, list_changes};
+pub(crate) use cluster::ClusterStore;
 pub(crate) use data::StoredData;
 pub(crate) use load::load_entries;
 pub(crate) use writer::{StoreWriter, Write};

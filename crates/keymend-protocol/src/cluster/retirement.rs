@@ -1,14 +1,32 @@
 //! L4: when the operators may retire a layout.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use keymend_crypto::THRESHOLD;
 
 use super::{Cell, ClusterState, LayoutId, count_placeable};
-use crate::NodeId;
 use crate::api::{NodeState, NodeStatus};
+use crate::{KeyId, NodeId};
 
 impl ClusterState {
+    /// S7: returns the holders that could still have 3 shares of `key_id` in a retired layout, since
+    /// they are neither removed nor `absent`.
+    pub fn list_possible_former_holders(
+        &self,
+        key_id: &KeyId,
+        absent: &BTreeSet<NodeId>,
+    ) -> BTreeSet<NodeId> {
+        let may_hold = |holder: &NodeId| {
+            !absent.contains(holder) && self.get_current_incarnation(*holder).is_some()
+        };
+        self.get_retired_layouts()
+            .map(|placement| placement.select_holders(key_id.get_seed()))
+            .map(|holders| holders.into_iter().filter(may_hold).collect::<Vec<_>>())
+            .filter(|holders| holders.len() >= THRESHOLD)
+            .flatten()
+            .collect()
+    }
+
     /// Returns the reasons why keys may remain in the layout `layout_id`.
     ///
     /// A node's count of 0 is evidence only if the node knows the newest layout and all its own keys.

@@ -24,7 +24,6 @@ pub(crate) use gossip::Gossip;
 pub(crate) use process::ProcessKey;
 pub use process::ProcessProof;
 pub use pull::{PageHeader, PageRequest};
-pub use staging::PagesDropped;
 
 use crate::cluster::SignedChange;
 use crate::health::{Condition, PeerReport};

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 
+use crate::api::{ErrorCode, RequestError};
 use crate::cluster::{ClusterState, MergeOutcome, SignedChange};
 use crate::{ChangeDigest, Instant, Node};
 
@@ -23,11 +24,6 @@ pub(super) struct Staging {
     /// When a page last contained a new, valid change.
     pub(super) progressed_at: Instant,
 }
-
-/// The earlier pages of a transfer were dropped, so it must start again.
-#[derive(Debug, thiserror::Error)]
-#[error("the node no longer has the earlier pages; send all pages again")]
-pub struct PagesDropped;
 
 impl Staging {
     /// A rotation that the node has applied meanwhile decides which changes are valid.
@@ -60,14 +56,11 @@ impl Node {
         &mut self,
         staging_id: Option<u64>,
         changes: &[SignedChange],
-    ) -> Result<(u64, MergeOutcome), PagesDropped> {
+    ) -> Result<(u64, MergeOutcome), RequestError> {
         let now = self.get_now();
         self.expire_staging();
-        let staging = &mut self.gossip.staging;
-        if staging_id.is_some() && staging_id != staging.as_ref().map(|staging| staging.id) {
-            return Err(PagesDropped);
-        }
-        let staging = staging.get_or_insert_with(|| Staging {
+        staging_id.map(|staging_id| self.find_staging(staging_id)).transpose()?;
+        let staging = self.gossip.staging.get_or_insert_with(|| Staging {
             id: self.rng.random::<u32>().into(),
             state: self.cluster.clone(),
             used_at: now,
@@ -82,10 +75,17 @@ impl Node {
     }
 
     /// Returns every staged change that the node lacks, for [`Self::submit_changes`].
-    pub fn list_staged_changes(&self) -> Vec<SignedChange> {
-        let staged = self.gossip.staging.iter().flat_map(|staging| staging.state.get_changes());
+    pub fn list_staged_changes(&self, staging_id: u64) -> Result<Vec<SignedChange>, RequestError> {
+        let staged = self.find_staging(staging_id)?.state.get_changes().iter();
         let missing = staged.filter(|(digest, _)| !self.cluster.get_changes().contains_key(digest));
-        missing.map(|(_, change)| change.clone()).collect()
+        Ok(missing.map(|(_, change)| change.clone()).collect())
+    }
+
+    fn find_staging(&self, staging_id: u64) -> Result<&Staging, RequestError> {
+        self.gossip.staging.as_ref().filter(|staging| staging.id == staging_id).ok_or_else(|| {
+            let message = format!("the pages of upload_id {staging_id} expired; send all again");
+            RequestError::new(ErrorCode::Unavailable, message)
+        })
     }
 
     pub(super) fn expire_staging(&mut self) {

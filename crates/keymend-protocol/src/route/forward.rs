@@ -12,7 +12,7 @@ use crate::cluster::Holders;
 use crate::key::Stage;
 use crate::schedule::TimerId;
 use crate::sign::SignMessage;
-use crate::{Instant, Node, NodeId, Priority, RequestHandle, StateDigest};
+use crate::{Instant, KeyId, Node, NodeId, Priority, RequestHandle, StateDigest};
 
 /// With 3 round trips, the time after which a holder counts as silent.
 const HEDGE_DELAY: Duration = Duration::from_millis(40);
@@ -31,6 +31,8 @@ pub(super) struct Route {
     awaited: BTreeSet<NodeId>,
     verifying_count: usize,
     absent: BTreeSet<NodeId>,
+    /// Whether the holders in retired layouts have been added to `untried`.
+    includes_retired_layouts: bool,
     unrecoverable: BTreeSet<NodeId>,
     errors: Vec<RequestError>,
     started_at: Instant,
@@ -113,6 +115,7 @@ impl Node {
             awaited: BTreeSet::new(),
             verifying_count: 0,
             absent: select_own_id(matches!(own_answer, Answer::Absent)),
+            includes_retired_layouts: false,
             unrecoverable: select_own_id(matches!(own_answer, Answer::Unrecoverable)),
             errors: Vec::new(),
             started_at: self.get_now(),
@@ -231,15 +234,31 @@ impl Node {
                     .get_key_id()
                     .filter(|_| is_current && route.placements.iter().all(is_absent))
                 {
-                    let error = RequestError::new(
-                        ErrorCode::KeyNotFound,
-                        format!("key_id {key_id} does not exist"),
-                    );
-                    return self.finish_route(route_id, Err(error));
+                    let key_id = *key_id;
+                    return self.search_retired_layouts(route_id, key_id);
                 }
             }
         }
         self.ask_holders(route_id, 1);
+    }
+
+    /// S7: a restored disk can hold a key in a layout that was retired after its backup.
+    fn search_retired_layouts(&mut self, route_id: u64, key_id: KeyId) {
+        let Some(route) = self.routes.forwarded.get(&route_id) else { return };
+        let mut holders = self.cluster.list_possible_former_holders(&key_id, &route.absent);
+        if holders.is_empty() {
+            let message = format!("key_id {key_id} does not exist");
+            return self
+                .finish_route(route_id, Err(RequestError::new(ErrorCode::KeyNotFound, message)));
+        }
+        holders.retain(|holder| {
+            *holder != self.id && self.is_reachable(*holder) && !route.awaited.contains(holder)
+        });
+        let Some(route) = self.routes.forwarded.get_mut(&route_id) else { return };
+        if !std::mem::replace(&mut route.includes_retired_layouts, true) {
+            route.untried = holders.into_iter().collect();
+        }
+        self.ask_holders(route_id, usize::MAX);
     }
 
     /// P1, P8: a holder's result is passed on only if the key ID or the request proves it.

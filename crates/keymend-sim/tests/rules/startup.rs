@@ -214,3 +214,31 @@ fn fenced_incarnation_does_not_count_toward_a_majority() {
     cluster.run_for(5 * SECOND);
     assert_eq!(list_missing_counts(&cluster, starting), [1]);
 }
+
+/// S7: the nodes' cluster files have the retirement, but their disks are from before the move.
+#[test]
+fn key_on_disks_restored_from_before_a_retired_layout_is_not_reported_missing() {
+    let (mut cluster, key, key_id, old_holders) = start_with_key(5);
+    let added: Vec<_> = (0..5).map(|_| cluster.add_node()).collect();
+    let backups: Vec<_> =
+        cluster.list_nodes().into_iter().map(|id| (id, cluster.snapshot_disk(id))).collect();
+    cluster.change_layout(&added, &old_holders);
+    cluster.wait_until("the key has moved", |cluster| {
+        old_holders.iter().all(|holder| list_shares(cluster, *holder, key_id).is_empty())
+    });
+    cluster.retire_old_layouts();
+    cluster.publish_records(vec![cluster.get_cluster_state().propose_move_rate(0)]);
+    for (node_id, mut backup) in backups {
+        backup.changes = cluster.list_changes();
+        cluster.restore_disk(node_id, &backup);
+    }
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_key(added[0], key_id).unwrap().record, key.record);
+    let missing_id = KeyId::new(key_id.get_seed(), [0; 24]);
+    assert_eq!(get_error_code(cluster.get_key(added[0], missing_id)), Some(ErrorCode::KeyNotFound));
+
+    old_holders.iter().for_each(|holder| cluster.crash_node(*holder));
+    assert_eq!(get_error_code(cluster.get_key(added[0], key_id)), Some(ErrorCode::Unavailable));
+    old_holders.iter().for_each(|holder| cluster.remove_node(*holder));
+    assert_eq!(get_error_code(cluster.get_key(added[0], missing_id)), Some(ErrorCode::KeyNotFound));
+}
