@@ -7,6 +7,8 @@ import pytest
 from botocore.exceptions import ClientError
 from processes import NAMESPACE, Cluster, wait_until
 
+from keymend import RefusedError
+
 TOKEN = bytes(32)
 
 
@@ -49,3 +51,7 @@ def test_every_read_of_an_unrecoverable_key_has_its_status(tmp_path):
         assert (metadata["KeyState"], metadata["Enabled"]) == ("Unavailable", False)
         with pytest.raises(ClientError, match="KMSInvalidState"):
             kms.get_public_key(KeyId=key_id)
+        with pytest.raises(ClientError, match="KMSInvalidState"):
+            kms.sign(KeyId=key_id, Message=b"a", SigningAlgorithm="ED25519_SHA_512")
+        with pytest.raises(RefusedError, match="key_unrecoverable"):
+            client.sign(key_id, message=b"a")

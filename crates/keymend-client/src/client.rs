@@ -19,6 +19,7 @@ use tokio::time::Instant;
 
 use crate::batch::map_chunks;
 use crate::cluster::Cluster;
+use crate::dealing_reports::DealingReports;
 use crate::pacing::Pacing;
 use crate::{Error, Key, Result};
 
@@ -35,11 +36,14 @@ pub struct Client {
     pub(crate) timeout: Duration,
     /// How long a creation in flight waits for an unreachable holder before it is abandoned.
     pub(crate) holder_timeout: Duration,
+    /// How long a creation that 3 holders have failed to coordinate is repeated.
+    pub(crate) failure_timeout: Duration,
 }
 
 pub(crate) struct Shared {
     pub(crate) cluster_id: ClusterId,
     pub(crate) cluster: Arc<Cluster>,
+    pub(crate) dealing_reports: DealingReports,
     pub(crate) options: ClientOptions,
     pub(crate) pacing: Mutex<Pacing>,
     pub(crate) incarnation_keys: Mutex<BTreeMap<PublicKey, Arc<PreparedPublicKey>>>,
@@ -99,12 +103,18 @@ impl Client {
         let shared = Shared {
             cluster_id: state.get_cluster_id(),
             cluster: Cluster::new(state, &options, resolver),
+            dealing_reports: DealingReports::default(),
             options,
             pacing: Mutex::new(Pacing::new(Instant::now())),
             incarnation_keys: Mutex::default(),
             signing_key,
         };
-        Self { shared: Arc::new(shared), timeout, holder_timeout: Duration::ZERO }
+        Self {
+            shared: Arc::new(shared),
+            timeout,
+            holder_timeout: Duration::ZERO,
+            failure_timeout: Duration::MAX,
+        }
     }
 
     /// Calls [`Self::new`] with a cluster file, a private key file and the default options.

@@ -1,12 +1,13 @@
-//! Key creation, and the choice of request IDs whose holders this client can reach (L2).
+//! Key creation, and the choice of request IDs whose holders are reachable and can deal (L2).
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use keymend_crypto::{HOLDER_COUNT, Scheme};
+use keymend_crypto::{HOLDER_COUNT, Scheme, THRESHOLD};
 use keymend_protocol::api::{ErrorCode, Item, Operation, Request};
-use keymend_protocol::cluster::{Cell, count_placeable};
+use keymend_protocol::cluster::{Cell, Holders, count_placeable};
 use keymend_protocol::encoding::hash_parts;
 use keymend_protocol::{Namespace, NodeId, RequestId, Seed};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -14,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::batch::map_chunks;
 use crate::client::extract_key;
 use crate::cluster::View;
-use crate::endpoint::Reachability;
+use crate::endpoint::{Endpoint, Reachability};
 use crate::{Client, Error, Key, Result};
 
 /// A holder that has not answered for this long is probed before and during a creation.
@@ -113,7 +114,7 @@ impl Client {
         .await
     }
 
-    /// Returns `count` random request IDs whose holders have all answered this client recently.
+    /// Returns `count` random request IDs whose holders have all said recently that they can deal.
     ///
     /// With `cell_id`, all their keys lie in that cell of the newest layout, so that they share
     /// frames and fsyncs. The caller must then spread its keys over the cells itself.
@@ -139,17 +140,21 @@ impl Client {
     ) -> Vec<Result<Key>> {
         let mut sequence = RequestIdSequence::new(token);
         let deadline = self.compute_deadline();
+        let failure_timeout = self.holder_timeout.max(self.timeout / MAX_REQUEST_ID_COUNT as u32);
+        let client = Self { failure_timeout, ..self.clone() };
         let (mut finished, mut failed) = (Vec::with_capacity(count), Vec::new());
         for _ in 0..MAX_REQUEST_ID_COUNT {
             let missing_count = count - finished.len();
             if missing_count == 0 {
                 break;
             }
-            let results =
-                match self.search_request_ids(missing_count, None, deadline, &mut sequence).await {
-                    Ok(request_ids) => self.send_creations(&operation, request_ids, deadline).await,
-                    Err(error) => vec![Err(error); missing_count],
-                };
+            let results = match self
+                .search_request_ids(missing_count, None, deadline, &mut sequence)
+                .await
+            {
+                Ok(request_ids) => client.send_creations(&operation, request_ids, deadline).await,
+                Err(error) => vec![Err(error); missing_count],
+            };
             let settled: Vec<_>;
             (failed, settled) =
                 results.into_iter().partition(|result| result.as_ref().is_err_and(needs_new_id));
@@ -170,7 +175,8 @@ impl Client {
         self.execute_items(items, deadline).await.into_iter().map(extract_key).collect()
     }
 
-    /// L2: only this client's own probes exclude a node, so no node can steer the placement.
+    /// L2: only this client's probes and a node's own word exclude it, so no other node can steer
+    /// the placement.
     async fn search_request_ids(
         &self,
         count: usize,
@@ -181,16 +187,25 @@ impl Client {
         let search = async {
             loop {
                 let view = self.shared.cluster.get_view();
-                let Some((request_ids, holders)) =
+                let Some((request_ids, holder_sets)) =
                     self.draw_request_ids(&view, count, cell_id, sequence)?
                 else {
                     sleep(SEARCH_RETRY_DELAY).await;
                     continue;
                 };
+                let holders: BTreeSet<_> = holder_sets.iter().flatten().collect();
                 let probes =
                     holders.iter().map(|id| view.endpoints[id].confirm_reachable(MAX_ANSWER_AGE));
                 if !join_all(probes.collect::<Vec<_>>()).await.contains(&false) {
-                    return Ok(request_ids);
+                    let reports = &self.shared.dealing_reports;
+                    let requests =
+                        holders.iter().map(|id| reports.request_report(&view.endpoints[id]));
+                    join_all(requests.collect::<Vec<_>>()).await;
+                    let exclusions = reports.get_exclusions();
+                    if holder_sets.iter().all(|holders| exclusions.check_holders(holders).is_ok()) {
+                        return Ok(request_ids);
+                    }
+                    continue;
                 }
                 // A whole zone may be down. Probing all nodes at once finds it within one timeout.
                 for endpoint in view.endpoints.values() {
@@ -202,21 +217,22 @@ impl Client {
         timeout_at(deadline, search).await.unwrap_or_else(|_| timed_out())
     }
 
-    /// Returns `count` IDs with no holder known to be unreachable, and the union of their holders.
+    /// Returns `count` IDs with no holder known to be unreachable or excluded, and their holders.
     fn draw_request_ids(
         &self,
         view: &View,
         count: usize,
         cell_id: Option<u32>,
         sequence: &mut RequestIdSequence,
-    ) -> Result<Option<(Vec<RequestId>, BTreeSet<NodeId>)>> {
+    ) -> Result<Option<(Vec<RequestId>, Vec<Holders>)>> {
         let client = self.get_signing_key()?.get_public_key();
         let placement = view.state.get_newest_layout().ok_or(Error::MissingLayout)?;
-        let now = Instant::now();
+        let (now, exclusions) = (Instant::now(), self.shared.dealing_reports.get_exclusions());
         let is_usable = |node_id: &NodeId| {
             let endpoint = view.endpoints.get(node_id);
             endpoint
                 .is_some_and(|endpoint| endpoint.compute_rank(now).0 < Reachability::Unreachable)
+                && exclusions.can_deal(*node_id)
         };
         // A full search by every waiting creation would delay this client's other requests.
         let can_place_key = |cell: &Cell| {
@@ -227,7 +243,6 @@ impl Client {
         if !placement.get_layout().cells.iter().any(can_place_key) {
             return Ok(None);
         }
-        let mut all_holders = BTreeSet::new();
         let mut draw_request_id = || {
             let request_id = sequence.draw_id();
             let seed = Seed::derive(&client, request_id);
@@ -235,15 +250,21 @@ impl Client {
                 return None;
             }
             let holders = placement.select_holders(seed);
-            holders.iter().all(is_usable).then(|| all_holders.extend(holders)).map(|()| request_id)
+            (holders.iter().all(is_usable) && exclusions.check_holders(&holders).is_ok())
+                .then_some((request_id, holders))
         };
-        let request_ids: Option<Vec<_>> =
-            (0..count).map(|_| (0..MAX_SEARCH_LENGTH).find_map(|_| draw_request_id())).collect();
-        Ok(request_ids.map(|request_ids| (request_ids, all_holders)))
+        Ok((0..count).map(|_| (0..MAX_SEARCH_LENGTH).find_map(|_| draw_request_id())).collect())
     }
 
-    /// Fails if `request`, first sent `age` ago, is a creation with a holder that is unreachable.
-    pub(crate) fn check_creation_holders(&self, request: &Request, age: Duration) -> Result<()> {
+    /// Fails if `request`, first sent `age` ago, is a creation whose holders cannot finish it.
+    ///
+    /// `failed` are the nodes that have answered it with `unavailable`.
+    pub(crate) fn check_creation_holders(
+        &self,
+        request: &Request,
+        age: Duration,
+        failed: &[NodeId],
+    ) -> Result<()> {
         if age < self.holder_timeout
             || !matches!(request.item.operation, Operation::CreateKey { .. })
         {
@@ -251,19 +272,35 @@ impl Client {
         }
         let view = self.shared.cluster.get_view();
         let placement = view.state.get_newest_layout().ok_or(Error::MissingLayout)?;
-        placement.select_holders(request.derive_seed()).into_iter().try_for_each(|node_id| {
-            match view.endpoints.get(&node_id).map(|node| node.check_reachability(MAX_ANSWER_AGE)) {
-                None | Some(Reachability::Unreachable) => Err(Error::Unreachable(node_id)),
-                Some(_) => Ok(()),
-            }
-        })
+        let holders = placement.select_holders(request.derive_seed());
+        let reports = &self.shared.dealing_reports;
+        for node_id in holders {
+            let is_reachable = |endpoint: &&Arc<Endpoint>| {
+                endpoint.check_reachability(MAX_ANSWER_AGE) != Reachability::Unreachable
+            };
+            let endpoint = view.endpoints.get(&node_id).filter(is_reachable);
+            drop(reports.request_report(endpoint.ok_or(Error::Unreachable(node_id))?));
+        }
+        reports.get_exclusions().check_holders(&holders)?;
+        // A holder may fail without saying so. One of 3 holders is honest, and has really tried.
+        let failed_count = holders.iter().filter(|holder| failed.contains(holder)).count();
+        if failed_count >= THRESHOLD && age >= self.failure_timeout {
+            return Err(Error::CreationFailed(holders));
+        }
+        Ok(())
     }
 }
 
 fn needs_new_id(error: &Error) -> bool {
     match error {
         Error::Refused(refusal) => refusal.code == ErrorCode::CreationConflict,
-        error => matches!(error, Error::Unreachable(_)),
+        error => matches!(
+            error,
+            Error::Unreachable(_)
+                | Error::CannotDeal(_)
+                | Error::LinkDown(..)
+                | Error::CreationFailed(_)
+        ),
     }
 }
 

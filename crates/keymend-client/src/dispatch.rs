@@ -54,6 +54,8 @@ struct Dispatch<'a> {
     tried: Vec<NodeId>,
     /// The nodes that gave a refusal which is not retryable.
     refusers: Vec<NodeId>,
+    /// The nodes that answered a request which is not hedged with `unavailable`.
+    failed: Vec<NodeId>,
     last_error: Option<Error>,
     retry_at: Option<Instant>,
     refusal_count: u32,
@@ -100,6 +102,7 @@ impl<'a> Dispatch<'a> {
             in_flight: Vec::new(),
             tried: Vec::new(),
             refusers: Vec::new(),
+            failed: Vec::new(),
             last_error: None,
             retry_at: None,
             refusal_count: 0,
@@ -157,7 +160,7 @@ impl<'a> Dispatch<'a> {
     /// Hedges, or abandons an unhedged attempt, when the nodes in use are silent or slow.
     fn check_attempts(&mut self, interval: Duration) -> Result<()> {
         let now = Instant::now();
-        self.client.check_creation_holders(self.request, now - self.started)?;
+        self.client.check_creation_holders(self.request, now - self.started, &self.failed)?;
         let check =
             |(reservation, _): &(Reservation, _)| reservation.0.check_reachability(interval);
         let Some(best) = self.in_flight.iter().map(check).min() else { return Ok(()) };
@@ -365,8 +368,11 @@ impl<'a> Dispatch<'a> {
             }
             _ => {}
         }
+        if !self.is_hedged && error.get_code() == Some(ErrorCode::Unavailable) {
+            self.failed.push(node_id);
+        }
         self.last_error = Some(error);
-        self.client.check_creation_holders(self.request, now - self.started)?;
+        self.client.check_creation_holders(self.request, now - self.started, &self.failed)?;
         self.check_overload().map(|()| None)
     }
 }

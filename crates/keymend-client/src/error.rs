@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keymend_protocol::NodeId;
 use keymend_protocol::api::{ErrorCode, RequestError};
-use keymend_protocol::cluster::ChangeError;
+use keymend_protocol::cluster::{ChangeError, Holders};
 
 /// The result of a call.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -24,7 +24,13 @@ pub enum Error {
     WrongIncarnation { node_id: NodeId, address: String },
     #[error("node_id {0} does not answer")]
     Unreachable(NodeId),
-    #[error("fewer than 5 nodes of a cell, at most 2 per zone, are reachable to hold a new key")]
+    #[error("node_id {0} reports that it cannot deal")]
+    CannotDeal(NodeId),
+    #[error("node_id {0} and node_id {1} report that they have no link")]
+    LinkDown(NodeId, NodeId),
+    #[error("at least 3 of the holders {0:?} failed to create the key")]
+    CreationFailed(Holders),
+    #[error("no 5 nodes of a cell, at most 2 per zone, are reachable and able to hold a new key")]
     TooFewHolders,
     #[error("a node's response is invalid: {0}")]
     InvalidResponse(String),

@@ -27,6 +27,7 @@ mod client;
 mod cluster;
 mod connection;
 mod creation;
+mod dealing_reports;
 mod dispatch;
 mod endpoint;
 mod error;

@@ -65,6 +65,7 @@ impl KmsError {
             }
             Some(ErrorCode::KeyNotFound) => Exception::NotFound,
             Some(ErrorCode::KeyDisabled) => Exception::Disabled,
+            Some(ErrorCode::KeyUnrecoverable) => Exception::KmsInvalidState,
             Some(ErrorCode::Overloaded) => Exception::Throttling,
             _ if error.is_retryable() => Exception::DependencyTimeout,
             _ => Exception::KmsInternal,

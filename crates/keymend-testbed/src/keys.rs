@@ -26,6 +26,8 @@ const MAX_CONCURRENCY: usize = 16_384;
 const MAX_REQUEST_ID_COUNT: usize = 4;
 /// How long a request ID is retried before its key is abandoned.
 const RETRY_PERIOD: Duration = Duration::from_secs(20);
+/// The same while its holders themselves report that they cannot create the key.
+const FAULT_RETRY_PERIOD: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// A slower batch shows a queue. Longer queues add no throughput, and make nodes look unreachable.
@@ -169,21 +171,26 @@ async fn create_batch(
             }
             Err(error) => return (keys, Some(error)),
         };
-        let (deadline, mut is_refused) = (Instant::now() + RETRY_PERIOD, false);
+        let (started, mut is_refused) = (Instant::now(), false);
         loop {
             let results = client.create_keys_with_ids(namespace, scheme, &request_ids).await;
             for (request_id, result) in std::mem::take(&mut request_ids).into_iter().zip(results) {
                 match result {
                     Ok(key) => keys.push(key.certified),
                     Err(error) => {
-                        request_ids.extend(error.is_retryable().then_some(request_id));
+                        let retry_period = match error {
+                            Error::CannotDeal(_) | Error::LinkDown(..) => FAULT_RETRY_PERIOD,
+                            _ => RETRY_PERIOD,
+                        };
+                        let is_retried = error.is_retryable() && started.elapsed() < retry_period;
+                        request_ids.extend(is_retried.then_some(request_id));
                         is_refused |= !error.is_retryable()
                             && error.get_code() != Some(ErrorCode::CreationConflict);
                         last_error = Some(error);
                     }
                 }
             }
-            if request_ids.is_empty() || Instant::now() > deadline {
+            if request_ids.is_empty() {
                 break;
             }
             tokio::time::sleep(RETRY_DELAY).await;

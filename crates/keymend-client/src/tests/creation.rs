@@ -203,6 +203,21 @@ async fn changes_the_request_id_after_a_conflict_only() {
     }
 }
 
+/// L2: a holder can fail every dealing without reporting a fault.
+#[tokio::test]
+async fn changes_the_request_id_after_three_holders_have_failed() {
+    let cluster = MockCluster::start().await;
+    let first_id = std::sync::OnceLock::new();
+    cluster.set_script(move |_, request, response| {
+        if *first_id.get_or_init(|| request.item.request_id) == request.item.request_id {
+            return Reply::Refuse(RequestError::new(ErrorCode::Unavailable, "scripted"));
+        }
+        Reply::Answer(response)
+    });
+    let key = cluster.create_client().create_key(get_namespace(), Scheme::Ed25519).await.unwrap();
+    assert_ne!(key.record.origin, cluster.get_log()[0].1.derive_seed());
+}
+
 /// L2
 #[tokio::test]
 async fn never_hedges_a_creation() {

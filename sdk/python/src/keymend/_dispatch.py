@@ -1,12 +1,14 @@
 """The attempts of signed items: routing, hedging (S5) and retries."""
 
 import asyncio
+import math
 import random
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Generic
 
+from keymend._dealing_reports import DealingReports
 from keymend._encoding import Json, reject_malformed, require
 from keymend._items import CREATE_PATH, REFRESH_PATH, SIGN_PATH, Item, T
 from keymend._transport import Transport, parse_error
@@ -69,16 +71,19 @@ class Call(Generic[T]):
     """An item with its progress.
 
     `outcome` is its result, or else its latest error. A creation waits for an unreachable holder
-    until `abandon_at`, a monotonic time.
+    until `abandon_at`, a monotonic time. Once 3 of its holders have `failed` to coordinate it, it
+    is repeated until `failure_deadline`.
     """
 
     item: Item[T]
     proof: bytes
     holders: tuple[int, ...]
     abandon_at: float
+    failure_deadline: float = math.inf
     outcome: T | KeymendError | None = None
     is_finished: bool = False
     refusers: set[int] = field(default_factory=set)
+    failed: set[int] = field(default_factory=set)
 
 
 def build_groups(transport: Transport, calls: Sequence[Call[T]]) -> list[tuple[int, list[Call[T]]]]:
@@ -102,10 +107,16 @@ class Dispatch(Generic[T]):
     """Drives one group of calls to their outcomes. Each attempt sends those that are unfinished."""
 
     def __init__(
-        self, transport: Transport, pacing: Pacing, authorization: str, calls: list[Call[T]]
+        self,
+        transport: Transport,
+        pacing: Pacing,
+        reports: DealingReports,
+        authorization: str,
+        calls: list[Call[T]],
     ) -> None:
         self._transport = transport
         self._pacing = pacing
+        self._reports = reports
         self._headers = {"Authorization": authorization}
         self._calls = calls
         self._path = calls[0].item.path
@@ -175,7 +186,7 @@ class Dispatch(Generic[T]):
             self._start_attempt(node_id)
 
     async def _abandon_unreachable(self) -> None:
-        """L2: only this client's own probes end an attempt or a creation early."""
+        """L2: this client's probes and attempts, and a holder's own word, end a creation early."""
         checks_holders = self._path == CREATE_PATH and time.monotonic() >= self._calls[0].abandon_at
         node_ids = {node_id for node_id, _ in self._attempts.values()}
         node_ids.update(holder for call in self._calls if checks_holders for holder in call.holders)
@@ -185,11 +196,21 @@ class Dispatch(Generic[T]):
             if node_id in unreachable:
                 task.cancel()
                 del self._attempts[task]
-        for call in self._calls:
-            if checks_holders and not call.is_finished and (lost := unreachable & {*call.holders}):
-                call.outcome = UnreachableError(f"node_id {min(lost)} does not answer")
-                call.is_finished = True
+        if checks_holders:
+            await self._reports.update_reports(node_ids - unreachable)
+            for call in self._calls:
+                if not call.is_finished and (error := self._find_holder_error(call, unreachable)):
+                    call.outcome, call.is_finished = error, True
         self._calls = [call for call in self._calls if not call.is_finished]
+
+    def _find_holder_error(self, call: Call[T], unreachable: set[int]) -> UnreachableError | None:
+        if lost := unreachable.intersection(call.holders):
+            return UnreachableError(f"node_id {min(lost)} does not answer")
+        # A holder may fail without saying so. One of 3 holders is honest, and has really tried.
+        has_failed = len(call.failed.intersection(call.holders)) > _FAULTY_NODE_COUNT
+        if has_failed and time.monotonic() >= call.failure_deadline:
+            return UnreachableError(f"3 holders failed to create the key: {call.outcome}")
+        return self._reports.find_error(call.holders)
 
     def _select_node(self) -> int | None:
         """Prefer a responsive holder. `None` ends a pass; the next one starts over."""
@@ -257,6 +278,8 @@ class Dispatch(Generic[T]):
 def _record_error(call: Call[T], node_id: int, error: KeymendError) -> None:
     if not call.is_finished:
         call.outcome = error
+        if isinstance(error, RefusedError) and error.code == "unavailable":
+            call.failed.add(node_id)
         if not error.retryable:
             call.refusers.add(node_id)
             # S7: any number of nodes that are not holders may be corrupt.

@@ -132,7 +132,7 @@ class Transport:
         if time.monotonic() - self._synced_at > _MIN_SYNC_INTERVAL_S:
             self._synced_at = time.monotonic()
             for source in {node_id, random.choice([node_id, *self.state.nodes])}:
-                self._spawn_task(self.sync_state(source))
+                self.spawn_task(self.sync_state(source))
 
     async def sync_state(self, node_id: int) -> None:
         """Merge the state of `node_id`, if it answers. The state needs no trusted connection."""
@@ -142,7 +142,7 @@ class Transport:
                 answer = await self._exchange(node_id, None, "GET", "/v1/cluster", headers=headers)
             if answer[0] != HTTPStatus.NOT_MODIFIED:
                 self.state.merge_changes(_decode_response(*answer)["changes"])
-        self._spawn_task(self._save_state())
+        self.spawn_task(self._save_state())
 
     async def _save_state(self) -> None:
         if self.state.path and (digest := self.state.compute_digest()) != self._saved_digest:
@@ -178,7 +178,7 @@ class Transport:
         is_due = time.monotonic() - health.probed_at > _MIN_PROBE_INTERVAL_S
         if health.probe is None or (health.probe.done() and is_due):
             health.probed_at = time.monotonic()
-            health.probe = self._spawn_task(self._run_probe(node_id))
+            health.probe = self.spawn_task(self._run_probe(node_id))
         return health.probe
 
     async def _run_probe(self, node_id: int) -> None:
@@ -189,7 +189,8 @@ class Transport:
             health = self.health[node_id]
             health.is_suspect = health.is_unreachable = health.answered_at < health.probed_at
 
-    def _spawn_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+    def spawn_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        """Run `coroutine` in the background, at most until `close`."""
         task = asyncio.create_task(coroutine)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)

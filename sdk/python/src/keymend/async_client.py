@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequen
 from concurrent.futures import Executor
 from typing import Self, TypeVar
 
+from keymend._dealing_reports import DealingReports
 from keymend._dispatch import Call, Dispatch, Pacing, build_groups
 from keymend._encoding import Json, hash_parts
 from keymend._items import (
@@ -70,6 +71,7 @@ class AsyncClient:
         self._client_key = client_key
         self._timeout_s = timeout_s
         self._pacing = Pacing()
+        self._reports = DealingReports(self._transport)
         self._select_holders = functools.lru_cache(maxsize=2**16)(Layout.select_holders)
 
     @classmethod
@@ -224,11 +226,15 @@ class AsyncClient:
         if not items:
             return []
         authorization, proofs = self._sign_items(items)
+        abandon_at = time.monotonic() + holder_timeout_s
+        failure_deadline = time.monotonic() + self._timeout_s / _MAX_REQUEST_ID_COUNT
         calls = [
-            Call(item, proof, self._find_holders(item.seed), time.monotonic() + holder_timeout_s)
+            Call(item, proof, self._find_holders(item.seed), abandon_at, failure_deadline)
             for item, proof in zip(items, proofs, strict=True)
         ]
-        dispatch = functools.partial(Dispatch, self._transport, self._pacing, authorization)
+        dispatch = functools.partial(
+            Dispatch, self._transport, self._pacing, self._reports, authorization
+        )
         groups = build_groups(self._transport, calls)
         await asyncio.gather(*(dispatch(group).run_until(deadline, node) for node, group in groups))
         return [call.outcome for call in calls if call.outcome is not None]
@@ -245,7 +251,9 @@ class AsyncClient:
                 async with asyncio.timeout_at(deadline):
                     items = await self._search_creations(build_item, count - len(finished))
             except TimeoutError:
-                error = RequestTimeoutError("too few nodes are reachable to hold a new key")
+                error = RequestTimeoutError(
+                    "too few nodes are reachable and able to hold a new key"
+                )
                 return finished + [error] * (count - len(finished))
             results = await self._execute_items(items, deadline, holder_timeout_s)
             finished += (result for result in results if not _needs_new_id(result))
@@ -256,13 +264,13 @@ class AsyncClient:
     async def _search_creations(
         self, build_item: Callable[[bytes], Item[Key]], count: int
     ) -> list[Item[Key]]:
-        """L2: draw request IDs until this client's own probes have reached all their holders."""
+        """L2: draw request IDs until all their holders answer, and say that they can deal."""
         transport = self._transport
 
         def is_placeable(item: Item[Key]) -> bool:
-            return not any(
-                transport.health[n].is_unreachable for n in self._find_holders(item.seed)
-            )
+            holders = self._find_holders(item.seed)
+            is_reachable = not any(transport.health[n].is_unreachable for n in holders)
+            return is_reachable and self._reports.find_error(holders) is None
 
         while True:
             items: list[Item[Key]] = []
@@ -278,7 +286,10 @@ class AsyncClient:
                 transport.rank_node(node_id)
             answers = await asyncio.gather(*map(transport.confirm_reachable, holders))
             if all(answers) and len(items) == count:
-                return items
+                await self._reports.update_reports(holders)
+                if all(map(is_placeable, items)):
+                    return items
+                continue
             # A whole zone may be down. Probing all nodes at once finds it within one timeout.
             await asyncio.gather(*map(transport.confirm_reachable, transport.state.nodes))
 
