@@ -48,6 +48,11 @@ impl Node {
                 + self.repairs.count_sessions()
                 + self.routes.count_sessions(),
             alarm_count: self.alarm_count,
+            omitted_changes: self
+                .cluster
+                .list_omitted_changes()
+                .map(|(digest, _)| digest)
+                .collect(),
         }
     }
 

@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 
 use crate::cluster::Holders;
 use crate::key::{Stage, VersionId};
-use crate::{BootId, ClusterId, KeyId, NodeId, RecordDigest, StateDigest};
+use crate::{BootId, ChangeDigest, ClusterId, KeyId, NodeId, RecordDigest, StateDigest};
 
 /// A node's status. It names no key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -47,6 +47,10 @@ pub struct NodeStatus {
     pub open_session_count: usize,
     /// Alarms raised since the node started.
     pub alarm_count: u64,
+    /// The changes that the node applied and a rotation omitted, until the operators adopt or lift
+    /// them (T6).
+    #[serde(default)]
+    pub omitted_changes: Vec<ChangeDigest>,
 }
 
 impl NodeStatus {

@@ -6,6 +6,7 @@ mod commitment_round;
 mod conditions;
 mod corrupt_peers;
 mod dealing_errors;
+mod governance;
 mod holder_counts;
 mod key_loss;
 mod links;

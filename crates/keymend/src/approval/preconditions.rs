@@ -215,6 +215,7 @@ mod tests {
             peers: Vec::new(),
             open_session_count: 0,
             alarm_count: 0,
+            omitted_changes: Vec::new(),
         };
         let statuses =
             state.get_nodes().keys().map(|node_id| (*node_id, build_status(*node_id))).collect();

@@ -108,6 +108,7 @@ impl ClusterReport {
             is_healthy: node_count > 0
                 && ready_count == node_count
                 && recoveries.is_empty()
+                && statuses().all(|status| status.omitted_changes.is_empty())
                 && statuses().all(|status| status.peers.iter().all(|peer| peer.is_responsive))
                 && keys_by_holder_count[..HOLDER_COUNT].iter().all(|count| *count == 0),
             node_count,
@@ -142,6 +143,13 @@ fn find_problems(state: &ClusterState, survey: &Survey) -> BTreeMap<NodeId, Vec<
         }
         if status.stored_state_digest != state.get_digest() {
             add_problem(*node_id, "lacks changes of the cluster state".into());
+        }
+        if !status.omitted_changes.is_empty() {
+            let digests = format_list(&status.omitted_changes);
+            add_problem(
+                *node_id,
+                format!("a rotation omitted its changes {digests}; see `keymend operator adopt`"),
+            );
         }
         if status.alarm_count > 0 {
             add_problem(*node_id, format!("{} alarms in its log", status.alarm_count));

@@ -175,6 +175,7 @@ impl fmt::Display for NodeReport {
                 format!("{} (of {} peers)", format_list(silent_peers), peers.len()),
             ),
             ("alarms", alarm_count.to_string()),
+            ("omitted changes", format_list(&self.0.omitted_changes)),
         ]))
     }
 }
