@@ -30,6 +30,7 @@ async fn moves_keys_to_a_new_node_and_off_a_dead_one_under_load() {
     let node_ids = cluster.add_nodes(1).await.unwrap();
     cluster.wait_until_ready(&node_ids, crate::support::TIMEOUT).await.unwrap();
     workspace.run_command("layout status --watch");
+    workspace.run_command(&format!("layout retire {APPROVAL} --propose retire.json"));
     workspace.run_command(&format!("layout set-rate 0 {APPROVAL}"));
     cluster.destroy_node(NodeId(2)).await.unwrap();
 
@@ -49,6 +50,9 @@ async fn moves_keys_to_a_new_node_and_off_a_dead_one_under_load() {
             workspace.run_json("layout status")["shares_awaiting_move"].as_u64() > Some(0)
         });
         workspace.expect_error(1, &retire, "keys that await a move");
+        // T8: a proposal from before the drain is checked against the present counts.
+        workspace.expect_error(1, "proposal submit retire.json", "keys that await a move");
+        workspace.expect_error(1, "proposal submit retire.json --offline", "cannot ask the nodes");
         workspace.run_command(&format!("layout set-rate 5 {APPROVAL}"));
         workspace.run_command("layout status --watch");
         workspace.run_command(&retire);
