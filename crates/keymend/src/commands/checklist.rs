@@ -16,6 +16,8 @@ pub struct Checklist {
 struct Check {
     name: &'static str,
     passed: bool,
+    /// Whether a passed check found a condition that is unsafe in production.
+    is_warning: bool,
     detail: String,
 }
 
@@ -26,15 +28,25 @@ impl Checklist {
         self.checks.push(Check {
             name,
             passed,
+            is_warning: false,
             detail: result.unwrap_or_else(|error| format!("{error:#}")),
         });
+    }
+
+    /// Records a condition that is acceptable only outside production. It fails no command.
+    pub fn add_warning(&mut self, name: &'static str, detail: String) {
+        self.checks.push(Check { name, passed: true, is_warning: true, detail });
     }
 
     /// Prints every result, and fails if a check did.
     pub fn finish(self, output: Output) -> Result<()> {
         let format_row = |check: &Check| {
-            [if check.passed { "ok" } else { "FAILED" }, check.name, &check.detail]
-                .map(String::from)
+            let result = match (check.passed, check.is_warning) {
+                (false, _) => "FAILED",
+                (true, true) => "WARNING",
+                (true, false) => "ok",
+            };
+            [result, check.name, &check.detail].map(String::from)
         };
         output.print_result(&self, format_table(self.checks.iter().map(format_row)))?;
         let failed: Vec<_> =

@@ -160,3 +160,20 @@ async fn preflight_fails_for_an_audit_volume_that_fills_within_a_week() {
     config.audit.directory = Some(workspace.get_path("cluster.json/audit"));
     assert_eq!(check_volume(&config)["passed"], false);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn preflight_warns_of_a_sealing_key_on_the_data_volume() {
+    let workspace = create_stopped_cluster().await;
+    let mut config = load_config(&workspace);
+    let check = run_preflight_check(&workspace, "true", &config, "sealing key volume");
+    assert!(check["is_warning"] == true && check.to_string().contains("sealing.key"), "{check}");
+
+    let other_volume = tempfile::tempdir_in("/dev/shm").unwrap();
+    let key_path = other_volume.path().join("sealing.key");
+    fs::copy(workspace.get_path("node-1/sealing.key"), &key_path).unwrap();
+    config.sealing_key = keymend_node::SealingKeySource::File(key_path);
+    workspace.write_file("other.toml", config.encode_toml().unwrap());
+    let output = workspace.build_command("node preflight --config other.toml").output().unwrap();
+    let report = String::from_utf8(output.stdout).unwrap();
+    assert!(report.contains("sealing key") && !report.contains("sealing key volume"), "{report}");
+}

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -20,6 +20,8 @@ use serde_json::json;
 use crate::commands::checklist::Checklist;
 use crate::context::Context;
 
+/// The key of systemd's encrypted credentials. On a host without a TPM, it is the only one.
+const CREDENTIAL_SECRET_PATH: &str = "/var/lib/systemd/credential.secret";
 const FSYNC_SAMPLE_COUNT: usize = 21;
 /// A creation or refresh waits for 3 consecutive fsyncs on its slowest holder.
 const MAX_FSYNC_LATENCY: Duration = Duration::from_millis(50);
@@ -59,6 +61,12 @@ pub fn check_host(context: &Context, config: &Config) -> Result<()> {
     let mut checklist = Checklist::default();
     checklist.add_check("cluster file", check_cluster_file(config));
     checklist.add_check("sealing key", check_sealing_key(config));
+    if let Some(path) = find_key_file_on_data_volume(config) {
+        let detail = format!(
+            "{path:?} is on the volume of data_directory, so one disk or snapshot can reveal the shares"
+        );
+        checklist.add_warning("sealing key volume", detail);
+    }
     checklist.add_check("data directory", check_private(&config.data_directory));
     if let Some(path) = &config.tls_key {
         checklist.add_check("TLS key", check_private(path));
@@ -128,6 +136,17 @@ fn check_sealing_key(config: &Config) -> Result<String> {
     config.load_sealing_key()?;
     let SealingKeySource::File(path) = &config.sealing_key else { return Ok("loads".into()) };
     check_private(path)
+}
+
+/// Returns the file that protects the sealing key, if the data directory is on its file system.
+fn find_key_file_on_data_volume(config: &Config) -> Option<&Path> {
+    let path = match &config.sealing_key {
+        SealingKeySource::File(path) => path,
+        SealingKeySource::Credential(_) => Path::new(CREDENTIAL_SECRET_PATH),
+        SealingKeySource::Command(_) => return None,
+    };
+    let get_device = |path: &Path| fs::metadata(path).ok().map(|metadata| metadata.dev());
+    (get_device(path)? == get_device(&config.data_directory)?).then_some(path)
 }
 
 fn check_private(path: &Path) -> Result<String> {
