@@ -64,6 +64,7 @@ pub struct Node {
     pub(crate) entropy: EntropySource,
     pub(crate) is_audit_available: bool,
     pub(crate) alarm_count: u64,
+    pub(crate) last_alarm_at: Option<Instant>,
     pub(crate) audit_budget: AuditBudget,
 
     pub(crate) actions: VecDeque<Action>,
@@ -112,6 +113,7 @@ impl Node {
             started_at: time.monotonic,
             is_audit_available: true,
             alarm_count: 0,
+            last_alarm_at: None,
             audit_budget: AuditBudget::default(),
             actions: VecDeque::new(),
             loopback: VecDeque::new(),
@@ -244,6 +246,7 @@ impl Node {
     /// Counts `alarm` and logs it. A driver calls this for the faults that it detects itself.
     pub fn raise_alarm(&mut self, alarm: Alarm) {
         self.alarm_count += 1;
+        self.last_alarm_at = Some(self.get_now());
         self.record_event(AuditEvent::Alarm { alarm });
     }
 

@@ -83,6 +83,14 @@ pub async fn assess_risk(
     Ok(Risk::Keys(key_ids))
 }
 
+/// Returns whether all holders of a key can be among the nodes that do not know their keys.
+pub fn can_overlook_keys(state: &ClusterState, survey: &Survey) -> bool {
+    let is_uninformed =
+        |node_id: &NodeId| !survey.statuses.get(node_id).is_some_and(knows_its_keys);
+    let uninformed = state.get_nodes().keys().copied().filter(is_uninformed).collect();
+    count_placeable_holders(state, &uninformed) == HOLDER_COUNT
+}
+
 /// A replacement completes its recovery without one silent peer, which may have a key's last share.
 fn knows_its_keys(status: &NodeStatus) -> bool {
     status.recovery.is_complete

@@ -23,7 +23,7 @@ pub struct NodeStatus {
     pub incarnation: Option<u64>,
     /// Whether the node serves requests.
     pub state: NodeState,
-    /// Whether the node serves requests, has its shares, has finished its start and has no fault.
+    /// Whether the node serves requests, has completed its start and first recovery, and has no fault.
     /// Its peers' faults do not affect this.
     pub is_ready: bool,
     /// What the node has found wrong with itself (D3). It recovers from each fault by itself.
@@ -47,6 +47,9 @@ pub struct NodeStatus {
     pub open_session_count: usize,
     /// Alarms raised since the node started.
     pub alarm_count: u64,
+    /// Milliseconds since the latest of them.
+    #[serde(default)]
+    pub alarm_age_ms: Option<u64>,
     /// The changes that the node applied and a rotation omitted, until the operators adopt or lift
     /// them (T6).
     #[serde(default)]

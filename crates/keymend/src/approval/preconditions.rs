@@ -215,6 +215,7 @@ mod tests {
             peers: Vec::new(),
             open_session_count: 0,
             alarm_count: 0,
+            alarm_age_ms: None,
             omitted_changes: Vec::new(),
         };
         let statuses =

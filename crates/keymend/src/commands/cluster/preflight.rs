@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, stream};
 use keymend_client::Client;
+use keymend_protocol::api::NodeStatus;
 use keymend_protocol::cluster::ClusterState;
 
 use crate::commands::checklist::Checklist;
@@ -45,13 +46,17 @@ fn check_reachability(survey: &Survey) -> Result<String> {
 }
 
 fn check_readiness(survey: &Survey) -> Result<String> {
-    let unready: Vec<_> = survey
-        .statuses
-        .values()
-        .filter(|status| !status.is_ready)
-        .map(|status| status.node_id)
-        .collect();
-    ensure!(unready.is_empty(), "nodes {} are not ready", format_list(unready));
+    let unready = survey.statuses.values().filter(|status| !status.is_ready_with_all_peers());
+    let describe_node = |status: &NodeStatus| {
+        let reason = status.describe_unreadiness();
+        format!(
+            "node {} ({})",
+            status.node_id,
+            reason.as_deref().unwrap_or("not set up with a peer")
+        )
+    };
+    let unready: Vec<_> = unready.map(describe_node).collect();
+    ensure!(unready.is_empty(), "not ready: {}", format_list(unready));
     Ok(format!("{} nodes can sign in every scheme", survey.statuses.len()))
 }
 

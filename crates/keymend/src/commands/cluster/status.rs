@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use console::Term;
 use keymend_crypto::HOLDER_COUNT;
-use keymend_protocol::api::{NodeState, NodeStatus, RecoveryStatus};
+use keymend_protocol::api::{NodeStatus, RecoveryStatus};
 use keymend_protocol::cluster::ClusterState;
 use keymend_protocol::{ClusterId, NodeId};
 use serde::Serialize;
@@ -16,14 +16,17 @@ use serde::Serialize;
 use crate::commands::node::describe_block_reason;
 use crate::context::Context;
 use crate::failure::Failure;
-use crate::output::{format_fields, format_list, format_titled_table, format_variant};
+use crate::output::{format_fields, format_list, format_titled_table};
 use crate::parsers::parse_duration;
+use crate::risk::can_overlook_keys;
 use crate::survey::Survey;
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 const WAIT_INTERVAL: Duration = Duration::from_millis(200);
-/// Key counts are from each node's last sweep, which repeats 2 s after it ends.
+/// Key counts follow a change of a holder within a heartbeat and one pass over the keys.
 const KEY_COUNT_LAG: Duration = Duration::from_secs(3);
+/// An alarm makes the cluster unhealthy for as long as it fires the alert `KeymendAlarm`.
+const RECENT_ALARM_MS: u64 = 600_000;
 /// A node is slow if its median round trip exceeds this, and 3 times the median of all nodes.
 const MIN_SLOW_ROUND_TRIP_US: u64 = 20_000;
 
@@ -32,7 +35,8 @@ pub struct Arguments {
     /// Print the status every second
     #[arg(long)]
     watch: bool,
-    /// Wait this long until all nodes are ready and every key has 5 verified holders
+    /// Wait this long until all nodes are ready and have the cluster state, and every key has 5
+    /// verified holders
     #[arg(long, value_parser = parse_duration, value_name = "DURATION", conflicts_with = "watch")]
     wait: Option<Duration>,
 }
@@ -40,14 +44,19 @@ pub struct Arguments {
 #[derive(Serialize)]
 struct ClusterReport {
     cluster_id: ClusterId,
+    /// Whether `has_converged` holds, and no node has raised an alarm recently.
     is_healthy: bool,
+    /// The condition of `--wait`. Any faulty peer can cause alarms, so they must not hold it up.
+    has_converged: bool,
     node_count: usize,
     ready_count: usize,
     active_layouts: Vec<u32>,
     /// The element at index `n` counts the keys with `n` live, verified holders.
     keys_by_holder_count: [usize; HOLDER_COUNT + 1],
-    /// Whether settled keys exist, but no sweep has counted any.
+    /// Whether settled keys exist, but no node has counted any.
     is_awaiting_count: bool,
+    /// Whether a key can be in no count, because all its holders are unreachable or recovering.
+    can_overlook_keys: bool,
     recoveries: BTreeMap<NodeId, RecoveryStatus>,
     problems: BTreeMap<NodeId, Vec<String>>,
 }
@@ -56,13 +65,13 @@ impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.create_anonymous_client()?;
         let deadline = self.wait.map(|timeout| Instant::now() + timeout);
-        let mut first_healthy_at = None;
+        let mut first_converged_at = None;
         loop {
             let survey = Survey::collect(&client).await;
             let report = ClusterReport::new(&client.get_cluster_state(), &survey);
-            // The first healthy report can have counts from before a restart or recovery.
-            let is_confirmed = report.is_healthy
-                && first_healthy_at.get_or_insert_with(Instant::now).elapsed() >= KEY_COUNT_LAG
+            // The first such report can have counts from before a restart or recovery.
+            let is_confirmed = report.has_converged
+                && first_converged_at.get_or_insert_with(Instant::now).elapsed() >= KEY_COUNT_LAG
                 && !report.is_awaiting_count;
             if !is_confirmed && deadline.is_some_and(|deadline| Instant::now() < deadline) {
                 tokio::time::sleep(WAIT_INTERVAL).await;
@@ -78,7 +87,7 @@ impl Arguments {
                     Failure::Unavailable("no node is reachable".into())
                 );
                 ensure!(
-                    report.is_healthy || deadline.is_none(),
+                    report.has_converged || deadline.is_none(),
                     Failure::Unavailable("the cluster is not healthy after --wait".into())
                 );
                 return Ok(());
@@ -103,14 +112,24 @@ impl ClusterReport {
             .filter(has_recovery)
             .map(|status| (status.node_id, status.recovery.clone()))
             .collect();
+        let is_node_converged = |status: &NodeStatus| {
+            status.is_ready_with_all_peers()
+                && status.stored_state_digest == state.get_digest()
+                && status.omitted_changes.is_empty()
+                && status.peers.iter().all(|peer| peer.is_responsive)
+        };
+        let has_converged = node_count > 0
+            && survey.errors.is_empty()
+            && recoveries.is_empty()
+            && statuses().all(is_node_converged)
+            && keys_by_holder_count[..HOLDER_COUNT].iter().all(|count| *count == 0);
+        let has_recent_alarm = |status: &NodeStatus| {
+            status.alarm_age_ms.is_some_and(|age_ms| age_ms < RECENT_ALARM_MS)
+        };
         Self {
             cluster_id: state.get_cluster_id(),
-            is_healthy: node_count > 0
-                && ready_count == node_count
-                && recoveries.is_empty()
-                && statuses().all(|status| status.omitted_changes.is_empty())
-                && statuses().all(|status| status.peers.iter().all(|peer| peer.is_responsive))
-                && keys_by_holder_count[..HOLDER_COUNT].iter().all(|count| *count == 0),
+            is_healthy: has_converged && !statuses().any(has_recent_alarm),
+            has_converged,
             node_count,
             ready_count,
             active_layouts: state
@@ -120,8 +139,22 @@ impl ClusterReport {
             keys_by_holder_count,
             is_awaiting_count: keys_by_holder_count.iter().all(|count| *count == 0)
                 && statuses().any(|status| status.keys.held > status.keys.unsettled),
+            can_overlook_keys: can_overlook_keys(state, survey),
             recoveries,
             problems: find_problems(state, survey),
+        }
+    }
+
+    fn describe_keys(&self) -> String {
+        let counts = self.keys_by_holder_count.iter().enumerate().rev();
+        let parts: Vec<_> = (counts.filter(|(_, count)| **count > 0))
+            .map(|(holder_count, count)| format!("{count} with {holder_count} verified holders"))
+            .collect();
+        match (self.can_overlook_keys, parts.is_empty()) {
+            (true, true) => "unknown".into(),
+            (true, false) => format!("{}; others may have no live holder", format_list(parts)),
+            (false, _) if self.is_awaiting_count => "not counted yet".into(),
+            (false, _) => format_list(parts),
         }
     }
 }
@@ -136,10 +169,13 @@ fn find_problems(state: &ClusterState, survey: &Survey) -> BTreeMap<NodeId, Vec<
     let (mut observers, mut round_trips) =
         (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
     for (node_id, status) in &survey.statuses {
-        match status.state {
-            NodeState::Serving if status.is_ready => {}
-            NodeState::Serving => add_problem(*node_id, "not ready".into()),
-            state => add_problem(*node_id, format_variant(state)),
+        if let Some(reason) = status.describe_unreadiness() {
+            add_problem(*node_id, format!("not ready: {reason}"));
+        }
+        let unprepared = status.peers.iter().filter(|peer| peer.is_responsive && !peer.can_sign);
+        let unprepared: Vec<_> = unprepared.map(|peer| peer.node_id).collect();
+        if !unprepared.is_empty() {
+            add_problem(*node_id, format!("no ECDSA setup with nodes {}", format_list(unprepared)));
         }
         if status.stored_state_digest != state.get_digest() {
             add_problem(*node_id, "lacks changes of the cluster state".into());
@@ -151,8 +187,12 @@ fn find_problems(state: &ClusterState, survey: &Survey) -> BTreeMap<NodeId, Vec<
                 format!("a rotation omitted its changes {digests}; see `keymend operator adopt`"),
             );
         }
-        if status.alarm_count > 0 {
-            add_problem(*node_id, format!("{} alarms in its log", status.alarm_count));
+        if let Some(age_ms) = status.alarm_age_ms {
+            let (alarm_count, age_s) = (status.alarm_count, age_ms / 1000);
+            add_problem(
+                *node_id,
+                format!("{alarm_count} alarms in its log, the latest {age_s} s ago"),
+            );
         }
         for peer in status.peers.iter().filter(|peer| survey.statuses.contains_key(&peer.node_id)) {
             if peer.is_responsive {
@@ -187,8 +227,6 @@ fn compute_median(mut samples: Vec<u64>) -> u64 {
 
 impl fmt::Display for ClusterReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let key_counts =
-            self.keys_by_holder_count.iter().enumerate().rev().filter(|(_, count)| **count > 0);
         let summary = format_fields([
             (
                 "cluster",
@@ -200,16 +238,7 @@ impl fmt::Display for ClusterReport {
             ),
             ("nodes", format!("{} of {} ready", self.ready_count, self.node_count)),
             ("layout numbers", format_list(&self.active_layouts)),
-            (
-                "keys",
-                if self.is_awaiting_count {
-                    "not counted yet".into()
-                } else {
-                    format_list(key_counts.map(|(holder_count, count)| {
-                        format!("{count} with {holder_count} verified holders")
-                    }))
-                },
-            ),
+            ("keys", self.describe_keys()),
         ]);
         writeln!(formatter, "{summary}")?;
         if !self.recoveries.is_empty() {
