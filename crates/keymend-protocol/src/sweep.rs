@@ -99,8 +99,10 @@ impl Node {
             .filter(|(key_id, entry)| !durable.contains(key_id) && backlog.is_awaiting_move(entry));
         let abandoned = (self.reconciler.list_unsettled_keys())
             .filter(|key_id| durable.contains(key_id) && self.is_abandoned(key_id));
+        // A status names the stored state, and a rotation in memory can have omitted its layout.
+        let is_state_stored = self.get_stored_digest() == self.cluster.get_digest();
         Some(durable.len() + staged.count() - abandoned.count())
-            .filter(|count| *count > 0 || self.is_recovery_complete())
+            .filter(|count| *count > 0 || (is_state_stored && self.is_recovery_complete()))
     }
 
     fn sweep_slice(&mut self, start: KeyId) {

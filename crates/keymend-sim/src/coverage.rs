@@ -52,7 +52,11 @@ define_rare_states!(
     LayoutsCompeted,
     /// The operators retired a layout (L4).
     LayoutRetired,
-    /// They removed a node that was dead for good.
+    /// A proposal that another change had passed reached a node (T7).
+    OutdatedProposalSubmitted,
+    /// A rotation omitted a change that a node had applied (T6).
+    ChangeOmitted,
+    /// The operators removed a node that was dead for good.
     DeadNodeRemoved,
     /// A disk was lost while one of its keys had an unsettled version.
     DiskLostBeforeSettlement,

@@ -139,6 +139,10 @@ impl Checker {
             (_, Err(error)) => require!(
                 error.code.is_retryable()
                     || error.code == ErrorCode::InvalidExpiry
+                    || (error.code == ErrorCode::KeyDisabled
+                        && (self.disabled_keys.iter())
+                            .any(|key_id| Some(key_id) == operation.get_key_id()
+                                || key_id.get_seed() == seed))
                     || (error.code == ErrorCode::KeyNotFound && !is_confirmed),
                 "S7",
                 "a valid request got the final error {:?}: {error}",

@@ -64,6 +64,35 @@ impl Checker {
         }
     }
 
+    pub(crate) fn record_removal(&mut self, removed: NodeSet) {
+        self.removed = self.removed | removed;
+        (self.is_durability_outdated, self.is_removal_unchecked) = (true, true);
+    }
+
+    /// L4: the disks that a retirement has just removed have no 3 shares of a confirmed key's version.
+    pub(crate) fn check_removed_disks(&mut self, cluster: &Cluster) -> CheckResult {
+        if !std::mem::take(&mut self.is_removal_unchecked) {
+            return Ok(());
+        }
+        for (key_id, key) in self.keys.iter().filter(|(_, key)| key.confirmed.is_some()) {
+            for history in key.versions.values() {
+                let has_share = |holder: &NodeId| {
+                    let entry = cluster.get_stored_entry(*holder, *key_id);
+                    entry.is_some_and(|entry| entry.find_version(&history.id.digest).is_some())
+                };
+                let holders = (history.holders & self.removed) - self.byzantine;
+                let holders: NodeSet = holders.iter().filter(has_share).collect();
+                require!(
+                    holders.len() < THRESHOLD,
+                    "L4",
+                    "the removed nodes {holders:?} keep shares of version {} of key_id {key_id}",
+                    history.id.number
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Returns disks whose loss P7 covers and that would destroy a confirmed key, if there are any.
     ///
     /// The answer covers every choice that an adversary has at this instant.
@@ -115,7 +144,10 @@ impl Checker {
                     let held = entry.and_then(|entry| entry.find_version(&history.id.digest));
                     held.is_some_and(|held| held.get_stage() >= stage)
                 };
-                (history.holders - self.byzantine).iter().filter(has_stage).collect::<NodeSet>()
+                (history.holders - self.byzantine - self.removed)
+                    .iter()
+                    .filter(has_stage)
+                    .collect::<NodeSet>()
             };
             let shares = Some(list_holders(Stage::Prepared)).filter(|shares| !shares.is_empty())?;
             let (committed, settled) =

@@ -1,7 +1,7 @@
 //! The promises of `docs/guarantees.md`, as checks on what disks, frames and clients show.
 //!
-//! Apart from its invariants, the checks use no internal state of a node. They
-//! never trust what a Byzantine node does.
+//! Apart from its invariants, the checks use no internal state of a node. They never trust what a
+//! Byzantine node does.
 
 mod client;
 mod durability;
@@ -9,7 +9,7 @@ mod liveness;
 mod secrecy;
 mod storage;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use keymend_protocol::api::{BlockReason, KeyState};
 
@@ -48,12 +48,19 @@ pub(crate) struct Checker {
     pub(crate) byzantine: NodeSet,
     /// The nodes of which a zombie and a restored backup may share an incarnation key.
     pub(crate) duplicated: NodeSet,
+    /// The nodes that the operators have removed. Their disks count as lost, and as stolen.
+    removed: NodeSet,
+    /// The keys that were disabled at some time.
+    pub(crate) disabled_keys: BTreeSet<KeyId>,
+    pub(crate) has_outdated_rotation: bool,
     /// Every key of which any node has stored a share.
     pub(crate) keys: BTreeMap<KeyId, KeyHistory>,
     pub(crate) coverage: Coverage,
     requests: client::Requests,
     /// Whether [`Self::find_fatal_loss`] may have another answer than last time.
     is_durability_outdated: bool,
+    /// The same for [`Self::check_removed_disks`].
+    is_removal_unchecked: bool,
 }
 
 #[derive(Default)]
@@ -144,6 +151,10 @@ impl Checker {
                     }
                     Alarm::PeerMisbehaved { node_id, .. } => {
                         (RareState::ForgeryRejected, (*node_id).into())
+                    }
+                    Alarm::ChangeOmitted { .. } if self.has_outdated_rotation => {
+                        self.coverage.mark(RareState::ChangeOmitted);
+                        return Ok(());
                     }
                     Alarm::DuplicateIncarnation { node_id }
                         if self.duplicated.contains(*node_id) =>

@@ -33,6 +33,29 @@ impl Cluster {
         outcome.refused.is_empty()
     }
 
+    /// Merges the changes of the running nodes into the operators' state, like `cluster sync`.
+    pub fn sync_operators(&mut self) {
+        for node_id in self.list_running_nodes() {
+            let state = self.get_node(node_id).get_cluster_state();
+            if state.get_digest() != self.operators.state.get_digest() {
+                let changes: Vec<_> = state.get_changes().values().cloned().collect();
+                self.operators.state.merge_changes(&changes);
+            }
+        }
+    }
+
+    /// Publishes the lifting of each omitted change that a running node with the operators' state reports.
+    pub fn lift_reported_omissions(&mut self) {
+        for node_id in self.list_running_nodes() {
+            let state = self.get_node(node_id).get_cluster_state();
+            let lifts: Vec<_> =
+                state.list_omitted_changes().map(|(_, change)| change.propose_lift()).collect();
+            if state.get_digest() == self.operators.state.get_digest() && !lifts.is_empty() {
+                self.publish_records(lifts);
+            }
+        }
+    }
+
     /// Publishes the next status of `key_id`. [`KeyStatus::Enabled`] cancels a destruction.
     pub fn set_key_status(&mut self, key_id: KeyId, status: KeyStatus) {
         self.publish_records(vec![self.operators.state.propose_key_status(key_id, status)]);

@@ -23,6 +23,7 @@ use rand_chacha::ChaCha8Rng;
 
 pub use client::{Reply, create_sign_arguments};
 pub use disk::Disk;
+pub(crate) use governance::RotationProposal;
 pub use machine::MachineId;
 pub use network::{FrameFaults, FrameHook, Verdict};
 pub(crate) use observation::Observation;

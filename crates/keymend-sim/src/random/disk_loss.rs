@@ -199,8 +199,7 @@ impl Simulation {
     fn replace_node(&mut self, node_id: NodeId) {
         note!(self, "start a blank node {node_id}");
         self.cluster.start_blank_node(node_id);
-        let approval = self.cluster.propose_approval(node_id);
-        self.publish_records(vec![approval]);
+        self.approve_replacement(node_id);
     }
 
     /// A backup of an earlier incarnation is fenced, so a blank node then replaces it.

@@ -63,6 +63,9 @@ impl Simulation {
             Activity::LoseDisk => self.lose_disk(NodeSet::ALL),
             Activity::ChangeLayout => self.change_layout(),
             Activity::RetireLayouts => self.retire_layouts(),
+            Activity::CancelDestruction => self.cancel_destruction(),
+            Activity::SubmitOutdatedProposal => self.submit_outdated_proposal(),
+            Activity::RotateLate => self.rotate_late(),
             Activity::ArmTrigger => self.arm_trigger(),
             Activity::InjectLie => self.replay_message(),
         }

@@ -1,8 +1,8 @@
-//! What the operators do during a run: layout changes, retirement, and the spread of both.
+//! What the operators do during a run: layout changes, and the spread of changes.
 
 use keymend_crypto::HOLDER_COUNT;
 use keymend_protocol::NodeId;
-use keymend_protocol::cluster::{Layout, NodeRecord, Placement, Record};
+use keymend_protocol::cluster::{Layout, Placement, Record, SignedChange};
 use rand::RngExt;
 
 use super::profile::choose;
@@ -16,17 +16,18 @@ const MAX_ACTIVE_LAYOUT_COUNT: usize = 4;
 
 impl Simulation {
     /// Signs `records`, and submits the operators' state to all running nodes or to a few.
-    pub(super) fn publish_records(&mut self, records: Vec<Record>) {
-        let change = self.cluster.sign_records(records).compute_digest();
+    pub(super) fn publish_records(&mut self, records: Vec<Record>) -> SignedChange {
+        let change = self.cluster.sign_records(records);
         let probability = choose(&mut self.rng, &[0.0, 0.3, 1.0, 1.0]);
         let first = self.draw_node(self.checker.list_live_nodes(&self.cluster));
         let recipients = self.draw_nodes(probability) | first.into_iter().collect();
-        note!(self, "submit change {change} to nodes {recipients:?}");
+        note!(self, "submit change {} to nodes {recipients:?}", change.compute_digest());
         let changes = self.cluster.list_changes();
         recipients.iter().for_each(|node_id| self.cluster.submit_changes(node_id, &changes));
+        change
     }
 
-    /// Adds or drains a node, replaces one that is dead for good, or renumbers the cells.
+    /// Adds or drains a node, replaces one that is dead for good, renumbers the cells, or rolls back.
     pub(super) fn change_layout(&mut self) {
         let state = self.cluster.get_cluster_state();
         if state.get_active_layouts().count() >= MAX_ACTIVE_LAYOUT_COUNT {
@@ -37,6 +38,11 @@ impl Simulation {
         else {
             return;
         };
+        let previous = state.get_active_layouts().nth(1).map(|placement| placement.get_layout());
+        if let Some(previous) = previous.filter(|_| self.rng.random_bool(0.3)) {
+            // A rollback, while keys may be on their way to the newest layout.
+            return self.publish_layout(Layout { number: newest.number + 1, ..previous.clone() });
+        }
         let next = Layout { number: newest.number + 1, ..newest };
         let target_node =
             self.rng.random_bool(0.25).then(|| self.draw_target_node(NodeSet::ALL)).flatten();
@@ -59,46 +65,6 @@ impl Simulation {
             let delay = self.draw_duration(self.profile.max_gap);
             self.schedule(delay, |simulation| simulation.publish_layout(competitor));
         }
-    }
-
-    /// L4: retires the old layouts and removes the drained nodes, if the nodes' statuses allow it.
-    pub(super) fn retire_layouts(&mut self) {
-        let state = self.cluster.get_cluster_state();
-        let old_layouts: Vec<_> =
-            state.get_active_layouts().skip(1).map(|placement| placement.get_id()).collect();
-        let Some(newest) = state.get_newest_layout().filter(|_| !old_layouts.is_empty()) else {
-            return;
-        };
-        let running = self.cluster.list_running_nodes().into_iter();
-        let byzantine_nodes = self.interceptor.borrow().byzantine_nodes.nodes;
-        let get_status = |node_id| {
-            let mut status = self.cluster.get_node(node_id).get_status();
-            if byzantine_nodes.contains(node_id) {
-                (status.keys.awaiting_move, status.recovery.is_complete) = (Some(0), true);
-            }
-            (node_id, status)
-        };
-        let statuses = running.map(get_status).collect();
-        if !old_layouts
-            .iter()
-            .all(|layout_id| state.list_retirement_blockers(*layout_id, &statuses).is_empty())
-        {
-            return;
-        }
-        let is_drained =
-            |node: &&NodeRecord| !node.removed && newest.find_cell(node.node_id).is_none();
-        let drained: Vec<_> = state.get_nodes().values().filter(is_drained).collect();
-        let removed: NodeSet = drained.iter().map(|node| node.node_id).collect();
-        let removals = drained
-            .into_iter()
-            .map(|node| state.propose_node(NodeRecord { removed: true, ..node.clone() }));
-        let records = old_layouts.into_iter().map(Record::RetireLayout).chain(removals).collect();
-        note!(self, "retire the old layouts, and remove nodes {removed:?}");
-        self.checker.coverage.mark(RareState::LayoutRetired);
-        self.checker
-            .coverage
-            .mark_if(RareState::DeadNodeRemoved, !(removed & self.dead_nodes).is_empty());
-        self.publish_records(records);
     }
 
     fn publish_layout(&mut self, layout: Layout) {

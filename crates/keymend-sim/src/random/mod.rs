@@ -6,8 +6,10 @@ mod fault;
 mod interceptor;
 mod layout;
 mod limits;
+mod mistake;
 mod phase;
 mod profile;
+mod retirement;
 mod trace;
 mod workload;
 
@@ -109,6 +111,8 @@ struct Simulation {
     dead_nodes: NodeSet,
     /// The creations and refreshes so far.
     dealing_requests: Vec<Request>,
+    proposals: mistake::Proposals,
+    statuses: retirement::Statuses,
 }
 
 impl Simulation {
@@ -145,6 +149,8 @@ impl Simulation {
             backups: BTreeMap::new(),
             dead_nodes: NodeSet::default(),
             dealing_requests: Vec::new(),
+            proposals: mistake::Proposals::default(),
+            statuses: retirement::Statuses::new(),
         }
     }
 
@@ -198,6 +204,7 @@ impl Simulation {
             target_nodes.iter().for_each(|node_id| self.cluster.destroy_node(node_id));
             self.checker.check_keys_survive(&self.cluster)?;
         }
+        self.checker.check_removed_disks(&self.cluster)?;
         let sender = self.interceptor.borrow_mut().triggered_by.take();
         sender.into_iter().for_each(|sender| self.fire_trigger(sender));
         Ok(())

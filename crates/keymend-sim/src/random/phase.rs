@@ -56,6 +56,9 @@ impl Simulation {
         note!(self, "Byzantine nodes: {:?}", self.checker.byzantine);
         self.cluster.set_frame_faults(self.profile.frame_faults);
         self.take_backups(NodeSet::ALL);
+        if self.profile.retires_eagerly {
+            self.poll_retirement();
+        }
         for _ in 0..self.profile.activity_count {
             let choice = self.profile.weights.choose_weighted(&mut self.rng, |(_, weight)| *weight);
             let (activity, _) = *choice.expect("a weight is positive");
@@ -72,6 +75,7 @@ impl Simulation {
         note!(self, "the network and the disks work again");
         self.is_faulty = false;
         self.agenda.clear();
+        self.finish_rotation();
         self.cluster.heal_partitions();
         self.cluster.set_frame_faults(FrameFaults::default());
         self.interceptor.borrow_mut().filters.clear();
@@ -126,6 +130,10 @@ impl Simulation {
 
     /// Unless a live node has the operators' state, submits it to one. The others must get it by gossip.
     fn spread_changes(&mut self) {
+        if self.profile.makes_mistakes {
+            self.cluster.sync_operators();
+            self.cluster.lift_reported_omissions();
+        }
         let (live, digest) = (
             self.checker.list_live_nodes(&self.cluster),
             self.cluster.get_cluster_state().get_digest(),

@@ -31,6 +31,9 @@ pub(super) enum Activity {
     LoseDisk,
     ChangeLayout,
     RetireLayouts,
+    CancelDestruction,
+    SubmitOutdatedProposal,
+    RotateLate,
     /// Stalls a step of the next dealing, and loses disks meanwhile.
     ArmTrigger,
     InjectLie,
@@ -58,6 +61,10 @@ pub(super) struct Profile {
     pub(super) max_loss_count: usize,
     /// Whether convergence includes the long timeout of prepared shares.
     pub(super) needs_cleanup: bool,
+    /// Whether the operators retire a layout as soon as the statuses allow it.
+    pub(super) retires_eagerly: bool,
+    /// Whether outdated proposals reach the nodes.
+    pub(super) makes_mistakes: bool,
 }
 
 impl Profile {
@@ -73,6 +80,13 @@ impl Profile {
         }
         if rng.random_bool(0.5) {
             profile.reduce_limits(rng);
+        }
+        if profile.makes_mistakes {
+            use Activity::*;
+            profile.weights.push((SubmitOutdatedProposal, 3));
+            profile.weights.extend(
+                [CancelDestruction, RotateLate].map(|activity| (activity, choose(rng, &[0, 1, 2]))),
+            );
         }
         profile
     }
@@ -148,6 +162,8 @@ impl Profile {
             starves_repairs: rng.random_bool(0.1),
             max_loss_count: 8,
             needs_cleanup: rng.random_bool(0.05),
+            retires_eagerly: rng.random(),
+            makes_mistakes: rng.random_bool(0.25),
         }
     }
 

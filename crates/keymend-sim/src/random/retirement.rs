@@ -1,0 +1,82 @@
+//! L4: the operators retire old layouts as early as the nodes' statuses allow.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keymend_protocol::NodeId;
+use keymend_protocol::api::{NodeState, NodeStatus};
+use keymend_protocol::cluster::{NodeRecord, Record};
+
+use super::{Simulation, note};
+use crate::RareState;
+use crate::node_set::NodeSet;
+
+/// The CLI waits this long for the last status, so the others can be as old.
+const MAX_STATUS_AGE: Duration = Duration::from_secs(3);
+
+/// The statuses that the operators may be looking at, each with its time.
+pub(super) type Statuses = BTreeMap<NodeId, (Duration, NodeStatus)>;
+
+impl Simulation {
+    /// Tries to retire the old layouts again and again, until the faults end.
+    pub(super) fn poll_retirement(&mut self) {
+        self.retire_layouts();
+        let delay = Duration::from_millis(1) + self.draw_duration(self.profile.max_gap / 4);
+        self.schedule(delay, Self::poll_retirement);
+    }
+
+    /// Retires the old layouts and removes the drained nodes, if the nodes' statuses allow it.
+    pub(super) fn retire_layouts(&mut self) {
+        if self.cluster.get_cluster_state().get_active_layouts().count() < 2 {
+            return;
+        }
+        let statuses = self.collect_statuses();
+        let state = self.cluster.get_cluster_state();
+        let old_layouts: Vec<_> =
+            state.get_active_layouts().skip(1).map(|placement| placement.get_id()).collect();
+        let is_empty =
+            |layout_id: &_| state.list_retirement_blockers(*layout_id, &statuses).is_empty();
+        let Some(newest) = state.get_newest_layout().filter(|_| old_layouts.iter().all(is_empty))
+        else {
+            return;
+        };
+        let is_drained =
+            |node: &&NodeRecord| !node.removed && newest.find_cell(node.node_id).is_none();
+        let drained: Vec<_> = state.get_nodes().values().filter(is_drained).collect();
+        let removed: NodeSet = drained.iter().map(|node| node.node_id).collect();
+        let removals = drained
+            .into_iter()
+            .map(|node| state.propose_node(NodeRecord { removed: true, ..node.clone() }));
+        let records = old_layouts.into_iter().map(Record::RetireLayout).chain(removals).collect();
+        note!(self, "retire the old layouts, and remove nodes {removed:?}");
+        self.checker.coverage.mark(RareState::LayoutRetired);
+        self.checker
+            .coverage
+            .mark_if(RareState::DeadNodeRemoved, !(removed & self.dead_nodes).is_empty());
+        self.checker.record_removal(removed);
+        self.publish_records(records);
+    }
+
+    /// Returns, for each node, the recent status that favours a retirement most.
+    fn collect_statuses(&mut self) -> BTreeMap<NodeId, NodeStatus> {
+        let (now, digest) =
+            (self.cluster.get_time(), self.cluster.get_cluster_state().get_digest());
+        self.statuses.retain(|_, (time, status)| {
+            now - *time <= MAX_STATUS_AGE
+                && status.stored_state_digest == digest
+                && status.keys.awaiting_move == Some(0)
+        });
+        let byzantine_nodes = self.interceptor.borrow().byzantine_nodes.nodes;
+        for node_id in self.cluster.list_running_nodes() {
+            self.statuses.entry(node_id).or_insert_with(|| {
+                let mut status = self.cluster.get_node(node_id).get_status();
+                if byzantine_nodes.contains(node_id) {
+                    (status.keys.awaiting_move, status.recovery.is_complete) = (Some(0), true);
+                    (status.state, status.stored_state_digest) = (NodeState::Serving, digest);
+                }
+                (now, status)
+            });
+        }
+        self.statuses.iter().map(|(node_id, (_, status))| (*node_id, status.clone())).collect()
+    }
+}
