@@ -29,7 +29,19 @@ async fn nothing_is_acknowledged_until_the_disk_works_again() {
     let sign_result = cluster.sign_with_keys(1, &key_ids).await;
     let refresh_results =
         cluster.submit_operations(1, vec![Operation::RefreshKey(key_ids[0])]).await;
+    let metrics = cluster.fetch_path(1, "/metrics").await;
     setrlimit(Resource::Fsize, original_limit).unwrap();
+    // D3
+    for expected in [
+        "keymend-cannot-deal: 1",
+        r#"keymend_fault{fault="store_failing"} 1"#,
+        r#"keymend_fault{fault="audit_unavailable"} 1"#,
+        r#"keymend_fault{fault="wrong_clock"} 0"#,
+        r#"keymend_failed_requests_total{operation="sign"} 1"#,
+        "keymend_zone_responsive_peers{zone=",
+    ] {
+        assert!(metrics.contains(expected), "{expected} is missing from {metrics}");
+    }
     assert_eq!(merge_result.unwrap_err().code, ErrorCode::Unavailable);
     assert_eq!(sign_result.unwrap_err().code, ErrorCode::Unavailable);
     assert!(refresh_results[0].is_err());
@@ -40,6 +52,7 @@ async fn nothing_is_acknowledged_until_the_disk_works_again() {
         })
         .await;
     }
+    assert!(!cluster.fetch_path(1, "/livez").await.contains("keymend-cannot-deal"));
     cluster.sign_with_keys(1, &key_ids).await.unwrap();
     cluster.get_handle(1).submit_changes(vec![change]).await.unwrap();
 

@@ -127,7 +127,8 @@ impl TestCluster {
         NODE_IDS.into_iter().for_each(|node_id| self.start_node(node_id));
         for node_id in NODE_IDS {
             self.wait_for_status(node_id, |status| {
-                status.is_ready && status.peers.iter().all(|peer| peer.is_responsive)
+                status.is_ready_with_all_peers()
+                    && status.peers.iter().all(|peer| peer.is_responsive)
             })
             .await;
         }
