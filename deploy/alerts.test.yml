@@ -37,8 +37,6 @@ tests:
         values: 0x10 5+5x10
       - series: 'keymend_audit_available{job="keymend", instance="n1"}'
         values: 1x10 0x10
-      - series: 'keymend_audit_free_bytes{job="keymend", instance="n1"}'
-        values: 9e9x10 8e9-1e8x10
       - series: 'keymend_damaged_records_total{job="keymend", instance="n1"}'
         values: 0x10 1x10
     alert_rule_test:
@@ -112,13 +110,6 @@ tests:
           - exp_labels: { job: keymend, severity: critical, instance: n1 }
             exp_annotations:
               summary: "n1 cannot write its audit log and does not sign."
-      - { alertname: KeymendAuditVolumeFilling, eval_time: 5m, exp_alerts: [] }
-      - alertname: KeymendAuditVolumeFilling
-        eval_time: 10m30s
-        exp_alerts:
-          - exp_labels: { job: keymend, severity: warning, instance: n1 }
-            exp_annotations:
-              summary: "n1 will fill its audit volume within 2 days, and then stop signing."
       - { alertname: KeymendDiskFaulty, eval_time: 5m, exp_alerts: [] }
       - alertname: KeymendDiskFaulty
         eval_time: 10m30s
@@ -241,3 +232,38 @@ tests:
           - exp_labels: { job: keymend, severity: critical, instance: n1 }
             exp_annotations:
               summary: "The recovery of n1 makes no progress."
+
+  # On n1, another program uses a shared volume, and one archive command fails. On n2, all of them fail.
+  - interval: 1m
+    input_series:
+      - series: 'keymend_audit_free_bytes{job="keymend", instance="n1"}'
+        values: 9e10-1e9x10 8e10x100
+      - series: 'keymend_audit_remaining_days{job="keymend", instance="n1"}'
+        values: 30x5 3x10 27x95
+      - series: 'keymend_audit_archive_failures_total{job="keymend", instance="n1"}'
+        values: 0x5 1x105
+      - series: 'keymend_audit_remaining_days{job="keymend", instance="n2"}'
+        values: 6x60 0x50
+      - series: 'keymend_audit_archive_failures_total{job="keymend", instance="n2"}'
+        values: 0+6x110
+    alert_rule_test:
+      - { alertname: KeymendAuditVolumeFilling, eval_time: 10m, exp_alerts: [] }
+      - alertname: KeymendAuditVolumeFilling
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: { job: keymend, severity: warning, instance: n2 }
+            exp_annotations:
+              summary: "n2 has 6 days until its audit volume is full and it stops signing."
+      - { alertname: KeymendAuditVolumeAlmostFull, eval_time: 40m, exp_alerts: [] }
+      - alertname: KeymendAuditVolumeAlmostFull
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: { job: keymend, severity: critical, instance: n2 }
+            exp_annotations:
+              summary: "n2 will fill its audit volume within a day, and then stop signing."
+      - alertname: KeymendAuditArchiveFailing
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: { job: keymend, severity: warning, instance: n2 }
+            exp_annotations:
+              summary: "n2 cannot compress or archive its audit files."

@@ -119,11 +119,25 @@ groups:
           summary: "{{ $labels.instance }} cannot write its audit log and does not sign."
 
       - alert: KeymendAuditVolumeFilling
-        expr: predict_linear(keymend_audit_free_bytes[6h], 2 * 86400) < 2 ^ 29
-        for: 2m
+        expr: keymend_audit_remaining_days < 7
+        for: 30m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} will fill its audit volume within 2 days, and then stop signing."
+          summary: "{{ $labels.instance }} has {{ $value }} days until its audit volume is full and it stops signing."
+
+      - alert: KeymendAuditVolumeAlmostFull
+        expr: keymend_audit_remaining_days < 1
+        for: 30m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} will fill its audit volume within a day, and then stop signing."
+
+      - alert: KeymendAuditArchiveFailing
+        expr: increase(keymend_audit_archive_failures_total[10m]) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot compress or archive its audit files."
 
       - alert: KeymendDiskFaulty
         expr: >-

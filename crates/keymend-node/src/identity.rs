@@ -9,6 +9,8 @@ use keymend_api::ClusterFile;
 use keymend_crypto::identity::{PublicKey, SigningKey};
 use keymend_protocol::cluster::ClusterState;
 use keymend_store::{DataDirectory, SealingKey, StoreError};
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
 use zeroize::Zeroizing;
 
 use crate::{Config, NodeError, SealingKeySource};
@@ -22,7 +24,7 @@ pub fn initialize_node(config: &Config) -> Result<PublicKey, NodeError> {
     let cluster_id = cluster.get_cluster_id().0;
     let directory = match DataDirectory::open(path, cluster_id, node_id, &sealing_key) {
         Err(StoreError::NotInitialized { .. }) => {
-            let key = SigningKey::generate(&mut rand::rng());
+            let key = SigningKey::generate(&mut UnwrapErr(SysRng));
             DataDirectory::initialize(path, cluster_id, node_id, &sealing_key, key.expose_seed())
         }
         result => result,

@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 
 /// A thread that has had no job for this long exits.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// S9: jobs leave copies of secrets on the stack, of which this much is zeroed after each batch.
+const ZEROED_STACK_BYTES: usize = 128 << 10;
 const POISONED: &str = "no thread panics while it holds the queue";
 
 /// Runs jobs of type `J` in order of submission, on as few threads as keep up with them.
@@ -135,6 +137,7 @@ impl<J: Send + 'static, R: 'static> Shared<J, R> {
             if is_batch_complete && !results.is_empty() {
                 drop(state);
                 (self.deliver_results)(std::mem::take(&mut results));
+                zeroize::zeroize_stack::<ZEROED_STACK_BYTES>();
             } else if let Some((_, job)) = state.jobs.pop_front() {
                 self.activate_thread_if_needed(state, now);
                 if results.is_empty() {

@@ -3,6 +3,8 @@
 use std::fmt;
 
 use rand::Rng;
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
 use zeroize::Zeroizing;
 
 /// A 256-bit secret, kept outside the data directory, from which all storage keys are derived.
@@ -30,7 +32,7 @@ impl SealingKey {
     /// Generates a random key.
     pub fn generate() -> Self {
         let mut key = Self::from_bytes(&[0; 32]);
-        rand::rng().fill_bytes(key.0.as_mut_slice());
+        UnwrapErr(SysRng).fill_bytes(key.0.as_mut_slice());
         key
     }
 

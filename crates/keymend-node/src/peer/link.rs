@@ -1,7 +1,7 @@
 //! Non-blocking, prioritized I/O on one established connection.
 
 use std::future::poll_fn;
-use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -81,6 +81,8 @@ impl Link {
             self.tls.read_tls(&mut ciphertext)?;
             self.tls.process_new_packets().map_err(io::Error::other)?;
         }
+        // S9: rustls decrypts in place and reuses that buffer. It lends its unused part to a reader.
+        let _ = self.tls.read_tls(&mut BufferVisitor(|unused: &mut [u8]| unused.fill(0)));
         if has_read && buffer.filled().is_empty() {
             return Err(ErrorKind::UnexpectedEof.into());
         }
@@ -151,6 +153,16 @@ impl Link {
     }
 }
 
+/// Passes the destination of a read to a function, and yields no data.
+struct BufferVisitor<F>(F);
+
+impl<F: FnMut(&mut [u8])> Read for BufferVisitor<F> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0(buffer);
+        Err(ErrorKind::WouldBlock.into())
+    }
+}
+
 /// Lets rustls write to a non-blocking socket.
 struct SocketWriter<'a>(&'a TcpStream);
 
@@ -189,6 +201,32 @@ mod tests {
         });
         assert_eq!(error.await.kind(), ErrorKind::UnexpectedEof);
         tags
+    }
+
+    /// S9
+    #[tokio::test]
+    async fn received_frame_does_not_remain_in_the_tls_buffer() {
+        const SECRET: [u8; 64] = [0xa5; 64];
+        let (dialed, accepted) = connect_pair(&create_connector(1), &create_connector(2)).await;
+        let (mut sender, mut receiver) = (Link::new(dialed.unwrap()), Link::new(accepted.unwrap()));
+        sender.get_queue(Priority::Background).push_frame(|buffer| buffer.extend(SECRET));
+        poll_fn(|context| sender.poll_send(context)).await.unwrap();
+        poll_fn(|context| {
+            let mut result = Poll::Pending;
+            let check_frame = |frame: &[u8]| {
+                assert_eq!(frame, SECRET);
+                result = Poll::Ready(());
+                Ok(())
+            };
+            receiver.receive_frames(context, &mut [0; 4096], 1 << 20, check_frame).unwrap();
+            result
+        })
+        .await;
+        let mut content = Vec::new();
+        let mut visitor = BufferVisitor(|unused: &mut [u8]| content = unused.to_vec());
+        receiver.tls.read_tls(&mut visitor).unwrap_err();
+        assert!(content.len() > SECRET.len());
+        assert!(!content.windows(SECRET.len()).any(|window| window == SECRET));
     }
 
     /// R9: a signing frame overtakes the background frames that wait for a slow peer.
