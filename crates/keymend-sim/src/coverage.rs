@@ -22,8 +22,12 @@ define_rare_states!(
     SignatureDuringRecovery,
     /// A repeated creation request returned the same key.
     CreationConfirmedAgain,
-    /// A creation ended with `creation_conflict`.
-    CreationConflict,
+    /// A retry created a key after a holder had prepared another for the same request (L2).
+    CreationDealtAgain,
+    /// The rushing adversary selected a dealing after it had read the honest ones (V6).
+    DealingRushed,
+    /// A refresh was confirmed although a higher version had been stored before it began (V7).
+    RefreshOvertookHigherVersion,
     /// A node reported a key `abandoned`.
     KeyAbandoned,
     /// A node reported a key `blocked`.

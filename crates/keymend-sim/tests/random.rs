@@ -6,8 +6,10 @@ const SEED_COUNT: u64 = 300;
 const MAX_SEED_COUNT: u64 = 4 * SEED_COUNT;
 
 /// Each of these occurs in at most about 2% of the seeds, so only `keymend-sim run` requires them.
-const RAREST_STATES: [RareState; 6] = [
-    RareState::CreationConflict,
+const RAREST_STATES: [RareState; 8] = [
+    RareState::CreationDealtAgain,
+    RareState::DealingRushed,
+    RareState::RefreshOvertookHigherVersion,
     RareState::KeyAbandoned,
     RareState::KeyChangedCell,
     RareState::RepairWriteFailed,

@@ -32,6 +32,7 @@ impl Checker {
         let is_confirmed = key.is_some_and(|key| key.confirmed.is_some())
             || self.requests.created_keys.contains_key(&request.derive_seed());
         self.requests.operations.insert(request.derive_seed(), request.item.operation.clone());
+        self.record_refresh_request(&request);
         self.requests.item_hashes.insert(request.item.compute_hash());
         // A Byzantine entry node can answer anything.
         if !self.byzantine.contains(entry_node) {
@@ -102,6 +103,9 @@ impl Checker {
                     "P8",
                     "key_id {key_id} is not the key that the client requested"
                 );
+                let is_other = |other: &KeyId| other.get_seed() == seed && other != key_id;
+                self.coverage
+                    .mark_if(RareState::CreationDealtAgain, self.keys.keys().any(is_other));
                 let earlier = self.requests.created_keys.insert(seed, *key_id);
                 require!(
                     earlier.is_none_or(|earlier| earlier == *key_id),
@@ -117,6 +121,8 @@ impl Checker {
                     "P8",
                     "a request for key_id {key_id} returned another key"
                 );
+                self.record_confirmed_refresh(seed, &key.record);
+                self.check_refreshes_last()?;
                 self.check_returned_key(
                     cluster,
                     key,
@@ -133,7 +139,15 @@ impl Checker {
                     "L2",
                     "the retry of a confirmed creation ended with a conflict: {error}"
                 );
-                self.coverage.mark(RareState::CreationConflict);
+                let is_committed = (self.keys.iter())
+                    .filter(|(key_id, _)| key_id.get_seed() == seed)
+                    .flat_map(|(_, key)| key.versions.values())
+                    .any(|history| !history.committed_by.is_empty());
+                require!(
+                    is_committed || !self.byzantine.is_empty(),
+                    "L2",
+                    "a final conflict rests on prepared shares, which expire: {error}"
+                );
             }
             // A skewed clock may refuse any request.
             (_, Err(error)) => require!(

@@ -4,6 +4,7 @@
 //! Byzantine node does.
 
 mod client;
+mod dealing;
 mod durability;
 mod liveness;
 mod secrecy;
@@ -57,6 +58,7 @@ pub(crate) struct Checker {
     pub(crate) keys: BTreeMap<KeyId, KeyHistory>,
     pub(crate) coverage: Coverage,
     requests: client::Requests,
+    dealings: dealing::DealingHistory,
     /// Whether [`Self::find_fatal_loss`] may have another answer than last time.
     is_durability_outdated: bool,
     /// The same for [`Self::check_removed_disks`].
@@ -109,14 +111,20 @@ impl Checker {
                 {
                     key.unrecovered.insert(node_id);
                 }
-                self.check_write(cluster, node_id, *key_id, old.as_deref(), new.as_deref())
+                self.check_write(cluster, node_id, *key_id, old.as_deref(), new.as_deref())?;
+                self.check_refreshes_last()
             }
             Observation::Responded(handle) => self.check_reply(cluster, *handle),
             _ if self.byzantine.contains(node_id) => Ok(()),
             Observation::FrameSent { recipient, recipient_machine, frame } => {
                 let is_zombie = cluster.get_machine_id(node_id) != machine_id;
                 self.coverage.mark_if(RareState::ZombieSentFrame, is_zombie);
+                self.check_commitment_round((node_id, machine_id), *recipient, frame)?;
                 self.check_frame(cluster, machine_id, (*recipient, *recipient_machine), frame)
+            }
+            Observation::CommitmentReceived { dealer, dealing_id } => {
+                self.record_commitment(machine_id, *dealer, *dealing_id);
+                Ok(())
             }
             Observation::Audited(event) => self.check_audit_event(node_id, event),
             Observation::InputHandled if is_current(cluster, machine_id) => {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use keymend_protocol::deal::DealMessage;
 use keymend_protocol::message::{Frame, Message, PEER_FORMATS};
 use keymend_protocol::{LinkId, LinkInfo, NodeId};
 use rand::RngExt;
@@ -286,6 +287,11 @@ impl Cluster {
         }
         let frame = Frame::decode(&bytes).expect("an encoded frame decodes");
         self.network.spare_buffers.push(bytes);
+        if let Message::Deal(DealMessage::Commitment(dealing_id, _)) = frame.message {
+            let (near, far) = self.network.get_ends(link_id);
+            let observation = Observation::CommitmentReceived { dealer: far.node_id, dealing_id };
+            self.record_observation(near.machine_id, observation);
+        }
         self.drive_process(process_id, |node| node.handle_frame(link_id, frame));
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::key::KeyEntry;
 use keymend_protocol::message::Frame;
-use keymend_protocol::{AuditEvent, KeyId, NodeId, RequestHandle};
+use keymend_protocol::{AuditEvent, DealingId, KeyId, NodeId, RequestHandle};
 
 use super::{Cluster, MachineId};
 
@@ -16,6 +16,11 @@ pub(crate) enum Observation {
         recipient: NodeId,
         recipient_machine: MachineId,
         frame: Frame,
+    },
+    /// The hash of a creation's dealing reached a node (V6).
+    CommitmentReceived {
+        dealer: NodeId,
+        dealing_id: DealingId,
     },
     /// A write became durable.
     EntryStored {

@@ -11,8 +11,8 @@ use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_protocol::settle::Step;
 
 use super::byzantine::ByzantineNodes;
-use crate::Verdict;
 use crate::node_set::NodeSet;
+use crate::{RushingDealer, Verdict};
 
 /// The classes of frames that a fault can select.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,6 +90,7 @@ pub(super) struct Interceptor {
     /// The sender of the frame that `trigger` has matched.
     pub(super) triggered_by: Option<NodeId>,
     pub(super) byzantine_nodes: ByzantineNodes,
+    pub(super) rushing_dealer: Option<RushingDealer>,
 }
 
 impl Interceptor {
@@ -100,6 +101,11 @@ impl Interceptor {
         frame: &mut Frame,
     ) -> Verdict {
         if !self.byzantine_nodes.falsify_frame(sender, recipient, frame) {
+            return Verdict::Drop;
+        }
+        if let Some(dealer) = &mut self.rushing_dealer
+            && dealer.intercept_message(sender, recipient, &frame.message) == Verdict::Drop
+        {
             return Verdict::Drop;
         }
         let kind = FrameKind::classify_message(&frame.message);

@@ -10,6 +10,7 @@ mod mistake;
 mod phase;
 mod profile;
 mod retirement;
+mod rushing;
 mod trace;
 mod workload;
 
@@ -126,6 +127,7 @@ impl Simulation {
             filters: BTreeMap::new(),
             trigger: None,
             triggered_by: None,
+            rushing_dealer: None,
             byzantine_nodes,
         }));
         let hook = interceptor.clone();
@@ -205,6 +207,7 @@ impl Simulation {
             self.checker.check_keys_survive(&self.cluster)?;
         }
         self.checker.check_removed_disks(&self.cluster)?;
+        self.advance_rushing_dealer();
         let sender = self.interceptor.borrow_mut().triggered_by.take();
         sender.into_iter().for_each(|sender| self.fire_trigger(sender));
         Ok(())

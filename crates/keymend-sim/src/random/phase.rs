@@ -53,6 +53,7 @@ impl Simulation {
             .sample(&mut self.rng, self.profile.byzantine_count);
         self.checker.byzantine = byzantine_nodes.into_iter().collect();
         self.interceptor.borrow_mut().byzantine_nodes.nodes = self.checker.byzantine;
+        self.select_rushing_dealer();
         note!(self, "Byzantine nodes: {:?}", self.checker.byzantine);
         self.cluster.set_frame_faults(self.profile.frame_faults);
         self.take_backups(NodeSet::ALL);
@@ -95,6 +96,7 @@ impl Simulation {
     fn check_healed_cluster(&mut self) -> CheckResult {
         note!(self, "every node returns");
         self.interceptor.borrow_mut().byzantine_nodes.nodes = NodeSet::default();
+        self.interceptor.borrow_mut().rushing_dealer = None;
         self.cluster.resume_all_machines();
         self.run_for(Duration::ZERO)?;
         for node_id in self.list_members().iter() {

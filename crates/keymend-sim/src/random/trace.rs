@@ -96,7 +96,9 @@ impl Trace {
                     _ => format!("answers {handle:?}: success"),
                 }
             }
-            Observation::FrameSent { .. } | Observation::InputHandled => return,
+            Observation::FrameSent { .. }
+            | Observation::CommitmentReceived { .. }
+            | Observation::InputHandled => return,
         };
         let role = if cluster.get_machine_id(node_id) == machine_id { "node" } else { "zombie" };
         self.write_line(cluster.get_time(), format_args!("  {role} {node_id} {line}"));

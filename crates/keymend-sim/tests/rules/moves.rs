@@ -155,7 +155,7 @@ fn rebuilt_holder_never_reports_that_no_key_awaits_a_move() {
     cluster.replace_node(holder);
     cluster.wait_until("the holder counts its key", |cluster| {
         let status = cluster.get_node(holder).get_status();
-        assert!(!(status.recovery.is_complete && status.keys.awaiting_move == Some(0)));
+        assert_ne!(status.keys.awaiting_move, Some(0));
         status.keys.awaiting_move == Some(1)
     });
 }
