@@ -104,6 +104,12 @@ impl Client {
         Ok(file)
     }
 
+    /// Returns the changes that a rotation omitted on `node_id` (T6). Nothing verifies them.
+    pub async fn fetch_omitted_changes(&self, node_id: NodeId) -> Result<Vec<SignedChange>> {
+        let request = HttpRequest::from_path("/v1/cluster/omitted");
+        Ok(decode_response::<ClusterFile>(&self.call_node(node_id, request).await?)?.changes)
+    }
+
     /// Merges `changes` into the client's state and sends them to every node.
     ///
     /// If one of them is invalid, no node is contacted.

@@ -31,6 +31,7 @@ pub(crate) enum Command {
         max_bytes: usize,
         reply: oneshot::Sender<ChangePage>,
     },
+    GetOmittedChanges(oneshot::Sender<Vec<SignedChange>>),
     StageChanges(
         Option<u64>,
         Vec<SignedChange>,
@@ -71,6 +72,11 @@ impl NodeHandle {
     /// Returns every change in the node's cluster state.
     pub async fn get_cluster_changes(&self) -> Result<Vec<SignedChange>, RequestError> {
         Ok(self.read_changes(ChangeCursor::FIRST, usize::MAX).await?.changes)
+    }
+
+    /// Returns the changes that a rotation omitted on this node (T6).
+    pub(crate) async fn get_omitted_changes(&self) -> Result<Vec<SignedChange>, RequestError> {
+        self.call_node(Command::GetOmittedChanges).await
     }
 
     /// Returns one page of the node's cluster state.

@@ -196,6 +196,10 @@ impl Driver {
                 let state = self.node.get_cluster_state();
                 drop(reply.send(state.read_page((start, None), max_bytes, |_| true)));
             }
+            Command::GetOmittedChanges(reply) => {
+                let omitted = self.node.get_cluster_state().list_omitted_changes();
+                drop(reply.send(omitted.map(|(_, change)| change.clone()).collect()));
+            }
             Command::StageChanges(upload_id, changes, reply) => {
                 drop(reply.send(self.node.stage_changes(upload_id, &changes)));
             }

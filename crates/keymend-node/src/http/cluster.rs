@@ -74,6 +74,17 @@ pub(super) async fn get_cluster(
     Ok(([(ETAG, tag)], Json(page)).into_response())
 }
 
+/// Returns the changes that this node applied, that a rotation omitted, and that await a decision.
+#[utoipa::path(
+    get,
+    path = "/v1/cluster/omitted",
+    responses((status = OK, body = ClusterFile), HttpError),
+)]
+pub(super) async fn get_omitted_changes(State(node): State<NodeHandle>) -> JsonResult<ClusterFile> {
+    let changes = node.get_omitted_changes().await?;
+    Ok(Json(ClusterFile { cluster_id: node.get_cluster_id(), changes }))
+}
+
 /// Merges operator-signed changes, and answers once this node has stored them.
 #[utoipa::path(
     post,

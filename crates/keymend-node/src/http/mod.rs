@@ -28,6 +28,7 @@ pub fn create_router(node: NodeHandle) -> Router {
         .route("/v1/status/keys", get(keys::inspect_keys))
         .route("/v1/status/keys/{key_id}", get(cluster::get_key_presence))
         .route("/v1/cluster", get(cluster::get_cluster).post(cluster::submit_changes))
+        .route("/v1/cluster/omitted", get(cluster::get_omitted_changes))
         .route("/v1/cluster/pages", post(cluster::upload_page))
         .route("/v1/openapi.json", get(openapi::get_document))
         .fallback(error::reject_route)

@@ -26,6 +26,7 @@ use super::{cluster, keys};
         cluster::get_status,
         cluster::get_key_presence,
         cluster::get_cluster,
+        cluster::get_omitted_changes,
         cluster::submit_changes,
         cluster::upload_page,
     ),

@@ -35,13 +35,16 @@ pub fn check_against_state(change: &Change, state: &ClusterState) -> Result<()> 
         Change::Rotation { previous, carried, .. } => {
             find_rotation_problem(previous, carried, state)
         }
-        Change::Records { records, .. } => match records.as_slice() {
-            // The records of an adopted change keep their sequence numbers.
-            [Record::Adopt(digest), adopted @ ..] => {
-                find_adoption_problem(expected, *digest, adopted)
+        Change::Records { records, .. } => {
+            let is_option = |record: &&Record| matches!(record, Record::AcceptKeyLoss(_));
+            match &records[records.iter().take_while(is_option).count()..] {
+                // The records of an adopted change keep their sequence numbers.
+                [Record::Adopt(digest), adopted @ ..] => {
+                    find_adoption_problem(expected, *digest, adopted)
+                }
+                _ => records.iter().find_map(|record| find_problem(record, records, state)),
             }
-            _ => records.iter().find_map(|record| find_problem(record, records, state)),
-        },
+        }
         Change::Genesis { .. } => None,
     };
     problem.map_or(Ok(()), |problem| Err(Failure::Refused(problem).into()))

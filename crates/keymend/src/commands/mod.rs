@@ -11,6 +11,7 @@ mod key;
 mod layout;
 mod local;
 mod node;
+mod omission;
 mod operator;
 mod payload;
 mod proposal;

@@ -9,6 +9,7 @@ use keymend_crypto::identity::{PublicKey, SigningKey};
 use keymend_protocol::cluster::OperatorSet;
 use serde_json::json;
 
+use super::omission::OmissionArguments;
 use crate::approval::ApprovalArguments;
 use crate::context::Context;
 use crate::parsers::parse_public_key;
@@ -24,12 +25,18 @@ pub enum Command {
         #[command(flatten)]
         approval: ApprovalArguments,
     },
+    /// Make a change that a rotation omitted valid again
+    Adopt(OmissionArguments),
+    /// Discard a change that a rotation omitted, and permit again what it forbids
+    Lift(OmissionArguments),
 }
 
 impl Command {
     pub async fn run(self, context: &Context) -> Result<()> {
         match self {
             Self::Keygen(arguments) => arguments.run(context),
+            Self::Adopt(arguments) => arguments.adopt_change(context).await,
+            Self::Lift(arguments) => arguments.lift_change(context).await,
             Self::Rotate { operators, approval } => {
                 let operators = operators.into_set()?;
                 let session = approval.open_session(context).await?;

@@ -1,0 +1,96 @@
+//! `keymend operator adopt` and `keymend operator lift` (T6).
+
+use std::path::PathBuf;
+
+use anyhow::{Result, bail, ensure};
+use clap::Args;
+use keymend_api::ClusterFile;
+use keymend_protocol::ChangeDigest;
+use keymend_protocol::cluster::{Change, KeyStatus, Record, SignedChange};
+
+use crate::approval::{ApprovalArguments, Session};
+use crate::context::Context;
+use crate::failure::Failure;
+
+/// Selects a change that a rotation omitted.
+#[derive(Debug, Args)]
+pub struct OmissionArguments {
+    /// The omitted change, as `cluster status` prints it
+    digest: ChangeDigest,
+    /// Read the change from this earlier cluster file instead of from the nodes
+    #[arg(long, value_name = "FILE")]
+    from_file: Option<PathBuf>,
+    /// Proceed although keys may be lost; approvers see this
+    #[arg(long)]
+    accept_key_loss: bool,
+    #[command(flatten)]
+    approval: ApprovalArguments,
+}
+
+impl OmissionArguments {
+    pub async fn adopt_change(self, context: &Context) -> Result<()> {
+        let session = self.approval.open_session(context).await?;
+        let adoption = self.find_change(&session).await?.propose_adoption()?;
+        // T8 applies to an adopted approval as to any other.
+        let accept_loss = |record: &Record| match record {
+            Record::Incarnation(approval) if self.accept_key_loss => {
+                Some(Record::AcceptKeyLoss(approval.node_id))
+            }
+            _ => None,
+        };
+        let records = adoption.iter().filter_map(accept_loss).chain(adoption.clone()).collect();
+        self.approval.apply_change(&session, session.build_change(records)).await
+    }
+
+    pub async fn lift_change(self, context: &Context) -> Result<()> {
+        let session = self.approval.open_session(context).await?;
+        let (state, omitted) = (session.get_state(), self.find_change(&session).await?);
+        let protects_keys = |record: &Record| match record {
+            Record::Layout(_) | Record::Incarnation(_) => true,
+            Record::KeyStatus(record) => {
+                state.get_key_status(&record.key_id) == KeyStatus::Destroyed
+            }
+            _ => false,
+        };
+        let Change::Records { records, .. } = omitted.parse_body()? else {
+            bail!("change {} is not a change of records", self.digest);
+        };
+        ensure!(
+            self.accept_key_loss || !records.iter().any(protects_keys),
+            Failure::Refused(format!(
+                "change {} has a layout, a node's approval or the cancellation of a destruction, so \
+                 keys may depend on it; adopt it, or pass --accept-key-loss",
+                self.digest
+            ))
+        );
+        let change = session.build_change(vec![omitted.propose_lift()]);
+        self.approval.apply_change(&session, change).await
+    }
+
+    /// The digest authenticates the body, so any source will do.
+    async fn find_change(&self, session: &Session<'_>) -> Result<SignedChange> {
+        let (state, digest) = (session.get_state(), self.digest);
+        ensure!(
+            !state.get_changes().contains_key(&digest),
+            Failure::Refused(format!("change {digest} is valid; no rotation has omitted it"))
+        );
+        let select_change = |changes: Vec<SignedChange>| {
+            changes.into_iter().find(|change| change.compute_digest() == digest)
+        };
+        if let Some(path) = &self.from_file {
+            return select_change(ClusterFile::load(path)?.changes)
+                .ok_or_else(|| anyhow::anyhow!("--from-file {path:?} lacks the change {digest}"));
+        }
+        let statuses = session.survey.iter().flat_map(|survey| &survey.statuses);
+        for (node_id, _) in statuses.filter(|(_, status)| status.omitted_changes.contains(&digest))
+        {
+            let changes = session.client.fetch_omitted_changes(*node_id).await;
+            if let Some(change) = changes.ok().and_then(select_change) {
+                return Ok(change);
+            }
+        }
+        bail!(Failure::Refused(format!(
+            "no reachable node has the omitted change {digest}; check the digest, or pass --from-file"
+        )))
+    }
+}
