@@ -307,3 +307,18 @@ fn concurrent_refreshes_of_one_key_finish_without_a_timeout() {
     }
     cluster.sign_with_key(holders[0], &key).unwrap();
 }
+
+/// L2
+#[test]
+fn retried_creation_makes_no_second_key_after_a_destruction() {
+    let mut cluster = Cluster::with_node_count(5);
+    let request = cluster.create_key_request(Scheme::Ed25519);
+    let key_id = cluster.execute_key_request(NodeId(1), request.clone()).unwrap().record.key_id;
+    cluster.schedule_destruction(key_id);
+    assert!(cluster.publish_proposal(&cluster.propose_destruction(key_id)));
+    cluster.wait_until("the shares are erased", |cluster| {
+        cluster.list_nodes().iter().all(|node| cluster.get_stored_entry(*node, key_id).is_none())
+    });
+    let result = cluster.execute_request(NodeId(1), request);
+    assert_eq!(get_error_code(result), Some(ErrorCode::KeyDisabled));
+}
