@@ -27,9 +27,6 @@ pub struct EventLog {
 #[derive(Clone, Debug)]
 pub struct LoggedAlarm {
     pub node: NodeId,
-    /// When the harness read it. It reads the log before each fault that can explain an alarm.
-    pub read_ms: f64,
-    pub kind: String,
     pub line: String,
 }
 

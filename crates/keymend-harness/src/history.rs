@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use keymend_crypto::{Commitments, PointBytes, Scheme};
 use keymend_protocol::KeyId;
 use keymend_protocol::cluster::Holders;
+use keymend_protocol::encoding::hex_array;
 use keymend_protocol::key::{KeyRecord, VersionId};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, SeedableRng};
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::scenario::Operation;
 
 /// Every confirmed key and every request of a run.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct History {
     /// The keys in order of confirmation. A [`KeyIndex`] indexes this list.
     pub keys: Vec<Key>,
@@ -38,7 +39,7 @@ pub struct Key {
 }
 
 /// One request of a stream.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
     pub operation: Operation,
     /// From the scheduled send time to the last item's result.
@@ -47,7 +48,7 @@ pub struct Request {
 }
 
 /// One item of a request.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Item {
     /// `None` only for a creation that failed.
     pub key: Option<KeyIndex>,
@@ -58,9 +59,9 @@ pub struct Item {
 }
 
 /// The result of an item.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Outcome {
-    Signature([u8; 64]),
+    Signature(#[serde(with = "hex_array")] [u8; 64]),
     Key(Box<Key>),
     Error(String),
     /// The SDK returned neither a result nor an error.
@@ -68,7 +69,7 @@ pub enum Outcome {
 }
 
 /// A pseudorandom message, stored as its seed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Message {
     pub seed: u64,
     pub length: usize,
@@ -85,6 +86,19 @@ impl History {
     /// Maps each key ID to its index.
     pub fn index_keys(&self) -> HashMap<KeyId, KeyIndex> {
         self.keys.iter().enumerate().map(|(index, key)| (key.id, index)).collect()
+    }
+
+    /// Returns the history of only `requests` and their keys.
+    pub fn select_requests(&self, mut requests: Vec<Request>) -> Self {
+        let (mut keys, mut indexes) = (Vec::new(), HashMap::new());
+        let items = requests.iter_mut().flat_map(|request| &mut request.items);
+        for index in items.filter_map(|item| item.key.as_mut()) {
+            *index = *indexes.entry(*index).or_insert_with(|| {
+                keys.push(self.keys[*index].clone());
+                keys.len() - 1
+            });
+        }
+        Self { keys, initial_key_count: 0, requests }
     }
 
     /// Returns the items of `operation`, each with its request.

@@ -3,6 +3,7 @@
 //! This program combines shares into keys, so it is for test clusters only. `docs/testing.md`
 //! describes the commands, and `docs/guarantees.md` defines identifiers such as P2.
 
+mod alarm_log;
 mod algebra;
 mod check;
 mod clock;

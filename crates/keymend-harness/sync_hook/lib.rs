@@ -33,9 +33,10 @@ unsafe extern "C" {
 /// Declares `$variable` as the C library's own function `$name`.
 macro_rules! declare_original {
     ($variable:ident, $name:literal, $type:ty) => {
-        // SAFETY: `$type` is the function's signature in the C library.
-        static $variable: LazyLock<$type> =
-            LazyLock::new(|| unsafe { mem::transmute::<*mut c_void, $type>(find_original($name)) });
+        static $variable: LazyLock<$type> = LazyLock::new(|| {
+            // SAFETY: `$type` is the function's signature in the C library.
+            unsafe { mem::transmute::<*mut c_void, $type>(find_original($name)) }
+        });
     };
 }
 

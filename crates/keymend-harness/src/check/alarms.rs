@@ -1,36 +1,23 @@
-//! Every node is honest, so only a fault of the scenario may cause an alarm.
+//! Every node is honest, and no action of a scenario is a cause for an alarm.
 
-use super::{Rule, RunRecord, Violations};
-use crate::scenario::Action;
+use keymend_protocol::NodeId;
 
-/// Each kind of alarm that a node may raise after an action on that node.
-const EXPLAINED_ALARMS: &[(&str, Action)] = &[];
+use super::{Rule, Violations};
+use crate::events::LoggedAlarm;
 
-/// Returns whether `action` on a node explains any of its later alarms.
-pub fn can_cause_alarm(action: Action) -> bool {
-    EXPLAINED_ALARMS.iter().any(|(_, cause)| *cause == action)
-}
-
-/// Checks the alarms of all processes, those that have ended included.
-pub fn check_alarms(run: &RunRecord, violations: &mut Violations) {
-    for alarm in &run.events.alarms {
-        let is_explained = run.events.faults.iter().any(|fault| {
-            (fault.node == alarm.node && fault.at_ms < alarm.read_ms)
-                && EXPLAINED_ALARMS.contains(&(&alarm.kind, fault.action))
-        });
-        if !is_explained {
-            violations.add_violation(
-                Rule::UnexpectedAlarm,
-                format_args!("node {}: {}", alarm.node, alarm.line),
-            );
-        }
+/// Reports each of `alarms`, and each node whose status counted alarms that its log lacks.
+pub fn check_alarms(
+    alarms: &[LoggedAlarm],
+    alarm_counts: impl Iterator<Item = (NodeId, u64)>,
+    violations: &mut Violations,
+) {
+    for LoggedAlarm { node, line } in alarms {
+        violations.add_violation(Rule::UnexpectedAlarm, format_args!("node {node}: {line}"));
     }
-    for (node, state) in &run.final_state.running_nodes {
-        if state.alarm_count > 0 && run.events.alarms.iter().all(|alarm| alarm.node != *node) {
-            violations.add_violation(
-                Rule::UnexpectedAlarm,
-                format_args!("node {node} has alarm_count {}, but logged none", state.alarm_count),
-            );
+    for (node, count) in alarm_counts {
+        if count > 0 && alarms.iter().all(|alarm| alarm.node != node) {
+            let message = format_args!("node {node} has alarm_count {count}, but no log shows one");
+            violations.add_violation(Rule::UnexpectedAlarm, message);
         }
     }
 }

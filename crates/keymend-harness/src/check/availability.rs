@@ -65,7 +65,7 @@ impl<'a> Availability<'a> {
 }
 
 /// Returns the intervals in which a node with `events` is not live. They can overlap.
-fn list_outages(events: &[Event]) -> Vec<Interval> {
+pub fn list_outages(events: &[Event]) -> Vec<Interval> {
     use EventKind::{Copied, Healed, Killed, Partitioned, Paused, ReportedReady, Resumed, Started};
     let find_outage = |(index, event): (usize, &Event)| {
         let find_next = |is_match: fn(&EventKind) -> bool| {

@@ -4,7 +4,7 @@ mod alarms;
 mod availability;
 mod convergence;
 #[cfg(test)]
-mod fixture;
+pub mod fixture;
 mod recovery;
 mod requests;
 mod shares;
@@ -19,10 +19,11 @@ use std::collections::{BTreeMap, HashSet};
 use keymend_protocol::cluster::Holders;
 use keymend_protocol::{KeyId, NodeId};
 
-pub use alarms::can_cause_alarm;
+pub use alarms::check_alarms;
+pub use availability::{Availability, list_outages};
 pub use convergence::{FinalState, NodeFinalState, check_convergence};
 pub use recovery::Recovery;
-pub use requests::{DEFAULT_DEADLINE_MS, ItemVerdict};
+pub use requests::{DEFAULT_DEADLINE_MS, ItemVerdict, check_requests};
 pub use signatures::check_signatures;
 pub use versions::check_versions;
 pub use violations::{Rule, Violations};
@@ -63,10 +64,12 @@ pub fn check_run(run: &RunRecord) -> Analysis {
     recovery::check_recoveries(run, &recoveries, &mut violations);
     recovery::check_lost_keys(run, &recoveries, &lost_keys, &mut violations);
     shares::check_shares(run, &mut recoveries, &mut violations);
-    alarms::check_alarms(run, &mut violations);
+    let running_nodes = run.final_state.running_nodes.iter();
+    let alarm_counts = running_nodes.map(|(node, state)| (*node, state.alarm_count));
+    check_alarms(&run.events.alarms, alarm_counts, &mut violations);
     check_versions(&run.history, &mut violations);
-    let availability = availability::Availability::new(run, &recoveries);
-    let mut verdicts = requests::check_requests(run, &availability, &mut violations);
+    let availability = Availability::new(run, &recoveries);
+    let mut verdicts = check_requests(run, &availability, &mut violations);
     check_signatures(&run.history, &mut verdicts, &mut violations);
     Analysis { violations, verdicts, recoveries, lost_keys }
 }

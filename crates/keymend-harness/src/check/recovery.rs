@@ -44,6 +44,35 @@ pub struct RemovedShare {
 }
 
 impl Recovery {
+    fn new(node: NodeId, lost_ms: f64, shares: HashMap<KeyId, RemovedShare>) -> Self {
+        Self {
+            node,
+            lost_ms,
+            follows_destroy: false,
+            started_ms: None,
+            ended_ms: None,
+            ready_ms: None,
+            superseded_ms: None,
+            is_interrupted: false,
+            shares,
+            wrong_share_count: 0,
+            peak_blocked_key_count: 0,
+        }
+    }
+
+    /// Returns a recovery whose stores are unknown, from each removed key and the time of its report.
+    pub fn from_reports<'a>(
+        node: NodeId,
+        lost_ms: f64,
+        ended_ms: Option<f64>,
+        reports: impl Iterator<Item = (&'a Key, Option<f64>)>,
+    ) -> Self {
+        let shares = reports.map(|(key, recovered_ms)| {
+            (key.id, RemovedShare { version: key.version, is_listed: true, recovered_ms })
+        });
+        Self { ended_ms, ..Self::new(node, lost_ms, shares.collect()) }
+    }
+
     /// Returns the time from the fault to the end of the recovery.
     pub fn get_interval(&self) -> Interval {
         Interval::new(self.lost_ms, self.ended_ms.or(self.superseded_ms))
@@ -180,19 +209,7 @@ fn begin_recovery(
     let shares = versions.into_iter().map(|(key_id, version)| {
         (key_id, RemovedShare { version, is_listed: false, recovered_ms: None })
     });
-    Recovery {
-        node,
-        lost_ms,
-        follows_destroy,
-        started_ms: None,
-        ended_ms: None,
-        ready_ms: None,
-        superseded_ms: None,
-        is_interrupted: false,
-        shares: shares.collect(),
-        wrong_share_count: 0,
-        peak_blocked_key_count: 0,
-    }
+    Recovery { follows_destroy, ..Recovery::new(node, lost_ms, shares.collect()) }
 }
 
 fn check_reports_survived(

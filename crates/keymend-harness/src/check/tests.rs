@@ -216,8 +216,7 @@ fn rejects_a_kill_that_loses_repairs_which_only_the_status_counted() {
 #[test]
 fn rejects_an_alarm_of_an_ended_process_and_one_that_only_the_status_shows() {
     let mut run = build_run();
-    let kind = "commitment_check_failed".into();
-    run.events.alarms.push(LoggedAlarm { node: NodeId(1), read_ms: 0.0, kind, line: "".into() });
+    run.events.alarms.push(LoggedAlarm { node: NodeId(1), line: "alarm".into() });
     assert_eq!(run.list_violated_rules(), [UnexpectedAlarm]);
 
     let mut run = build_run();

@@ -24,6 +24,7 @@ pub enum Rule {
     /// The run could not continue, or a fault could not be executed.
     RunFailed,
     NodeExited,
+    UndeclaredOutage,
     Leak,
     ScanIncomplete,
     InvalidSignature,

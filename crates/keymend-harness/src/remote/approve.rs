@@ -55,7 +55,12 @@ pub async fn approve_nodes(options: &ApproveOptions) -> Result<bool> {
     let submit_changes = async |node| Ok(client.submit_changes_to(node, changes.clone()).await?);
     let check_ready = async |node| {
         let status = client.get_node_status(node).await?;
-        anyhow::ensure!(status.is_ready, "state {:?}, {:?}", status.state, status.recovery);
+        anyhow::ensure!(
+            status.is_ready_with_all_peers(),
+            "state {:?}, {:?}",
+            status.state,
+            status.recovery
+        );
         Ok(())
     };
     let is_ready = retry_on_nodes(&nodes, started + timeout, submit_changes).await.is_some()

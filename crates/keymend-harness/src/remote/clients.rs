@@ -1,6 +1,6 @@
 //! The steps that run on the load machines, each on its own slice of the keys.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fs;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -10,14 +10,14 @@ use futures_util::{StreamExt, stream};
 use keymend_client::Client;
 
 use super::directory::TestDirectory;
-use super::part::{BIN_WIDTH_MS, Bin, Incident, KeysPart, LoadPart, Part, Slice};
+use super::part::{BIN_WIDTH_MS, Bin, KeysPart, LoadPart, Part, Slice};
 use super::read_unix_ms;
 use crate::algebra::is_valid_signature;
 use crate::check::{
     DEFAULT_DEADLINE_MS, ItemVerdict, Rule, Violations, check_signatures, check_versions,
 };
 use crate::clock::Clock;
-use crate::history::{History, Interval, Key, Outcome};
+use crate::history::{History, Interval, Key};
 use crate::load::{Load, build_sign_arguments, create_missing_keys};
 use crate::scenario::{Operation, Scenario};
 
@@ -133,18 +133,20 @@ pub async fn run_load(options: &LoadOptions) -> Result<bool> {
         (0.0..=3600.0).contains(&delay_s),
         "--start-at is {delay_s:.1} s after this machine is ready, expected 0 to 3600"
     );
+    println!("running the load from Unix time {:.3}", start_ms / 1e3);
     let history =
         load.run_streams(Clock { start: Instant::now() + Duration::from_secs_f64(delay_s) }).await;
     options.slice.write_keys(&history.keys)?;
     let part = summarize_load(&scenario, &history, slice, start_ms);
     println!(
-        "load: {} requests, {} items failed or late{}",
+        "load: {} requests, {} of them for merge to judge{}",
         history.requests.len(),
-        part.incidents.len(),
+        part.incidents.requests.len(),
         part.violations
     );
     let has_passed = part.violations.is_empty();
-    Part::Load(part).write_file(&options.slice.output_dir, &format!("load-{}", slice.index))?;
+    Part::Load(part.into())
+        .write_file(&options.slice.output_dir, &format!("load-{}", slice.index))?;
     Ok(has_passed)
 }
 
@@ -158,6 +160,11 @@ fn summarize_load(scenario: &Scenario, history: &History, slice: Slice, start_ms
     check_signatures(history, &mut verdicts, &mut violations);
     check_versions(history, &mut violations);
     let (mut bins, mut incidents) = (BTreeMap::<_, BTreeMap<u64, Bin>>::new(), Vec::new());
+    let mut incident_item_count = 0;
+    // Another refresh in flight excuses a failed one.
+    let failed_refresh_keys: HashSet<_> = (history.list_items(Operation::RefreshKey))
+        .filter_map(|(_, item)| item.outcome.get_error().and(item.key))
+        .collect();
     for (request, verdicts) in history.requests.iter().zip(verdicts) {
         let operation = request.operation;
         let interval =
@@ -171,39 +178,38 @@ fn summarize_load(scenario: &Scenario, history: &History, slice: Slice, start_ms
             && interval.get_length_ms()
                 > scenario.expect.max_latency_ms.unwrap_or(DEFAULT_DEADLINE_MS);
         for (item, verdict) in request.items.iter().zip(verdicts) {
-            let error = item.outcome.get_error();
             bin.latencies.add_sample(interval.get_length_ms());
-            bin.failed_count += usize::from(error.is_some());
+            bin.failed_count += usize::from(item.outcome.get_error().is_some());
             bin.invalid_count += usize::from(verdict.is_invalid);
             bin.late_count += usize::from(is_late);
-            let message = format_args!(
-                "{operation} scheduled at {:.0} ms: {}",
-                request.interval.start_ms,
-                error.unwrap_or("late")
+        }
+        let error = request.items.iter().find_map(|item| item.outcome.get_error());
+        let is_incident = error.is_some() || is_late && scenario.expect.max_latency_ms.is_some();
+        if is_incident && incident_item_count >= MAX_INCIDENT_COUNT {
+            violations.add_violation(
+                if error.is_some() { Rule::RequestFailed } else { Rule::LatencyExceeded },
+                format_args!(
+                    "{operation} scheduled at {:.0} ms: {}",
+                    request.interval.start_ms,
+                    error.unwrap_or("late")
+                ),
             );
-            match (&item.outcome, error) {
-                (Outcome::Hung, _) => violations.add_violation(Rule::RequestHung, message),
-                (_, None) if !is_late || scenario.expect.max_latency_ms.is_none() => {}
-                _ if incidents.len() < MAX_INCIDENT_COUNT => {
-                    let holders = item.key.map(|index| history.keys[index].holders);
-                    incidents.push(Incident {
-                        operation,
-                        interval,
-                        holders,
-                        error: error.map(str::to_owned),
-                    });
-                }
-                (_, None) => violations.add_violation(Rule::LatencyExceeded, message),
-                (_, Some(_)) => violations.add_violation(Rule::RequestFailed, message),
-            }
+        } else if is_incident {
+            incident_item_count += request.items.len();
+            incidents.push(request.clone());
+        } else if operation == Operation::RefreshKey {
+            let mut keys = request.items.iter().filter_map(|item| item.key);
+            incidents.extend(
+                keys.any(|key| failed_refresh_keys.contains(&key)).then(|| request.clone()),
+            );
         }
     }
     LoadPart {
         slice,
         interval: Interval::new(start_ms, start_ms + scenario.duration_s * 1e3),
-        max_recovery_s: scenario.expect.max_recovery_s,
+        scenario: scenario.clone(),
         bins,
-        incidents,
+        incidents: history.select_requests(incidents),
         violations,
     }
 }

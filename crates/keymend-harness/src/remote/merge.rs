@@ -1,6 +1,6 @@
 //! Combines partial reports into one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::path::PathBuf;
 
@@ -9,17 +9,17 @@ use keymend_protocol::NodeId;
 use serde::Serialize;
 use walkdir::WalkDir;
 
+use super::faults::DeclaredFaults;
 use super::part::{
-    BIN_WIDTH_MS, Bin, Incident, KeysPart, LoadPart, MonitorPart, PART_SUFFIX, Part,
-    RemoteRecovery, Slice,
+    BIN_WIDTH_MS, Bin, KeysPart, LoadPart, MonitorPart, PART_SUFFIX, Part, RemoteRecovery, Slice,
 };
-use crate::check::{Rule, Violations};
+use super::verdict::{check_incidents, check_monitor};
+use crate::alarm_log::read_alarms;
+use crate::check::{Rule, Violations, check_alarms};
+use crate::events::LoggedAlarm;
 use crate::history::Interval;
 use crate::output::{ItemSummary, RecoverySummary, Report, Timeline, TimelineBin, write_json};
 use crate::scenario::Operation;
-
-/// Extends each outage, as after `resume` and `heal` in a local run.
-const OUTAGE_GRACE_MS: f64 = 1000.0;
 
 /// The options of `remote merge`.
 #[derive(clap::Args)]
@@ -27,6 +27,9 @@ pub struct MergeOptions {
     /// The copies of the machines' output directories, or directories that contain them.
     #[arg(required = true)]
     inputs: Vec<PathBuf>,
+    /// The TOML file of the injected faults, which alone excuse a request [default: no faults]
+    #[arg(long)]
+    faults: Option<PathBuf>,
     /// Receives report.json and timeline.svg.
     #[arg(long)]
     output_dir: PathBuf,
@@ -56,11 +59,17 @@ struct Parts {
     loads: Vec<LoadPart>,
     monitor: MonitorPart,
     usages: Vec<super::part::UsagePart>,
+    alarms: Vec<LoggedAlarm>,
+    faults: DeclaredFaults,
 }
+
+/// The operation and the scheduled time of a failed item that was allowed to fail.
+type ExcusedFailure = (Operation, f64);
 
 /// Reads the partial reports, judges the failed and late items, and prints the summary.
 pub fn merge_parts(options: &MergeOptions) -> Result<bool> {
-    let parts = read_parts(&options.inputs)?;
+    let faults = options.faults.as_deref().map(DeclaredFaults::read_file).transpose()?;
+    let parts = Parts { faults: faults.unwrap_or_default(), ..read_parts(&options.inputs)? };
     let (merged, timeline) = parts.build_report();
     std::fs::create_dir_all(&options.output_dir)?;
     write_json(&options.output_dir.join("report.json"), &merged)?;
@@ -73,13 +82,17 @@ fn read_parts(inputs: &[PathBuf]) -> Result<Parts> {
     let mut parts = Parts::default();
     for entry in inputs.iter().flat_map(WalkDir::new) {
         let path = entry?.into_path();
-        if path.to_string_lossy().ends_with(PART_SUFFIX) {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        let log_node = name.strip_prefix("node-").and_then(|rest| rest.strip_suffix(".log"));
+        if let Some(node) = log_node.and_then(|number| number.parse().ok()) {
+            parts.alarms.extend(read_alarms(&path, NodeId(node))?);
+        } else if name.ends_with(PART_SUFFIX) {
             match serde_json::from_slice(&std::fs::read(&path)?)
                 .with_context(|| path.display().to_string())?
             {
                 Part::Creation(part) => parts.creations.push(part),
                 Part::KeyCheck(part) => parts.key_checks.push(part),
-                Part::Load(part) => parts.loads.push(part),
+                Part::Load(part) => parts.loads.push(*part),
                 Part::Monitor(part) => parts.monitor = part,
                 Part::Usage(part) => parts.usages.push(part),
             }
@@ -108,20 +121,24 @@ impl Parts {
         );
         let is_inside =
             |bin: Interval, windows: &[Interval]| windows.iter().any(|window| window.overlaps(bin));
-        let mut report = Report {
-            sign: self.summarize_items(Operation::Sign, |_| true),
-            sign_during_recovery: self
-                .summarize_items(Operation::Sign, |bin| is_inside(bin, &losses)),
-            sign_during_rebuild: self
-                .summarize_items(Operation::Sign, |bin| is_inside(bin, &rebuilds)),
-            sign_outside_recovery: self
-                .summarize_items(Operation::Sign, |bin| !is_inside(bin, &losses)),
-            create_key: self.summarize_items(Operation::CreateKey, |_| true),
-            refresh_key: self.summarize_items(Operation::RefreshKey, |_| true),
-            get_key: self.summarize_items(Operation::GetKey, |_| true),
-            recoveries: recoveries.iter().map(summarize_recovery).collect(),
-            ..Report::from_violations(&self.collect_violations())
+        let (violations, excused) = self.collect_violations();
+        let summarize_items = |operation, is_selected: &dyn Fn(Interval) -> bool| {
+            self.summarize_items(operation, &excused, is_selected)
         };
+        let mut report = Report {
+            sign: summarize_items(Operation::Sign, &|_| true),
+            sign_during_recovery: summarize_items(Operation::Sign, &|bin| is_inside(bin, &losses)),
+            sign_during_rebuild: summarize_items(Operation::Sign, &|bin| is_inside(bin, &rebuilds)),
+            sign_outside_recovery: summarize_items(Operation::Sign, &|bin| {
+                !is_inside(bin, &losses)
+            }),
+            create_key: summarize_items(Operation::CreateKey, &|_| true),
+            refresh_key: summarize_items(Operation::RefreshKey, &|_| true),
+            get_key: summarize_items(Operation::GetKey, &|_| true),
+            recoveries: recoveries.iter().map(summarize_recovery).collect(),
+            ..Report::from_violations(&violations)
+        };
+        report.measurements.alarm_count = self.alarms.len();
         report.measurements.key_creation_s =
             span_intervals(self.creations.iter().map(|part| part.interval)).get_length_ms() / 1e3;
         report.measurements.node_cpu_s =
@@ -150,7 +167,7 @@ impl Parts {
         (merged, timeline)
     }
 
-    fn collect_violations(&self) -> Violations {
+    fn collect_violations(&self) -> (Violations, Vec<ExcusedFailure>) {
         let mut violations = self.monitor.violations.clone();
         let keys_parts = self.creations.iter().chain(&self.key_checks).map(|part| &part.violations);
         keys_parts
@@ -167,28 +184,23 @@ impl Parts {
             &mut violations,
         );
         check_slices("load", self.loads.iter().map(|part| part.slice).collect(), &mut violations);
+        check_monitor(&self.monitor, &self.loads, &self.faults, &mut violations);
+        let alarm_counts = self.monitor.alarm_counts.clone().into_iter();
+        check_alarms(&self.alarms, alarm_counts, &mut violations);
+        let mut excused = Vec::new();
         for load in &self.loads {
-            for incident in load.incidents.iter().filter(|incident| !self.is_excused(incident)) {
-                violations.add_violation(
-                    if incident.error.is_some() {
-                        Rule::RequestFailed
-                    } else {
-                        Rule::LatencyExceeded
-                    },
-                    format_args!(
-                        "{} of slice {} scheduled at {:.0} ms took {:.0} ms on {:?}: {}",
-                        incident.operation,
-                        load.slice.index,
-                        incident.interval.start_ms - load.interval.start_ms,
-                        incident.interval.get_length_ms(),
-                        incident.holders.iter().flatten().map(|node| node.0).collect::<Vec<_>>(),
-                        incident.error.as_deref().unwrap_or("succeeded")
-                    ),
-                );
+            let verdicts = check_incidents(load, &self.monitor, &self.faults, &mut violations);
+            for (request, verdicts) in load.incidents.requests.iter().zip(verdicts) {
+                let failure =
+                    (request.operation, load.interval.start_ms + request.interval.start_ms);
+                let items = request.items.iter().zip(verdicts).filter(|(item, verdict)| {
+                    item.outcome.get_error().is_some() && !verdict.must_succeed
+                });
+                excused.extend(items.map(|_| failure));
             }
         }
-        let limit_s =
-            self.loads.first().and_then(|load| load.max_recovery_s).unwrap_or(f64::INFINITY);
+        let limit_s = self.loads.first().and_then(|load| load.scenario.expect.max_recovery_s);
+        let limit_s = limit_s.unwrap_or(f64::INFINITY);
         for summary in self
             .monitor
             .recoveries
@@ -202,19 +214,7 @@ impl Parts {
             );
             violations.add_violation(Rule::RecoveryTooSlow, message);
         }
-        violations
-    }
-
-    /// Returns whether the outages that the monitor saw allow `incident`.
-    fn is_excused(&self, incident: &Incident) -> bool {
-        let outages = self.monitor.outages.iter().filter(|(node, outage)| {
-            incident.holders.is_none_or(|holders| holders.contains(node))
-                && Interval::new(outage.start_ms, outage.end_ms + OUTAGE_GRACE_MS)
-                    .overlaps(incident.interval)
-        });
-        let down_count = outages.map(|(node, _)| node).collect::<BTreeSet<_>>().len();
-        down_count
-            >= if matches!(incident.operation, Operation::Sign | Operation::GetKey) { 3 } else { 1 }
+        (violations, excused)
     }
 
     fn merge_bins(&self, operation: Operation) -> BTreeMap<u64, Bin> {
@@ -229,6 +229,7 @@ impl Parts {
     fn summarize_items(
         &self,
         operation: Operation,
+        excused: &[ExcusedFailure],
         is_selected: impl Fn(Interval) -> bool,
     ) -> ItemSummary {
         let is_bin_selected = |index: u64| {
@@ -242,13 +243,10 @@ impl Parts {
             .iter()
             .filter(|(index, _)| is_bin_selected(**index))
             .for_each(|(_, bin)| total.add_bin(bin));
-        let incidents = self.loads.iter().flat_map(|load| &load.incidents).filter(|incident| {
-            incident.operation == operation
-                && is_bin_selected((incident.interval.start_ms / BIN_WIDTH_MS) as u64)
-        });
-        let excused_count = incidents
-            .filter(|incident| incident.error.is_some() && self.is_excused(incident))
-            .count();
+        let is_counted = |(other, start_ms): &&ExcusedFailure| {
+            *other == operation && is_bin_selected((start_ms / BIN_WIDTH_MS) as u64)
+        };
+        let excused_count = excused.iter().filter(is_counted).count();
         ItemSummary {
             requested: total.latencies.count_samples(),
             succeeded: total.latencies.count_samples() - total.failed_count,
@@ -368,37 +366,13 @@ impl fmt::Display for MergedReport {
 mod tests {
     use super::*;
 
-    fn build_parts(slice_count: usize, down_nodes: &[u32]) -> Parts {
-        let incident = Incident {
-            operation: Operation::Sign,
-            interval: Interval::new(5000.0, 5400.0),
-            holders: Some([1, 2, 3, 4, 5].map(NodeId)),
-            error: None,
-        };
-        let load = LoadPart {
-            slice: Slice { index: 0, count: slice_count },
-            interval: Interval::new(0.0, 10_000.0),
-            max_recovery_s: None,
-            bins: BTreeMap::new(),
-            incidents: vec![incident],
-            violations: Violations::default(),
-        };
-        let outages =
-            down_nodes.iter().map(|node| (NodeId(*node), Interval::new(3000.0, 4500.0))).collect();
-        Parts {
-            loads: vec![load],
-            monitor: MonitorPart { outages, ..MonitorPart::default() },
-            ..Parts::default()
-        }
-    }
-
     #[test]
-    fn excuses_a_late_signature_only_with_three_holders_down_and_requires_every_slice() {
-        let list_rules = |parts: Parts| {
-            parts.collect_violations().count_by_rule().into_keys().collect::<Vec<_>>()
-        };
-        assert_eq!(list_rules(build_parts(1, &[1, 2, 3])), []);
-        assert_eq!(list_rules(build_parts(1, &[1, 2, 2, 6])), [Rule::LatencyExceeded]);
-        assert_eq!(list_rules(build_parts(2, &[1, 2, 3])), [Rule::RunFailed]);
+    fn requires_every_slice_once() {
+        for (indexes, is_complete) in [(&[1, 0][..], true), (&[0], false), (&[0, 1, 1], false)] {
+            let slices = indexes.iter().map(|index| Slice { index: *index, count: 2 }).collect();
+            let mut violations = Violations::default();
+            check_slices("load", slices, &mut violations);
+            assert_eq!(violations.is_empty(), is_complete, "{indexes:?}");
+        }
     }
 }

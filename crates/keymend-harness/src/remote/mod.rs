@@ -6,12 +6,14 @@
 mod approve;
 mod clients;
 mod directory;
+mod faults;
 mod histogram;
 mod machine;
 mod merge;
 mod monitor;
 mod part;
 mod share_ledger;
+mod verdict;
 
 use anyhow::Result;
 

@@ -102,17 +102,16 @@ pub async fn monitor_nodes(options: &MonitorOptions) -> Result<bool> {
         .buffer_unordered(16)
         .try_collect()
         .await?;
+    let interval = Some(Interval::new(read_unix_ms(), shared.until_ms));
     println!(
         "hashed the shares of {} nodes; watching",
         watchers.iter().filter(|watcher| watcher.ledger.has_shares()).count()
     );
-    let mut part = MonitorPart::default();
+    let mut part = MonitorPart { interval, ..MonitorPart::default() };
     for node_part in
         watchers.into_iter().map(Watcher::watch_node).collect::<JoinSet<_>>().join_all().await
     {
-        part.outages.extend(node_part.outages);
-        part.recoveries.extend(node_part.recoveries);
-        part.violations.merge_violations(node_part.violations);
+        part.merge_part(node_part);
     }
     println!(
         "monitor: {} outages, {} recoveries{}",
@@ -161,7 +160,9 @@ impl Watcher {
             if now_ms > until_ms + if result.is_ok() { 0.0 } else { READY_TIMEOUT_MS } {
                 break result;
             }
-            tokio::time::sleep(if self.outage_start_ms.is_some() {
+            let last_recovery = self.part.recoveries.last();
+            let is_recovering = last_recovery.is_some_and(|recovery| recovery.ready_ms.is_none());
+            tokio::time::sleep(if self.outage_start_ms.is_some() || is_recovering {
                 ACTIVE_INTERVAL
             } else {
                 self.shared.idle_interval
@@ -171,7 +172,8 @@ impl Watcher {
         let check_shares = async {
             result?;
             if self.ledger.has_shares() {
-                self.ledger.check_final_shares(&self.read_all_shares().await?);
+                let reports = self.read_all_shares().await?;
+                self.part.final_compared_count = self.ledger.check_final_shares(&reports);
             }
             anyhow::Ok(())
         };
@@ -206,6 +208,8 @@ impl Watcher {
             self.begin_boot(false);
         }
         self.last_answer = (now_ms, uptime_ms);
+        let alarm_count = self.part.alarm_counts.entry(self.node).or_default();
+        *alarm_count = status.alarm_count.max(*alarm_count);
         ensure!(status.state == NodeState::Serving, "the state is {:?}", status.state);
         self.follow_recovery(&status).await?;
         ensure!(
@@ -213,11 +217,10 @@ impl Watcher {
             "not ready: {:?}",
             status.recovery
         );
-        self.part.outages.extend(
-            self.outage_start_ms
-                .take()
-                .map(|start_ms| (self.node, Interval::new(start_ms, now_ms))),
-        );
+        if let Some(start_ms) = self.outage_start_ms.take() {
+            self.part.outages.push((self.node, Interval::new(start_ms, now_ms)));
+            self.part.ready_times.push((self.node, now_ms));
+        }
         ensure!(
             status.recovery.unrecoverable == 0,
             "{} keys are unrecoverable",
@@ -262,20 +265,8 @@ impl Watcher {
             }
             self.begin_boot(true);
             let now_ms = read_unix_ms();
-            self.part.recoveries.push(RemoteRecovery {
-                node,
-                lost_ms: self.outage_start_ms.unwrap_or(now_ms),
-                started_ms: now_ms,
-                approved_ms: now_ms,
-                ended_ms: None,
-                ready_ms: None,
-                share_count: 0,
-                compared_share_count: 0,
-                wrong_share_count: 0,
-                blocked_key_count: 0,
-                peak_blocked_key_count: 0,
-                progress: vec![(now_ms, 0)],
-            });
+            let lost_ms = self.outage_start_ms.unwrap_or(now_ms);
+            self.part.recoveries.push(RemoteRecovery::new(node, lost_ms, now_ms));
         }
         Ok(self.shared.client.submit_changes_to(node, list_changes(client)).await?)
     }
@@ -300,6 +291,9 @@ impl Watcher {
         while self.listed_count < status.recovery.repaired {
             let (reports, is_last) = self.repairs.read_page(&self.shared.client).await?;
             self.listed_count += reports.len();
+            let repairs = self.part.repairs.entry(self.node).or_default();
+            let read_ms = read_unix_ms();
+            repairs.extend(reports.iter().map(|report| (report.key_id, read_ms)));
             let comparison = self.ledger.record_repairs(&reports);
             if let Some(recovery) = &mut recovery {
                 recovery.share_count = self.ledger.count_recovered();
@@ -311,7 +305,7 @@ impl Watcher {
             }
         }
         if let Some(recovery) = recovery {
-            recovery.ready_ms = status.is_ready.then_some(now_ms);
+            recovery.ready_ms = status.is_ready_with_all_peers().then_some(now_ms);
         }
         Ok(())
     }

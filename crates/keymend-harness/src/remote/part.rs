@@ -6,14 +6,13 @@ use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Context, Result};
-use keymend_protocol::NodeId;
-use keymend_protocol::cluster::Holders;
+use keymend_protocol::{KeyId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::histogram::Histogram;
 use crate::check::Violations;
-use crate::history::Interval;
-use crate::scenario::Operation;
+use crate::history::{History, Interval};
+use crate::scenario::{Operation, Scenario};
 
 /// Ends the name of every partial report.
 pub const PART_SUFFIX: &str = ".part.json";
@@ -26,7 +25,7 @@ pub const BIN_WIDTH_MS: f64 = 250.0;
 pub enum Part {
     Creation(KeysPart),
     KeyCheck(KeysPart),
-    Load(LoadPart),
+    Load(Box<LoadPart>),
     Monitor(MonitorPart),
     Usage(UsagePart),
 }
@@ -52,11 +51,12 @@ pub struct KeysPart {
 pub struct LoadPart {
     pub slice: Slice,
     pub interval: Interval,
-    pub max_recovery_s: Option<f64>,
+    pub scenario: Scenario,
     /// For each operation, the items by the bin of their scheduled time.
     pub bins: BTreeMap<Operation, BTreeMap<u64, Bin>>,
-    /// The items that failed or were late. Any beyond the limit of this list are violations.
-    pub incidents: Vec<Incident>,
+    /// The requests that failed or were late, and the other refreshes of their keys, with times since
+    /// the start of the load. Any beyond the limit of this list are violations.
+    pub incidents: History,
     pub violations: Violations,
 }
 
@@ -69,21 +69,22 @@ pub struct Bin {
     pub late_count: usize,
 }
 
-/// An item that failed or was late.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Incident {
-    pub operation: Operation,
-    pub interval: Interval,
-    pub holders: Option<Holders>,
-    pub error: Option<String>,
-}
-
 /// The result of `monitor`.
 #[derive(Default, Serialize, Deserialize)]
 pub struct MonitorPart {
+    /// When the monitor watched. `None` stands for a missing report.
+    pub interval: Option<Interval>,
     /// From a node's last answer before a failed poll or a restart until it is ready again.
     pub outages: Vec<(NodeId, Interval)>,
+    /// When a node reported ready after an outage.
+    pub ready_times: Vec<(NodeId, f64)>,
     pub recoveries: Vec<RemoteRecovery>,
+    /// When each node reported each repair, in order of time.
+    pub repairs: BTreeMap<NodeId, Vec<(KeyId, f64)>>,
+    /// The highest `alarm_count` in any status of each node.
+    pub alarm_counts: BTreeMap<NodeId, u64>,
+    /// The final shares whose hash was known earlier.
+    pub final_compared_count: usize,
     pub violations: Violations,
 }
 
@@ -123,6 +124,39 @@ impl Part {
         fs::write(&temporary_path, serde_json::to_vec(self)?)
             .with_context(|| format!("write {}", temporary_path.display()))?;
         Ok(fs::rename(temporary_path, directory.join(format!("{name}{PART_SUFFIX}")))?)
+    }
+}
+
+impl MonitorPart {
+    /// Adds the observations of other nodes.
+    pub fn merge_part(&mut self, other: Self) {
+        self.outages.extend(other.outages);
+        self.ready_times.extend(other.ready_times);
+        self.recoveries.extend(other.recoveries);
+        self.repairs.extend(other.repairs);
+        self.alarm_counts.extend(other.alarm_counts);
+        self.final_compared_count += other.final_compared_count;
+        self.violations.merge_violations(other.violations);
+    }
+}
+
+impl RemoteRecovery {
+    /// Returns a recovery that has just been approved.
+    pub fn new(node: NodeId, lost_ms: f64, approved_ms: f64) -> Self {
+        Self {
+            node,
+            lost_ms,
+            started_ms: approved_ms,
+            approved_ms,
+            ended_ms: None,
+            ready_ms: None,
+            share_count: 0,
+            compared_share_count: 0,
+            wrong_share_count: 0,
+            blocked_key_count: 0,
+            peak_blocked_key_count: 0,
+            progress: vec![(approved_ms, 0)],
+        }
     }
 }
 

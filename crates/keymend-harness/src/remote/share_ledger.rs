@@ -96,8 +96,9 @@ impl ShareLedger {
     }
 
     /// Checks the final list of all keys: it has every known key, at the same or a higher version.
-    pub fn check_final_shares(&mut self, reports: &[KeyReport]) {
-        self.compare_shares(reports);
+    /// Returns the number of compared shares.
+    pub fn check_final_shares(&mut self, reports: &[KeyReport]) -> usize {
+        let comparison = self.compare_shares(reports);
         let held: HashMap<_, _> =
             reports.iter().map(|report| (report.key_id, find_highest_committed(report))).collect();
         for (key_id, (version, _)) in self
@@ -109,6 +110,7 @@ impl ShareLedger {
                 format_args!("node {} lacks version {} of key {key_id}", self.node, version.number);
             self.violations.add_violation(Rule::ReportedShareMissing, message);
         }
+        comparison.compared_count
     }
 
     /// Returns whether the node has shown any share.
@@ -167,13 +169,13 @@ mod tests {
 
     #[test]
     fn rejects_changed_missing_and_twice_repaired_shares() {
-        assert_eq!(list_rules(|ledger| ledger.check_final_shares(&build_report(2, 9))), []);
+        assert_eq!(list_rules(|ledger| _ = ledger.check_final_shares(&build_report(2, 9))), []);
         assert_eq!(
-            list_rules(|ledger| ledger.check_final_shares(&build_report(1, 9))),
+            list_rules(|ledger| _ = ledger.check_final_shares(&build_report(1, 9))),
             [Rule::WrongShare]
         );
         assert_eq!(
-            list_rules(|ledger| ledger.check_final_shares(&[])),
+            list_rules(|ledger| _ = ledger.check_final_shares(&[])),
             [Rule::ReportedShareMissing]
         );
         for (is_replaced, expected) in [(true, &[][..]), (false, &[Rule::ReportedShareMissing])] {

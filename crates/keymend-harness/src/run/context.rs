@@ -14,11 +14,10 @@ use keymend_testbed::LocalCluster;
 use rayon::prelude::*;
 use tokio::sync::watch;
 
-use super::alarm_log::read_alarms;
 use super::power_loss::DurableStates;
 use crate::check::{Rule, Violations};
 use crate::clock::Clock;
-use crate::events::{EventKind, EventLog, ExecutedFault, ImageIndex, LoggedAlarm};
+use crate::events::{EventKind, EventLog, ExecutedFault, ImageIndex};
 use crate::history::Key;
 use crate::image::StoreImage;
 use crate::load::get_client_options;
@@ -43,7 +42,6 @@ pub struct RunContext {
     /// Receives the copies of data directories.
     pub(super) image_directory: PathBuf,
     pub(super) durable_states: DurableStates,
-    log_directory: PathBuf,
     conditions: Mutex<BTreeMap<NodeId, Condition>>,
     events: Mutex<EventLog>,
     copies: Mutex<Vec<DirectoryCopy>>,
@@ -73,7 +71,6 @@ impl RunContext {
         proxy: Proxy,
         keys: &[Key],
         image_directory: PathBuf,
-        log_directory: PathBuf,
         durable_states: DurableStates,
     ) -> Result<Self> {
         let mut initial_share_counts = HashMap::new();
@@ -91,7 +88,6 @@ impl RunContext {
             progress: watch::Sender::default(),
             image_directory,
             durable_states,
-            log_directory,
             conditions: Mutex::default(),
             events: Mutex::default(),
             copies: Mutex::default(),
@@ -149,17 +145,6 @@ impl RunContext {
             when_recovered: fault.when_recovered,
         };
         lock_mutex(&self.events).faults.push(executed);
-    }
-
-    /// Records the alarms that `node` has logged since the last call.
-    pub(super) fn record_alarms(&self, node: NodeId) -> Result<()> {
-        let logged = read_alarms(&self.log_directory.join(format!("node-{node}.log")))?;
-        let read_ms = self.clock.read_ms();
-        let alarms = &mut lock_mutex(&self.events).alarms;
-        let known_count = alarms.iter().filter(|alarm| alarm.node == node).count();
-        let added = logged.into_iter().skip(known_count);
-        alarms.extend(added.map(|(kind, line)| LoggedAlarm { node, read_ms, kind, line }));
-        Ok(())
     }
 
     /// Records the layouts that have been signed since the last call.

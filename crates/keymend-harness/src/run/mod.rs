@@ -1,6 +1,5 @@
 //! Runs a scenario on a local cluster.
 
-mod alarm_log;
 mod context;
 mod disk;
 mod faults;
@@ -29,6 +28,7 @@ pub use context::RunContext;
 use self::power_loss::DurableStates;
 use self::stores::{copy_stores, read_images};
 use self::usage::{read_cpu_times, read_node_usage, sample_cpu_during};
+use crate::alarm_log::read_alarms;
 use crate::check::{FinalState, RunRecord, check_run};
 use crate::clock::Clock;
 use crate::load::{Load, create_missing_keys, get_client_options};
@@ -126,15 +126,8 @@ pub async fn run_scenario(
     let unreachable = client.connect_all().await;
     ensure!(unreachable.is_empty(), "the client cannot reach the ready nodes {unreachable:?}");
 
-    let context = RunContext::new(
-        &scenario,
-        cluster,
-        proxy,
-        &keys,
-        image_directory,
-        log_directory,
-        durable_states,
-    )?;
+    let context =
+        RunContext::new(&scenario, cluster, proxy, &keys, image_directory, durable_states)?;
     let load = Load::new(&scenario, client.clone(), keys)?;
     let cpu_before = read_cpu_times(&context.cluster)?;
     let context =
@@ -185,9 +178,11 @@ pub async fn run_scenario(
     }
     context.cluster.kill_all_nodes();
     block_in_place(|| {
-        let nodes = context.cluster.get_node_ids();
-        nodes.into_iter().try_for_each(|node| context.record_alarms(node))?;
         run.events = context.copy_events();
+        for node in context.cluster.get_node_ids() {
+            let log_path = log_directory.join(format!("node-{node}.log"));
+            run.events.alarms.extend(read_alarms(&log_path, node)?);
+        }
         measurements.alarm_count = run.events.alarms.len();
         run.fault_images = context.read_fault_images()?;
         let mut analysis = check_run(&run);

@@ -130,11 +130,12 @@ impl Monitor {
         }
         self.repaired_count = status.recovery.repaired;
         // `can_sign` covers only the schemes that the node holds, so a repair can revoke it.
-        let can_sign = (status.is_ready || status.keys.held > 0)
+        let is_recovered = status.is_ready_with_all_peers();
+        let can_sign = (is_recovered || status.keys.held > 0)
             && status.peers.iter().all(|peer| peer.can_sign || !context.is_running(peer.node_id));
         self.has_reached_peers &= can_sign || self.has_reached_peers_in_every_scheme;
         self.has_reached_peers_in_every_scheme |=
-            can_sign && (status.is_ready || status.keys.held >= REPRESENTATIVE_KEY_COUNT);
+            can_sign && (is_recovered || status.keys.held >= REPRESENTATIVE_KEY_COUNT);
         if status.is_ready && !std::mem::replace(&mut self.is_ready, true) {
             self.record_event(EventKind::ReportedReady);
         }

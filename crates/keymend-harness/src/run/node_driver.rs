@@ -13,7 +13,6 @@ use super::context::DirectoryCopy;
 use super::monitor::{Monitor, RecoveryProgress};
 use super::power_loss::DurableStates;
 use super::{RunContext, disk};
-use crate::check::can_cause_alarm;
 use crate::events::{EventKind, ImageIndex};
 use crate::scenario::{Action, Fault};
 
@@ -53,9 +52,6 @@ impl NodeDriver {
     /// Applies `fault` to this node.
     pub async fn execute_fault(&mut self, fault: &Fault) -> Result<()> {
         let (context, node) = (self.context.clone(), self.node);
-        if can_cause_alarm(fault.action) {
-            context.record_alarms(node)?;
-        }
         context.record_fault(node, fault);
         match fault.action {
             Action::Kill => self.kill_process().await,
