@@ -75,7 +75,7 @@ fn fails_a_stall_of_the_whole_cluster_unless_it_is_declared() {
     let options = "--data-dir state --output-dir results";
     let nodes = [0, 1, 2, 3, 4]
         .map(|index| Step::spawn(directory, &format!("start test --machine {index} {options}")));
-    assert_eq!(run_step("approve test"), Some(0));
+    assert_eq!(run_step("approve test --timeout-s 60"), Some(0));
     assert_eq!(run_step(&format!("create-keys test {options}")), Some(0));
 
     let started_s = read_unix_s();

@@ -26,8 +26,8 @@ const DECOY_LINK: Link = [NodeId(0); 2];
 pub struct LinkSecrets {
     /// Each value with the first link that carried it.
     values: BTreeMap<ScalarBytes, (LinkSecretKind, Link)>,
-    /// One frame of each kind, with the offset of its secret.
-    samples: BTreeMap<LinkSecretKind, (Vec<u8>, usize)>,
+    /// One frame of each kind, with its secret.
+    samples: BTreeMap<LinkSecretKind, (Vec<u8>, ScalarBytes)>,
 }
 
 impl LinkSecrets {
@@ -75,11 +75,7 @@ impl LinkSecrets {
     fn add_frame(&mut self, frame: &[u8], link: Link) -> Result<()> {
         if let Some((kind, value)) = decode_secret(frame)? {
             self.values.entry(value).or_insert((kind, link));
-            if !self.samples.contains_key(&kind) {
-                let offset = frame.array_windows().position(|window| *window == value);
-                let offset = offset.context("the frame lacks the raw form of its secret")?;
-                self.samples.insert(kind, (frame.to_vec(), offset));
-            }
+            self.samples.entry(kind).or_insert_with(|| (frame.to_vec(), value));
         }
         Ok(())
     }
@@ -91,7 +87,9 @@ impl LinkSecrets {
 
     /// Decodes a real frame of `kind` in which `value` replaces the secret.
     pub fn add_decoy(&mut self, kind: LinkSecretKind, value: &ScalarBytes) -> Result<()> {
-        let (mut frame, offset) = self.samples.get(&kind).cloned().context("no such frame")?;
+        let (mut frame, secret) = self.samples.get(&kind).cloned().context("no such frame")?;
+        let offset = frame.array_windows().position(|window| *window == secret);
+        let offset = offset.context("the frame lacks the raw form of its secret")?;
         frame[offset..][..value.len()].copy_from_slice(value);
         self.add_frame(&frame, DECOY_LINK)
     }

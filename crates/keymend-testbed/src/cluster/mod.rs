@@ -32,6 +32,8 @@ const NETWORK_FILE_NAME: &str = "network.json";
 /// The nodes that are initialized, started or polled at once.
 const CONCURRENCY: usize = 64;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How long the approval of a replacement is offered to the new process.
+const APPROVAL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// One `keymend node run` process per node, with the operators and a client.
 ///
@@ -147,8 +149,8 @@ impl LocalCluster {
 
     /// Starts a blank node in place of `node_id`, after destroying what remains of the old one.
     ///
-    /// The operators approve its new key. The approval reaches the node in its cluster file, and is
-    /// submitted to its cell peers in the background.
+    /// As in the runbook, the operators approve its new key after it has started. The approval is
+    /// submitted to the node and its cell peers in the background.
     pub async fn replace_node(&self, node_id: NodeId) -> Result<(), TestbedError> {
         self.destroy_node(node_id).await?;
         let node = self.get_node(node_id)?;
@@ -157,6 +159,7 @@ impl LocalCluster {
             move || node.initialize()
         });
         let public_keys = [(node_id, public_key.await?)];
+        self.start_nodes(vec![node]).await?;
         let change =
             self.sign_change(move |operators| operators.approve_incarnations(&public_keys)).await?;
         let state = self.client.get_cluster_state();
@@ -166,7 +169,14 @@ impl LocalCluster {
             // A peer that is down receives the approval by gossip.
             tokio::spawn(async move { drop(client.submit_changes_to(peer, changes).await) });
         }
-        self.start_nodes(vec![node]).await
+        // The node may still be starting, and all its peers may be down.
+        let client = self.client.clone();
+        tokio::spawn(tokio::time::timeout(APPROVAL_TIMEOUT, async move {
+            while client.submit_changes_to(node_id, vec![change.clone()]).await.is_err() {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        }));
+        Ok(())
     }
 
     /// Sends SIGSTOP to the node. Its connections stay open.
