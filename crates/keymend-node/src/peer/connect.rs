@@ -32,6 +32,7 @@ pub(crate) struct Connector {
     client: TlsConnector,
     server: TlsAcceptor,
     source_ip: IpAddr,
+    connect_timeout: Duration,
     resolver: Resolver,
     /// The addresses whose lack of a common peer format has been logged.
     incompatible_addresses: Arc<Mutex<BTreeSet<String>>>,
@@ -74,6 +75,7 @@ impl Connector {
             client: Arc::new(client).into(),
             server: Arc::new(server).into(),
             source_ip,
+            connect_timeout: CONNECT_TIMEOUT,
             resolver: Resolver::default(),
             incompatible_addresses: Arc::default(),
         }
@@ -112,7 +114,7 @@ impl Connector {
         if !self.source_ip.is_unspecified() && self.source_ip.is_ipv4() == address.is_ipv4() {
             socket.bind(SocketAddr::new(self.source_ip, 0))?;
         }
-        timeout(CONNECT_TIMEOUT, socket.connect(address)).await?
+        timeout(self.connect_timeout, socket.connect(address)).await?
     }
 
     /// Passes each incoming connection that completes its handshake to `on_connection`.
@@ -146,6 +148,15 @@ impl Connector {
             timeout(HANDSHAKE_TIMEOUT, self.server.accept(socket)).await??.into_inner();
         Connection::new(socket, tls.into())
     }
+}
+
+/// Returns the key with which a node completes a handshake at `host:port`.
+pub async fn probe_peer_address(host_and_port: &str) -> io::Result<PublicKey> {
+    let key = SigningKey::generate(&mut rand::rng());
+    let connector = Connector::new(&key, std::net::Ipv4Addr::UNSPECIFIED.into());
+    // Unlike a node, which dials again, this caller gets one result.
+    let connector = Connector { connect_timeout: HANDSHAKE_TIMEOUT, ..connector };
+    Ok(connector.dial_peer(host_and_port).await?.public_key)
 }
 
 impl Connection {

@@ -6,6 +6,7 @@ mod link;
 mod link_set;
 mod tls;
 
+pub use connect::probe_peer_address;
 pub(crate) use connect::{Connection, Connector};
 pub(crate) use link_set::LinkSet;
 pub(crate) use tls::encode_private_key;

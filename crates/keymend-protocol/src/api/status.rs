@@ -81,7 +81,11 @@ impl NodeStatus {
         let phase = match self.state {
             _ if self.is_ready => return None,
             NodeState::AwaitingApproval => Some("state is awaiting_approval".into()),
-            NodeState::Merging => Some("state is merging".into()),
+            NodeState::Merging => {
+                Some(self.startup.as_ref().map_or("state is merging".into(), |startup| {
+                    format!("state is merging; it {startup}")
+                }))
+            }
             NodeState::Fenced => Some("state is fenced".into()),
             NodeState::Serving if !is_complete => Some(format!(
                 "recovery is incomplete: {pending} pending keys, {blocked} blocked keys, {} unheard peers",

@@ -4,6 +4,7 @@
 //! approved at once with local keys, or written to a proposal file that collects approvals offline.
 
 mod description;
+mod exposure;
 mod fencing;
 mod preconditions;
 mod proposal;

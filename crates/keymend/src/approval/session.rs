@@ -12,6 +12,7 @@ use keymend_protocol::api::NodeStatus;
 use keymend_protocol::cluster::{Change, ClusterState, Record, SignedChange};
 use serde::Serialize;
 
+use super::exposure::Exposure;
 use super::fencing::check_fencing;
 use super::preconditions::{check_against_nodes, check_against_state};
 use super::{ChangeReport, check_omissions};
@@ -86,6 +87,7 @@ impl<'a> Session<'a> {
         let mut save_result = Ok(());
         if !state.get_changes().contains_key(&report.digest) {
             self.check_change(&change).await?;
+            check_length(&signed)?;
             // The cluster file must not gain a change that the nodes refuse.
             let changes = [signed];
             if let Some((_, error)) = (*state).clone().merge_submission(&changes).refused.pop() {
@@ -96,9 +98,12 @@ impl<'a> Session<'a> {
             save_result = self.context.save_state(&self.get_state());
         }
         let delivery = report.delivery.insert(self.deliver_state().await);
+        let lacking = delivery.not_stored.keys().copied().collect();
+        delivery.exposure = Exposure::assess(&change, &state, &lacking);
         // A node that the change approves, moves or drains is expected to be down.
         let is_required = |node_id: &&NodeId| {
-            !names_node(&change, **node_id)
+            concerns_node(&change, **node_id)
+                && !names_node(&change, **node_id)
                 && self
                     .get_state()
                     .get_newest_layout()
@@ -122,7 +127,7 @@ impl<'a> Session<'a> {
                 .submit_changes_to(*node_id, missing.map(|(_, change)| change.clone()).collect())
                 .await
         };
-        let mut delivery = Delivery { stored: Vec::new(), not_stored: survey.errors.clone() };
+        let mut delivery = Delivery { not_stored: survey.errors.clone(), ..Delivery::default() };
         let submissions = survey.statuses.iter().map(submit_missing);
         for (node_id, result) in survey.statuses.keys().zip(join_all(submissions).await) {
             match result {
@@ -147,6 +152,14 @@ impl<'a> Session<'a> {
     }
 }
 
+/// A change that no body can carry would stay in the cluster file, and fail every later delivery.
+fn check_length(signed: &SignedChange) -> Result<()> {
+    let (length, limit) = (serde_json::to_vec(signed)?.len(), keymend_api::MAX_BODY_BYTES - 1024);
+    let message = format!("the change has {length} bytes; the limit is {limit}, so split it");
+    ensure!(length <= limit, Failure::Refused(message));
+    Ok(())
+}
+
 /// Fails if there are `missing` nodes.
 pub fn check_delivery<'a>(missing: impl Iterator<Item = &'a NodeId>) -> Result<()> {
     let missing: Vec<_> = missing.collect();
@@ -159,6 +172,15 @@ pub fn check_delivery<'a>(missing: impl Iterator<Item = &'a NodeId>) -> Result<(
         ))
     );
     Ok(())
+}
+
+/// A confirmation concerns only its node. It exists because the others are down.
+fn concerns_node(change: &Change, node_id: NodeId) -> bool {
+    let Change::Records { records, .. } = change else { return true };
+    records.iter().any(|record| match record {
+        Record::ConfirmState(confirmation) => confirmation.node_id == node_id,
+        _ => true,
+    })
 }
 
 fn names_node(change: &Change, node_id: NodeId) -> bool {
@@ -176,6 +198,9 @@ pub struct Delivery {
     stored: Vec<NodeId>,
     /// The error of each other node.
     pub not_stored: BTreeMap<NodeId, String>,
+    /// Present if the change is restrictive, and a node lacks it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    exposure: Option<Exposure>,
 }
 
 impl fmt::Display for Delivery {
@@ -188,6 +213,7 @@ impl fmt::Display for Delivery {
                 "Stored by {count} nodes. Node IDs that have not stored it: {}.",
                 format_list(self.not_stored.keys())
             ),
-        }
+        }?;
+        self.exposure.iter().try_for_each(|exposure| write!(formatter, "\n{exposure}"))
     }
 }

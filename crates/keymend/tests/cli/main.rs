@@ -14,4 +14,5 @@ mod layout;
 mod local;
 mod operations;
 mod process;
+mod stale_state;
 mod support;

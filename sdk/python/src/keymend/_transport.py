@@ -18,7 +18,7 @@ import aiohttp
 from keymend._connector import CachingResolver, PinningConnector
 from keymend._encoding import Json, reject_malformed, require
 from keymend._state_file import merge_into_file
-from keymend.cluster import ClusterState
+from keymend.cluster import ClusterState, PageCollector
 from keymend.errors import KeymendError, RefusedError, UnreachableError
 
 _SERVER_NAME = "incarnation.keymend.invalid"
@@ -30,6 +30,9 @@ _MAX_ANSWER_AGE_S = 0.4
 _SYNC_INTERVAL_S = 5.0
 _MIN_SYNC_INTERVAL_S = 0.25
 _SYNC_TIMEOUT_S = 2.0
+# Later pages have this much time together, and more for each valid byte so far.
+_LATER_PAGES_TIMEOUT_S = 10.0
+_TIME_PER_BYTE_S = 1e-5
 
 
 @dataclass
@@ -136,13 +139,25 @@ class Transport:
 
     async def sync_state(self, node_id: int) -> None:
         """Merge the state of `node_id`, if it answers. The state needs no trusted connection."""
-        headers = {"If-None-Match": f'"{self.state.compute_digest().hex()}"'}
         with contextlib.suppress(KeymendError, TimeoutError), reject_malformed("the cluster state"):
-            async with asyncio.timeout(_SYNC_TIMEOUT_S):
-                answer = await self._exchange(node_id, None, "GET", "/v1/cluster", headers=headers)
-            if answer[0] != HTTPStatus.NOT_MODIFIED:
-                self.state.merge_changes(_decode_response(*answer)["changes"])
+            self.state.merge_changes(await self._download_changes(node_id))
         self.spawn_task(self._save_state())
+
+    async def _download_changes(self, node_id: int) -> list[Json]:
+        """Return the changes of all pages, so that they take effect together (T3)."""
+        request_page = functools.partial(self._exchange, node_id, None, "GET", "/v1/cluster")
+        headers = {"If-None-Match": f'"{self.state.compute_digest().hex()}"'}
+        async with asyncio.timeout(_SYNC_TIMEOUT_S):
+            answer = await request_page(params={"cursor": "0"}, headers=headers)
+        if answer[0] == HTTPStatus.NOT_MODIFIED:
+            return []
+        page, collector = _decode_response(*answer), PageCollector(self.state)
+        deadline = asyncio.get_running_loop().time() + _LATER_PAGES_TIMEOUT_S
+        while cursor := page.get("next_cursor"):
+            deadline += collector.add_page(page["changes"]) * _TIME_PER_BYTE_S
+            async with asyncio.timeout_at(deadline):
+                page = _decode_response(*await request_page(params={"cursor": cursor}))
+        return [*collector.list_changes(), *page["changes"]]
 
     async def _save_state(self) -> None:
         if self.state.path and (digest := self.state.compute_digest()) != self._saved_digest:

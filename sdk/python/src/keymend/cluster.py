@@ -1,6 +1,7 @@
 """The operator-signed cluster state, which authenticates itself."""
 
 import contextlib
+import copy
 import json
 import os
 from collections.abc import Iterable
@@ -15,6 +16,7 @@ from keymend._encoding import (
     label_parts,
     parse_hex,
     reject_malformed,
+    require,
 )
 from keymend.errors import InvalidInputError, VerificationError
 from keymend.placement import Layout, LayoutId
@@ -185,9 +187,11 @@ class ClusterState:
         return hash_parts("state", *sorted(self._changes))[:16]
 
     def _merge_parsed(self, changes: list[_Change]) -> None:
-        new = [change for change in changes if change.digest not in self._changes]
-        if not new:
-            return
+        if new := [change for change in changes if change.digest not in self._changes]:
+            self._accept_changes(new)
+            self._rebuild_records()
+
+    def _accept_changes(self, new: list[_Change]) -> None:
         # Rotations go first, because they decide which other changes are valid.
         while rotation := next((c for c in new if self._is_valid(c, "rotation")), None):
             self._operator_link = self._changes[rotation.digest] = rotation
@@ -198,7 +202,6 @@ class ClusterState:
                 if change.kind == "records" and not self._is_valid(change, "records"):
                     self._omitted[digest] = self._changes.pop(digest)
         self._changes |= {c.digest: c for c in new if self._is_valid(c, "records")}
-        self._rebuild_records()
 
     def _is_valid(self, change: _Change, kind: str) -> bool:
         with contextlib.suppress(VerificationError), reject_malformed("a change"):
@@ -251,3 +254,32 @@ class ClusterState:
             for age, layout_id in enumerate(sorted(self.layouts, reverse=True))
             if age == 0 or layout_id not in retired
         ]
+
+
+class PageCollector:
+    """Verifies the pages of a download, so that only valid changes occupy memory (T3)."""
+
+    def __init__(self, state: ClusterState) -> None:
+        """Start from a copy of `state`, which stays unchanged."""
+        self._verifier = copy.copy(state)
+        self._verifier._changes = dict(state._changes)
+        self._verifier._omitted = {}
+        self._collected: dict[bytes, _Change] = {}
+
+    def add_page(self, signed_changes: Iterable[Json]) -> int:
+        """Keep the valid changes, of which one must be new, and return the new ones' length."""
+        verifier = self._verifier
+        page = [_Change.from_json(signed) for signed in signed_changes]
+        verifier._accept_changes([c for c in page if c.digest not in verifier._changes])
+        new = {
+            change.digest: verifier._changes[change.digest]
+            for change in page
+            if change.digest in verifier._changes and change.digest not in self._collected
+        }
+        require(bool(new), "a page of cluster state has no valid change")
+        self._collected |= new
+        return sum(len(change.body) for change in new.values())
+
+    def list_changes(self) -> list[Json]:
+        """Return the changes of all pages."""
+        return [change.encode_json() for change in self._collected.values()]

@@ -1,6 +1,7 @@
 //! `keymend cluster`.
 
 mod can_stop;
+mod peer_addresses;
 mod preflight;
 mod status;
 

@@ -8,6 +8,7 @@ use keymend_client::Client;
 use keymend_protocol::api::NodeStatus;
 use keymend_protocol::cluster::ClusterState;
 
+use super::peer_addresses::check_peer_addresses;
 use crate::commands::checklist::Checklist;
 use crate::context::Context;
 use crate::output::format_list;
@@ -30,6 +31,8 @@ pub async fn check_cluster(context: &Context) -> Result<()> {
     if !survey.statuses.is_empty() {
         checklist.add_check("readiness", check_readiness(&survey));
         checklist.add_check("cluster state", check_state(&survey, &state));
+        let node_ids = survey.statuses.keys().copied();
+        checklist.add_check("peer addresses", check_peer_addresses(&state, node_ids).await);
         checklist.add_check("peer links", check_links(&survey));
         checklist.add_check("round trips", check_round_trips(&survey));
         checklist.add_check("clocks", check_clocks(&survey, &client).await);

@@ -1,5 +1,6 @@
 //! `keymend node`.
 
+mod confirm;
 mod host;
 mod salvage;
 mod status;
@@ -61,6 +62,8 @@ pub enum Command {
     },
     /// Merge the shares of a fenced disk or a backup into this host's stopped node
     Salvage(salvage::Arguments),
+    /// Let starting nodes serve although they cannot reach a majority of their cell
+    Confirm(confirm::Arguments),
     /// Change the addresses at which a node is dialed; no share changes
     #[command(mut_group("addresses", |group| group.required(true)))]
     SetAddress {
@@ -155,6 +158,7 @@ impl Command {
             Self::SetAddress { node_id, addresses, approval } => context.run_until_interrupted(
                 approval.apply_records(context, |state| addresses.propose_update(state, node_id)),
             ),
+            Self::Confirm(arguments) => context.run_until_interrupted(arguments.run(context)),
             Self::Status(arguments) => context.run_until_interrupted(arguments.run(context)),
         }
     }

@@ -1,0 +1,113 @@
+//! T3: what the nodes that lack a restrictive change can still do.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use keymend_crypto::THRESHOLD;
+use keymend_protocol::cluster::{
+    Change, ClusterState, KeyStatus, Member, Placement, Record, count_placeable,
+};
+use keymend_protocol::{KeyId, NodeId, Seed};
+use serde::Serialize;
+
+use crate::output::format_list;
+
+const SAMPLE_COUNT: u128 = 20_000;
+
+/// The keys of which 3 holders lack a restrictive change. If those holders are running, they ignore
+/// the change until they reach another node.
+#[derive(Debug, PartialEq, Serialize)]
+pub struct Exposure {
+    /// Those among the keys that the change disables or destroys.
+    key_ids: Vec<KeyId>,
+    /// For a revocation or a fencing, which concerns every key: the nodes that hold such keys.
+    node_ids: BTreeSet<NodeId>,
+    /// The estimated fraction of all keys that have 3 holders among `node_ids`.
+    key_fraction: f64,
+}
+
+impl Exposure {
+    /// Returns `None` unless `change`, applied after `previous`, restricts and a node lacks it.
+    pub fn assess(
+        change: &Change,
+        previous: &ClusterState,
+        lacking: &BTreeSet<NodeId>,
+    ) -> Option<Self> {
+        let Change::Records { records, .. } = change else { return None };
+        let (mut key_ids, mut concerns_all_keys) = (Vec::new(), false);
+        for record in records {
+            match record {
+                Record::KeyStatus(key) if key.status != KeyStatus::Enabled => {
+                    key_ids.push(key.key_id)
+                }
+                record => concerns_all_keys |= restricts_all_keys(record, previous),
+            }
+        }
+        if lacking.is_empty() || (key_ids.is_empty() && !concerns_all_keys) {
+            return None;
+        }
+        let is_exposed = |seed: Seed| {
+            previous.get_active_layouts().any(|placement| {
+                let holders = placement.select_holders(seed);
+                holders.iter().filter(|holder| lacking.contains(holder)).count() >= THRESHOLD
+            })
+        };
+        key_ids.retain(|key_id| is_exposed(key_id.get_seed()));
+        let layouts = previous.get_active_layouts().filter(|_| concerns_all_keys);
+        let node_ids: BTreeSet<_> =
+            layouts.flat_map(|placement| list_possible_signers(placement, lacking)).collect();
+        let seeds = (0..SAMPLE_COUNT).map(|index| Seed(index.to_be_bytes()));
+        let exposed_count = seeds.filter(|seed| !node_ids.is_empty() && is_exposed(*seed)).count();
+        Some(Self { key_ids, node_ids, key_fraction: exposed_count as f64 / SAMPLE_COUNT as f64 })
+    }
+}
+
+/// Returns whether `record` fences a node or takes a permission away. A record that `previous`
+/// already contains counts too, since a repeated submission cannot tell what it replaced.
+fn restricts_all_keys(record: &Record, previous: &ClusterState) -> bool {
+    match record {
+        Record::Client(client) => {
+            client.sequence > 1 && {
+                previous.get_clients().get(&client.public_key).is_none_or(|old| {
+                    old.sequence >= client.sequence
+                        || (old.grants.iter())
+                            .any(|grant| !client.has_permission(grant.permission, grant.namespace))
+                })
+            }
+        }
+        Record::Incarnation(incarnation) => incarnation.number > 1,
+        Record::Node(node) => node.removed,
+        _ => false,
+    }
+}
+
+/// Returns the members of each cell in which 3 of `lacking` can hold the same key.
+fn list_possible_signers(placement: &Placement, lacking: &BTreeSet<NodeId>) -> Vec<NodeId> {
+    let cells = placement.get_layout().cells.iter().map(|cell| {
+        cell.members.iter().filter(|member| lacking.contains(&member.node_id)).collect::<Vec<_>>()
+    });
+    let can_sign = |members: &Vec<&Member>| {
+        let zones = members.iter().map(|member| member.zone.as_str());
+        count_placeable(zones) >= THRESHOLD
+    };
+    cells.filter(can_sign).flatten().map(|member| member.node_id).collect()
+}
+
+impl fmt::Display for Exposure {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.key_ids.is_empty() && self.node_ids.is_empty() {
+            return write!(formatter, "No key that the change concerns has 3 holders among them.");
+        }
+        write!(formatter, "If they are running, they ignore the change and can still sign with:")?;
+        self.key_ids.iter().try_for_each(|key_id| write!(formatter, "\n  {key_id}"))?;
+        if !self.node_ids.is_empty() {
+            write!(
+                formatter,
+                "\n  every key that has 3 holders among the nodes {} (about {:.2}% of all keys)",
+                format_list(&self.node_ids),
+                100.0 * self.key_fraction
+            )?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,52 @@
+"""The cluster state arrives in pages."""
+
+import hashlib
+import json
+import shutil
+
+import pytest
+from local_cluster import TIMEOUT_S
+
+from keymend import Client, ClusterState
+from keymend.cluster import PageCollector
+from keymend.errors import VerificationError
+
+
+def sign_large_change(cluster, sequence):
+    """Submit a change of about 600 KB, so that two of them exceed a page."""
+    cluster_id = json.loads((cluster.directory / "cluster.json").read_text())["cluster_id"]
+    client = {"public_key": hashlib.sha256(bytes([sequence])).hexdigest(), "sequence": 1}
+    records = [{"client": {**client, "name": str(sequence) * 600_000, "grants": []}}]
+    body = json.dumps({"records": {"cluster_id": cluster_id, "records": records}})
+    path = cluster.directory / f"large-{sequence}.json"
+    path.write_text(json.dumps({"body": body, "approvals": []}))
+    digest = cluster.run_keymend("proposal", "show", path)["digest"]
+    for number in (1, 2):
+        key = cluster.directory / f"operator-{number}.key"
+        cluster.run_keymend("proposal", "approve", path, "--digest", digest, "--operator-key", key)
+    cluster.run_keymend("proposal", "submit", path)
+
+
+def test_merges_a_state_of_several_pages(cluster, tmp_path, monkeypatch):
+    """T3: no response may hold the whole state."""
+    monkeypatch.setattr("keymend._transport._MAX_RESPONSE_BYTES", 1 << 20)
+    current_path = cluster.directory / "cluster.json"
+    path = shutil.copy(current_path, tmp_path)
+    for sequence in range(1, 5):
+        sign_large_change(cluster, sequence)
+    expected = ClusterState.from_file(current_path).compute_digest()
+    for _ in range(10):
+        with Client.from_files(path, cluster.directory / "client.key", TIMEOUT_S) as client:
+            client.create_key("default", "ed25519")
+        if ClusterState.from_file(path).compute_digest() == expected:
+            return
+    pytest.fail("the client did not store the cluster state")
+
+
+def test_refuses_a_page_without_a_further_valid_change(cluster):
+    state = ClusterState.from_file(cluster.directory / "cluster.json")
+    collector = PageCollector(state)
+    page = state.encode_file()["changes"]
+    assert collector.add_page(page) > 0
+    with pytest.raises(VerificationError):
+        collector.add_page(page)
