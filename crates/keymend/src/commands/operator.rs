@@ -7,6 +7,8 @@ use clap::{Args, Subcommand};
 use keymend_api::write_key_file;
 use keymend_crypto::identity::{PublicKey, SigningKey};
 use keymend_protocol::cluster::OperatorSet;
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
 use serde_json::json;
 
 use super::omission::OmissionArguments;
@@ -57,7 +59,7 @@ pub struct KeygenArguments {
 
 impl KeygenArguments {
     pub fn run(self, context: &Context) -> Result<()> {
-        let key = SigningKey::generate(&mut rand::rng());
+        let key = SigningKey::generate(&mut UnwrapErr(SysRng));
         write_key_file(&self.file, &key)?;
         let public_key = const_hex::encode(key.get_public_key().0);
         context.output.print_result(&json!({ "public_key": public_key }), &public_key)
