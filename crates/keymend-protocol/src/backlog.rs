@@ -1,10 +1,11 @@
 //! L4: the keys that still have a version outside the placement of the newest layout.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::KeyId;
 use crate::cluster::{LayoutId, Placement};
+use crate::invariant::{InvariantResult, require_equal};
 use crate::key::{KeyEntry, KeyRecord};
 
 /// The keys whose durable entry awaits a move.
@@ -49,6 +50,18 @@ impl MoveBacklog {
         self.target.as_ref().is_some_and(|target| {
             entry.versions.iter().any(|version| is_misplaced(&version.record, target))
         })
+    }
+
+    pub(crate) fn check_invariants(
+        &self,
+        entries: &BTreeMap<KeyId, Arc<KeyEntry>>,
+    ) -> InvariantResult {
+        if !self.is_complete {
+            return Ok(());
+        }
+        let awaiting = entries.iter().filter(|(_, entry)| self.is_awaiting_move(entry));
+        let expected = awaiting.map(|(key_id, _)| *key_id).collect();
+        require_equal("the move backlog", &self.key_ids, &expected)
     }
 
     fn get_target_id(&self) -> Option<LayoutId> {

@@ -45,6 +45,8 @@ impl Node {
         }
         self.signing.check_invariants(&self.limits, has_jobs)?;
         self.routes.check_invariants(&self.limits, has_jobs)?;
+        self.dealings.check_invariants(&self.limits, has_jobs)?;
+        self.sweep.backlog.check_invariants(self.keys.get_entries())?;
         self.reconciler.check_invariants(&self.limits)?;
         self.repairs.check_invariants(&self.limits, self.reconciler.list_working_keys())
     }

@@ -41,7 +41,8 @@ pub struct Limits {
     pub queued_dealings: usize,
     /// Refreshes of one key that wait for their predecessor.
     pub deferred_refreshes_per_key: usize,
-    /// Dealings that one peer can open here. The default exceeds the windows of a whole cell.
+    /// Dealings that one peer can open here; a further one ends its oldest. The default exceeds the
+    /// windows of a whole cell.
     pub participations_per_peer: usize,
     /// Retries of one request that wait for the same version.
     pub waiters_per_settlement: usize,

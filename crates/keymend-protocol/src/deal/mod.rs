@@ -11,7 +11,7 @@ mod dealt_log;
 mod participant;
 mod plan;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,10 +23,11 @@ pub use commitment::{DealingHash, compute_dealing_hash};
 pub use plan::{Plan, Purpose, Reason, Resharing};
 
 use crate::api::{Request, RequestError};
+use crate::invariant::{InvariantResult, require_at_most, require_equal};
 use crate::key::{Endorsement, HeldVersion, KeyEntry, KeyRecord, Stage, VersionId};
 use crate::route::Requester;
 use crate::schedule::AdaptiveTimeout;
-use crate::{DealingId, Instant, KeyId, Node, NodeId, Seed};
+use crate::{DealingId, Instant, KeyId, Limits, Node, NodeId, Seed};
 
 /// A message of a dealing.
 #[derive(Debug, Serialize, Deserialize)]
@@ -68,8 +69,8 @@ pub(crate) struct Dealings {
     participations: BTreeMap<DealingId, participant::Participation>,
     /// The dealings whose sub-shares a job is combining, with their placement seeds.
     combining: BTreeMap<DealingId, Seed>,
-    /// The participations that each peer has opened.
-    opened_counts: BTreeMap<NodeId, usize>,
+    /// The participations that each peer has opened, oldest first.
+    opened: BTreeMap<NodeId, BTreeSet<(Instant, DealingId)>>,
     /// T4: the origins of the refreshes that settled here, until their requests have expired.
     settled_origins: BTreeMap<(KeyId, Seed), Instant>,
     dealt_log: dealt_log::DealtLog,
@@ -86,7 +87,7 @@ impl Default for Dealings {
             deferred: BTreeMap::new(),
             participations: BTreeMap::new(),
             combining: BTreeMap::new(),
-            opened_counts: BTreeMap::new(),
+            opened: BTreeMap::new(),
             settled_origins: BTreeMap::new(),
             dealt_log: dealt_log::DealtLog::default(),
             lineages: BTreeMap::new(),
@@ -103,6 +104,17 @@ impl Dealings {
     pub(crate) fn count_sessions(&self) -> usize {
         let deferred_count: usize = self.deferred.values().map(Vec::len).sum();
         self.coordinated.len() + self.waiting.len() + deferred_count + self.participations.len()
+    }
+
+    pub(crate) fn check_invariants(&self, limits: &Limits, has_jobs: bool) -> InvariantResult {
+        if !has_jobs {
+            require_equal("the count of dealings being combined", self.combining.len(), 0)?;
+        }
+        let counts = || self.opened.values().map(BTreeSet::len);
+        require_equal("the peers' participation count", counts().sum(), self.participations.len())?;
+        let max_count = counts().max().unwrap_or_default();
+        require_at_most("a peer's participation count", max_count, limits.participations_per_peer)?;
+        require_at_most("the coordinated dealings", self.coordinated.len(), limits.dealing_window)
     }
 
     /// V7: returns the versions in `entry` that could undo `held`, if that is an unsettled refresh:

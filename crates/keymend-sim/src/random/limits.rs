@@ -26,6 +26,7 @@ pub(super) fn draw_limits(rng: &mut impl Rng, probability: f64) -> Limits {
         (&mut limits.dealing_window, 1),
         (&mut limits.queued_dealings, 1),
         (&mut limits.deferred_refreshes_per_key, 1),
+        (&mut limits.participations_per_peer, 1),
         (&mut limits.waiters_per_settlement, 1),
         (&mut limits.prepared_versions_per_key, 1),
         (&mut limits.committed_versions_per_key, 4),
