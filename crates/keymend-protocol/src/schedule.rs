@@ -72,6 +72,11 @@ impl Node {
         self.actions.push_back(Action::Compute(Job { priority, work }));
     }
 
+    /// Returns whether [`Self::compute_for_peer`] would start a job for `peer`.
+    pub(crate) fn has_job_capacity(&self, peer: NodeId) -> bool {
+        self.peer_job_counts.get(&peer).is_none_or(|count| *count < self.limits.jobs_per_peer)
+    }
+
     /// Like [`Self::compute`], for a background job that a message of `peer` causes.
     ///
     /// S6: while `peer` has too many unfinished jobs, this has the effect of a lost message.
@@ -81,9 +86,8 @@ impl Node {
         work: impl FnOnce() -> T + Send + 'static,
         continuation: impl FnOnce(&mut Self, T) + Send + 'static,
     ) {
-        let job_count = self.peer_job_counts.entry(peer).or_default();
-        if *job_count < self.limits.jobs_per_peer {
-            *job_count += 1;
+        if self.has_job_capacity(peer) {
+            *self.peer_job_counts.entry(peer).or_default() += 1;
             self.compute(Priority::Background, work, move |node, output| {
                 node.peer_job_counts.entry(peer).and_modify(|count| *count -= 1);
                 continuation(node, output);

@@ -220,8 +220,8 @@ pub struct KeyCounts {
     /// Settled keys by their number of verified holders (0 to 5): those that could sign with the
     /// current version now. One holder counts each key, so the nodes' counts add up to the cluster's.
     pub by_holder_count: [usize; HOLDER_COUNT + 1],
-    /// Settled keys held here whose holders differ from those in the newest layout, as of the last
-    /// sweep; `None` until a sweep has finished with the newest layout.
+    /// Keys of which the node now has a version, in any stage, with other holders than in the newest
+    /// layout; `None` until a sweep has finished with that layout and, for 0, the recovery is complete.
     pub awaiting_move: Option<usize>,
 }
 
