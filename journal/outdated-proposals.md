@@ -65,10 +65,13 @@ They lack the new quorum's approvals, and no signature shows whether one was sto
 
 - A new rotation says in its signed body that it needs the new quorum. Otherwise each proposal would pass as history once the
   old quorum had approved it. Every rotation after it needs the new quorum too.
-- A submission, and the cluster file of a node that has stored state, can add an old one only together with some change that
-  its new quorum approved. That proves possession just as well, and lets `cluster sync` update a node that is far behind.
-- Peers and SDKs accept it as history. Refusing it on serving nodes would fork a cluster in which only a minority had stored it
+- A submission, an unauthenticated link, and the cluster file of a node that has stored state can add an old one only together
+  with some change that its new quorum approved. That proves possession just as well, and lets `cluster sync` update a node that is far behind.
+- SDKs accept it as history, and so do nodes from an approved peer. Refusing it on serving nodes would fork a cluster in which only a minority had stored it
   before the upgrade.
+- A node without an approval takes history from any link. The first attempt made it strict too, and the simulator showed a
+  replacement that had seen the abandoned approval first refusing its own approval for good.
 
-So a rotation that the old quorum approved with the old CLI can still enter through a blank node's cluster file or the peer
-port, until the cluster's first new rotation. That takes the quorum's signatures, and the quorum is the root of trust.
+So until the cluster's first new rotation, one that the old quorum approved with the old CLI can still enter through an approved
+node that is corrupt or starts blank from that cluster file, or as a staged page during a transfer of several pages. That takes
+the quorum's signatures, and the quorum is the root of trust.

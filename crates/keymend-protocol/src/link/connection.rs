@@ -92,7 +92,7 @@ impl Node {
             }
             Message::Link(LinkMessage::Changes { page: None, changes }) if changes.is_empty() => {}
             Message::Link(LinkMessage::Changes { page: None, changes }) => {
-                self.merge_peer_changes(&changes);
+                self.merge_peer_changes(link_id, &changes);
             }
             message => return self.deliver_when_merged(link_id, state_tag, message),
         }

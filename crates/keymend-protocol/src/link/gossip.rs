@@ -104,8 +104,21 @@ impl Node {
         self.publish_merge(outcome)
     }
 
-    /// Merges the `changes` of a peer, which may be history that a submission could not add (T6, T7).
-    pub(super) fn merge_peer_changes(&mut self, changes: &[SignedChange]) -> MergeOutcome {
+    /// Merges the `changes` that arrived on `link_id`.
+    ///
+    /// T6, T7: anyone can open a link, so until its changes authenticate the link, they are a
+    /// submission. A node without an approval authenticates no link, and must learn the history.
+    pub(super) fn merge_peer_changes(
+        &mut self,
+        link_id: LinkId,
+        changes: &[SignedChange],
+    ) -> MergeOutcome {
+        if self.incarnation.is_some() && !self.is_link_authenticated(link_id) {
+            let outcome = self.submit_changes(changes);
+            if !self.is_link_authenticated(link_id) {
+                return outcome;
+            }
+        }
         let outcome = self.cluster.merge_changes(changes);
         self.publish_merge(outcome)
     }

@@ -133,7 +133,7 @@ impl Node {
     /// Merges all that the peer knew at the local time `sent_us`, when its state had `tag`.
     fn finish_pull(&mut self, link_id: LinkId, tag: u64, sent_us: u64, changes: &[SignedChange]) {
         if !changes.is_empty() {
-            let outcome = self.merge_peer_changes(changes);
+            let outcome = self.merge_peer_changes(link_id, changes);
             self.report_fork(link_id, &outcome);
         }
         let Some(link) = self.links.links.get_mut(&link_id) else { return };

@@ -246,12 +246,23 @@ fn node_refuses_a_submitted_rotation_without_the_new_quorum_and_accepts_a_stored
     let (old_form, errors) = submit_rotation(&rotation);
     assert_eq!(errors, [ChangeError::UnprovenRotation]);
 
-    let mut disk = cluster.snapshot_disk(NodeId(1));
-    disk.changes.push(old_form);
-    cluster.restore_disk(NodeId(1), &disk);
-    cluster.start_blank_node(NodeId(6));
+    // A host that nobody approved has the rotation in its cluster file.
+    let has_rotation = |cluster: &Cluster, node_id| {
+        *cluster.get_node(node_id).get_cluster_state().get_operators() == operators
+    };
+    let add_rotation_to_disk = |cluster: &mut Cluster, node_id| {
+        let mut disk = cluster.snapshot_disk(node_id);
+        disk.changes.push(old_form.clone());
+        cluster.restore_disk(node_id, &disk);
+        cluster.run_for(30 * SECOND);
+    };
+    cluster.start_blank_node(NodeId(5));
+    add_rotation_to_disk(&mut cluster, NodeId(5));
+    assert!(has_rotation(&cluster, NodeId(5)) && !has_rotation(&cluster, NodeId(1)));
+
+    add_rotation_to_disk(&mut cluster, NodeId(1));
+    cluster.start_blank_node(NodeId(5));
     cluster.wait_until("every node has the rotation", |cluster| {
-        let get_operators = |node_id| cluster.get_node(node_id).get_cluster_state().get_operators();
-        cluster.list_nodes().into_iter().all(|node_id| *get_operators(node_id) == operators)
+        cluster.list_nodes().into_iter().all(|node_id| has_rotation(cluster, node_id))
     });
 }

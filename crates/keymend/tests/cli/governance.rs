@@ -1,0 +1,205 @@
+//! P10: operator commands from outdated proposals and cluster files (T6, T7).
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::approval::{approve_proposal, build_enrollment, create_cluster, list_clients};
+use crate::support::{APPROVAL, Workspace, wait_until};
+
+const FIXTURE: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures/format-1-governance");
+const NEW_APPROVAL: &str = "--operator-key operator-5.key --operator-key operator-6.key";
+
+fn copy_fixture() -> Workspace {
+    let workspace = Workspace::new();
+    for entry in fs::read_dir(FIXTURE).unwrap().map(Result::unwrap) {
+        workspace.write_file(entry.file_name().to_str().unwrap(), fs::read(entry.path()).unwrap());
+    }
+    workspace
+}
+
+/// Returns the command that rotates to the new operators 5 and 6, without approvals.
+fn build_rotation(workspace: &Workspace) -> String {
+    let [fifth, sixth] =
+        [5, 6].map(|index| workspace.run_command(&format!("operator keygen operator-{index}.key")));
+    format!("operator rotate --operator {fifth} --operator {sixth}")
+}
+
+fn submit_from_outdated_file(workspace: &Workspace, proposal: &str) {
+    workspace.run_command(&format!("--cluster outdated.json proposal submit {proposal} --offline"));
+    workspace.run_command("--cluster outdated.json cluster sync");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancelled_destruction_from_an_outdated_file_erases_nothing() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    let key = format!("{key_id} {APPROVAL}");
+    workspace.run_command(&format!("key schedule-destruction {key} --waiting-period 1s"));
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    workspace.run_command(&format!("key destroy {key} --propose destroy.proposal"));
+    workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
+    workspace.run_command(&format!("key enable {key}"));
+    submit_from_outdated_file(&workspace, "destroy.proposal");
+    workspace.run_command(&format!("sign {key_id} --message 00"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn outdated_rotation_keeps_a_revocation_until_the_new_quorum_decides() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    let names = ["stolen", "mistaken"];
+    let build_signing = |name| format!("--client-key {name}.key sign {key_id} --message 00");
+    for name in names {
+        workspace.run_command(&format!("{} {APPROVAL}", build_enrollment(&workspace, name)));
+    }
+    let rotation = build_rotation(&workspace);
+    workspace.run_command(&format!("{rotation} {APPROVAL} {NEW_APPROVAL} --propose r.proposal"));
+    workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
+    let [stolen, mistaken] = names.map(|name| {
+        let report = workspace.run_json(&format!("client revoke {name} {APPROVAL}"));
+        report["digest"].as_str().unwrap().to_owned()
+    });
+    workspace.expect_error(1, "proposal submit r.proposal", "do not propose another one");
+    let description = workspace.run_command("proposal show r.proposal");
+    assert!(description.contains(&format!("OMIT change {stolen}")), "{description}");
+
+    submit_from_outdated_file(&workspace, "r.proposal");
+    let status = workspace.run_command("cluster status");
+    assert!(status.contains("NOT healthy") && status.contains(&stolen), "{status}");
+    assert!(workspace.run_command("node status 1").contains(&mistaken));
+    for name in names {
+        workspace.expect_error(1, &build_signing(name), "is revoked");
+    }
+
+    workspace.expect_error(2, &format!("operator adopt {stolen} {APPROVAL}"), "not a current");
+    workspace.run_command(&format!("operator adopt {stolen} --propose adopt.proposal"));
+    [5, 6].into_iter().for_each(|index| approve_proposal(&workspace, "adopt.proposal", index));
+    workspace.run_command("proposal submit adopt.proposal");
+    let description = workspace.run_command(&format!("operator lift {mistaken} {NEW_APPROVAL}"));
+    assert!(description.contains("Revoke the client \"mistaken\""), "{description}");
+    workspace.expect_error(1, &build_signing("stolen"), "is revoked");
+    workspace.run_command(&build_signing("mistaken"));
+    assert_eq!(workspace.run_json("node status 1")["omitted_changes"], json!([]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn omitted_approval_is_refused_across_a_restart_and_serves_once_adopted() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    let rotation = build_rotation(&workspace);
+    workspace.run_command(&format!("{rotation} {APPROVAL} {NEW_APPROVAL} --propose r.proposal"));
+    let node_id = keymend_protocol::NodeId(5);
+    cluster.destroy_node(node_id).await.unwrap();
+    cluster.replace_node(node_id).await.unwrap();
+    workspace.run_command("cluster status --wait 5m");
+    // The CLI refuses the omitted incarnation too, so that node confirms nothing.
+    workspace.expect_error(4, "proposal submit r.proposal --allow-omissions", "nodes 5 have not");
+
+    let omitted = workspace.run_json("node status 1")["omitted_changes"].clone();
+    let digest = omitted[0].as_str().unwrap();
+    cluster.kill_node(keymend_protocol::NodeId(1)).await.unwrap();
+    cluster.restart_node(keymend_protocol::NodeId(1)).await.unwrap();
+    wait_until("node 1 answers", || {
+        workspace.build_command("node status 1").output().unwrap().status.success()
+    });
+    assert_eq!(workspace.run_json("node status 1")["omitted_changes"], omitted);
+    workspace.run_command(&format!("sign {key_id} --message 00"));
+    let lifting = format!("operator lift {digest} {NEW_APPROVAL}");
+    workspace.expect_error(1, &lifting, "--accept-key-loss");
+    workspace.run_command(&format!("operator adopt {digest} {NEW_APPROVAL}"));
+    wait_until("node 5 serves with its share", || {
+        let output = workspace.build_command("node status 5").output().unwrap();
+        let text = String::from_utf8(output.stdout).unwrap();
+        text.contains("serving") && text.contains("1 held")
+    });
+}
+
+#[test]
+fn adoption_shows_only_the_records_of_the_omitted_change() {
+    let workspace = Workspace::new();
+    create_cluster(&workspace);
+    let rotation = build_rotation(&workspace);
+    workspace.run_command(&format!("{rotation} {APPROVAL} {NEW_APPROVAL} --propose r.proposal"));
+    let enrollment = format!("{} {APPROVAL}", build_enrollment(&workspace, "wallet"));
+    let digest = workspace.run_json(&enrollment)["digest"].as_str().unwrap().to_owned();
+    workspace.write_file("earlier.json", workspace.read_file("cluster.json"));
+    let adoption = format!("operator adopt {digest} {NEW_APPROVAL}");
+    workspace.expect_error(1, &adoption, "is valid");
+    workspace.run_command("proposal submit r.proposal --allow-omissions");
+    assert!(list_clients(&workspace).is_empty());
+
+    workspace.expect_error(1, &adoption, "--from-file");
+    workspace.run_command(&format!("{adoption} --from-file earlier.json --propose a.proposal"));
+    workspace.write_file("b.proposal", workspace.read_file("a.proposal").replace("read", "create"));
+    workspace.expect_error(1, "proposal submit b.proposal", "differ from those of the adopted");
+    workspace.run_command("proposal submit a.proposal");
+    assert_eq!(list_clients(&workspace).len(), 1);
+}
+
+#[test]
+fn rotation_needs_the_approvals_of_its_new_quorum() {
+    let workspace = Workspace::new();
+    create_cluster(&workspace);
+    let rotation = format!("{} {APPROVAL}", build_rotation(&workspace));
+    workspace.expect_error(1, &rotation, "0 valid approvals by its new operators and needs 2");
+    workspace.run_command(&format!("{rotation} --propose r.proposal"));
+    approve_proposal(&workspace, "r.proposal", 5);
+    let description = workspace.run_command("proposal show r.proposal");
+    assert!(description.contains("new operators: 1 of the required 2"), "{description}");
+    workspace.expect_error(1, "proposal submit r.proposal", "needs 2");
+    approve_proposal(&workspace, "r.proposal", 6);
+    workspace.run_command("proposal submit r.proposal");
+    workspace.run_command(&format!("layout set-rate 1 {NEW_APPROVAL}"));
+}
+
+#[test]
+fn rotation_that_release_0_1_0_proposed_needs_its_new_quorum() {
+    let workspace = copy_fixture();
+    let submission = "proposal submit rotation.proposal --offline";
+    workspace.expect_error(1, submission, "its new quorum has approved neither");
+    [5, 6].into_iter().for_each(|index| approve_proposal(&workspace, "rotation.proposal", index));
+    workspace.run_command(submission);
+    workspace.run_command(&format!("layout set-rate 1 --offline {NEW_APPROVAL}"));
+}
+
+#[test]
+fn schedule_that_shortens_the_waiting_period_says_so() {
+    let workspace = Workspace::new();
+    create_cluster(&workspace);
+    let schedule = format!("key schedule-destruction {} --allow-unconfirmed", "ab".repeat(40));
+    for (period, is_shorter) in [("30d", false), ("40d", false), ("35d", true)] {
+        workspace.run_command(&format!(
+            "{schedule} --waiting-period {period} --propose {period}.proposal {APPROVAL}"
+        ));
+        let description = workspace.run_command(&format!("proposal show {period}.proposal"));
+        assert_eq!(description.contains("SHORTENS"), is_shorter, "{description}");
+        workspace.run_command(&format!("proposal submit {period}.proposal"));
+    }
+}
+
+#[test]
+fn name_selects_at_most_one_active_client() {
+    // Release 0.1.0 enrolled two clients named `wallet`.
+    let workspace = copy_fixture();
+    let approval = format!("--offline {APPROVAL}");
+    let revocation = format!("client revoke wallet {approval}");
+    let (_, message) = workspace.run_with_code(1, &revocation);
+    assert!(message.contains("2 active clients"), "{message}");
+    let public_key = &message[message.len() - 64..];
+    let enroll_again =
+        format!("client enroll --name wallet --public-key {public_key} --allow read");
+    workspace.run_command(&format!("{enroll_again} {approval}"));
+    workspace.run_command(&format!("client revoke {public_key} {approval}"));
+
+    let enroll_new = format!("{} {approval}", build_enrollment(&workspace, "wallet"));
+    workspace.expect_error(1, &enroll_new, "already has the name \"wallet\"");
+    assert_eq!(workspace.run_command(&revocation).matches("Revoke the client").count(), 1);
+    let description = workspace.run_command(&format!("{enroll_again} --offline --dry-run"));
+    assert!(description.contains("UNDOES its revocation"), "{description}");
+    workspace.run_command(&enroll_new);
+}
