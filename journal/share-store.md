@@ -66,10 +66,8 @@ lengths, as they do in the benchmark; with equal lengths, expect the row for one
   which is 16 days at 3,125 puts/s. Deriving the AES key from a 192-bit salt has neither problem.
 - **Tombstones.** Zeroing a record in place looks like a sufficient delete. But the zeros over its predecessor may not
   be durable yet, and a power loss would then restore that older value.
-- **Damaged records are erased at start.** Counter mode decrypts everything but the damaged bytes, so keeping one would
-  keep an old share readable after a refresh. Peers repair it. An intact file of another node is refused instead.
-- **A set-aside file is kept for 10 minutes.** That is time to copy it for diagnosis, and still a bound for V5. The
-  header holds no key material, so header damage alone never sets a file aside.
+- **Damaged records were erased at start, and an unreadable file after 10 minutes.** Counter mode decrypts everything but
+  the damaged bytes, so keeping one keeps an old share readable. Both lost keys; see [store-damage.md](store-damage.md).
 - **A failed sync is treated as lost.** Linux marks the pages clean, so the store writes its pending zeros again, the
   audit log writes its unsynced lines again, and a start reads from the device instead of the page cache.
 - **A B-tree index**, at 87 bytes per record. A hash table would stall one batch to rehash a million entries.

@@ -6,6 +6,7 @@ mod support;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use keymend_protocol::api::NodeFault;
 use keymend_protocol::cluster::{MoveRate, Record};
 use keymend_store::SHARE_FILE_NAME;
 use keymend_store::inspect::DirectoryReader;
@@ -163,6 +164,7 @@ async fn nothing_is_acknowledged_in_the_directory_of_another_incarnation() {
     let other_identity = fs::read(other_config.data_directory.join("identity")).unwrap();
     let path = cluster.configs[&1].data_directory.join("identity");
     fs::rename(other_config.data_directory.join("identity"), &path).unwrap();
+    cluster.wait_for_status(1, |status| status.faults.contains(&NodeFault::StoreFailing)).await;
 
     let record = Record::MoveRate(MoveRate { sequence: 1, keys_per_second: 7 });
     cluster

@@ -177,10 +177,3 @@ pub enum Alarm {
     #[error("another process removed, replaced or modified {path}")]
     FileChanged { path: String },
 }
-
-impl Node {
-    /// D2: raises the alarm for a file that has changed under the driver.
-    pub fn report_changed_file(&mut self, path: String) {
-        self.raise_alarm(Alarm::FileChanged { path });
-    }
-}

@@ -10,7 +10,7 @@ use keymend_crypto::Scheme;
 
 use crate::api::{ErrorCode, RequestError};
 use crate::key::KeyEntry;
-use crate::{Action, AuditEvent, Instant, KeyId, Node, Seed, WriteId};
+use crate::{Action, Alarm, AuditEvent, Instant, KeyId, Node, Seed, WriteId};
 
 type WriteCallback = Box<dyn FnOnce(&mut Node, bool) + Send>;
 
@@ -92,8 +92,15 @@ impl Node {
         }
     }
 
-    /// Writes the entry of `key_id` again from memory, because its stored bytes are damaged.
-    pub fn rewrite_key(&mut self, key_id: KeyId) {
+    /// D2: raises the alarm for a file that has changed under the driver.
+    pub fn report_changed_file(&mut self, path: String) {
+        self.raise_alarm(Alarm::FileChanged { path });
+        // D3: this write fails unless the driver has restored the file, so an idle node says so too.
+        self.write_cluster_state(|_, _| {});
+    }
+
+    /// Writes the entry of `key_id` again, which erases it if the key is destroyed.
+    pub(crate) fn rewrite_key(&mut self, key_id: KeyId) {
         self.update_key(key_id, |_| {}, |_, _| {});
     }
 
