@@ -1,9 +1,14 @@
 //! The check of a node's TLS key (T2), and the exchange of cluster state (T3, T6).
 
+use std::cell::Cell;
+use std::time::Duration;
+
+use keymend_api::ClusterPage;
 use keymend_protocol::cluster::{Change, ChangeError, Record};
 
 use super::fixture::*;
 use super::mock::{MockCluster, wait_until};
+use crate::cluster::pages::download_state;
 use crate::{Client, ClientOptions, Error, NodeId};
 
 const NODE: NodeId = NodeId(7);
@@ -39,7 +44,7 @@ async fn drops_the_connection_to_a_fenced_incarnation() {
 #[tokio::test]
 async fn fetches_the_cluster_state_periodically() {
     let cluster = MockCluster::start().await;
-    let sync_interval = std::time::Duration::from_millis(10);
+    let sync_interval = Duration::from_millis(10);
     let client = Client::new(
         cluster.get_state(),
         None,
@@ -85,4 +90,30 @@ async fn reports_the_nodes_that_have_not_stored_a_change() {
 
     let error = client.sign(cluster.build_arguments(1, b"").0).await.unwrap_err();
     assert_eq!(error, Error::MissingClientKey);
+}
+
+/// T3
+#[tokio::test]
+async fn merges_all_pages_together_and_ends_a_download_that_repeats_a_page() {
+    let state = MockCluster::start().await.get_state();
+    let changes =
+        [2, 3].map(|number| approve_records(state.get_cluster_id(), vec![build_layout(number)]));
+    for (last_index, expected_count) in [(1, Some(2)), (usize::MAX, None)] {
+        let page_count = Cell::new(0);
+        let send_request = |_| {
+            let index = page_count.replace(page_count.get() + 1);
+            let page = ClusterPage {
+                cluster_id: state.get_cluster_id(),
+                changes: vec![changes[index % 2].clone()],
+                next_cursor: (index < last_index).then(|| (index + 1).to_string()),
+            };
+            std::future::ready(Ok(http::Response::new(serde_json::to_vec(&page).unwrap())))
+        };
+        let download = download_state(&state, None, Duration::MAX, send_request).await;
+        assert_eq!(
+            download.ok().flatten().map(|download| download.file.changes.len()),
+            expected_count
+        );
+        assert!(page_count.get() <= 3);
+    }
 }

@@ -1,9 +1,11 @@
 //! T3: what a starting node does before it has merged with a majority of its cell.
 
-use keymend_protocol::api::{ErrorCode, KeyPresence, NodeState};
+use keymend_protocol::api::{ErrorCode, KeyPresence, NodeState, Operation};
 use keymend_protocol::cluster::{KeyStatus, Record, StateConfirmation};
+use keymend_protocol::link::LinkMessage;
 use keymend_protocol::message::Message;
 use keymend_protocol::repair::{RepairMessage, RepairTarget};
+use keymend_protocol::settle::Step;
 use keymend_protocol::{KeyId, NodeId};
 use keymend_sim::{Cluster, ClusterOptions};
 
@@ -205,8 +207,7 @@ fn fenced_incarnation_does_not_count_toward_a_majority() {
     cluster.replace_node(fenced);
     cluster.wait_until_ready();
     drop_messages(&mut cluster, move |_, recipient, message| {
-        recipient == fenced
-            && matches!(message, Message::Link(keymend_protocol::link::LinkMessage::Changes { .. }))
+        recipient == fenced && matches!(message, Message::Link(LinkMessage::Changes { .. }))
     });
     cluster.restore_disk(fenced, &backup);
     cluster.partition_nodes(&[starting, peer, fenced]);
@@ -241,4 +242,30 @@ fn key_on_disks_restored_from_before_a_retired_layout_is_not_reported_missing() 
     assert_eq!(get_error_code(cluster.get_key(added[0], key_id)), Some(ErrorCode::Unavailable));
     old_holders.iter().for_each(|holder| cluster.remove_node(*holder));
     assert_eq!(get_error_code(cluster.get_key(added[0], missing_id)), Some(ErrorCode::KeyNotFound));
+}
+
+#[test]
+fn starting_node_does_not_advance_an_unsettled_version_that_it_repaired() {
+    let (mut cluster, _, key_id, holders) = start_with_key(12);
+    let starting = holders[0];
+    drop_messages(&mut cluster, |_, _, message| {
+        matches!(get_step(message), Some(Step::Confirm(_)))
+    });
+    let request = cluster.create_request(Operation::RefreshKey(key_id));
+    cluster.send_request(holders[1], request);
+    cluster.run_for(SECOND);
+    cluster.corrupt_entry(starting, key_id);
+    cluster.partition_nodes(&holders);
+    let sent = record_messages(&mut cluster, move |sender, _, message| {
+        (sender == starting && matches!(message, Message::Settle(_) | Message::Deal(_)))
+            .then_some(())
+    });
+    cluster.restart_node(starting);
+    cluster.run_for(20 * SECOND);
+    assert_eq!(list_shares(&cluster, starting, key_id).len(), 2);
+    assert_eq!(sent.take().len(), 0);
+    cluster.heal_partitions();
+    cluster.wait_until("the version has settled", |cluster| {
+        list_shares(cluster, starting, key_id).len() == 1
+    });
 }

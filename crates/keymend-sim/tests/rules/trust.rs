@@ -112,7 +112,7 @@ fn fenced_incarnation_exits_when_it_learns_of_its_successor() {
 
 /// T3
 #[test]
-fn restarted_node_serves_nothing_until_it_has_merged_with_two_peers() {
+fn restarted_node_serves_nothing_until_it_has_merged_with_a_majority() {
     let (mut cluster, _, key_id, [node, first, second, third, fourth]) = start_with_key(5);
     cluster.partition_nodes(&[second, third, fourth]);
     cluster.restart_node(node);
