@@ -20,6 +20,8 @@ define_rare_states!(
     SignatureReturned,
     /// It did so while a holder of the key was unrecovered.
     SignatureDuringRecovery,
+    /// A listing of several pages had every key.
+    KeysListedInPages,
     /// A repeated creation request returned the same key.
     CreationConfirmedAgain,
     /// A retry created a key after a holder had prepared another for the same request (L2).

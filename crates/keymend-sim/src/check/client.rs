@@ -135,7 +135,7 @@ impl Checker {
             {
                 // An entry node that lacks the key passes on a Byzantine holder's conflict.
                 require!(
-                    !is_confirmed || !self.byzantine.is_empty(),
+                    !is_confirmed || self.has_byzantine_holder(cluster, seed),
                     "L2",
                     "the retry of a confirmed creation ended with a conflict: {error}"
                 );
@@ -166,6 +166,14 @@ impl Checker {
         Ok(())
     }
 
+    /// Returns whether a Byzantine node can coordinate a dealing of the key with `seed`.
+    fn has_byzantine_holder(&self, cluster: &Cluster, seed: Seed) -> bool {
+        let state = cluster.get_cluster_state();
+        let layouts = state.get_active_layouts().chain(state.get_retired_layouts());
+        let mut holders = layouts.flat_map(|placement| placement.select_holders(seed));
+        holders.any(|holder| self.byzantine.contains(holder))
+    }
+
     /// V2: a returned key is settled and, after a dealing, 3 holders have stored that durably.
     fn check_returned_key(
         &mut self,
@@ -180,12 +188,13 @@ impl Checker {
             "V2",
             "key_id {key_id} was returned without a valid settle certificate"
         );
+        let has_byzantine_holder = self.has_byzantine_holder(cluster, key_id.get_seed());
         let key = self.keys.entry(key_id).or_default();
         let versions = key.versions.values().filter(|history| history.id >= id);
         let settled_by = versions.fold(self.byzantine, |all, history| all | history.settled_by);
         // A Byzantine coordinator can show the certificate to the client alone.
         require!(
-            !is_dealing || !self.byzantine.is_empty() || settled_by.len() >= THRESHOLD,
+            !is_dealing || has_byzantine_holder || settled_by.len() >= THRESHOLD,
             "V2",
             "version {} of key_id {key_id} was confirmed when only nodes {settled_by:?} had settled it",
             id.number

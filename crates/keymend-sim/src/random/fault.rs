@@ -25,6 +25,7 @@ impl Simulation {
                 self.send_signing(NodeSet::ALL, key_id);
             }
             Activity::Read => self.send_read(),
+            Activity::List => self.start_listing(),
             Activity::Create => self.send_creation(),
             Activity::Refresh => self.send_refresh(),
             Activity::RepeatRequest => self.repeat_request(),

@@ -6,6 +6,7 @@ mod fault;
 mod interceptor;
 mod layout;
 mod limits;
+mod listing;
 mod mistake;
 mod phase;
 mod profile;
@@ -112,6 +113,7 @@ struct Simulation {
     dead_nodes: NodeSet,
     /// The creations and refreshes so far.
     dealing_requests: Vec<Request>,
+    listing: Option<listing::Listing>,
     proposals: mistake::Proposals,
     statuses: retirement::Statuses,
 }
@@ -151,6 +153,7 @@ impl Simulation {
             backups: BTreeMap::new(),
             dead_nodes: NodeSet::default(),
             dealing_requests: Vec::new(),
+            listing: None,
             proposals: mistake::Proposals::default(),
             statuses: retirement::Statuses::new(),
         }
@@ -159,6 +162,7 @@ impl Simulation {
     /// Runs the cluster and the agenda for `duration`, with the checks after every event.
     fn run_for(&mut self, duration: Duration) -> CheckResult {
         let end = self.cluster.get_time() + duration;
+        self.advance_listing()?;
         loop {
             self.check_event()?;
             let due = self

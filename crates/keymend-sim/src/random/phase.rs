@@ -114,6 +114,7 @@ impl Simulation {
             simulation.retire_layouts();
             simulation.checker.check_convergence(&simulation.cluster, needs_cleanup)
         })?;
+        self.check_listing(RESUMPTION_TIMEOUT)?;
         self.list_confirmed_keys().into_iter().try_for_each(|key_id| self.check_signing(key_id))
     }
 

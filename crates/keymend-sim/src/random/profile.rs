@@ -14,6 +14,7 @@ use crate::{ClusterOptions, FrameFaults};
 pub(super) enum Activity {
     Sign,
     Read,
+    List,
     Create,
     Refresh,
     RepeatRequest,
@@ -121,6 +122,7 @@ impl Profile {
         let optional = [
             Sign,
             Read,
+            List,
             Create,
             Refresh,
             RepeatRequest,
