@@ -7,7 +7,9 @@ use std::fs;
 use std::num::NonZeroU64;
 use std::path::Path;
 
-use keymend_protocol::api::ErrorCode;
+use keymend_crypto::derivation::Tweak;
+use keymend_protocol::KeyId;
+use keymend_protocol::api::{ErrorCode, Operation, Payload, SignArguments};
 use keymend_store::audit::{list_log_files, verify_log};
 use support::{NODE_IDS, TestCluster, wait_until};
 
@@ -64,6 +66,7 @@ async fn full_volume_is_unavailable_before_the_first_signature() {
     .await;
     wait_for_metric(&cluster, 1, "keymend_audit_available 0").await;
     wait_for_metric(&cluster, 1, "keymend_audit_remaining_days 0").await;
+    assert_eq!(cluster.get_handle(1).get_status().await.unwrap().audit_remaining_days, Some(0));
 }
 
 /// D3, S6: opening a FIFO blocks, as any operation does on a stalled volume.
@@ -124,4 +127,18 @@ async fn file_is_deleted_only_after_the_archive_command_succeeds() {
     }
     assert_eq!(verify_log(&archive, |_, _, _| true).unwrap().first_sequence, 0);
     assert_eq!(count_events(&archive, "version_settled"), 5);
+}
+
+#[tokio::test]
+async fn node_logs_its_pending_summaries_when_it_stops() {
+    let mut cluster = TestCluster::start().await;
+    let operation = Operation::Sign(SignArguments {
+        key_id: KeyId([9; 40]),
+        payload: Payload::Digest([0; 32]),
+        derivation_path: vec![0; 256],
+        tweak: Tweak::None,
+    });
+    cluster.submit_operations(1, vec![operation; 200]).await;
+    drop(cluster.remove_node(1));
+    assert_eq!(count_events(&cluster.configs[&1].get_audit_directory(), "summary"), 1);
 }

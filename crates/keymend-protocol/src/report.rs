@@ -48,6 +48,8 @@ impl Node {
                 + self.repairs.count_sessions()
                 + self.routes.count_sessions(),
             alarm_count: self.alarm_count,
+            // Only the driver knows the volume.
+            audit_remaining_days: None,
             alarm_age_ms: self.last_alarm_at.map(|time| (self.get_now() - time).as_millis() as u64),
             omitted_changes: self
                 .cluster

@@ -15,7 +15,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use keymend_protocol::api::{ErrorCode, NodeFault, NodeState, RequestError};
+use keymend_protocol::api::{ErrorCode, NodeFault, NodeState, NodeStatus, RequestError};
 use keymend_protocol::cluster::{MergeOutcome, SignedChange};
 use keymend_protocol::message::Frame;
 use keymend_protocol::{
@@ -38,8 +38,6 @@ use crate::storage::{AuditWriter, StoreWriter, Write};
 const MAX_EVENTS_PER_TURN: usize = 512;
 /// The timeout of a loop that has no timer.
 const MAX_SLEEP: Duration = Duration::from_secs(1);
-/// The audit log receives all alarms.
-const MAX_LOGGED_ALARMS_PER_SECOND: u64 = 10;
 
 /// The state of the event loop.
 pub(crate) struct Driver {
@@ -58,8 +56,6 @@ pub(crate) struct Driver {
     unix_ms: u64,
     logged_state: Option<NodeState>,
     logged_faults: BTreeSet<NodeFault>,
-    /// A second since the Unix epoch, and the number of alarms in it.
-    logged_alarms: (u64, u64),
     is_stopping: bool,
 }
 
@@ -90,7 +86,6 @@ impl Driver {
             unix_ms: 0,
             logged_state: None,
             logged_faults: BTreeSet::new(),
-            logged_alarms: (0, 0),
             is_stopping: false,
         }
     }
@@ -115,6 +110,8 @@ impl Driver {
                 tokio::task::yield_now().await;
             }
         }
+        self.node.flush_audit_summaries(None);
+        self.execute_actions();
         drop((receiver, self.requests, self.pending_merges));
         self.links.close_all().await;
         self.node.get_state()
@@ -188,7 +185,11 @@ impl Driver {
                     self.node.handle_request(handle, request);
                 }
             }
-            Command::GetStatus(reply) => drop(reply.send(self.node.get_status())),
+            Command::GetStatus(reply) => {
+                let audit_remaining_days =
+                    self.services.metrics.audit_remaining_days.get().try_into().ok();
+                drop(reply.send(NodeStatus { audit_remaining_days, ..self.node.get_status() }));
+            }
             Command::GetKeyPresence(key_id, reply) => {
                 let _ = reply.send(self.node.get_key_presence(&key_id));
             }
@@ -281,24 +282,12 @@ impl Driver {
     }
 
     fn record_event(&mut self, event: AuditEvent) {
-        if let AuditEvent::Alarm { alarm } = &event
-            && self.admit_alarm()
-        {
+        if let AuditEvent::Alarm { alarm } = &event {
             let fields = serde_json::to_value(alarm).expect("audit events are valid JSON");
             // The debug form escapes text that a peer chose.
             tracing::error!(kind = fields["kind"].as_str(), alarm = ?alarm.to_string(), "alarm");
         }
         self.services.audit.record_event(self.unix_ms, event);
-    }
-
-    /// A faulty peer must not flood the log, whose writes block this thread.
-    fn admit_alarm(&mut self) -> bool {
-        let (second, count) = &mut self.logged_alarms;
-        if *second != self.unix_ms / 1000 {
-            (*second, *count) = (self.unix_ms / 1000, 0);
-        }
-        *count += 1;
-        *count <= MAX_LOGGED_ALARMS_PER_SECOND
     }
 
     fn dial_peer(&self, node_id: NodeId, address: String) {

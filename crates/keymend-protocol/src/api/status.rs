@@ -47,6 +47,9 @@ pub struct NodeStatus {
     pub open_session_count: usize,
     /// Alarms raised since the node started.
     pub alarm_count: u64,
+    /// The whole days until the audit log fills its volume at its recent growth, at most 9,999.
+    #[serde(default)]
+    pub audit_remaining_days: Option<u32>,
     /// Milliseconds since the latest of them.
     #[serde(default)]
     pub alarm_age_ms: Option<u64>,

@@ -218,6 +218,7 @@ mod tests {
             peers: Vec::new(),
             open_session_count: 0,
             alarm_count: 0,
+            audit_remaining_days: None,
             alarm_age_ms: None,
             omitted_changes: Vec::new(),
         };

@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use console::Term;
 use keymend_crypto::HOLDER_COUNT;
+use keymend_node::AUDIT_WARNING_DAYS;
 use keymend_protocol::api::{NodeStatus, RecoveryStatus};
 use keymend_protocol::cluster::ClusterState;
 use keymend_protocol::{ClusterId, NodeId};
@@ -186,6 +187,9 @@ fn find_problems(state: &ClusterState, survey: &Survey) -> BTreeMap<NodeId, Vec<
                 *node_id,
                 format!("a rotation omitted its changes {digests}; see `keymend operator adopt`"),
             );
+        }
+        if let Some(days) = status.audit_remaining_days.filter(|days| *days < AUDIT_WARNING_DAYS) {
+            add_problem(*node_id, format!("{days} days remain until its audit volume is full"));
         }
         if let Some(age_ms) = status.alarm_age_ms {
             let (alarm_count, age_s) = (status.alarm_count, age_ms / 1000);

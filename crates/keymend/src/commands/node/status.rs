@@ -174,6 +174,12 @@ impl fmt::Display for NodeReport {
                 "unresponsive peers",
                 format!("{} (of {} peers)", format_list(silent_peers), peers.len()),
             ),
+            (
+                "audit volume",
+                self.0
+                    .audit_remaining_days
+                    .map_or("unknown".into(), |days| format!("{days} days remain")),
+            ),
             ("alarms", alarm_count.to_string()),
             ("omitted changes", format_list(&self.0.omitted_changes)),
         ]))
