@@ -365,6 +365,11 @@ impl ClusterState {
         newest.filter(|(incarnation, _)| !self.restrictions.is_fenced(incarnation))
     }
 
+    /// Returns whether the operators have removed `node_id`, so that its shares are gone for good.
+    pub fn is_removed(&self, node_id: NodeId) -> bool {
+        self.records.nodes.get(&node_id).is_some_and(|node| node.removed)
+    }
+
     /// Returns every incarnation that was ever approved, fenced ones included.
     pub fn get_incarnations(&self) -> &BTreeMap<IncarnationDigest, Incarnation> {
         &self.records.incarnations

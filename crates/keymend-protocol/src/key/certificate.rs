@@ -114,6 +114,16 @@ pub struct CertifiedRecord {
 }
 
 impl CertifiedRecord {
+    /// Returns whether this names a layout or a signer that `cluster` may lack through no fault of
+    /// the sender, because a rotation can have omitted it (T6). A failed check then accuses nobody.
+    pub(crate) fn may_name_omitted_change(&self, cluster: &ClusterState) -> bool {
+        let layouts = [self.record.layout, self.record.descriptor.creation_layout];
+        let mut signers = self.certificate.endorsements.iter().map(|signed| &signed.incarnation);
+        cluster.get_operator_chain().len() > 1
+            && (layouts.into_iter().any(|layout_id| cluster.get_layout(layout_id).is_none())
+                || signers.any(|signer| !cluster.get_incarnations().contains_key(signer)))
+    }
+
     /// Checks the record and all 5 signatures. Fenced incarnations count as signers.
     pub fn verify(&self, cluster: &ClusterState) -> Result<(), RecordError> {
         self.prepare_check(cluster, |key| PreparedPublicKey::new(key).ok().map(Arc::new))?

@@ -255,6 +255,8 @@ impl Node {
         if !listing.awaited.remove(&sender) {
             return;
         }
+        let scan = scan
+            .filter(|scan| !scan.keys.iter().any(|key| key.may_name_omitted_change(&self.cluster)));
         let is_valid = scan.is_none_or(|scan| {
             listing.add_scan(&self.cluster, sender, scan, self.limits.listing_keys_per_scan)
         });
@@ -312,7 +314,7 @@ impl Node {
         for (report, is_valid) in results {
             if is_valid {
                 listing.candidates.mark_verified(&report.key);
-            } else {
+            } else if !report.key.may_name_omitted_change(&self.cluster) {
                 forgers.insert(report.sender);
             }
         }

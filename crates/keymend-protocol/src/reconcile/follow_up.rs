@@ -103,7 +103,7 @@ impl Node {
         else {
             return true;
         };
-        let is_removed = |holder: &NodeId| self.cluster.get_current_incarnation(*holder).is_none();
+        let is_removed = |holder: &NodeId| self.cluster.is_removed(*holder);
         if task.find_silent_holder(certified, self.id).is_some()
             || certified.record.holders.iter().any(is_removed)
         {

@@ -43,9 +43,7 @@ impl Node {
         let Task { records, views, .. } = task.as_mut();
         // A removed node never answers again, and has no shares.
         let holders = records.values().flat_map(|known| known.record.holders);
-        for removed in
-            holders.filter(|holder| self.cluster.get_current_incarnation(*holder).is_none())
-        {
+        for removed in holders.filter(|holder| self.cluster.is_removed(*holder)) {
             views.insert(removed, View { is_fresh: true, ..View::default() });
         }
         let is_shown = |version: &VersionId| {

@@ -200,6 +200,8 @@ impl Node {
             .flat_map(|task| task.records.values().cloned())
             .collect();
         records.retain(|certified| !known.contains(certified));
+        let is_unverifiable =
+            records.iter().any(|certified| certified.may_name_omitted_change(&self.cluster));
         let checks: Vec<_> =
             records.iter().map(|certified| self.prepare_certificate_check(certified)).collect();
         let verify = move || {
@@ -209,6 +211,7 @@ impl Node {
         };
         self.compute_for_peer(holder, verify, move |node, result| match result {
             Ok(()) => node.accept_view(holder, view, records),
+            Err(_) if is_unverifiable => {}
             Err(error) => node.report_misbehavior(holder, error),
         });
     }

@@ -271,6 +271,8 @@ impl Node {
         } else {
             Priority::Signing
         };
+        let is_unverifiable =
+            matches!(&response, Response::Key(key) if key.may_name_omitted_change(&self.cluster));
         let check = match &response {
             Response::Key(certified) if certified.certificate.get_stage() == Stage::Settled => {
                 self.prepare_certificate_check(certified).ok()
@@ -303,7 +305,12 @@ impl Node {
                 }
                 return node.finish_route(route_id, Ok(response));
             }
-            node.report_misbehavior(holder, "its result for a forwarded request does not verify");
+            if !is_unverifiable {
+                node.report_misbehavior(
+                    holder,
+                    "its result for a forwarded request does not verify",
+                );
+            }
             node.routes.forwarded.entry(route_id).and_modify(|route| route.verifying_count -= 1);
             node.ask_holders(route_id, 1);
         });

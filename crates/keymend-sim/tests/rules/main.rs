@@ -11,6 +11,7 @@ mod holder_counts;
 mod key_loss;
 mod links;
 mod moves;
+mod omissions;
 mod recovery;
 mod regressions;
 mod repair;

@@ -1,0 +1,82 @@
+//! T6: what a node may conclude while a rotation has omitted an approval or a layout.
+
+use keymend_protocol::Alarm;
+use keymend_protocol::api::{KeyState, Operation};
+use keymend_protocol::message::Message;
+use keymend_sim::Verdict;
+
+use crate::support::*;
+
+/// R6: unlike a removed node, one whose approval is omitted can have shares, and has not answered.
+#[test]
+fn holders_with_omitted_approvals_do_not_count_as_heard() {
+    let (mut cluster, _, key_id, [requester, first, second, third, last]) = start_with_key(5);
+    let rotation = cluster.propose_rotation();
+    for holder in [first, second, third] {
+        cluster.replace_node(holder);
+        cluster.wait_until_ready();
+    }
+    cluster.set_frame_hook(|_, _, frame| match frame.message {
+        Message::Repair(_) => Verdict::Drop,
+        _ => Verdict::Deliver,
+    });
+    cluster.crash_node(requester);
+    cluster.corrupt_entry(requester, key_id);
+    cluster.restart_node(requester);
+    cluster.run_for(2 * SECOND);
+    cluster.publish_rotation(rotation);
+    cluster.run_for(20 * SECOND);
+    let state = get_key_state(&cluster, requester, key_id);
+    assert!(matches!(state, KeyState::Pending | KeyState::Blocked(_)), "{state:?}");
+    assert!(!cluster.get_node(last).is_key_unrecoverable(&key_id));
+
+    cluster.clear_frame_hook();
+    cluster.adopt_omitted_changes();
+    cluster.wait_until("the key is recovered", |cluster| {
+        get_key_state(cluster, requester, key_id) == KeyState::Recovered
+    });
+}
+
+/// L4: the stored state still has the new layout, and the state in memory no longer does.
+#[test]
+fn node_reports_no_finished_moves_for_a_state_that_it_has_not_stored() {
+    let (mut cluster, _, _, holders) = start_with_key(5);
+    let rotation = cluster.propose_rotation();
+    let added = cluster.add_node();
+    cluster.crash_node(added);
+    cluster.change_layout(&[added], &[holders[0]]);
+    cluster.run_for(5 * SECOND);
+    let digest = cluster.get_cluster_state().get_digest();
+    cluster.set_disk_full(holders[0], true);
+    cluster.submit_changes(holders[0], std::slice::from_ref(&rotation.change));
+    cluster.run_for(10 * SECOND);
+    let status = cluster.get_node(holders[0]).get_status();
+    assert_eq!((status.stored_state_digest, status.keys.awaiting_move), (digest, None));
+}
+
+#[test]
+fn certificate_of_an_omitted_incarnation_accuses_no_peer() {
+    let (mut cluster, _, key_id, [replaced, reader, ..]) = start_with_key(6);
+    let rotation = cluster.propose_rotation();
+    cluster.replace_node(replaced);
+    cluster.wait_until_ready();
+    refresh_and_settle(&mut cluster, key_id);
+    cluster.publish_rotation(rotation);
+    cluster.crash_node(reader);
+    cluster.corrupt_entry(reader, key_id);
+    cluster.restart_node(reader);
+    cluster.run_for(5 * SECOND);
+    for node_id in cluster.list_running_nodes() {
+        let listing =
+            Operation::ListKeys { namespace: None, cursor: Default::default(), limit: 10 };
+        for operation in [Operation::GetKey(key_id), listing] {
+            let request = cluster.create_request(operation);
+            cluster.send_request(node_id, request);
+        }
+    }
+    cluster.run_for(10 * SECOND);
+    let alarms = cluster.list_nodes().into_iter().flat_map(|node_id| cluster.list_alarms(node_id));
+    let others: Vec<_> =
+        alarms.filter(|alarm| !matches!(alarm, Alarm::ChangeOmitted { .. })).collect();
+    assert_eq!(others, [] as [&Alarm; 0]);
+}
