@@ -1,0 +1,55 @@
+//! `cluster status` and `cluster can-stop` during faults (D3, R10).
+
+use std::fs;
+
+use keymend_protocol::NodeId;
+use serde_json::json;
+
+use crate::support::{APPROVAL, TIMEOUT, Workspace, wait_until};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keys_are_unknown_while_all_their_holders_are_down_or_blank() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    workspace.run_command("key create --scheme ed25519");
+    for node_id in cluster.get_node_ids() {
+        cluster.kill_node(node_id).await.unwrap();
+    }
+    let (report, _) = workspace.run_with_code(3, "cluster status");
+    let keys_line = report.lines().find(|line| line.starts_with("keys")).unwrap();
+    assert!(keys_line.ends_with("unknown"), "{report}");
+
+    let replaced = [1, 2, 3, 4].map(NodeId);
+    for node_id in replaced {
+        cluster.replace_node(node_id).await.unwrap();
+    }
+    cluster.wait_until_ready(&replaced, TIMEOUT).await.unwrap();
+    workspace.expect_error(3, "cluster can-stop 5", "their keys are unknown");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cluster_is_not_healthy_while_a_node_lacks_a_revocation() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    assert_eq!(workspace.run_json("cluster status --wait 5m")["is_healthy"], true);
+    let command = format!("client revoke testbed --offline {APPROVAL}");
+    workspace.build_command(&command).output().unwrap();
+    let report = workspace.run_json("cluster status");
+    assert_eq!(report["problems"]["1"], json!(["lacks changes of the cluster state"]));
+    assert_eq!(report["is_healthy"], false);
+    workspace.run_with_code(3, "cluster status --wait 1ms");
+    workspace.run_command("cluster sync");
+    assert_eq!(workspace.run_json("cluster status --wait 5m")["is_healthy"], true);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cluster_is_not_healthy_after_an_alarm() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    workspace.run_command("key create --scheme ed25519");
+    fs::remove_file(workspace.get_path("node-1/data/shares")).unwrap();
+    wait_until("node 1 raises an alarm", || {
+        workspace.run_json("cluster status")["problems"]["1"].to_string().contains("alarms")
+    });
+    assert_eq!(workspace.run_json("cluster status --wait 5m")["is_healthy"], false);
+}
