@@ -58,8 +58,11 @@ impl<'a> Session<'a> {
             );
             return Err(Failure::Unavailable(message).into());
         }
-        if client.get_cluster_state().get_digest() != state.get_digest() {
-            context.save_state(&client.get_cluster_state())?;
+        if client.get_cluster_state().get_digest() != state.get_digest()
+            && let Err(error) = context.save_state(&client.get_cluster_state())
+        {
+            // This must not hold back a revocation. A command that saves again fails after its delivery.
+            context.output.print_note(format_args!("warning: {error:#}"));
         }
         Ok(Self {
             context,

@@ -1,9 +1,11 @@
 //! Every read of a key carries its status.
 
+use std::process::Command;
+
 use keymend_protocol::NodeId;
 use serde_json::json;
 
-use crate::support::{APPROVAL, Workspace, wait_until};
+use crate::support::{APPROVAL, BINARY, Workspace, check_output, wait_until};
 
 /// Checks `key show` and `key list` for the only key of the cluster.
 #[track_caller]
@@ -66,4 +68,25 @@ async fn shows_the_status_and_no_address_of_an_unrecoverable_key() {
         (0..30).all(|_| workspace.run_json(&format!("key show {key_id}"))["status"] != "enabled")
     });
     check_reads(&workspace, &key_id, "unrecoverable");
+}
+
+/// A file size limit of 0 makes the cluster file unwritable even for root.
+#[tokio::test(flavor = "multi_thread")]
+async fn delivers_a_change_although_the_outdated_cluster_file_cannot_be_saved() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
+    workspace.run_command(&format!("layout set-rate 7 {APPROVAL}"));
+    let script = format!(
+        "trap '' XFSZ; ulimit -f 0; exec \"$0\" key disable {key_id} --cluster outdated.json {APPROVAL}"
+    );
+    let output = Command::new("/bin/sh")
+        .args(["-c", &script, BINARY])
+        .current_dir(workspace.get_directory())
+        .env_clear()
+        .output();
+    let (_, message) = check_output(output.unwrap(), 2, &script);
+    assert!(message.contains("cannot write"), "{message}");
+    assert_eq!(workspace.run_json(&format!("key show {key_id}"))["status"], "disabled");
 }

@@ -40,8 +40,10 @@ impl Command {
             Self::Init(operators) => create_cluster(context, operators),
             Self::Status(arguments) => arguments.run(context).await,
             Self::Sync => {
-                let delivery = Session::open(context, false).await?.deliver_state().await;
+                let session = Session::open(context, false).await?;
+                let delivery = session.deliver_state().await;
                 context.output.print_report(&delivery)?;
+                context.save_state(&session.get_state())?;
                 check_delivery(delivery.not_stored.keys())
             }
             Self::Preflight => preflight::check_cluster(context).await,
