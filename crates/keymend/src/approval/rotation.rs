@@ -1,11 +1,16 @@
 //! T6: the preconditions of a rotation, and of the adoption of a change that a rotation omitted.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
-use keymend_protocol::cluster::{Change, ClusterState, Record, SignedChange};
+use keymend_crypto::THRESHOLD;
+use keymend_protocol::api::NodeStatus;
+use keymend_protocol::cluster::{Change, ClusterState, NodeRecord, Record, SignedChange};
 use keymend_protocol::{ChangeDigest, ClusterId};
 
 use crate::failure::Failure;
 use crate::output::format_list;
+use crate::survey::Survey;
 
 /// Returns the changes of `state` that would lose their validity if `change` is a rotation.
 pub(super) fn list_omissions(change: &Change, state: &ClusterState) -> Vec<ChangeDigest> {
@@ -62,4 +67,36 @@ pub(super) fn find_adoption_problem(
     let adopted = SignedChange::new(&Change::Records { cluster_id, records: records.to_vec() });
     (adopted.compute_digest() != digest)
         .then(|| format!("the records differ from those of the adopted change {digest}"))
+}
+
+fn list_statuses(survey: Option<&Survey>) -> impl Iterator<Item = &NodeStatus> {
+    survey.into_iter().flat_map(|survey| survey.statuses.values())
+}
+
+/// Returns whether `change` adopts a change that 3 nodes, and so an honest one, report as omitted.
+pub(super) fn is_reported_adoption(change: &Change, survey: Option<&Survey>) -> bool {
+    let Change::Records { records, .. } = change else { return false };
+    let first = records.iter().find(|record| !matches!(record, Record::AcceptKeyLoss(_)));
+    let Some(Record::Adopt(digest)) = first else { return false };
+    let reports = list_statuses(survey).filter(|status| status.omitted_changes.contains(digest));
+    reports.count() >= THRESHOLD
+}
+
+/// Refuses to retire a layout or remove a node while an omitted layout may have placed keys there.
+pub(super) fn check_reported_omissions(change: &Change, survey: Option<&Survey>) -> Result<()> {
+    let Change::Records { records, .. } = change else { return Ok(()) };
+    let is_removal = |record: &Record| {
+        matches!(record, Record::RetireLayout(_) | Record::Node(NodeRecord { removed: true, .. }))
+    };
+    let digests: BTreeSet<_> =
+        list_statuses(survey).flat_map(|status| &status.omitted_changes).collect();
+    ensure!(
+        digests.is_empty() || !records.iter().any(is_removal),
+        Failure::Refused(format!(
+            "a rotation omitted the changes {}, so the keys may be on other nodes than the layouts \
+             say; adopt or lift these changes first",
+            format_list(&digests)
+        ))
+    );
+    Ok(())
 }

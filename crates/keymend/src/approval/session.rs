@@ -15,6 +15,7 @@ use serde::Serialize;
 use super::exposure::Exposure;
 use super::fencing::check_fencing;
 use super::preconditions::{check_against_nodes, check_against_state};
+use super::rotation::{check_reported_omissions, is_reported_adoption};
 use super::{ChangeReport, check_omissions};
 use crate::context::Context;
 use crate::failure::Failure;
@@ -150,7 +151,12 @@ impl<'a> Session<'a> {
         if !self.allows_omissions {
             check_omissions(change, &state)?;
         }
-        check_against_nodes(change, &state, self.survey.as_ref())?;
+        // The nodes that an applied retirement removed can no longer confirm that they are empty.
+        let survey = self.survey.as_ref();
+        if !is_reported_adoption(change, survey) {
+            check_reported_omissions(change, survey)?;
+            check_against_nodes(change, &state, survey)?;
+        }
         check_fencing(self, change).await
     }
 }

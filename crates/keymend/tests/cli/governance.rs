@@ -119,6 +119,22 @@ async fn omitted_approval_is_refused_across_a_restart_and_serves_once_adopted() 
     });
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn omitted_retirement_is_adopted_without_the_removed_nodes() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(8).await;
+    workspace.run_command(&format!("layout drain 6,7,8 {APPROVAL}"));
+    workspace.run_command("layout status --watch");
+    let rotation = build_rotation(&workspace);
+    workspace.run_command(&format!("{rotation} {APPROVAL} {NEW_APPROVAL} --propose r.proposal"));
+    let report = workspace.run_json(&format!("layout retire {APPROVAL}"));
+    workspace.run_command("proposal submit r.proposal --allow-omissions");
+    workspace.expect_error(1, &format!("layout retire {NEW_APPROVAL}"), "adopt or lift");
+    let digest = report["digest"].as_str().unwrap();
+    workspace.run_command(&format!("operator adopt {digest} {NEW_APPROVAL}"));
+    assert_eq!(workspace.run_json("cluster status --wait 5m")["active_layouts"], json!([2]));
+}
+
 #[test]
 fn adoption_shows_only_the_records_of_the_omitted_change() {
     let workspace = Workspace::new();
