@@ -7,6 +7,7 @@ mod creation_faults;
 mod docs;
 mod fencing;
 mod format_1;
+mod governance;
 mod health;
 mod input;
 mod key_status;
