@@ -16,6 +16,9 @@ The allocator does not reach two places. rustls decrypts in place, in a buffer t
 to clears that, typically 4 KiB per read. Worker threads clear 128 KiB of stack after each batch. The event loop's stack and the
 registers are not cleared.
 
+Five nodes with the plaintext tap created 3 keys and refreshed them 3 times. After 15 s, a search of each node's writable memory for
+the sub-shares that it had sent or received found 36 of 336 with everything but the allocator, and 0 of 336 with it (one run each).
+
 The cost is estimated, not measured. An ECDSA signature exchanges 360 KB, and each byte passes through about 6 buffers on its two
 ends. Clearing 2.2 MB that is still in the cache, at 30 GB/s, takes about 70 us over all three signers. Growing a large vector
 now copies it where glibc could have remapped it. A protocol with less traffic removes most of both.
