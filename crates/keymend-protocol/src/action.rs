@@ -138,8 +138,7 @@ pub enum AuditEvent {
     ChangeAccepted { change: ChangeDigest, operators: Vec<String> },
     /// This node stored the settle certificate of a creation, refresh or move.
     VersionSettled { key_id: KeyId, version: u64, record: RecordDigest },
-    /// This node dealt its share of `version` to the key's holders in `layout`. A repeated dealing
-    /// for the same client request, or without one, is logged only if the layout has changed.
+    /// This node dealt its share of `version` to the key's holders in `layout`.
     Dealt { key_id: KeyId, version: u64, layout: u32, recipients: [NodeId; 5] },
     /// This node sent a repair contribution.
     Contributed { key_id: KeyId, record: RecordDigest, requester: NodeId, helpers: [NodeId; 3] },

@@ -48,6 +48,11 @@ impl Cause {
         Some(Self::new(compute_day_end(unix_ms), [&key_id.0, recipients.as_flattened()]))
     }
 
+    /// Identifies the settlement of the version `record`, which happens once.
+    pub(crate) fn from_settlement(record: RecordDigest) -> Self {
+        Self::new(0, [&record.0, &[]])
+    }
+
     fn new(expires_at_ms: u64, [first, second]: [&[u8]; 2]) -> Self {
         let mut digest = [0; 16];
         blake3::Hasher::new().update(first).update(second).finalize_xof().fill(&mut digest);
@@ -65,6 +70,7 @@ enum Source {
     Refusal(ErrorCode),
     Signature,
     Dealing,
+    Supersession,
     Contribution(NodeId),
     Alarm(Discriminant<Alarm>, Option<NodeId>),
 }
@@ -76,6 +82,7 @@ impl Source {
             AuditEvent::Refused { code, .. } => Some(Self::Refusal(*code)),
             AuditEvent::Signed { .. } => Some(Self::Signature),
             AuditEvent::Dealt { .. } => Some(Self::Dealing),
+            AuditEvent::VersionSettled { .. } => Some(Self::Supersession),
             AuditEvent::Contributed { requester, .. } => Some(Self::Contribution(*requester)),
             AuditEvent::Alarm { alarm } => {
                 let peer = match alarm {
@@ -86,7 +93,6 @@ impl Source {
                 Some(Self::Alarm(discriminant(alarm), peer))
             }
             AuditEvent::ChangeAccepted { .. }
-            | AuditEvent::VersionSettled { .. }
             | AuditEvent::Repaired { .. }
             | AuditEvent::Erased { .. }
             | AuditEvent::Summary { .. } => None,

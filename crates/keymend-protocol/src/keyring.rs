@@ -9,6 +9,7 @@ use std::sync::Arc;
 use keymend_crypto::Scheme;
 
 use crate::api::{ErrorCode, RequestError};
+use crate::audit_budget::Cause;
 use crate::key::KeyEntry;
 use crate::{Action, Alarm, AuditEvent, Instant, KeyId, Node, Seed, WriteId};
 
@@ -200,11 +201,12 @@ impl Node {
             old.get_floor() < Some(settled.id) && old.find_version(&settled.id.digest).is_some()
         }) {
             self.remember_origin(&settled.record);
-            self.record_event(AuditEvent::VersionSettled {
-                key_id,
-                version: settled.id.number,
-                record: settled.id.digest,
-            });
+            // A peer that withholds each next certificate can supersede versions without end.
+            let is_repetition = old.get_floor().is_some_and(|old| old.layout == settled.id.layout)
+                && !old.versions.iter().any(|version| version.record.is_refresh());
+            let (version, record) = (settled.id.number, settled.id.digest);
+            let cause = (!is_repetition).then(|| Cause::from_settlement(record));
+            self.record_caused_event(AuditEvent::VersionSettled { key_id, version, record }, cause);
         } else if new.versions.is_empty() && old.get_committed().next().is_some() {
             self.record_event(AuditEvent::Erased { key_id });
         }

@@ -7,7 +7,6 @@
 mod admission;
 mod commitment;
 mod coordinator;
-mod dealt_log;
 mod participant;
 mod plan;
 
@@ -73,7 +72,6 @@ pub(crate) struct Dealings {
     opened: BTreeMap<NodeId, BTreeSet<(Instant, DealingId)>>,
     /// T4: the origins of the refreshes that settled here, until their requests have expired.
     settled_origins: BTreeMap<(KeyId, Seed), Instant>,
-    dealt_log: dealt_log::DealtLog,
     /// V7: how this process obtained each version that it holds unsettled.
     lineages: BTreeMap<(KeyId, VersionId), admission::Lineage>,
     pub(crate) timeout: AdaptiveTimeout,
@@ -89,7 +87,6 @@ impl Default for Dealings {
             combining: BTreeMap::new(),
             opened: BTreeMap::new(),
             settled_origins: BTreeMap::new(),
-            dealt_log: dealt_log::DealtLog::default(),
             lineages: BTreeMap::new(),
             timeout: AdaptiveTimeout::new(Duration::from_secs(3), Duration::from_secs(20)),
         }
@@ -165,7 +162,6 @@ impl Node {
     pub(crate) fn expire_dealings(&mut self) {
         let now = self.get_now();
         self.dealings.settled_origins.retain(|_, expires_at| *expires_at > now);
-        self.dealings.dealt_log.remove_expired(now);
         self.dealings.lineages.retain(|(key_id, id), _| {
             let held =
                 self.keys.get_latest(key_id).and_then(|entry| entry.find_version(&id.digest));

@@ -5,6 +5,7 @@ use keymend_protocol::NodeId;
 use keymend_protocol::api::Response;
 use keymend_protocol::cluster::{Cell, Layout, Record};
 use keymend_protocol::deal::{DealMessage, Purpose};
+use keymend_protocol::key::Claim;
 use keymend_protocol::key::Stage::{Committed, Prepared};
 use keymend_protocol::message::Message;
 use keymend_protocol::settle::{SettleMessage, Step};
@@ -82,14 +83,14 @@ fn creation_that_settles_just_before_a_retirement_is_not_lost() {
         let mut cluster = Cluster::with_node_count(5);
         let added = add_nodes::<3>(&mut cluster);
         cluster.set_frame_hook(move |_, _, frame| match get_step(&frame.message) {
-            Some(Step::Store(certificate)) if certificate.get_stage() > Committed => {
-                Verdict::Delay(delay)
-            }
+            Some(Step::Endorsed(Claim::Settle(_), _)) => Verdict::Delay(delay),
             _ => Verdict::Deliver,
         });
         let request = cluster.create_key_request(Scheme::Ed25519);
         let handle = cluster.send_request(NodeId(1), request);
         cluster.run_for(SECOND / 10);
+        // The holders have confirmed the version, and would refuse a repeated request.
+        drop_messages(&mut cluster, |_, _, message| is_confirmation(message));
         let drained = [3, 4, 5].map(NodeId);
         cluster.change_layout(&added, &drained);
         let Ok(Response::Key(key)) = cluster.wait_for_reply(handle).result else {

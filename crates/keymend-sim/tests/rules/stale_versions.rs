@@ -9,6 +9,7 @@ use keymend_protocol::api::Operation;
 use keymend_protocol::deal::{DealMessage, Plan, Purpose, Reason, Resharing};
 use keymend_protocol::key::{Certificate, CertifiedRecord, Claim, Endorsement, KeyRecord, Stage};
 use keymend_protocol::message::Message;
+use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_protocol::settle::{SettleMessage, Step};
 use keymend_protocol::{AuditEvent, KeyId, NodeId};
 use keymend_sim::{Cluster, Verdict};
@@ -285,12 +286,50 @@ fn drained_holder_cannot_exhaust_the_limit_of_the_new_layout() {
     refresh_and_settle(&mut cluster, key_id);
 }
 
+/// The corrupt node always has the certificate of a higher version, so it can deal without end.
+#[test]
+fn chain_of_supersessions_does_not_fill_the_audit_log() {
+    let mut fixture = CorruptHolder::start();
+    let (holders, key_id) = (fixture.key.record.holders, fixture.key_id);
+    fixture.corrupt = find_outsider(&fixture.cluster, &holders);
+    fixture.set_hook(|_, _, message| match get_step(message) {
+        Some(Step::Prepare) => Verdict::Drop,
+        _ => Verdict::Deliver,
+    });
+    let mut current = fixture.deal_withheld_versions(2);
+    for number in 2..202 {
+        let next = fixture.deal_version(Some(current.clone()), Reason::Supersede).unwrap();
+        fixture.send_certificate(fixture.corrupt, &holders, &current);
+        let hint = ReconcileMessage::Changed(key_id);
+        fixture.cluster.inject_message(holders[1], holders[0], hint);
+        fixture.cluster.wait_until("the version settles", |cluster| {
+            let is_settled =
+                |holder| list_versions(cluster, holder, key_id)[0] == (number, Stage::Settled);
+            holders.into_iter().all(is_settled)
+        });
+        fixture.key = std::mem::replace(&mut current, next);
+    }
+    let get_settled_number = |event: &AuditEvent| match event {
+        AuditEvent::VersionSettled { version, .. } => Some(*version),
+        _ => None,
+    };
+    let events = fixture.cluster.get_audit_events(holders[0]);
+    let numbers: Vec<_> = events.iter().filter_map(get_settled_number).collect();
+    assert!(numbers.starts_with(&[1, 2, 3]) && numbers.len() < 150, "{numbers:?}");
+    // The client's refresh is logged although the budget is spent.
+    fixture.cluster.clear_frame_hook();
+    fixture.cluster.run_for(5 * SECOND);
+    let refreshed = refresh_and_settle(&mut fixture.cluster, key_id);
+    let events = fixture.cluster.get_audit_events(holders[0]);
+    assert_eq!(events.iter().rev().find_map(get_settled_number), Some(refreshed.record.number));
+}
+
 /// A dealing exports the key to its recipients, even if no version ever settles.
 #[test]
-fn dealer_logs_each_authorization_once() {
+fn dealer_logs_its_dealings_and_bounds_their_repetition() {
     let mut fixture = CorruptHolder::start();
     let request = fixture.cluster.create_request(Operation::RefreshKey(fixture.key_id));
-    for _ in 0..20 {
+    for _ in 0..100 {
         let refresh = fixture.deal_version(None, Reason::Refresh(request.clone().into()));
         fixture.deal_version(refresh, Reason::Supersede).unwrap();
     }
@@ -301,7 +340,8 @@ fn dealer_logs_each_authorization_once() {
     };
     let create_event =
         |layout, recipients| AuditEvent::Dealt { key_id, version: 1, layout, recipients };
-    assert_eq!(list_dealings(&cluster, honest[0]), vec![create_event(1, key.record.holders); 2]);
+    // Of 200 dealings, the first is always logged, and 100 fit the budget of repetitions.
+    assert_eq!(list_dealings(&cluster, honest[0]), vec![create_event(1, key.record.holders); 101]);
     assert_eq!(list_dealings(&cluster, honest[3]), []);
     cluster.destroy_node(corrupt);
     cluster.change_layout(&[], &[corrupt]);
