@@ -63,11 +63,15 @@ async fn fetches_the_cluster_state_periodically() {
 async fn keeps_its_operator_chain_when_nodes_serve_a_fork() {
     let cluster = MockCluster::start().await;
     let client = cluster.create_client();
-    let rotate =
-        |number| approve_change(&cluster.get_state().propose_rotation(build_operators(number)), 1);
+    let rotate = |number| {
+        let change = cluster.get_state().propose_rotation(build_operators(number));
+        let mut rotation = approve_change(&change, 1);
+        rotation.add_approval(&derive_key("operator", number));
+        rotation
+    };
     client.merge_changes(&[rotate(2)]);
     let fork = rotate(3);
-    cluster.shared.state.lock().merge_changes(&[fork]);
+    assert_eq!(cluster.shared.state.lock().merge_changes(&[fork]).refused, []);
     assert_eq!(*client.sync_cluster_state().await.unwrap().get_operators(), build_operators(2));
 }
 

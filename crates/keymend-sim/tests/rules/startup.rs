@@ -4,6 +4,7 @@ use keymend_protocol::api::{ErrorCode, KeyPresence, NodeState, Operation};
 use keymend_protocol::cluster::{KeyStatus, Record, StateConfirmation};
 use keymend_protocol::link::LinkMessage;
 use keymend_protocol::message::Message;
+use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_protocol::repair::{RepairMessage, RepairTarget};
 use keymend_protocol::settle::Step;
 use keymend_protocol::{KeyId, NodeId};
@@ -88,6 +89,7 @@ fn starting_node_repairs_itself_but_helps_no_repair() {
     cluster.wait_until("the share is repaired", |cluster| {
         list_shares(cluster, starting, key_id) == expected
     });
+    cluster.run_for(SECOND);
     assert_eq!(get_state(&cluster, starting), NodeState::Merging);
 
     let mut helper_sets = keymend_crypto::Quorum::ALL.into_iter();
@@ -128,6 +130,8 @@ fn starting_node_keeps_the_share_of_a_key_that_moved_away() {
     cluster.run_for(20 * SECOND);
     cluster.partition_nodes(&[&new_holders[..], &[drained]].concat());
     cluster.restart_node(drained);
+    cluster.run_for(SECOND);
+    assert!(cluster.inject_message(new_holders[0], drained, ReconcileMessage::Changed(key_id)));
     cluster.run_for(20 * SECOND);
     assert_eq!(list_shares(&cluster, drained, key_id).len(), 1);
     cluster.heal_partitions();
