@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
 
-use keymend_protocol::NodeId;
 use keymend_protocol::key::KeyEntry;
+use keymend_protocol::{KeyId, NodeId};
 use keymend_store::{DataDirectory, ShareStore, WriteOperation};
 use keymend_testbed::LocalCluster;
 
@@ -82,6 +82,31 @@ async fn approval_that_leaves_fewer_than_three_shares_needs_a_signed_option() {
     assert!(!workspace.run_command("proposal show early.json").contains("ACCEPT THE LOSS"));
     let (report, warning) = workspace.run_with_code(4, "proposal submit late.json");
     assert!(report.contains("Incarnation 1 is fenced") && warning.contains(REFUSAL), "{warning}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refusal_counts_only_the_keys_of_the_fenced_node() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(7).await;
+    let key_ids = workspace.run_command("key create --scheme ed25519 --count 200");
+    let layout = cluster.get_cluster_state().get_newest_layout().unwrap().clone();
+    let count_keys = |predicate: fn(bool, usize) -> bool| {
+        let matches = |key_id: &&str| {
+            let holders = layout.select_holders(key_id.parse::<KeyId>().unwrap().get_seed());
+            let remaining_count = holders.iter().filter(|holder| holder.0 > 4).count();
+            predicate(holders.contains(&NodeId(4)), remaining_count)
+        };
+        key_ids.lines().filter(matches).count()
+    };
+    assert!(count_keys(|is_holder, remaining_count| !is_holder && remaining_count < 3) > 0);
+    let expected_count = count_keys(|is_holder, remaining_count| is_holder && remaining_count < 3);
+    workspace.run_command("cluster status --wait 5m");
+    for node_id in 1..=3 {
+        cluster.kill_node(NodeId(node_id)).await.unwrap();
+    }
+    let public_key = workspace.run_command("client keygen unused.key");
+    let approve = format!("node approve 4 --public-key {public_key} --fence-running --dry-run");
+    workspace.expect_error(1, &approve, &format!("leaves {expected_count} keys"));
 }
 
 /// The first two replacements answer, but cannot recover while the third node is down.
