@@ -1,5 +1,7 @@
 //! The merge of operator-signed changes (T1, T5, T6, T7).
 
+#![allow(clippy::unwrap_used, reason = "a failed unwrap fails the test")]
+
 mod conformance;
 mod history;
 mod order;
