@@ -4,18 +4,22 @@
 
 #![allow(clippy::unwrap_used, reason = "a failure in a helper fails the test")]
 
-use std::fs;
-use std::path::Path;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use serde_json::Value;
 
+/// `CARGO_BIN_EXE_keymend-harness` has a hyphen, so a shell script as rustc wrapper drops it.
+fn find_executable(name: &str) -> PathBuf {
+    std::env::current_exe().unwrap().parent().unwrap().with_file_name(name)
+}
+
 fn run_scenario(text: &str, directory: &Path, options: &[&str]) -> (Option<i32>, String) {
     let path = directory.join("scenario.toml");
     fs::write(&path, text).unwrap();
-    // `CARGO_BIN_EXE_keymend-harness` has a hyphen, so a shell script as rustc wrapper drops it.
-    let test_directory = std::env::current_exe().unwrap().parent().unwrap().to_owned();
-    let mut command = Command::new(test_directory.with_file_name("keymend-harness"));
+    let mut command = Command::new(find_executable("keymend-harness"));
     let output = command
         .arg("run")
         .arg(path)
@@ -59,12 +63,39 @@ fn survives_power_loss_without_a_leak_or_an_alarm() {
     assert!(code == Some(0), "{}\n{output}", report["violation_counts"]);
     assert!(report["recoveries"][0]["share_count"].as_u64() > Some(0), "{output}");
     let scan = &report["scan"];
-    assert_eq!(scan["scanned_bytes_by_kind"].as_object().unwrap().len(), 7, "{scan}");
+    assert_eq!(scan["scanned_bytes_by_kind"].as_object().unwrap().len(), 8, "{scan}");
     for name in ["own_share_count", "own_link_secret_count"] {
         assert!(scan[name].as_u64() > Some(0), "{scan}");
     }
     // Each kind of source has 9 or 12 shares, a contribution and a sub-share.
-    assert_eq!(scan["planted_found_count"], 2 * 11 + 5 * 14, "{scan}");
+    assert_eq!(scan["planted_found_count"], 2 * 11 + 6 * 14, "{scan}");
+}
+
+#[test]
+fn reports_a_node_that_exits_and_a_fault_that_cannot_be_executed() {
+    let directory = tempfile::tempdir().unwrap();
+    let scenario = "
+        seed = 1
+        duration_s = 0.1
+        cluster = { node_count = 5, zone_count = 3 }
+        keys = { count = 0, schemes = { ed25519 = 1 } }
+        fault = [
+            { at_s = 0, action = 'restart', nodes = [1] },
+            { at_s = 0, action = 'corrupt_disk', nodes = [2] },
+        ]";
+    // The second `node run --config PATH` of a node fails.
+    let script = format!(
+        "#!/bin/sh\n[ \"$2\" != run ] || mkdir \"$4.started\" || exit 3\nexec '{}' \"$@\"\n",
+        find_executable("keymend").display()
+    );
+    let binary = directory.path().join("keymend");
+    fs::write(&binary, script).unwrap();
+    fs::set_permissions(&binary, Permissions::from_mode(0o700)).unwrap();
+    let options = ["--binary", binary.to_str().unwrap()];
+    let (code, output) = run_scenario(scenario, directory.path(), &options);
+    assert_eq!(code, Some(1), "{output}");
+    let counts = &read_report(directory.path())["violation_counts"];
+    assert_eq!(*counts, serde_json::json!({ "node_exited": 1, "run_failed": 1 }), "{output}");
 }
 
 #[test]

@@ -86,6 +86,17 @@ impl Operators {
         self.sign_records(self.propose_incarnations(public_keys))
     }
 
+    /// Approves `public_key` like `keymend node approve --accept-key-loss` (T8).
+    pub fn approve_with_key_loss(
+        &mut self,
+        node_id: NodeId,
+        public_key: PublicKey,
+    ) -> Result<SignedChange, TestbedError> {
+        let mut records = self.propose_incarnations(&[(node_id, public_key)]);
+        records.push(Record::AcceptKeyLoss(node_id));
+        self.sign_records(records)
+    }
+
     /// Registers `nodes`, approves `public_keys` and signs the new layout, all in one change.
     pub fn admit_nodes(
         &mut self,

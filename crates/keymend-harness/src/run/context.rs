@@ -17,7 +17,7 @@ use tokio::sync::watch;
 use super::power_loss::DurableStates;
 use crate::check::{Rule, Violations};
 use crate::clock::Clock;
-use crate::events::{EventKind, EventLog, ExecutedFault, ImageIndex};
+use crate::events::{Event, EventKind, EventLog, ExecutedFault, ImageIndex};
 use crate::history::Key;
 use crate::image::StoreImage;
 use crate::load::get_client_options;
@@ -112,6 +112,19 @@ impl RunContext {
     /// Returns the nodes that are neither stopped, paused nor partitioned.
     pub fn list_running_nodes(&self) -> Vec<NodeId> {
         self.cluster.get_node_ids().into_iter().filter(|node| self.is_running(*node)).collect()
+    }
+
+    /// Returns how many nodes other than `node` are not running, or not ready since a change of disk.
+    pub(super) fn count_other_impaired_nodes(&self, node: NodeId) -> usize {
+        let is_recovering = |events: &[Event]| {
+            let recent = events.iter().rev().map(|event| &event.kind);
+            (recent.take_while(|kind| !matches!(kind, EventKind::ReportedReady)))
+                .any(|kind| matches!(kind, EventKind::DiskChanged(_)))
+        };
+        let is_impaired = |(other, events): &(&NodeId, &Vec<Event>)| {
+            **other != node && (!self.is_running(**other) || is_recovering(events))
+        };
+        lock_mutex(&self.events).nodes.iter().filter(is_impaired).count()
     }
 
     /// Returns the copies of data directories, by [`ImageIndex`].

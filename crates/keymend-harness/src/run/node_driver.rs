@@ -139,7 +139,9 @@ impl NodeDriver {
     async fn replace_node(&mut self) -> Result<()> {
         self.destroy_disk().await?;
         self.context.record_event(self.node, EventKind::Started);
-        self.context.cluster.replace_node(self.node).await?;
+        // T8: with 2 more nodes, a key can have fewer than 3 shares on live nodes.
+        let accepts_key_loss = self.context.count_other_impaired_nodes(self.node) >= 2;
+        self.context.cluster.replace_node_with(self.node, accepts_key_loss).await?;
         self.context.update_client();
         self.incarnation += 1;
         self.disk_incarnation = Some(self.incarnation);

@@ -25,7 +25,7 @@ pub use search::ScanSummary;
 pub use tap_build::build_tap_binary;
 
 use self::secrets::{Decoys, LinkSecretKind, Secret, WrittenShares};
-use self::sources::{Owner, Source, SourceKind, dump_memory, unseal_directory};
+use self::sources::{Owner, Source, SourceKind, decompress_file, dump_memory, unseal_directory};
 use self::tap::{LinkSecrets, read_written_shares};
 use crate::check::{Rule, RunRecord, Violations};
 use crate::events::EventKind;
@@ -50,7 +50,7 @@ pub struct Scan {
 impl Scan {
     /// Creates the directories for the evidence in `work_directory`.
     pub fn new(work_directory: &Path, log_directory: &Path) -> Result<Self> {
-        for name in ["tap", "links", "memory", "unsealed"] {
+        for name in ["tap", "links", "memory", "decompressed", "unsealed"] {
             fs::create_dir(work_directory.join(name))?;
         }
         Ok(Self {
@@ -168,9 +168,11 @@ impl Scan {
             self.take_memory_image(context, node).await?;
         }
 
+        let data_directory = context.cluster.get_node_files(first_node)?.get_data_directory();
+        let bytes = self.generate_planted_bytes(SourceKind::DecompressedFile).join(&b'\n');
+        fs::write(data_directory.join("planted.zst"), zstd::encode_all(&*bytes, 0)?)?;
         let log_path = self.log_directory.join(format!("node-{first_node}.log"));
-        let file_path =
-            context.cluster.get_node_files(first_node)?.get_data_directory().join("planted");
+        let file_path = data_directory.join("planted");
         for (kind, path) in [(SourceKind::Log, log_path), (SourceKind::File, file_path)] {
             let bytes = self.generate_planted_bytes(kind).join(&b'\n');
             OpenOptions::new().create(true).append(true).open(path)?.write_all(&bytes)?;
@@ -228,6 +230,7 @@ impl Scan {
                 owner: None,
             }));
         }
+        sources.extend(self.decompress_files(&sources)?);
         sources.extend(self.unseal_stores(context, run)?);
 
         check_tap(run, &written, &link_secrets, violations);
@@ -244,6 +247,17 @@ impl Scan {
             .chain(decoys.shares)
             .collect();
         search::search_sources(&secrets, &decoys.source_kinds, &sources, violations)
+    }
+
+    fn decompress_files(&self, sources: &[Source]) -> Result<Vec<Source>> {
+        let decompress_source = |(index, source): (usize, &Source)| {
+            let name = source.path.file_stem().unwrap_or_default().display();
+            let path = self.work_directory.join(format!("decompressed/{index}-{name}"));
+            decompress_file(&source.path, &path)?;
+            Ok(Source { kind: SourceKind::DecompressedFile, path, owner: None })
+        };
+        let is_compressed = |source: &&Source| source.path.extension() == Some("zst".as_ref());
+        sources.iter().filter(is_compressed).enumerate().map(decompress_source).collect()
     }
 
     fn unseal_stores(&self, context: &RunContext, run: &RunRecord) -> Result<Vec<Source>> {

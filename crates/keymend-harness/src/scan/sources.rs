@@ -21,6 +21,8 @@ const CHUNK_BYTES: u64 = 4 << 20;
 pub enum SourceKind {
     /// A file as stored.
     File,
+    /// The content of a compressed file, such as a closed audit file.
+    DecompressedFile,
     /// The unsealed records of a data directory.
     UnsealedStore,
     Log,
@@ -83,6 +85,12 @@ pub fn unseal_directory(directory: &Path, sealing_key: &SealingKey, target: &Pat
         file.write_all(&record.value)?;
     }
     Ok(file.flush()?)
+}
+
+/// Writes the content of the Zstandard file `source` to the file `target`.
+pub fn decompress_file(source: &Path, target: &Path) -> Result<()> {
+    zstd::stream::copy_decode(File::open(source)?, File::create(target)?)
+        .with_context(|| format!("decompress {}", source.display()))
 }
 
 /// Writes the writable memory of the running process `pid` to the file `target`.

@@ -164,8 +164,9 @@ impl Generator {
 
     fn draw_actions(&mut self, may_lose_shares: bool) -> &'static [Action] {
         use Action::*;
-        const SEQUENCES: [&[Action]; 8] = [
+        const SEQUENCES: [&[Action]; 9] = [
             &[Kill, Restart],
+            &[PowerLoss, Restart],
             &[Pause, Resume],
             &[Partition, Heal],
             &[Destroy, Replace],
@@ -174,7 +175,7 @@ impl Generator {
             &[SnapshotDisk, Kill, RestoreDisk, Restart],
             &[Kill, CorruptDisk, Restart],
         ];
-        SEQUENCES[self.rng.random_range(0..if may_lose_shares { SEQUENCES.len() } else { 3 })]
+        SEQUENCES[self.rng.random_range(0..if may_lose_shares { SEQUENCES.len() } else { 4 })]
     }
 
     fn interleave_actions(&mut self, mut sequences: Vec<(Vec<NodeId>, &'static [Action])>) {
@@ -289,6 +290,6 @@ mod tests {
             );
             actions.extend(scenario.faults.iter().map(|fault| fault.action.to_string()));
         }
-        assert_eq!(actions.len(), 11, "{actions:?}");
+        assert_eq!(actions.len(), 12, "{actions:?}");
     }
 }

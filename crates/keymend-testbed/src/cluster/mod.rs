@@ -152,16 +152,31 @@ impl LocalCluster {
     /// As in the runbook, the operators approve its new key after it has started. The approval is
     /// submitted to the node and its cell peers in the background.
     pub async fn replace_node(&self, node_id: NodeId) -> Result<(), TestbedError> {
+        self.replace_node_with(node_id, false).await
+    }
+
+    /// Like [`Self::replace_node`]. With `accepts_key_loss`, the approval has the option of T8.
+    pub async fn replace_node_with(
+        &self,
+        node_id: NodeId,
+        accepts_key_loss: bool,
+    ) -> Result<(), TestbedError> {
         self.destroy_node(node_id).await?;
         let node = self.get_node(node_id)?;
         let public_key = run_blocking({
             let node = node.clone();
             move || node.initialize()
         });
-        let public_keys = [(node_id, public_key.await?)];
+        let public_key = public_key.await?;
         self.start_nodes(vec![node]).await?;
-        let change =
-            self.sign_change(move |operators| operators.approve_incarnations(&public_keys)).await?;
+        let change = self.sign_change(move |operators| {
+            if accepts_key_loss {
+                operators.approve_with_key_loss(node_id, public_key)
+            } else {
+                operators.approve_incarnations(&[(node_id, public_key)])
+            }
+        });
+        let change = change.await?;
         let state = self.client.get_cluster_state();
         let cells = state.get_active_layouts().filter_map(|layout| layout.find_cell(node_id));
         for peer in cells.flat_map(|cell| &cell.members).filter(|peer| peer.node_id != node_id) {
