@@ -34,7 +34,15 @@ healthy nodes in all. The 10 that we looked up occurred while a cluster of 1,000
 
 **One machine, at `a056165`**, the last change of the product. Those five seeds and 2001 to 2003 ran without that cluster, and 7
 passed. Seed 1001 failed `check_durability` for 2 of 900 keys: all 5 holders had the newest version, but 1 or 2 of them still had it
-as committed, not settled, at the final inspection. No share was missing. Whether they would have settled later is not known.
+as committed, not settled, at the final inspection. No share was missing.
+
+The checker was wrong. It inspected once no node had an open session or a pending key, but a holder resumes an interrupted
+settlement only after the dealing timeout of 3 to 20 s (V3), and has no session meanwhile. To confirm this, we ran that seed's
+12 nodes and its last fault 40 times on release 0.1.0, with more refreshes, and inspected every node repeatedly from the instant
+at which the old condition held. In 5 runs some key was still committed then, including the pattern of seed 1001: committed on
+2 holders and settled on 3. Every such key settled by itself, after 0.5 to 2.8 s. Inspecting the nodes in turn also shows that
+pattern while a settlement is in progress. The original history was not kept, so this reproduces its symptom, not its schedule.
+The recorder now waits up to 90 s for every key that is not lost to settle, and fails otherwise.
 
 **The rolling upgrade** under load from `b613d24` passed once, on a commit shortly before `d264049`. The upgrade to `83aa6bf` was
 seed 1000, which failed on 3 of the connection errors above. The later run of that seed included no upgrade.

@@ -22,7 +22,16 @@ CHECKS: dict[str, Callable[[History], Iterator[Finding]]] = {
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="contains the history files, at any depth")
-    history = read_history(parser.parse_args().directory)
+    parser.add_argument(
+        "--allow-empty",
+        nargs="+",
+        default=[],
+        choices=CHECKS,
+        metavar="CHECK",
+        help="the checks that may have no observations; any other fails without one",
+    )
+    arguments = parser.parse_args()
+    history = read_history(arguments.directory)
     operations = history.get_operations("sign", *request_checks.KEY_OPERATIONS)
     counts = Counter(f"{o.event['kind']} {o.error_code or 'succeeded'}" for o in operations)
     for outcome, count in sorted(counts.items()):
@@ -34,7 +43,9 @@ def main() -> None:
         print(f"{name}: {len(findings)} observations, {len(violations)} violations")
         for subject in violations[:3]:
             print(f"  {subject}"[:1500])
-        has_failed |= bool(violations)
+        if is_empty := not findings and name not in arguments.allow_empty:
+            print("  expected at least 1 observation; see --allow-empty")
+        has_failed |= bool(violations) or is_empty
     sys.exit(has_failed)
 
 

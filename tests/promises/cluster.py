@@ -159,6 +159,8 @@ class Cluster(Endpoints):
             *("node", "approve", node_id, "--public-key", public_key, "--timeout=2s"),
             f"--peer-address={self._peer_addresses[node_id]}",
             f"--api-address={self.addresses[node_id]}",
+            # T8 would wait for other holders, but the faults abandon the old disk in any case.
+            "--accept-key-loss",
             exit_codes=CHANGE_EXIT_CODES,
         )
 

@@ -340,7 +340,7 @@ class FaultInjector:
         cluster.history.write_event("revocation", client=client.public_key)
         self._take_backup(node_id)
         operators, approvals = cluster.generate_operators(name)
-        cluster.approve_change("operator", "rotate", *operators)
+        cluster.approve_change("operator", "rotate", *operators, *approvals)
         cluster.approvals = approvals
         self._restore_backup(node_id)
         self._wait_for_recovery(node_id, lambda _: True)

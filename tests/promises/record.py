@@ -10,6 +10,7 @@ from cluster import Cluster
 from faults import FaultInjector
 from history import HistoryWriter
 from recorder import read_client_key
+from share_archive import ShareArchive
 from starvation import StarvationDetector
 from workload import Workload, repeat_steps
 
@@ -34,7 +35,10 @@ def record_history(
             workload = Workload(client, seed, key_count)
             injector = FaultInjector(cluster, workload, seed)
             detector = StarvationDetector(cluster)
-            with repeat_steps([*workload.build_steps(), (detector.sample_delays, 0.5)]):
+            archive = ShareArchive(output_directory)
+            archive.copy_new_records()
+            samplers = [(detector.sample_delays, 0.5), (archive.copy_new_records, 1.0)]
+            with repeat_steps([*workload.build_steps(), *samplers]):
                 if old_binary:
                     injector.upgrade_nodes(binary)
                 for _ in range(round_count):

@@ -13,6 +13,11 @@ from signatures import verify_signature
 KEY_OPERATIONS = ("create", "refresh", "get")
 # A coordinator gives up after this duration (docs/signing.md).
 SIGNING_TIMEOUT_S = 2
+# S6 allows `overloaded`, which a shared machine causes at any request rate, but not for most items.
+MAX_OVERLOADED_FRACTION = 0.05
+MAX_OVERLOADED_FRACTION_IN_FAULT = 0.5
+# A fault with fewer items counts only toward the whole run.
+MIN_FAULT_ITEM_COUNT = 50
 
 
 def compute_seed(operation: Operation) -> str:
@@ -134,13 +139,14 @@ def check_repeated_refreshes(history: History) -> Iterator[Finding]:
         digests[item["request_id"]] = key["record_digest"]
 
 
-def check_availability(history: History) -> Iterator[Finding]:
-    """P4: with 3 healthy holders, a healthy entry node signs and looks up without any retry."""
+def list_operations_with_quorum(history: History) -> Iterator[Operation]:
+    """Yield the signatures and lookups that had a healthy entry node and 3 healthy holders."""
     state, faults = ClusterState(history), history.get_events("fault")
     select_holders, losses = cache(state.select_holders), history.get_events("quorum_loss")
-    for event, item, _, error_code in get_authorized_operations(history, "sign", "get"):
+    for operation in get_authorized_operations(history, "sign", "get"):
+        event, key_id = operation.event, operation.item["key_id"]
         faulty_nodes = get_faulty_nodes(faults, event) | get_starved_nodes(history, event)
-        holder_sets = [set(select_holders(item["key_id"], n)) for n in sorted(state.layouts)]
+        holder_sets = [set(select_holders(key_id, n)) for n in sorted(state.layouts)]
         is_lost = any(
             loss["end"] < event["end"] and set(loss["node_ids"]) <= holder_sets[-1]
             for loss in losses
@@ -148,9 +154,29 @@ def check_availability(history: History) -> Iterator[Finding]:
         has_quorum = not is_lost and all(
             len(holders - faulty_nodes) >= 3 for holders in holder_sets
         )
-        # S6 allows `overloaded`, which a shared machine causes at any request rate.
-        if has_quorum and event["node_id"] not in faulty_nodes and error_code != "overloaded":
+        if has_quorum and event["node_id"] not in faulty_nodes:
+            yield operation
+
+
+def check_availability(history: History) -> Iterator[Finding]:
+    """P4: with 3 healthy holders, a healthy entry node signs and looks up without any retry."""
+    for event, item, _, error_code in list_operations_with_quorum(history):
+        if error_code != "overloaded":
             yield Finding(error_code is None, (error_code, event["node_id"], item["request_id"]))
+
+
+def check_overload(history: History) -> Iterator[Finding]:
+    """P4, S6: few items with a quorum get `overloaded`, in the whole run and during each fault."""
+    operations = list(list_operations_with_quorum(history))
+    periods = [("the run", operations, MAX_OVERLOADED_FRACTION)] if operations else []
+    for fault in history.get_events("fault"):
+        during = [o for o in operations if fault["start"] <= o.event["start"] <= fault["end"]]
+        if len(during) >= MIN_FAULT_ITEM_COUNT:
+            periods.append((fault["name"], during, MAX_OVERLOADED_FRACTION_IN_FAULT))
+    for name, selected, max_fraction in periods:
+        refused_count = sum(operation.error_code == "overloaded" for operation in selected)
+        is_valid = refused_count <= max_fraction * len(selected)
+        yield Finding(is_valid, f"{refused_count} of {len(selected)} items during {name}")
 
 
 def check_errors(history: History) -> Iterator[Finding]:

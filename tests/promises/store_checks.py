@@ -3,14 +3,16 @@
 import gzip
 import sys
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
+import zstandard
 from coincurve import PublicKey
 from encoding import compute_record_digest
 from history import Finding, History, Json
 from nacl.bindings import crypto_scalarmult_ed25519_base_noclamp
 from node_checks import list_final_keys
+from share_archive import ARCHIVE_SUFFIX
 from store_reader import EntryDecoder, read_records
 
 SECP256K1_ORDER = 0xFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFEBAAEDCE6AF48A03BBFD25E8CD0364141
@@ -27,14 +29,21 @@ def list_stores(history: History) -> Iterator[tuple[int, Path, list[bytes]]]:
         yield int(directory.name.split("-")[1]), directory, values
 
 
+def list_archives(history: History) -> Iterator[tuple[int, Path, list[bytes]]]:
+    """Yield the node ID, the path and the unsealed values of each archive of earlier records."""
+    for path in sorted(history.directory.glob(f"node-*-*/*{ARCHIVE_SUFFIX}")):
+        records = read_records(path, path.with_name("sealing.key"))
+        yield int(path.parent.name.split("-")[1]), path, [value for _, value in records if value]
+
+
 def decode_versions(values: list[bytes]) -> list[Json]:
     return [version for value in values for version in EntryDecoder(value).read_versions()]
 
 
-def group_shares(history: History) -> list[list[Json]]:
-    """Return the stored shares, each with its `node_id`, grouped by version."""
+def group_shares(stores: Iterable[tuple[int, Path, list[bytes]]]) -> list[list[Json]]:
+    """Return the shares in `stores`, each with its `node_id`, grouped by version."""
     groups = defaultdict(list)
-    for node_id, _, values in list_stores(history):
+    for node_id, _, values in stores:
         for version in decode_versions(values):
             if version["share"]:
                 groups[compute_record_digest(version)].append({**version, "node_id": node_id})
@@ -59,7 +68,7 @@ def interpolate_shares(shares: list[Json]) -> tuple[list[bytes], bool]:
 
 def check_stored_shares(history: History) -> Iterator[Finding]:
     """P2, P5: each stored share is on its index's holder, and on the committed polynomial."""
-    for shares in group_shares(history):
+    for shares in group_shares(list_stores(history)):
         coefficients, is_valid = interpolate_shares(shares)
         if shares[0]["scheme"] == ED25519_SCHEME:
             points = [crypto_scalarmult_ed25519_base_noclamp(c) + b"\0" for c in coefficients]
@@ -93,10 +102,19 @@ def check_erasure(history: History) -> Iterator[Finding]:
             yield Finding(is_current, (node_id, key_id, rank))
 
 
+def read_content(path: Path) -> bytes:
+    """Return the bytes of a file, decompressed if it is a history or a closed audit file."""
+    data = path.read_bytes()
+    if path.suffix == ".zst":
+        return zstandard.ZstdDecompressor().decompressobj().decompress(data)
+    return gzip.decompress(data) if path.suffix == ".gz" else data
+
+
 def check_secrecy(history: History) -> Iterator[Finding]:
-    """P3: no file has a private key or a stored share, except the holder's unsealed store."""
+    """P3: no file has a private key or a share, even an erased one, except its holder's store."""
+    stores = [*list_stores(history), *list_archives(history)]
     owners: dict[bytes, int | None] = {}
-    for shares in group_shares(history):
+    for shares in group_shares(stores):
         secrets = [(share["share"], share["holders"][share["index"] - 1]) for share in shares]
         secrets += [(private_key, None) for private_key in interpolate_shares(shares)[0][:1]]
         for secret, owner in secrets:
@@ -116,8 +134,7 @@ def check_secrecy(history: History) -> Iterator[Finding]:
 
     for path in history.directory.rglob("*"):
         if path.is_file():
-            data = gzip.decompress(path.read_bytes()) if path.suffix == ".gz" else path.read_bytes()
-            yield Finding(not find_secrets(data), path)
-    for node_id, directory, values in list_stores(history):
+            yield Finding(not find_secrets(read_content(path)), path)
+    for node_id, directory, values in stores:
         found = find_secrets(b"".join(values))
         yield Finding(all(owners[secret] == node_id for secret in found), f"unsealed {directory}")

@@ -2,6 +2,7 @@
 
 import argparse
 import io
+from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
 
@@ -64,18 +65,24 @@ class EntryDecoder(io.BytesIO):
         return versions
 
 
+def list_sealed_records(data: bytes) -> Iterator[bytes]:
+    """Yield the header and the sealed value of each record in the content of a `shares` file."""
+    for offset in range(BLOCK_SIZE, len(data), BLOCK_SIZE):
+        if data[offset : offset + 4] == b"kmsr":
+            length = int.from_bytes(data[offset + 4 : offset + 8], "little") % TOMBSTONE_LENGTH
+            # A damaged length can exceed the file.
+            if offset + 96 + length <= len(data):
+                yield data[offset : offset + 96 + length]
+
+
 def read_records(shares_path: Path, sealing_key_path: Path) -> list[tuple[str, bytes]]:
     """Return the key ID and the unsealed value of every intact record, oldest first."""
     data = shares_path.read_bytes()
     sealing_key = bytes.fromhex(sealing_key_path.read_text())
     subkey = blake3(data[12:32] + b"shares", key=sealing_key).digest()
     records = []
-    for offset in range(BLOCK_SIZE, len(data), BLOCK_SIZE):
-        header = data[offset : offset + 56]
-        if header[:4] != b"kmsr":
-            continue
-        length = int.from_bytes(header[4:8], "little") % TOMBSTONE_LENGTH
-        sealed = data[offset + 56 : offset + 96 + length]
+    for record in list_sealed_records(data):
+        header, sealed = record[:56], record[56:]
         cipher = AESGCM(blake3(sealed[:24], key=subkey).digest())
         try:
             value = cipher.decrypt(bytes(12), sealed[24:], header)

@@ -3,12 +3,14 @@
 import os
 from pathlib import Path
 
+import check
 import pytest
 import store_checks
 from check import CHECKS
 from history import read_history
 from node_checks import list_final_keys
 from record import record_history
+from request_checks import list_operations_with_quorum
 
 KEYMEND_BINARY = Path(os.environ["KEYMEND_BINARY"])
 FALSIFIERS = []
@@ -45,7 +47,8 @@ def get_final_report(history, is_lost, state):
 
 
 def get_complete_shares(history):
-    return next(s for s in store_checks.group_shares(history) if len({v["index"] for v in s}) == 5)
+    groups = store_checks.group_shares(store_checks.list_stores(history))
+    return next(shares for shares in groups if len({share["index"] for share in shares}) == 5)
 
 
 def patch_stores(history, patch, change_values):
@@ -107,6 +110,26 @@ def refuse_key_with_quorum(history, patch):
     operation = history.get_final_phase().get_successes("sign")[0]
     patch.setitem(operation.event, "start", operation.event["end"])
     replace_outcome(patch, operation, {"error": {"code": "unavailable"}})
+
+
+def refuse_as_overloaded(patch, events):
+    for event in events:
+        patch.setitem(event, "outcomes", [{"error": {"code": "overloaded"}}] * len(event["items"]))
+
+
+@register_falsifier("check_overload")
+def refuse_every_fifth_signature(history, patch):
+    refuse_as_overloaded(patch, history.get_events("sign")[::5])
+
+
+@register_falsifier("check_overload")
+def refuse_everything_during_one_fault(history, patch):
+    events = [operation.event for operation in list_operations_with_quorum(history)]
+    periods = (
+        [event for event in events if fault["start"] <= event["start"] <= fault["end"]]
+        for fault in history.get_events("fault")
+    )
+    refuse_as_overloaded(patch, min((p for p in periods if len(p) >= 50), key=len))
 
 
 @register_falsifier("check_errors")
@@ -235,10 +258,31 @@ def test_rejects_signature_of_another_payload(history, monkeypatch, scheme):
     assert not all(finding.is_valid for finding in CHECKS["check_signatures"](history))
 
 
-def test_rejects_private_key_in_a_log(history):
-    [private_key, *_], _ = store_checks.interpolate_shares(get_complete_shares(history))
+def get_private_key(history):
+    return store_checks.interpolate_shares(get_complete_shares(history))[0][0]
+
+
+def get_erased_share(history):
+    stored, archived = (
+        {share["share"] for shares in store_checks.group_shares(stores) for share in shares}
+        for stores in (store_checks.list_stores(history), store_checks.list_archives(history))
+    )
+    return min(archived - stored)
+
+
+@pytest.mark.parametrize("get_secret", [get_private_key, get_erased_share])
+def test_rejects_secret_in_a_log(history, get_secret):
     path = history.directory / "falsified.log"
-    path.write_text(f"key={private_key.hex()}")
+    path.write_text(f"key={get_secret(history).hex()}")
     violations = [f.subject for f in CHECKS["check_secrecy"](history) if not f.is_valid]
     path.unlink()
     assert violations == [path]
+
+
+@pytest.mark.parametrize(("options", "has_failed"), [([], True), (["--allow-empty=none"], False)])
+def test_fails_a_check_without_observations(tmp_path, monkeypatch, options, has_failed):
+    monkeypatch.setattr(check, "CHECKS", {"none": lambda _: iter([])})
+    monkeypatch.setattr("sys.argv", ["check.py", str(tmp_path), *options])
+    with pytest.raises(SystemExit) as exit_info:
+        check.main()
+    assert exit_info.value.code == has_failed

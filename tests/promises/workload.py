@@ -93,6 +93,7 @@ class Workload:
             for index in range(0, len(keys), BATCH_SIZE):
                 items = [create_sign_item(generator, k) for k in keys[index : index + BATCH_SIZE]]
                 executor.submit(self.client.send_items, self._choose_node(generator), "sign", items)
+        wait_until("settlement of every key", partial(self._are_keys_settled, set(descriptors)))
         for node_id in endpoints.node_ids:
             wait_until(f"final report of node {node_id}", partial(self._has_final_report, node_id))
         for key in self.keys[:30] + self.keys[-30:]:
@@ -100,6 +101,17 @@ class Workload:
             for _ in range(2):
                 self.client.send_items(self._choose_node(generator), "refresh", [item])
         wait_until("idle cluster", is_idle)
+
+    def _are_keys_settled(self, key_ids: set[str]) -> bool:
+        """V3: holders resume an interrupted settlement after a timeout, with no open session."""
+        observers = (NodeObserver(self.client, node_id) for node_id in self._endpoints.node_ids)
+        reports = [key for observer in observers for key in observer.inspect_keys()]
+        key_ids = key_ids - {key["key_id"] for key in reports if key["state"] == "unrecoverable"}
+        return not any(
+            key["key_id"] in key_ids and version["stage"] == "committed"
+            for key in reports
+            for version in key["versions"]
+        )
 
     def _has_final_report(self, node_id: int) -> bool:
         """An `unrecoverable` key is `blocked` again while one of its holders is silent (R6)."""
