@@ -261,6 +261,8 @@ impl Node {
     fn end_query(&mut self, key_id: KeyId) {
         self.set_task_phase(key_id, Phase::Working);
         self.refute_listings(key_id);
+        // A version that the query has shown to be superseded stops counting before it is erased.
+        self.count_holders(key_id);
         self.advance_task(key_id);
     }
 }

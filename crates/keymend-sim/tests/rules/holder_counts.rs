@@ -93,11 +93,18 @@ fn holder_that_cannot_sign_counts_only_as_a_share() {
 fn move_puts_no_key_at_risk() {
     const KEY_COUNT: usize = 300;
     let link_delay = Duration::from_millis(5);
-    let options = ClusterOptions { node_count: 9, link_delay, ..ClusterOptions::default() };
+    let options = ClusterOptions {
+        node_count: 9,
+        link_delay,
+        disk_step_time: link_delay * 4,
+        ..ClusterOptions::default()
+    };
     let mut cluster = start_with_keys(options, KEY_COUNT);
-    cluster.publish_records(vec![Record::MoveRate(MoveRate { sequence: 1, keys_per_second: 2 })]);
+    cluster.publish_records(vec![Record::MoveRate(MoveRate { sequence: 1, keys_per_second: 3 })]);
     let added = [(); 6].map(|()| cluster.add_node());
     cluster.run_for(3 * SECOND);
+    // The drained node keeps each version for a while after the other holders have erased it.
+    cluster.set_disk_step_time(NodeId(1), SECOND / 2);
     cluster.change_layout(&added, &[NodeId(1)]);
     let mut sample_count = 0;
     while cluster.get_node(NodeId(1)).get_status().keys.held > 0 {

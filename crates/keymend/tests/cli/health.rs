@@ -1,11 +1,35 @@
 //! `cluster status` and `cluster can-stop` during faults (D3, R10).
 
 use std::fs;
+use std::num::NonZeroU64;
 
 use keymend_protocol::NodeId;
 use serde_json::json;
 
 use crate::support::{APPROVAL, TIMEOUT, Workspace, wait_until};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_with_a_full_audit_volume_is_named_and_is_no_spare_holder() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    let mut config =
+        keymend_node::Config::load_file(workspace.get_path("node-1/node.toml")).unwrap();
+    config.audit.min_free_bytes = Some(1 << 60);
+    config.audit.max_file_size = Some(NonZeroU64::MIN);
+    workspace.write_file("node-1/node.toml", config.encode_toml().unwrap());
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    cluster.restart_node(NodeId(1)).await.unwrap();
+    wait_until("node 1 reports the fault of its audit log", || {
+        let _ = workspace.build_command(&format!("key refresh {key_id} --timeout 1s")).output();
+        let report = workspace.run_json("cluster status");
+        report["problems"]["1"][0] == "not ready: the audit log cannot be written"
+            && report["keys_by_holder_count"] == json!([0, 0, 0, 0, 1, 0])
+    });
+    workspace.expect_error(1, "cluster can-stop 4,5", "cannot be stopped safely");
+    workspace.run_command("cluster can-stop 1,5");
+    workspace.expect_error(1, "cluster preflight", "readiness");
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn keys_are_unknown_while_all_their_holders_are_down_or_blank() {
