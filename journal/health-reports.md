@@ -50,8 +50,13 @@ its present process, so the counts err low, by at most one pull interval.
 
 Totals were wrong because each node decided from its own stale pages who counts a key, at a different instant of a 2 s
 sweep. Now the first holder that announces a complete recovery counts it, which all holders see alike, and a key is
-counted again when its entry changes. In the simulated move of 300 keys among 15 nodes the total stays within the
-moves in flight. What remains: two live nodes without a link between them can both count a key.
+counted again when its entry changes. On 9 real nodes with 3,000 keys, 24 samples during the drain of 2 nodes showed
+5 holders for every key and no refusal of `can-stop` (0.1.0: one false refusal). The total still reached 3,038, as it did with
+0.1.0 (3,037): a departing holder counts a key until it learns that the move has settled. Two live nodes without a link between
+them can also both count a key.
+
+The first test of a move passed with the old counts too, because simulated holders all erase within milliseconds. It needed a
+slow drained node, which then showed that a superseded version must leave the count before its erasure is durable.
 
 ## Unrecoverable keys
 

@@ -6,6 +6,8 @@ use std::time::Duration;
 use keymend_crypto::Scheme;
 use keymend_protocol::api::{InspectFilter, Operation, Response};
 use keymend_protocol::cluster::{MoveRate, Record};
+use keymend_protocol::message::Message;
+use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_protocol::{KeyId, NodeId};
 use keymend_sim::{Cluster, ClusterOptions};
 
@@ -121,6 +123,24 @@ fn move_puts_no_key_at_risk() {
     assert_eq!(sum_holder_counts(&cluster), [0, 0, 0, 0, 0, KEY_COUNT]);
 }
 
+/// The other holders no longer list the key to the drained one, which has not learned of the move.
+#[test]
+fn uninformed_former_holder_reports_no_risk() {
+    let (mut cluster, _, key_id, holders @ [drained, ..]) = start_with_key(7);
+    drop_messages(&mut cluster, move |_, recipient, message| {
+        recipient == drained && matches!(message, Message::Reconcile(ReconcileMessage::View(_)))
+    });
+    cluster.change_layout(&[], &[drained]);
+    cluster.run_for(15 * SECOND);
+    assert_ne!(
+        list_versions(&cluster, drained, key_id),
+        list_versions(&cluster, holders[1], key_id)
+    );
+    assert!(!list_versions(&cluster, drained, key_id).is_empty());
+    assert_eq!(sum_holder_counts(&cluster)[..5], [0; 5]);
+    assert_eq!(count_keys_at_risk(&mut cluster, &holders[1..3]), 0);
+}
+
 #[test]
 fn counts_add_up_during_and_after_a_recovery() {
     const KEY_COUNT: usize = 100;
@@ -148,7 +168,7 @@ fn counts_add_up_during_and_after_a_recovery() {
 fn blank_replacement_never_counts_before_its_repair() {
     let (mut cluster, _, _, [blank, first, second, ..]) = start_with_key(5);
     drop_messages(&mut cluster, move |sender, _, message| {
-        sender == blank && matches!(message, keymend_protocol::message::Message::Reconcile(_))
+        sender == blank && matches!(message, Message::Reconcile(_))
     });
     cluster.replace_node(blank);
     cluster.run_for(5 * SECOND);

@@ -56,7 +56,9 @@ fn two_lying_holders_cannot_make_a_key_unrecoverable() {
             _ => None,
         });
         cluster.run_for(2 * SECOND);
-        (0..20).for_each(|_| drop(cluster.sign_with_key(entry_node, &key).unwrap()));
+        for _ in 0..20 {
+            cluster.sign_with_key(entry_node, &key).unwrap();
+        }
         assert!(!edits.borrow().is_empty());
         assert!(!cluster.get_node(holders[4]).is_key_unrecoverable(&key_id));
     }
@@ -75,5 +77,7 @@ fn outdated_verdict_of_one_holder_fails_no_request() {
     (1..3).for_each(|index| cluster.restore_disk(holders[index], &backups[index]));
     cluster.run_for(SECOND / 2);
     assert_eq!(get_key_state(&cluster, stale, key_id), KeyState::Unrecoverable);
-    holders.iter().for_each(|holder| drop(cluster.sign_with_key(*holder, &key).unwrap()));
+    for holder in holders {
+        cluster.sign_with_key(holder, &key).unwrap();
+    }
 }
