@@ -72,8 +72,17 @@ fn copies_raise_an_alarm_although_two_of_them_come_before_the_original_returns()
 
 #[test]
 fn running_copy_neither_makes_peers_unready_nor_delays_creation() {
+    run_beside_copy(Scheme::Ed25519);
+}
+
+#[test]
+fn running_copy_leaves_the_ecdsa_setups_with_the_original_intact() {
+    run_beside_copy(Scheme::EcdsaSecp256k1);
+}
+
+fn run_beside_copy(scheme: Scheme) {
     let mut cluster = Cluster::with_node_count(5);
-    let key = cluster.create_key(Scheme::EcdsaSecp256k1);
+    let key = cluster.create_key(scheme);
     cluster.wait_until_ready();
     let [copied, observer] = [1, 2].map(NodeId);
     let copy = cluster.start_copy(copied, &cluster.snapshot_disk(copied));
