@@ -46,6 +46,13 @@ impl Exposure {
         if lacking.is_empty() || (key_ids.is_empty() && !concerns_all_keys) {
             return None;
         }
+        // A fenced process can stay with those nodes, although its successor has stored the change.
+        let fenced = records.iter().filter_map(|record| match record {
+            Record::Incarnation(incarnation) if incarnation.number > 1 => Some(incarnation.node_id),
+            Record::Node(node) if node.removed => Some(node.node_id),
+            _ => None,
+        });
+        let lacking = &lacking.iter().copied().chain(fenced).collect::<BTreeSet<_>>();
         let is_exposed = |seed: Seed| {
             previous.get_active_layouts().any(|placement| {
                 let holders = placement.select_holders(seed);
@@ -109,5 +116,43 @@ impl fmt::Display for Exposure {
             )?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keymend_crypto::identity::SigningKey;
+    use keymend_protocol::ClusterId;
+    use keymend_protocol::cluster::{Incarnation, OperatorSet, SignedChange, plan_layout};
+
+    use super::*;
+
+    /// T3
+    #[test]
+    fn fenced_process_counts_as_a_holder_that_lacks_its_fencing() {
+        let operator = SigningKey::from_seed(&[1; 32]);
+        let public_key = operator.get_public_key();
+        let operators = OperatorSet::new(1, [public_key]).unwrap();
+        let genesis = SignedChange::new(&Change::Genesis { nonce: [0; 16], operators });
+        let cluster_id = ClusterId(genesis.compute_digest().0);
+        let build_change = |record| Change::Records { cluster_id, records: vec![record] };
+        let members =
+            [1, 2, 3, 4, 5].map(|id| Member { node_id: NodeId(id), zone: id.to_string() });
+        let layout = Record::Layout(plan_layout(None, &members).unwrap());
+        let mut signed = SignedChange::new(&build_change(layout));
+        signed.add_approval(&operator);
+        let state = ClusterState::from_changes(cluster_id, &[genesis, signed]).unwrap();
+
+        let assess_approval = |number, lacking: &[u32]| {
+            let incarnation =
+                Incarnation { node_id: NodeId(1), number, proposed_at_ms: 0, public_key };
+            let change = build_change(Record::Incarnation(incarnation));
+            let lacking = lacking.iter().copied().map(NodeId).collect();
+            Exposure::assess(&change, &state, &lacking).map(|exposure| exposure.key_fraction)
+        };
+        assert_eq!(assess_approval(1, &[2, 3, 4]), None);
+        assert_eq!(assess_approval(2, &[]), None);
+        assert_eq!(assess_approval(2, &[2]), Some(0.0));
+        assert_eq!(assess_approval(2, &[2, 3]), Some(1.0));
     }
 }
