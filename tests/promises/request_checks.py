@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import cache
 
 from cluster_state import ClusterState
@@ -42,6 +42,13 @@ def get_starved_nodes(history: History, event: Json) -> set[int]:
             ):
                 delays_s[sample["node_id"]] += sample["delay_s"]
     return {node_id for node_id, delay_s in delays_s.items() if delay_s > SIGNING_TIMEOUT_S / 2}
+
+
+def has_lost_quorum(losses: list[Json], holders: Iterable[int], event: Json) -> bool:
+    """Return whether 3 of `holders` had lost their disks at once by the end of `event`."""
+    return any(
+        loss["end"] < event["end"] and set(loss["node_ids"]) <= set(holders) for loss in losses
+    )
 
 
 def get_authorized_operations(history: History, *kinds: str) -> Iterator[Operation]:
@@ -147,11 +154,7 @@ def list_operations_with_quorum(history: History) -> Iterator[Operation]:
         event, key_id = operation.event, operation.item["key_id"]
         faulty_nodes = get_faulty_nodes(faults, event) | get_starved_nodes(history, event)
         holder_sets = [set(select_holders(key_id, n)) for n in sorted(state.layouts)]
-        is_lost = any(
-            loss["end"] < event["end"] and set(loss["node_ids"]) <= holder_sets[-1]
-            for loss in losses
-        )
-        has_quorum = not is_lost and all(
+        has_quorum = not has_lost_quorum(losses, holder_sets[-1], event) and all(
             len(holders - faulty_nodes) >= 3 for holders in holder_sets
         )
         if has_quorum and event["node_id"] not in faulty_nodes:
@@ -181,15 +184,19 @@ def check_overload(history: History) -> Iterator[Finding]:
 
 def check_errors(history: History) -> Iterator[Finding]:
     """P6, S7: no healthy node times out, and no node denies a confirmed key or a valid request."""
-    faults = history.get_events("fault")
+    state = ClusterState(history)
+    faults, losses = history.get_events("fault"), history.get_events("quorum_loss")
     expected_codes = {None, "unavailable", "overloaded", "version_conflict", "creation_conflict"}
     operations = get_authorized_operations(history, "sign", *KEY_OPERATIONS)
-    outcomes = [(o.event, o.error_code, o.item["request_id"]) for o in operations]
+    outcomes = [(o.event, o.error_code, o.item) for o in operations]
     outcomes += [(e, e["error"]["code"], e) for e in history.get_events("page_error")]
     for event, error_code, subject in outcomes:
         is_valid = error_code in expected_codes
         if error_code in ("timeout", "connection"):
             is_valid = event["node_id"] in get_faulty_nodes(faults, event)
+        elif error_code == "key_unrecoverable" and "key_id" in subject:
+            holders = state.select_holders(subject["key_id"], max(state.layouts))
+            is_valid = has_lost_quorum(losses, holders, event)
         yield Finding(is_valid, (error_code, event["node_id"], subject))
 
 

@@ -4,11 +4,9 @@ from pathlib import Path
 
 from store_reader import BLOCK_SIZE, list_sealed_records
 
-ARCHIVE_SUFFIX = ".archive"
-
 
 class ShareArchive:
-    """Appends each new record of a `shares` file to a file in the same format, beside `data`."""
+    """Appends each new record of a node's `data/shares` to its `archive/shares`."""
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
@@ -17,14 +15,15 @@ class ShareArchive:
     def copy_new_records(self) -> None:
         for path in self._directory.glob("node-*-*/data/shares"):
             try:
-                data = path.read_bytes()
+                data, identity = path.read_bytes(), path.with_name("identity").read_bytes()
             except FileNotFoundError:
                 continue  # A fault is replacing the data directory.
+            archive_directory = path.parent.with_name("archive")
+            if not archive_directory.exists():
+                archive_directory.mkdir()
+                (archive_directory / "identity").write_bytes(identity)
+                (archive_directory / "shares").write_bytes(bytes(BLOCK_SIZE))
             records = [r for r in list_sealed_records(data) if hash(r) not in self._known_hashes]
-            if records:
-                self._known_hashes.update(map(hash, records))
-                # The header determines the key, and a node can start a new file.
-                archive_path = path.parents[1] / f"{data[12:32].hex()}{ARCHIVE_SUFFIX}"
-                with archive_path.open("ab") as archive:
-                    for record in records if archive.tell() else [data[:BLOCK_SIZE], *records]:
-                        archive.write(record + bytes(-len(record) % BLOCK_SIZE))
+            self._known_hashes.update(map(hash, records))
+            with (archive_directory / "shares").open("ab") as archive:
+                archive.writelines(record + bytes(-len(record) % BLOCK_SIZE) for record in records)

@@ -12,7 +12,6 @@ from encoding import compute_record_digest
 from history import Finding, History, Json
 from nacl.bindings import crypto_scalarmult_ed25519_base_noclamp
 from node_checks import list_final_keys
-from share_archive import ARCHIVE_SUFFIX
 from store_reader import EntryDecoder, read_records
 
 SECP256K1_ORDER = 0xFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFEBAAEDCE6AF48A03BBFD25E8CD0364141
@@ -21,19 +20,12 @@ ED25519_SCHEME = 0
 WORD_SIZE = 8
 
 
-def list_stores(history: History) -> Iterator[tuple[int, Path, list[bytes]]]:
-    """Yield the node ID, the directory and the unsealed values per incarnation, oldest first."""
-    for directory in sorted(history.directory.glob("node-*-*/")):
-        records = read_records(directory / "data/shares", directory / "sealing.key")
-        values = [value for _, value in records if value]
-        yield int(directory.name.split("-")[1]), directory, values
-
-
-def list_archives(history: History) -> Iterator[tuple[int, Path, list[bytes]]]:
-    """Yield the node ID, the path and the unsealed values of each archive of earlier records."""
-    for path in sorted(history.directory.glob(f"node-*-*/*{ARCHIVE_SUFFIX}")):
-        records = read_records(path, path.with_name("sealing.key"))
-        yield int(path.parent.name.split("-")[1]), path, [value for _, value in records if value]
+def list_stores(history: History, name: str = "data") -> Iterator[tuple[int, Path, list[bytes]]]:
+    """Yield the node ID, the path and the unsealed values per incarnation, oldest first."""
+    for path in sorted(history.directory.glob(f"node-*-*/{name}/shares")):
+        directory = path.parents[1]
+        values = [value for _, value in read_records(path, directory / "sealing.key") if value]
+        yield int(directory.name.split("-")[1]), path, values
 
 
 def decode_versions(values: list[bytes]) -> list[Json]:
@@ -112,7 +104,7 @@ def read_content(path: Path) -> bytes:
 
 def check_secrecy(history: History) -> Iterator[Finding]:
     """P3: no file has a private key or a share, even an erased one, except its holder's store."""
-    stores = [*list_stores(history), *list_archives(history)]
+    stores = [*list_stores(history), *list_stores(history, "archive")]
     owners: dict[bytes, int | None] = {}
     for shares in group_shares(stores):
         secrets = [(share["share"], share["holders"][share["index"] - 1]) for share in shares]
@@ -135,6 +127,6 @@ def check_secrecy(history: History) -> Iterator[Finding]:
     for path in history.directory.rglob("*"):
         if path.is_file():
             yield Finding(not find_secrets(read_content(path)), path)
-    for node_id, directory, values in stores:
+    for node_id, path, values in stores:
         found = find_secrets(b"".join(values))
-        yield Finding(all(owners[secret] == node_id for secret in found), f"unsealed {directory}")
+        yield Finding(all(owners[secret] == node_id for secret in found), f"unsealed {path}")

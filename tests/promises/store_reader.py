@@ -79,7 +79,9 @@ def read_records(shares_path: Path, sealing_key_path: Path) -> list[tuple[str, b
     """Return the key ID and the unsealed value of every intact record, oldest first."""
     data = shares_path.read_bytes()
     sealing_key = bytes.fromhex(sealing_key_path.read_text())
-    subkey = blake3(data[12:32] + b"shares", key=sealing_key).digest()
+    # The cluster ID and the node ID. A node keeps using a share file whose own header is damaged.
+    owner = shares_path.with_name("identity").read_bytes()[12:32]
+    subkey = blake3(owner + b"shares", key=sealing_key).digest()
     records = []
     for record in list_sealed_records(data):
         header, sealed = record[:56], record[56:]

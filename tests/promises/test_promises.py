@@ -53,7 +53,7 @@ def get_complete_shares(history):
 
 def patch_stores(history, patch, change_values):
     stores = [(n, path, change_values(n, v)) for n, path, v in store_checks.list_stores(history)]
-    patch.setattr(store_checks, "list_stores", lambda _: stores)
+    patch.setattr(store_checks, "list_stores", lambda *_: stores)
 
 
 @register_falsifier("check_public_keys")
@@ -135,6 +135,12 @@ def refuse_everything_during_one_fault(history, patch):
 @register_falsifier("check_errors")
 def deny_confirmed_key(history, patch):
     replace_outcome(patch, history.get_successes("get")[0], {"error": {"code": "key_not_found"}})
+
+
+@register_falsifier("check_errors")
+def report_intact_key_as_unrecoverable(history, patch):
+    operation = history.get_final_phase().get_successes("sign")[0]
+    replace_outcome(patch, operation, {"error": {"code": "key_unrecoverable"}})
 
 
 @register_falsifier("check_errors")
@@ -265,7 +271,7 @@ def get_private_key(history):
 def get_erased_share(history):
     stored, archived = (
         {share["share"] for shares in store_checks.group_shares(stores) for share in shares}
-        for stores in (store_checks.list_stores(history), store_checks.list_archives(history))
+        for stores in (store_checks.list_stores(history, name) for name in ("data", "archive"))
     )
     return min(archived - stored)
 
