@@ -299,3 +299,40 @@ fn refuses_a_malformed_cursor() {
         assert!(error.message.starts_with("cursor"));
     }
 }
+
+/// L4: the new cell has answered before the keys arrived, and the old one no longer counts.
+#[test]
+fn page_that_spans_a_retirement_omits_no_key() {
+    let (mut cluster, key_ids) = start_cluster(5, 1, 2);
+    let added: Vec<_> = (0..5).map(|_| cluster.add_node()).collect();
+    let members = added.iter().map(|node_id| cluster.create_member(*node_id)).collect();
+    let cells = vec![keymend_protocol::cluster::Cell { cell_id: 99, members }];
+    let layout = keymend_protocol::cluster::Layout { number: 2, cells };
+    let is_moving = std::rc::Rc::new(std::cell::Cell::new(false));
+    let may_move = is_moving.clone();
+    cluster.set_frame_hook(move |sender, _, frame| match frame.message {
+        Message::Deal(_) if !may_move.get() => Verdict::Hold,
+        Message::List(ListMessage::ScanResponse { .. }) if sender.0 <= 5 => Verdict::Drop,
+        _ => Verdict::Deliver,
+    });
+    cluster.publish_records(vec![Record::Layout(layout)]);
+    cluster.run_for(Duration::from_millis(2500));
+    let listing = Operation::ListKeys { namespace: None, cursor: Default::default(), limit: 10 };
+    let request = cluster.create_request(listing);
+    let handle = cluster.send_request(added[0], request);
+    cluster.run_for(Duration::from_millis(50));
+    is_moving.set(true);
+    cluster.release_held_frames();
+    cluster.wait_until("the keys have moved", |cluster| {
+        let is_settled = |key_id: &KeyId| {
+            cluster
+                .get_stored_entry(added[0], *key_id)
+                .is_some_and(|entry| entry.get_settled().is_some())
+        };
+        key_ids.iter().all(is_settled)
+    });
+    assert!(cluster.find_reply(handle).is_none());
+    cluster.retire_old_layouts();
+    let result = cluster.wait_for_reply(handle).result;
+    assert_eq!(result.map_err(|error| error.code), Err(ErrorCode::Unavailable));
+}

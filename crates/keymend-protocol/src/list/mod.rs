@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use self::candidates::{Candidate, Candidates};
 pub use self::cursor::{Cursor, Filter, Frontier};
 use crate::api::{ErrorCode, Operation, Request, RequestError, Response};
-use crate::cluster::{ClusterState, count_placeable};
+use crate::cluster::{ClusterState, LayoutId, count_placeable};
 use crate::key::{CertifiedRecord, HeldVersion, KeyDetails, KeyEntry};
 use crate::route::Requester;
 use crate::schedule::TimerId;
@@ -83,6 +83,8 @@ struct Listing {
     candidates: Candidates,
     /// The keys that one of their holders has reported as unrecoverable.
     unrecoverable: BTreeSet<KeyId>,
+    /// The layouts that were active at the start.
+    layouts: Vec<LayoutId>,
     timer: TimerId,
     is_in_grace_period: bool,
     /// The jobs that verify certificates. They start when no further scan is accepted.
@@ -125,6 +127,12 @@ impl Listing {
     /// A confirmed key is settled on 3 of its 5 holders (V2), so one of those 3 has reported it.
     /// Up to 2 holders that report a low frontier cannot slow the listing down.
     fn find_frontier(&self, cluster: &ClusterState) -> Option<Frontier> {
+        // L4: a key can have left a retired layout after its new holders answered.
+        let is_active =
+            |id: &LayoutId| cluster.get_active_layouts().any(|placement| placement.get_id() == *id);
+        if !self.layouts.iter().all(is_active) {
+            return None;
+        }
         let cells = self.filter.find_source_cells(cluster);
         let is_covered = |frontier: &Frontier| {
             cells.iter().all(|cell| {
@@ -215,6 +223,11 @@ impl Node {
             frontiers: BTreeMap::new(),
             candidates: Candidates::default(),
             unrecoverable: BTreeSet::new(),
+            layouts: self
+                .cluster
+                .get_active_layouts()
+                .map(|placement| placement.get_id())
+                .collect(),
             timer: self.schedule(LISTING_TIMEOUT, move |node| node.finish_listing(listing_id)),
             is_in_grace_period: false,
             pending_job_count: 0,
@@ -344,7 +357,7 @@ impl Node {
             None => Err(RequestError::new(
                 ErrorCode::Unavailable,
                 format!(
-                    "cannot list cell_id {}: more than 2 holders of some keys are silent or recovering",
+                    "cannot list cell_id {}: more than 2 holders of some keys are silent or recovering, or a layout was retired meanwhile",
                     listing.filter.get_cell_id()
                 ),
             )),

@@ -1,9 +1,11 @@
 //! V3: what a holder does about versions that have not settled.
 
+use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use keymend_crypto::THRESHOLD;
 
+use super::Reconciler;
 use crate::deal::Reason;
 use crate::key::{CertifiedRecord, KeyEntry, Stage, VersionId};
 use crate::settle::{SettleMessage, Step, Waiters};
@@ -51,9 +53,12 @@ impl Node {
                 age > PREPARED_TIMEOUT || overdue.as_secs() % PREPARED_RETRY_SECONDS == 0
             })
         };
-        let stalled =
-            self.reconciler.unsettled.iter().filter(is_due).take(self.limits.stalled_keys_per_tick);
+        let Reconciler { unsettled, last_stalled_key, .. } = &self.reconciler;
+        let last = last_stalled_key.unwrap_or(KeyId::MIN);
+        let keys = unsettled.range((Excluded(last), Unbounded)).chain(unsettled.range(..=last));
+        let stalled = keys.filter(is_due).take(self.limits.stalled_keys_per_tick);
         let ages: Vec<_> = stalled.map(|(key_id, key)| (*key_id, now - key.changed_at)).collect();
+        self.reconciler.last_stalled_key = ages.last().map(|(key_id, _)| *key_id).or(Some(last));
         for (key_id, age) in ages {
             let Some(top) =
                 self.keys.get_entry(&key_id).and_then(|entry| entry.versions.last()).cloned()

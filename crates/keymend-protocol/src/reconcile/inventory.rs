@@ -65,6 +65,8 @@ pub(super) struct PeerInventory {
     is_synced: bool,
     /// Whether the two fields above rest on a provisional page.
     is_provisional: bool,
+    /// Whether the peer has listed a version in a layout that this node lacks, as after an omission.
+    pub(super) has_unknown_layout: bool,
     /// The peer's latest process.
     boot_id: Option<BootId>,
     pull: Option<Pull>,
@@ -214,9 +216,19 @@ impl Node {
             return;
         }
         self.reconciler.last_boot_round = self.reconciler.round_count;
+        self.void_inventories(|inventory| std::mem::take(&mut inventory.is_provisional));
+    }
+
+    /// R6, T6: a listing in an unknown layout opened no task, and the layout may be known by now.
+    pub(crate) fn void_unreadable_inventories(&mut self) {
+        self.void_inventories(|inventory| std::mem::take(&mut inventory.has_unknown_layout));
+    }
+
+    /// Counts the peers whose inventories `is_void` selects as unheard, and pulls them again.
+    fn void_inventories(&mut self, is_void: impl Fn(&mut PeerInventory) -> bool) {
         let mut voided = Vec::new();
         for (peer, inventory) in &mut self.reconciler.inventories {
-            if std::mem::take(&mut inventory.is_provisional) {
+            if is_void(inventory) {
                 (inventory.is_synced, inventory.heard_until, inventory.pull) = (false, None, None);
                 voided.push(*peer);
             }

@@ -68,6 +68,9 @@ impl Node {
         mut versions: VersionList,
         is_first_pull: bool,
     ) {
+        if versions.iter().any(|(version, _)| self.cluster.get_layout(version.layout).is_none()) {
+            self.reconciler.inventories.entry(peer).or_default().has_unknown_layout = true;
+        }
         // L3: a version exists only where the placement puts both nodes.
         versions.retain(|(version, _)| {
             self.select_version_holders(&key_id, *version)

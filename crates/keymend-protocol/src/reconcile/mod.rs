@@ -78,6 +78,8 @@ pub(crate) struct Reconciler {
     round_count: u64,
     /// The keys with a version that has not settled.
     unsettled: BTreeMap<KeyId, follow_up::UnsettledKey>,
+    /// The last of them that a tick took up. The next tick continues after it.
+    last_stalled_key: Option<KeyId>,
     /// Whether the node started without keys and has not completed a recovery since.
     is_blank: bool,
     /// Whether the node has recovered all its keys since it started.

@@ -80,7 +80,8 @@ impl Node {
 
     /// Like [`Self::check_key`], because of a message from `sender`.
     pub(crate) fn check_key_for(&mut self, sender: NodeId, key_id: KeyId) {
-        let source = if sender == self.id || self.keys.get_latest(&key_id).is_some() {
+        let is_stored = self.keys.get_latest(&key_id).is_some();
+        let source = if sender == self.id || is_stored {
             Source::Local
         } else if self.links.get_cell_peers().contains(&sender) {
             Source::CellPeer(sender)
@@ -92,7 +93,8 @@ impl Node {
         } else {
             self.limits.suggested_tasks_per_peer
         };
-        if self.reconciler.queue.count_tasks(source) < max_task_count
+        // P6: the stored keys bound their own tasks, and those that cannot finish must not block others.
+        if (is_stored || self.reconciler.queue.count_tasks(source) < max_task_count)
             && self.can_hold_key(&key_id)
             && self.open_task(key_id, source)
         {

@@ -105,6 +105,15 @@ impl Node {
             .filter(is_available)
             .min_by_key(count_suspects)
         else {
+            // R9: busy helpers still have these requests queued. New ones would queue behind them.
+            let is_awaited = |attempt: &Attempt| {
+                !attempt.is_closed
+                    && is_available(&attempt.helpers)
+                    && now - attempt.started_at < self.repairs.timeout.get_max()
+            };
+            if repair.attempts.iter().any(is_awaited) {
+                return self.restart_repair_timer(key_id, Duration::ZERO);
+            }
             let unreachable = order
                 .candidates
                 .iter()
@@ -127,9 +136,6 @@ impl Node {
                 RepairMessage::Request { target, needs_record: needs_record && position == 0 },
             );
         }
-        let timer = self.schedule(self.repairs.timeout.get() + round_trip, move |node| {
-            node.handle_repair_timeout(key_id)
-        });
         let Some(repair) = self.repairs.running.get_mut(&key_id) else { return };
         repair.attempts.push(Attempt {
             helpers,
@@ -137,6 +143,14 @@ impl Node {
             contributions: Default::default(),
             is_closed: false,
         });
+        self.restart_repair_timer(key_id, round_trip);
+    }
+
+    fn restart_repair_timer(&mut self, key_id: KeyId, round_trip: Duration) {
+        let timer = self.schedule(self.repairs.timeout.get() + round_trip, move |node| {
+            node.handle_repair_timeout(key_id)
+        });
+        let Some(repair) = self.repairs.running.get_mut(&key_id) else { return };
         if let Some(previous) = repair.timer.replace(timer) {
             self.cancel_timer(previous);
         }
@@ -203,7 +217,9 @@ impl Node {
             return self.fail_helper_set(target, BlockReason::HelperRefused(helper));
         }
         // Helpers keep no session, so this can be a late answer to a request that needed no record.
-        if repair.order.certified.is_none() && first.certified.is_none() {
+        let is_usable =
+            |certified: &CertifiedRecord| !certified.may_name_omitted_change(&self.cluster);
+        if repair.order.certified.is_none() && !first.certified.as_ref().is_some_and(is_usable) {
             return self.fail_helper_set(target, BlockReason::HelperRefused(members[0]));
         }
         if let Some(timer) = repair.timer.take() {

@@ -1,8 +1,8 @@
 //! Operator actions whose proposals can wait while other changes pass them (T6, T7).
 
 use keymend_crypto::identity::SigningKey;
-use keymend_protocol::KeyId;
 use keymend_protocol::cluster::{Change, KeyStatus, Record, SignedChange};
+use keymend_protocol::{KeyId, Node};
 
 use super::Cluster;
 use super::operator::{APPROVAL_COUNT, create_operator_set};
@@ -47,7 +47,10 @@ impl Cluster {
     /// Publishes the lifting of each omitted change that a running node with the operators' state reports.
     pub fn lift_reported_omissions(&mut self) {
         for node_id in self.list_running_nodes() {
-            let state = self.get_node(node_id).get_cluster_state();
+            // A lift can fence a node, which then exits.
+            let Some(state) = self.find_node(node_id).map(Node::get_cluster_state) else {
+                continue;
+            };
             let lifts: Vec<_> =
                 state.list_omitted_changes().map(|(_, change)| change.propose_lift()).collect();
             if state.get_digest() == self.operators.state.get_digest() && !lifts.is_empty() {

@@ -107,6 +107,7 @@ impl Simulation {
             }
         }
         self.schedule(RESUMPTION_TIMEOUT, Self::replace_dead_nodes);
+        self.schedule(RESUMPTION_TIMEOUT, Self::raise_version_limit);
         let needs_cleanup = self.profile.needs_cleanup;
         // A frame that is still delayed is a fault that has not ended: it can open a session.
         let timeout = self.cluster.get_remaining_frame_delay() + CONVERGENCE_TIMEOUT;
@@ -128,6 +129,25 @@ impl Simulation {
             note!(self, "replace the dead nodes {remaining:?}");
             self.dead_nodes = self.dead_nodes - remaining;
             remaining.iter().for_each(|node_id| self.cluster.replace_node(node_id));
+        }
+    }
+
+    /// Each interrupted dealing can leave a version behind, so no limit on them suffices for all
+    /// faults. Where a tiny one is used up, the nodes restart with the limit of production.
+    fn raise_version_limit(&mut self) {
+        let limits = self.profile.options.limits;
+        let committed_versions_per_key = Limits::default().committed_versions_per_key;
+        let disks = self
+            .cluster
+            .list_running_nodes()
+            .into_iter()
+            .map(|node_id| self.cluster.get_disk(node_id));
+        let is_used_up = disks
+            .flat_map(|disk| disk.entries.values())
+            .any(|entry| entry.get_committed().count() > limits.committed_versions_per_key / 2);
+        if is_used_up && limits.committed_versions_per_key < committed_versions_per_key {
+            note!(self, "restart with the production limit on versions");
+            self.cluster.restart_with_limits(Limits { committed_versions_per_key, ..limits });
         }
     }
 

@@ -9,6 +9,7 @@ mod dealing_errors;
 mod governance;
 mod holder_counts;
 mod key_loss;
+mod limits;
 mod links;
 mod moves;
 mod omissions;

@@ -80,3 +80,27 @@ fn certificate_of_an_omitted_incarnation_accuses_no_peer() {
         alarms.filter(|alarm| !matches!(alarm, Alarm::ChangeOmitted { .. })).collect();
     assert_eq!(others, [] as [&Alarm; 0]);
 }
+
+/// R6: a listing in an unknown layout opens no task, so it must be repeated once the layout is known.
+#[test]
+fn key_of_an_adopted_layout_is_not_recovered_before_its_repair() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let added = cluster.add_node();
+    let rotation = cluster.propose_rotation();
+    cluster.change_layout(&[added], &[holders[0]]);
+    cluster.wait_until("the key has moved", |cluster| {
+        list_shares(cluster, holders[0], key_id).is_empty()
+    });
+    cluster.publish_rotation(rotation);
+    let requester = holders[1];
+    let expected = list_shares(&cluster, requester, key_id);
+    cluster.crash_node(requester);
+    cluster.corrupt_entry(requester, key_id);
+    cluster.restart_node(requester);
+    cluster.run_for(5 * SECOND);
+    cluster.adopt_omitted_changes();
+    cluster.wait_until("the key is recovered", |cluster| {
+        get_key_state(cluster, requester, key_id) == KeyState::Recovered
+    });
+    assert_eq!(list_shares(&cluster, requester, key_id), expected);
+}

@@ -1,0 +1,90 @@
+//! P6: a full queue or window delays work, and never stops it for good.
+
+use keymend_crypto::Scheme;
+use keymend_protocol::api::KeyState;
+use keymend_protocol::deal::DealMessage;
+use keymend_protocol::key::Stage;
+use keymend_protocol::message::Message;
+use keymend_protocol::repair::RepairMessage;
+use keymend_protocol::settle::Step;
+use keymend_protocol::{KeyId, Limits, NodeId};
+use keymend_sim::{Cluster, ClusterOptions};
+
+use crate::support::*;
+
+fn start_with_keys(limits: Limits, key_count: usize) -> (Cluster, Vec<KeyId>) {
+    let mut cluster = Cluster::start(ClusterOptions { limits, ..ClusterOptions::default() });
+    let create_key = |_| cluster.create_key(Scheme::Ed25519).record.key_id;
+    let mut key_ids: Vec<_> = (0..key_count).map(create_key).collect();
+    key_ids.sort_unstable();
+    (cluster, key_ids)
+}
+
+/// Every answer took longer than the requester's timeout, so the helpers served only abandoned requests.
+#[test]
+fn repairs_finish_when_the_helpers_queues_outlast_the_timeout() {
+    let limits = Limits { contributions_per_second: 10, ..Limits::default() };
+    let (mut cluster, key_ids) = start_with_keys(limits, 12);
+    let requests = record_messages(&mut cluster, |_, _, message| {
+        matches!(message, Message::Repair(RepairMessage::Request { .. })).then_some(())
+    });
+    let requesters = [NodeId(1), NodeId(2)];
+    requesters.iter().for_each(|node_id| cluster.replace_node(*node_id));
+    cluster.run_for(10 * SECOND);
+    for node_id in requesters {
+        assert_eq!(get_recovery(&cluster, node_id).repaired, key_ids.len());
+    }
+    assert!(requests.borrow().len() <= 2 * 3 * requesters.len() * key_ids.len());
+}
+
+/// Both keys have a committed version, and only the second one can settle.
+#[test]
+fn key_that_cannot_settle_does_not_keep_the_task_limit_from_other_keys() {
+    let limits = Limits { local_tasks: 1, ..Limits::default() };
+    let (mut cluster, key_ids) = start_with_keys(limits, 2);
+    let is_confirmation = |message: &Message| matches!(get_step(message), Some(Step::Confirm(_)));
+    drop_messages(&mut cluster, move |_, _, message| is_confirmation(message));
+    for key_id in &key_ids {
+        assert!(cluster.refresh_key(NodeId(1), *key_id).is_err());
+    }
+    let first = key_ids[0];
+    drop_messages(&mut cluster, move |_, _, message| {
+        is_confirmation(message) && matches!(message, Message::Settle(step) if step.key_id == first)
+    });
+    for node_id in cluster.list_nodes() {
+        cluster.restart_node(node_id);
+    }
+    cluster.wait_until("the second key settles", |cluster| {
+        list_versions(cluster, NodeId(1), key_ids[1]) == [(2, Stage::Settled)]
+    });
+    assert_eq!(get_key_state(&cluster, NodeId(1), first), KeyState::Recovered);
+}
+
+/// Both keys have a prepared version, become due in the same ticks, and cannot settle.
+#[test]
+fn stalled_keys_take_turns() {
+    let limits = Limits { stalled_keys_per_tick: 1, ..Limits::default() };
+    let (mut cluster, key_ids) = start_with_keys(limits, 2);
+    let first = key_ids[0];
+    let is_vote =
+        |message: &Message| matches!(message, Message::Deal(DealMessage::Prepared { .. }));
+    drop_messages(&mut cluster, move |_, _, message| {
+        is_vote(message) || get_step(message).is_some()
+    });
+    for key_id in &key_ids {
+        assert!(cluster.refresh_key(NodeId(1), *key_id).is_err());
+    }
+    for node_id in cluster.list_nodes() {
+        cluster.restart_node(node_id);
+    }
+    let proposed = record_messages(&mut cluster, |_, _, message| match message {
+        Message::Settle(message) if matches!(message.step, Step::Prepare) => {
+            let key_id = message.key_id;
+            message.key_id = KeyId::MIN;
+            Some(key_id)
+        }
+        _ => None,
+    });
+    cluster.run_for(40 * SECOND);
+    assert!(proposed.borrow().contains(&first) && proposed.borrow().contains(&key_ids[1]));
+}
