@@ -93,11 +93,7 @@ impl Node {
         request: Request,
     ) -> Result<(), RequestError> {
         let seed = request.derive_seed();
-        // L2: destruction erases the entry that reserves the seed, but not the key's status.
-        let statuses = self.cluster.get_key_statuses().range(KeyId::new(seed, [0; 24])..);
-        for (key_id, _) in statuses.take_while(|(key_id, _)| key_id.get_seed() == seed) {
-            self.check_key_status(&Operation::GetKey(*key_id))?;
-        }
+        self.check_seed_history(seed)?;
         let Some(key_id) = self.keys.find_by_seed(seed) else {
             return self.start_dealing(Purpose::Create(request.into()), Some(requester));
         };

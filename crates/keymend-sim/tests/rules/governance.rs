@@ -6,6 +6,8 @@ use keymend_protocol::api::{ErrorCode, KeyPresence, NodeState};
 use keymend_protocol::cluster::{
     Cell, Change, ChangeError, KeyStatus, Layout, OperatorSet, Record, SignedChange,
 };
+use keymend_protocol::deal::DealMessage;
+use keymend_protocol::message::Message;
 use keymend_protocol::{Alarm, KeyId, NodeId};
 use keymend_sim::Cluster;
 
@@ -200,6 +202,87 @@ fn outdated_rotation_does_not_drop_a_layout_that_holds_keys() {
         }
         assert_eq!(list_both(&cluster), shares);
     }
+}
+
+fn move_all_keys(cluster: &mut Cluster, added: [NodeId; 5]) {
+    let members = added.map(|node_id| cluster.create_member(node_id)).into();
+    let layout = Layout { number: 2, cells: vec![Cell { cell_id: 0, members }] };
+    cluster.publish_records(vec![Record::Layout(layout)]);
+    cluster.run_for(30 * SECOND);
+}
+
+/// L2, T6
+#[test]
+fn retried_creation_makes_no_second_key_while_its_layout_is_omitted() {
+    let mut cluster = Cluster::with_node_count(5);
+    let added = [(); 5].map(|()| cluster.add_node());
+    let rotation = cluster.propose_rotation();
+    move_all_keys(&mut cluster, added);
+    let request = cluster.create_key_request(Scheme::Ed25519);
+    let key_id = cluster.execute_key_request(added[0], request.clone()).unwrap().record.key_id;
+    cluster.publish_rotation(rotation);
+    cluster.run_for(5 * SECOND);
+    let result = cluster.execute_request(NodeId(1), request.clone());
+    assert_eq!(get_error_code(result), Some(ErrorCode::Unavailable));
+
+    cluster.adopt_omitted_changes();
+    cluster.wait_until_ready();
+    assert_eq!(cluster.execute_key_request(NodeId(1), request).unwrap().record.key_id, key_id);
+}
+
+/// L2: a corrupt coordinator repeats the plan of the first creation.
+#[test]
+fn holders_refuse_the_seed_of_a_destroyed_key() {
+    let mut cluster = Cluster::with_node_count(5);
+    let plans = record_messages(&mut cluster, |sender, _, message| match message {
+        Message::Deal(DealMessage::Start(plan)) => Some((sender, plan.clone())),
+        _ => None,
+    });
+    let key_id = cluster.create_key(Scheme::Ed25519).record.key_id;
+    let (coordinator, plan) = plans.borrow()[0].clone();
+    cluster.schedule_destruction(key_id);
+    assert!(cluster.publish_proposal(&cluster.propose_destruction(key_id)));
+    cluster.wait_until("the shares are erased", |cluster| {
+        list_all_shares(cluster, key_id).concat().is_empty()
+    });
+    cluster.run_for(SECOND);
+    let answers = record_messages(&mut cluster, |_, _, message| match message {
+        Message::Deal(DealMessage::Refused(_, error)) => Some(Some(error.code)),
+        Message::Deal(_) => Some(None),
+        _ => None,
+    });
+    for holder in cluster.list_nodes().into_iter().filter(|holder| *holder != coordinator) {
+        assert!(cluster.inject_message(coordinator, holder, DealMessage::Start(plan.clone())));
+    }
+    cluster.run_for(SECOND);
+    assert_eq!(*answers.borrow(), [Some(ErrorCode::KeyDisabled); 4]);
+}
+
+/// T6
+#[test]
+fn adoption_restores_the_keys_of_a_lifted_layout_and_approval() {
+    let (mut cluster, key, key_id, _) = start_with_key(5);
+    let added = [(); 5].map(|()| cluster.add_node());
+    let rotation = cluster.propose_rotation();
+    move_all_keys(&mut cluster, added);
+    cluster.replace_node(added[0]);
+    cluster.wait_until_ready();
+    refresh_and_settle(&mut cluster, key_id);
+    let shares = list_all_shares(&cluster, key_id);
+    cluster.publish_rotation(rotation);
+    let omitted = cluster.get_cluster_state().list_omitted_changes();
+    let adoptions: Vec<_> = omitted.map(|(_, change)| change.propose_adoption().unwrap()).collect();
+    assert_eq!(adoptions.len(), 2);
+    cluster.lift_omitted_changes();
+    cluster.run_for(600 * SECOND);
+    restart_all_nodes(&mut cluster);
+    cluster.run_for(600 * SECOND);
+    assert_eq!(list_all_shares(&cluster, key_id), shares);
+
+    adoptions.into_iter().for_each(|records| cluster.publish_records(records));
+    cluster.wait_until_ready();
+    cluster.sign_with_key(NodeId(1), &key).unwrap();
+    assert_eq!(list_all_shares(&cluster, key_id), shares);
 }
 
 /// T6
