@@ -17,7 +17,7 @@ use crate::client::build_item;
 use crate::endpoint::{Endpoint, Reachability};
 use crate::exchange::{decode_results, encode_requests};
 use crate::verify::require;
-use crate::{Client, Error, Key, Result};
+use crate::{Client, EffectiveStatus, Error, Key, Result};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Another node is asked beside one that answers probes, but has not sent its page in this time.
@@ -169,10 +169,13 @@ impl PageRequest<'_> {
             .ok_or_else(|| Error::from_invalid_response("next_cursor does not follow cursor"))?;
         let is_selected = page.keys.iter().all(|key| self.filter.is_match(&key.record));
         require(is_selected, "a listed key does not match the namespace or the cursor")?;
-        // A status is checked like a new key, and no later page can clear `unrecoverable`.
+        // A status is checked like a new key, and no later page can enable a key or clear `unrecoverable`.
         page.keys.retain(|key| {
             let known = self.keys.get(&key.record.key_id);
-            known.is_none_or(|known| known.status != key.status && !known.is_unrecoverable())
+            known.is_none_or(|known| {
+                ![known.status, EffectiveStatus::Enabled].contains(&key.status)
+                    && !known.is_unrecoverable()
+            })
         });
         self.client.verify_listed_keys(endpoint, &self.request, &page.keys).await?;
         self.keys.extend(page.keys.into_iter().map(|key| (key.record.key_id, key)));

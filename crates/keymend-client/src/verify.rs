@@ -46,7 +46,7 @@ impl Client {
                 )?;
                 // The certificate may name a layout or an incarnation that this client has not seen.
                 let state = cluster.get_state();
-                if !has_known_status(&state, key)
+                if !key.has_status_of(&state)
                     || self.verify_certificate(&state, request, key).is_err()
                 {
                     Box::pin(cluster.sync_with(endpoint)).await?;
@@ -68,7 +68,7 @@ impl Client {
         keys: &[Key],
     ) -> Result<()> {
         let state = self.shared.cluster.get_state();
-        if !keys.iter().all(|key| has_known_status(&state, key))
+        if !keys.iter().all(|key| key.has_status_of(&state))
             || self.verify_in_parallel(request, keys).await.is_err()
         {
             Box::pin(self.shared.cluster.sync_with(endpoint)).await?;
@@ -116,11 +116,6 @@ impl Client {
             Some(prepared)
         })
     }
-}
-
-/// Otherwise the sender of `key` may have a change that this client has not seen.
-fn has_known_status(state: &ClusterState, key: &Key) -> bool {
-    key.resolve_status(state).status == key.status
 }
 
 fn is_requested_key(request: &Request, record: &KeyRecord) -> bool {

@@ -28,7 +28,7 @@ async fn takes_the_status_of_the_operators_from_their_signed_changes() {
     let create_key = async || {
         client.create_key_with_token(get_namespace(), Scheme::Ed25519, [1; 32]).await.unwrap()
     };
-    script_status(&cluster, 0, EffectiveStatus::Disabled);
+    script_status(&cluster, 0, EffectiveStatus::Destroyed);
     let key = create_key().await;
     assert_eq!(key.status, EffectiveStatus::Enabled);
 
@@ -42,11 +42,13 @@ async fn takes_the_status_of_the_operators_from_their_signed_changes() {
 }
 
 #[tokio::test]
-async fn two_nodes_cannot_list_an_unrecoverable_key_as_enabled() {
+async fn two_nodes_cannot_list_a_key_that_cannot_sign_as_enabled() {
     let cluster = MockCluster::start().await;
-    for index in 0..3 {
-        script_status(&cluster, index, EffectiveStatus::Unrecoverable);
-        let page = cluster.create_client().list_keys(None, Bytes::new(), 1).await.unwrap();
-        assert_eq!(page.keys[0].status, EffectiveStatus::Unrecoverable, "index {index}");
+    for status in [EffectiveStatus::Unrecoverable, EffectiveStatus::Disabled] {
+        for index in 0..3 {
+            script_status(&cluster, index, status);
+            let page = cluster.create_client().list_keys(None, Bytes::new(), 1).await.unwrap();
+            assert_eq!(page.keys[0].status, status, "index {index}");
+        }
     }
 }

@@ -56,9 +56,20 @@ impl KeyDetails {
         Self { certified, status }
     }
 
+    /// Returns whether `cluster` explains the status. Otherwise the sender may have a newer change.
+    pub fn has_status_of(&self, cluster: &ClusterState) -> bool {
+        Self::new(self.certified.clone(), cluster, self.is_unrecoverable()).status == self.status
+    }
+
     /// Takes the operators' status from `cluster`, which they signed, instead of from the sender.
+    ///
+    /// T6: the sender's `disabled` stands, because an omitted change never reaches `cluster`.
     pub fn resolve_status(&self, cluster: &ClusterState) -> Self {
-        Self::new(self.certified.clone(), cluster, self.is_unrecoverable())
+        let mut key = Self::new(self.certified.clone(), cluster, self.is_unrecoverable());
+        if (key.status, self.status) == (EffectiveStatus::Enabled, EffectiveStatus::Disabled) {
+            key.status = self.status;
+        }
+        key
     }
 
     /// Returns whether a holder reports that fewer than 3 shares remain.

@@ -87,6 +87,20 @@ async fn outdated_rotation_keeps_a_revocation_until_the_new_quorum_decides() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn key_that_an_omitted_change_disables_shows_no_address() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    let rotation = build_rotation(&workspace);
+    workspace.run_command(&format!("{rotation} {APPROVAL} {NEW_APPROVAL} --propose r.proposal"));
+    workspace.run_command(&format!("key disable {key_id} {APPROVAL}"));
+    workspace.run_command("proposal submit r.proposal --allow-omissions");
+    let key = workspace.run_json(&format!("key show {key_id}"));
+    assert_eq!((&key["status"], &key["addresses"]), (&json!("disabled"), &json!({})));
+    assert!(workspace.run_command("key list").ends_with(" disabled"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn omitted_approval_is_refused_across_a_restart_and_serves_once_adopted() {
     let workspace = Workspace::new();
     let cluster = workspace.start_cluster(5).await;
