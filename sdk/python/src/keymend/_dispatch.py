@@ -12,6 +12,7 @@ from keymend._dealing_reports import DealingReports
 from keymend._encoding import Json, reject_malformed, require
 from keymend._items import CREATE_PATH, REFRESH_PATH, SIGN_PATH, Item, T
 from keymend._transport import Transport, parse_error
+from keymend._verification import has_conflicting_status
 from keymend.errors import (
     KeymendError,
     RefusedError,
@@ -239,6 +240,10 @@ class Dispatch(Generic[T]):
         if self._is_hedged:
             self._pacing.record_latency(time.monotonic() - started_at)
         has_synced = False
+        results = (outcome.get("result") for outcome in outcomes if isinstance(outcome, dict))
+        if any(has_conflicting_status(self._transport.state, result) for result in results):
+            await self._transport.sync_state(node_id)
+            has_synced = True
         for call, outcome in zip(calls, outcomes, strict=True):
             self._verify_outcome(call, node_id, outcome)
             if isinstance(call.outcome, VerificationError) and self._path != SIGN_PATH:

@@ -10,7 +10,7 @@ from concurrent.futures import Executor
 from keymend._encoding import KEY_ID_BYTES, SEED_BYTES, Json, reject_malformed, require
 from keymend._items import Item
 from keymend._transport import Transport
-from keymend._verification import parse_status, verify_key
+from keymend._verification import has_conflicting_status, parse_status, verify_key
 from keymend.cluster import ClusterState
 from keymend.errors import KeymendError, RequestTimeoutError, VerificationError
 from keymend.keys import Key
@@ -79,6 +79,8 @@ class Listing:
             is_valid = frontier == _END or len(frontier) == KEY_ID_BYTES
             require(is_valid and frontier > self._after, "next_cursor does not follow cursor")
             bodies = [body for body in page["keys"] if _adds_information(body, keys)]
+            if any(has_conflicting_status(self._transport.state, body) for body in bodies):
+                await self._transport.sync_state(node_id)
             try:
                 keys |= await self._verify_keys(bodies)
             except VerificationError:

@@ -114,13 +114,22 @@ def verify_key(state: ClusterState, body: Json, *, is_new: bool) -> Key:
             and is_valid_ed25519(signer.public_key, message, signature),
             f"the certificate lacks a valid signature of node_id {node_id}",
         )
-    return Key(
-        **vars(descriptor), version=body["version"], holders=holders, status=parse_status(body)
-    )
+    status = parse_status(body)
+    if status == "enabled":
+        status = state.key_statuses.get(descriptor.key_id, status)
+    return Key(**vars(descriptor), version=body["version"], holders=holders, status=status)
+
+
+def has_conflicting_status(state: ClusterState, body: object) -> bool:
+    """Return whether the key in `body` is `enabled`, unlike in `state`. Either may be outdated."""
+    match body:
+        case {"status": "enabled", "key_id": str(key_id)}:
+            return state.key_statuses.get(key_id, "enabled") != "enabled"
+    return False
 
 
 def parse_status(body: Json) -> KeyStatus:
-    """Return the status of the key in `body`. No certificate covers it."""
+    """Return the status that the sender of `body` reports. No certificate covers it."""
     status: KeyStatus = body.get("status", "unknown")
     return status if status in get_args(KeyStatus) else "unknown"
 

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from keymend._encoding import (
+    KEY_ID_BYTES,
     Json,
     hash_parts,
     is_valid_ed25519,
@@ -19,9 +20,12 @@ from keymend._encoding import (
     require,
 )
 from keymend.errors import InvalidInputError, VerificationError
+from keymend.keys import KeyStatus
 from keymend.placement import Layout, LayoutId
 
 _MAX_APPROVAL_COUNT = 64
+# In a tie, the later one wins (T7).
+_STATUS_ORDER: list[KeyStatus] = ["destroyed", "enabled", "disabled", "pending_destruction"]
 
 
 class NodeRecord(NamedTuple):
@@ -129,6 +133,16 @@ def _select_nodes(changes: list[_Change]) -> dict[int, NodeRecord]:
     return {node_id: node for node_id, _, node in sorted(ranked)}
 
 
+def _select_key_statuses(changes: list[_Change]) -> dict[str, KeyStatus]:
+    ranked = []
+    for body in _find_records(changes, "key_status"):
+        # A status with a field is an object with one member.
+        status: Any = body["status"] if isinstance(body["status"], str) else min(body["status"])
+        key_id = parse_hex("key_id", body["key_id"], KEY_ID_BYTES).hex()
+        ranked.append((body["sequence"], _STATUS_ORDER.index(status), key_id))
+    return {key_id: _STATUS_ORDER[rank] for _, rank, key_id in sorted(ranked)}
+
+
 class ClusterState:
     """Verified changes, and the nodes and layouts that result from them.
 
@@ -139,6 +153,7 @@ class ClusterState:
         current_incarnations: The current incarnation of each of `nodes` that has one.
         layouts: Every layout, retired ones included.
         active_layouts: The layouts that can contain keys, newest first.
+        key_statuses: The status of each key for which a valid change sets one, by key ID.
         path: The file that the state was read from. A client adds newer changes to it (T6).
     """
 
@@ -246,6 +261,7 @@ class ClusterState:
         self.incarnations = {item.compute_digest(): item for item in incarnations}
         newest = {item.node_id: item for item in incarnations if item.node_id in self.nodes}
         self.current_incarnations = {n: item for n, item in newest.items() if not is_fenced(item)}
+        self.key_statuses = _select_key_statuses(changes)
         layouts = map(Layout, _find_records(changes, "layout"))
         self.layouts = {layout.layout_id: layout for layout in layouts}
         retired = set(map(LayoutId.from_json, _find_records(changes, "retire_layout")))
