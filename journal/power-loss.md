@@ -34,7 +34,7 @@ path for the history.
 ## Alarms
 
 They are read from the nodes' logs. The audit log is written in batches, is lost with the disk, and may summarize events; a
-status shows only the running process. The log is limited per second, which cannot hide the first alarm. A first version had a
+status shows only the running process. The log is rate-limited too, but that cannot hide the first alarm. A first version had a
 table of the alarms that each action explains. It stayed empty, since no action is a cause for one, and was removed.
 
 ## Result
@@ -43,8 +43,8 @@ table of the alarms that each action explains. It stayed empty, since no action 
 
 | Mutation | Violations in one run |
 |---|---|
-| `store-skips-fsync` | 88 `reported_share_missing`, 371 `share_changed`, 101 `not_converged`, 23 `request_failed` |
-| `helper-logs-contributions` | 255 `leak` |
-| `repair-raises-false-alarms` | 10 `unexpected_alarm` |
+| `store-skips-fsync` | 85 `reported_share_missing`, 374 `share_changed`, 101 `not_converged`, 23 `request_failed` |
+| `helper-logs-contributions` | 261 `leak` |
+| `repair-raises-false-alarms` | 84 `unexpected_alarm` |
 
 `fails_a_stall_of_the_whole_cluster_unless_it_is_declared` repeats the second experiment.
