@@ -113,9 +113,10 @@ impl Node {
         continuation: impl FnOnce(&mut Self, bool) + Send + 'static,
     ) {
         let mut entry = self.keys.get_latest(&key_id).cloned().unwrap_or_default();
-        change(&mut entry);
         let is_destroyed = self.is_key_destroyed(&key_id);
-        if is_destroyed {
+        if !is_destroyed {
+            change(&mut entry);
+        } else if self.has_agreeing_majority() {
             entry = KeyEntry::default();
         }
         let entry = Arc::new(entry);

@@ -73,7 +73,12 @@ impl Node {
     }
 
     /// Erases the shares of the keys that the operators have destroyed.
+    ///
+    /// T7: a node that is cut off from the majority of its cell may lack a cancellation.
     pub(crate) fn erase_destroyed_keys(&mut self) {
+        if !self.has_agreeing_majority() {
+            return;
+        }
         let key_ids = self.cluster.get_key_statuses().keys().copied();
         let destroyed = key_ids.filter(|key_id| self.is_key_destroyed(key_id));
         let is_stored =

@@ -334,11 +334,23 @@ impl Node {
 
     /// T3: only an authenticated link counts, and only once all of its state is merged.
     fn count_merges(&self) -> Vec<CellMerge> {
-        let is_merged = |link: &&Link| {
-            link.sync.announced_tag.is_some_and(|tag| link.sync.is_merged(&self.gossip, tag))
-        };
-        let merged_peers = self.links.links.values().filter(is_merged).filter_map(Link::get_sender);
-        startup::count_merges(&self.cluster, self.id, &merged_peers.collect())
+        self.count_peers(|sync| {
+            sync.announced_tag.is_some_and(|tag| sync.is_merged(&self.gossip, tag))
+        })
+    }
+
+    /// T7: returns whether a majority of each cell of this node has announced exactly its state. That
+    /// state then contains every change that a majority had stored before its newest change.
+    ///
+    /// A node in no active layout holds no key that another node needs.
+    pub(crate) fn has_agreeing_majority(&self) -> bool {
+        let cells = self.count_peers(|sync| sync.announced_tag == Some(self.gossip.tag));
+        self.links.cell_peers.is_empty() || startup::has_majorities(&cells)
+    }
+
+    fn count_peers(&self, is_counted: impl Fn(&LinkSync) -> bool) -> Vec<CellMerge> {
+        let links = self.links.links.values().filter(|link| is_counted(&link.sync));
+        startup::count_merges(&self.cluster, self.id, &links.filter_map(Link::get_sender).collect())
     }
 
     /// T3: starts to serve once a majority or the operators vouch for the node's state.

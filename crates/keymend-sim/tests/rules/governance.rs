@@ -51,19 +51,42 @@ fn cancellation_wins_against_an_earlier_destruction_proposal() {
     assert!(list_all_shares(&cluster, key_id).concat().is_empty());
 }
 
+/// Partitions `isolated` from the other nodes, which store a cancellation, and submits the cancelled
+/// destruction to `isolated`.
+fn destroy_in_partition(cluster: &mut Cluster, key_id: KeyId, isolated: &[NodeId]) {
+    cluster.schedule_destruction(key_id);
+    let destruction = cluster.propose_destruction(key_id);
+    cluster.partition_nodes(isolated);
+    let record = cluster.get_cluster_state().propose_key_status(key_id, KeyStatus::Enabled);
+    let cancellation = cluster.sign_records(vec![record]);
+    cluster.submit_changes(find_outsider(cluster, isolated), &[cancellation]);
+    cluster.submit_changes(isolated[0], &[destruction]);
+    cluster.run_for(60 * SECOND);
+}
+
+/// T7
+#[test]
+fn minority_that_lacks_a_cancellation_erases_nothing() {
+    for (node_count, isolated_count) in [(5, 2), (6, 3), (10, 5)] {
+        let (mut cluster, key, key_id, holders) = start_with_key(node_count);
+        let shares = list_all_shares(&cluster, key_id);
+        destroy_in_partition(&mut cluster, key_id, &holders[..isolated_count]);
+        assert_eq!(list_all_shares(&cluster, key_id), shares, "node_count {node_count}");
+
+        cluster.heal_partitions();
+        cluster.run_for(10 * SECOND);
+        cluster.sign_with_key(holders[0], &key).unwrap();
+    }
+}
+
 /// T7
 #[test]
 fn holders_that_see_a_destruction_before_its_cancellation_repair_their_shares() {
-    let (mut cluster, key, key_id, holders) = start_with_key(5);
+    let (mut cluster, key, key_id, holders) = start_with_key(9);
     let shares = list_all_shares(&cluster, key_id);
-    cluster.schedule_destruction(key_id);
-    let destruction = cluster.propose_destruction(key_id);
-    cluster.partition_nodes(&holders[..2]);
-    let record = cluster.get_cluster_state().propose_key_status(key_id, KeyStatus::Enabled);
-    let cancellation = cluster.sign_records(vec![record]);
-    cluster.submit_changes(holders[4], &[cancellation]);
-    cluster.submit_changes(holders[0], &[destruction]);
-    cluster.run_for(10 * SECOND);
+    let mut majority = cluster.list_nodes();
+    majority.retain(|node_id| !holders[2..].contains(node_id));
+    destroy_in_partition(&mut cluster, key_id, &majority);
     assert_eq!(list_all_shares(&cluster, key_id).concat().len(), 3);
 
     cluster.heal_partitions();
