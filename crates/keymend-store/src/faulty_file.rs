@@ -97,6 +97,13 @@ impl FaultyFile {
 }
 
 impl FileState {
+    /// Returns whether `offset` is in a wholly unreadable page, and not at its start.
+    fn is_inside_bad_page(&self, offset: usize) -> bool {
+        let page_offset = offset - offset % PHYSICAL_SECTOR_SIZE;
+        let mut sectors = list_sectors(page_offset as u64, PHYSICAL_SECTOR_SIZE);
+        offset != page_offset && sectors.all(|sector| self.bad_sectors.contains(&sector))
+    }
+
     fn count_operation(&mut self) -> io::Result<()> {
         self.operation_count += 1;
         if self.failing_operations.contains(&(self.operation_count - 1)) {
@@ -125,6 +132,11 @@ impl StorageFile for FaultyFile {
 
     fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut state = self.lock_state();
+        // Like Linux, a write to part of a page reads the page first.
+        let boundaries = [offset as usize, offset as usize + bytes.len()];
+        if boundaries.into_iter().any(|boundary| state.is_inside_bad_page(boundary)) {
+            return Err(Errno::IO.into());
+        }
         let is_dead =
             state.is_failure_fatal && state.operation_count > state.failing_operations.start;
         let result = state.count_operation();

@@ -71,14 +71,20 @@ impl FreeSpace {
     /// Allocates `block_count` blocks from the start of a page, in the smallest extent that fits.
     pub(super) fn allocate_extent(&mut self, block_count: u32) -> Option<Extent> {
         let &(_, free_start) = self.by_size.range((block_count, 0)..).next()?;
-        let free_end = free_start + self.remove_extent(free_start);
         let first_block = free_start.next_multiple_of(PAGE_BLOCK_COUNT);
-        for (start, end) in [(free_start, first_block), (first_block + block_count, free_end)] {
+        self.reserve_extent(Extent { first_block, block_count })
+    }
+
+    /// Removes `extent`, which must be wholly free or wholly used. Returns it if it was free.
+    pub(super) fn reserve_extent(&mut self, extent: Extent) -> Option<Extent> {
+        let free_start = self.find_extent(extent.first_block)?.first_block;
+        let free_end = free_start + self.remove_extent(free_start);
+        for (start, end) in [(free_start, extent.first_block), (extent.get_end_block(), free_end)] {
             if start < end {
                 self.insert_extent(start, end - start);
             }
         }
-        Some(Extent { first_block, block_count })
+        Some(extent)
     }
 
     /// Returns the largest `block_count` that can be allocated.

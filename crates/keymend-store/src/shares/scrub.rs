@@ -20,8 +20,10 @@ pub struct ScrubReport {
 impl SlotFile {
     pub(super) fn scrub_slice(&mut self, max_bytes: usize) -> io::Result<ScrubReport> {
         let first_block = self.scrub_position;
-        let remaining_count = (self.block_count - first_block) as usize;
-        let end_block = first_block + (max_bytes / BLOCK_SIZE).max(1).min(remaining_count) as u32;
+        let block_count = (max_bytes / BLOCK_SIZE).clamp(1, self.block_count as usize) as u32;
+        // The kernel can overwrite an unreadable page only as a whole, so one slice reports it all.
+        let pages = Extent { first_block, block_count }.align_outward();
+        let end_block = pages.get_end_block().min(self.block_count);
         // An unreadable slice must not stop the scrub of later ones.
         self.scrub_position = end_block;
         self.file.evict_cache(get_block_offset(first_block)..get_block_offset(end_block));
@@ -47,9 +49,11 @@ impl SlotFile {
         self.scrub_position =
             if is_pass_complete { FIRST_RECORD_BLOCK } else { scanner.get_position() };
 
-        // V5: repeat an erasure that the device acknowledged and lost.
+        // V5: repeat an erasure that the device acknowledged and lost. The next batch first moves
+        // the current records out of its page (R7).
         for first_block in nonzero_free_blocks {
-            self.schedule_erasure(Extent { first_block, block_count: 1 });
+            let extent = self.free_space.reserve_extent(Extent { first_block, block_count: 1 });
+            self.obsolete_extents.extend(extent);
         }
         let mut report = ScrubReport { damaged_keys: Vec::new(), is_pass_complete };
         // Damage is rare, so a linear search replaces a second index by position.

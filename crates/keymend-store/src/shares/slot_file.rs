@@ -109,11 +109,6 @@ impl SlotFile {
     /// Frees `extent` and schedules its erasure.
     fn discard_extent(&mut self, extent: Extent) {
         self.free_space.release_extent(extent);
-        self.schedule_erasure(extent);
-    }
-
-    /// Schedules the erasure of `extent`, which must be free.
-    pub(super) fn schedule_erasure(&mut self, extent: Extent) {
         self.pending_erasures.push(extent);
         self.are_erasures_written = false;
     }

@@ -1,5 +1,7 @@
 //! Crashes, torn writes, full disks and corruption, on a simulated file.
 
+mod combined_faults;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::rngs::StdRng;
@@ -83,6 +85,16 @@ fn create_populated_store() -> (FaultyFile, SlotFile, Values) {
     write_batch(&mut store, &batch).unwrap();
     apply_batch(&mut values, &batch);
     (file, store, values)
+}
+
+/// Returns a file as release 0.1.0 wrote it.
+fn encode_densely_packed_file(values: &Values) -> Vec<u8> {
+    let mut bytes = vec![0; BLOCK_SIZE];
+    for (sequence, (key, value)) in (0..).zip(values) {
+        let header = RecordHeader::new(*key, sequence, Some(value));
+        header.append_record(&Cipher::new(Zeroizing::new([9; 32])), value, &mut bytes);
+    }
+    bytes
 }
 
 fn scrub_file(store: &mut SlotFile, slice_length: usize) -> Vec<RecordKey> {
@@ -209,11 +221,7 @@ fn torn_physical_sector_damages_no_acknowledged_record() {
 fn torn_physical_sector_damages_no_record_of_a_densely_packed_file() {
     let mut rng = StdRng::seed_from_u64(6);
     let values: Values = (0..20).map(|index| ([index; 40], vec![index; 900])).collect();
-    let mut bytes = vec![0; BLOCK_SIZE];
-    for (sequence, (key, value)) in (0..).zip(&values) {
-        let header = RecordHeader::new(*key, sequence, Some(value));
-        header.append_record(&Cipher::new(Zeroizing::new([9; 32])), value, &mut bytes);
-    }
+    let bytes = encode_densely_packed_file(&values);
     let batch = vec![([7; 40], Some(vec![1; 900])), ([15; 40], None)];
     for first_failure in (1..12).cycle().take(110) {
         let file = FaultyFile::from_bytes(bytes.clone());
