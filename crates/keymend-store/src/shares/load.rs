@@ -1,6 +1,6 @@
 //! Rebuilds the index from the share file, and finds the erasures that a crash interrupted.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
 
 use super::RecordKey;
@@ -15,7 +15,6 @@ impl SlotFile {
         // After a failed sync the page cache can hold records that never reached the device.
         self.file.evict_cache(0..self.file.get_length()?);
         let mut damage_counter = DamageCounter::default();
-        let mut tombstone_sequences = BTreeMap::<RecordKey, u64>::new();
         let mut obsolete_extents = Vec::<Extent>::new();
         let mut damaged_extents = Vec::new();
         let mut scanner = Scanner::from_file(&*self.file, &self.cipher)?;
@@ -36,9 +35,7 @@ impl SlotFile {
             };
             self.next_sequence = self.next_sequence.max(header.sequence + 1);
             if header.is_tombstone() {
-                let sequence = tombstone_sequences.entry(header.key).or_default();
-                *sequence = header.sequence.max(*sequence);
-                self.tombstones.insert(extent, header.key);
+                self.tombstones.insert(extent, header);
                 continue;
             }
             let mut entry = IndexEntry { extent, sequence: header.sequence };
@@ -51,9 +48,9 @@ impl SlotFile {
             }
         }
         self.block_count = scanner.get_position();
-        for (key, sequence) in tombstone_sequences {
-            if self.index.get(&key).is_some_and(|entry| entry.sequence < sequence) {
-                obsolete_extents.extend(self.index.remove(&key).map(|entry| entry.extent));
+        for RecordHeader { key, sequence, .. } in self.tombstones.values() {
+            if self.index.get(key).is_some_and(|entry| entry.sequence < *sequence) {
+                obsolete_extents.extend(self.index.remove(key).map(|entry| entry.extent));
             }
         }
         self.obsolete_extents = obsolete_extents;

@@ -128,7 +128,7 @@ impl ShareStore {
     /// V5: erases the damaged records and the set-aside files, whose readable parts still reveal
     /// old shares. Call it only when every key is recovered (D1).
     ///
-    /// It keeps what is unreadable, and the intact records of keys that the store lacks.
+    /// It keeps what is unreadable, and the intact records that no loaded one supersedes.
     pub fn erase_damage(&mut self) -> Result<DamageReport, StoreError> {
         let mut report = self.slot_file.release_quarantine().add_context("read", &self.path)?;
         self.sync_erasures()?;
@@ -175,8 +175,8 @@ impl ShareStore {
         Ok(())
     }
 
-    /// Reads the next `max_bytes` of the file, extended to the end of a record, and verifies the
-    /// records in them. 256 KiB is a suitable slice.
+    /// Reads the next `max_bytes` of the file, extended to the end of a page and of a record, and
+    /// verifies the records in them. 256 KiB is a suitable slice.
     pub fn scrub_slice(&mut self, max_bytes: usize) -> Result<ScrubReport, StoreError> {
         self.slot_file.scrub_slice(max_bytes).add_context("scrub", &self.path)
     }

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use super::RecordKey;
 use super::extent::{Extent, append_extent};
+use super::record::RecordHeader;
 use super::scanner::{ExtentContent, Scanner};
 use super::slot_file::SlotFile;
 
@@ -13,7 +13,7 @@ use super::slot_file::SlotFile;
 pub struct DamageReport {
     /// The blocks that the device still cannot read.
     pub unreadable_block_count: usize,
-    /// The intact records of keys that the store lacks, in the share file or a set-aside file.
+    /// The intact records that no loaded one supersedes, in the share file or a set-aside file.
     pub unloaded_record_count: usize,
 }
 
@@ -21,8 +21,13 @@ impl SlotFile {
     /// Reads the quarantined blocks again, and schedules the erasure of those that can no longer
     /// be the only copy of a share.
     pub(super) fn release_quarantine(&mut self) -> io::Result<DamageReport> {
-        let deleted_keys: BTreeSet<_> = self.tombstones.values().collect();
-        let is_known = |key: &RecordKey| self.index.contains_key(key) || deleted_keys.contains(key);
+        let deletions: BTreeSet<_> =
+            self.tombstones.values().map(|header| (header.key, header.sequence)).collect();
+        // The loaded record of a key can be older than its quarantined one.
+        let is_superseded = |&RecordHeader { key, sequence, .. }: &RecordHeader| {
+            self.index.get(&key).is_some_and(|entry| entry.sequence >= sequence)
+                || deletions.range((key, sequence)..=(key, u64::MAX)).next().is_some()
+        };
         let mut report = DamageReport::default();
         let (mut kept_extents, mut released_extents) = (Vec::new(), Vec::new());
         for run in &self.quarantine {
@@ -35,7 +40,7 @@ impl SlotFile {
                 let is_kept = match content {
                     // The start of a record has its salt, without which the rest reveals nothing.
                     ExtentContent::Record(header, _) | ExtentContent::Damaged(Some(header))
-                        if header.is_tombstone() || is_known(&header.key) =>
+                        if is_superseded(&header) =>
                     {
                         Some(false)
                     }

@@ -39,7 +39,7 @@ pub(super) struct SlotFile {
     pub(super) next_sequence: u64,
     /// Tombstones that must outlive the pending erasures and the quarantine, or a deleted value
     /// could return.
-    pub(super) tombstones: BTreeMap<Extent, RecordKey>,
+    pub(super) tombstones: BTreeMap<Extent, RecordHeader>,
     /// D1: the extents that were damaged at the start. They are neither free nor written.
     pub(super) quarantine: Vec<Extent>,
     /// Whether a quarantined record may have a sequence number of at least `next_sequence`.
@@ -175,7 +175,7 @@ impl SlotFile {
         }
         for (header, extent) in new_records {
             let previous_entry = if header.is_tombstone() {
-                self.tombstones.insert(extent, header.key);
+                self.tombstones.insert(extent, header);
                 self.index.remove(&header.key)
             } else {
                 self.current_extents.insert(extent);

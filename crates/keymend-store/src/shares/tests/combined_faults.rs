@@ -47,3 +47,94 @@ fn torn_erasure_of_a_free_block_damages_no_acknowledged_record() {
         assert_eq!(values.len(), 1, "first_failure {first_failure}");
     }
 }
+
+/// D1, V5: a power loss undoes the erasure of the first write, and the second one is unreadable.
+#[test]
+fn erasure_of_damage_keeps_a_record_that_is_newer_than_the_loaded_one() {
+    let [old_value, new_value] = [1, 2].map(|byte| Some(vec![byte; 900]));
+    for [first_value, second_value] in
+        [[&old_value, &new_value], [&old_value, &None], [&None, &new_value]]
+    {
+        let (file, mut store, mut expected) = create_populated_store();
+        write_batch(&mut store, &vec![([0; 40], first_value.clone())]).unwrap();
+        let batch = vec![([0; 40], second_value.clone())];
+        write_batch(&mut store, &batch).unwrap();
+        apply_batch(&mut expected, &batch);
+        let current_extent = store.index.get(&[0; 40]).map(|entry| entry.extent);
+        let extent = current_extent.or(store.tombstones.keys().next().copied()).unwrap();
+
+        let file = FaultyFile::from_bytes(file.lock_state().durable_bytes.clone());
+        file.lock_state().bad_sectors.insert(extent.first_block as usize);
+        let mut store = open_store(&file).0;
+        file.lock_state().bad_sectors.clear();
+        erase_damage(&mut store);
+        assert!(open_store(&file).1 == expected);
+    }
+}
+
+/// D1, R7, V5: once every page is readable again, each key has its last acknowledged value or that
+/// of a later failed batch, and no other value remains.
+#[test]
+fn random_faults_lose_no_acknowledged_value_and_restore_no_replaced_one() {
+    (0..1000).for_each(run_random_faults);
+}
+
+fn run_random_faults(seed: u64) {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let mut values = Values::new();
+    if seed % 2 == 1 {
+        values.extend((0..12).map(|index| ([index; 40], vec![index; rng.random_range(0..1600)])));
+    }
+    let mut file = FaultyFile::from_bytes(encode_densely_packed_file(&values));
+    let mut allowed_values: BTreeMap<_, _> =
+        (0..12).map(|index| ([index; 40], vec![values.get(&[index; 40]).cloned()])).collect();
+    for _ in 0..5 {
+        let hidden_pages: Vec<_> = (0..16).filter(|_| rng.random_bool(0.2)).collect();
+        if rng.random_bool(0.5) {
+            file.lock_state()
+                .bad_sectors
+                .extend(hidden_pages.into_iter().flat_map(list_page_sectors));
+            let sector_count = file.get_length().unwrap() as usize / BLOCK_SIZE;
+            file.lock_state().bad_sectors.split_off(&sector_count);
+        }
+        let (first_failure, is_failure_fatal) = (rng.random_range(1..40), rng.random_bool(0.7));
+        let failure_count = if is_failure_fatal { 1 << 30 } else { rng.random_range(1..4) };
+        file.lock_state().failing_operations = first_failure..first_failure + failure_count;
+        file.lock_state().is_failure_fatal = is_failure_fatal;
+        let mut store = open_store(&file).0;
+        for _ in 0..rng.random_range(0..12) {
+            match rng.random_range(0..8) {
+                0 => file.lock_state().bad_sectors.clear(),
+                1 => drop(store.release_quarantine().unwrap()),
+                2 => drop(store.sync_erasures()),
+                3 => drop(scrub_file(&mut store, 64 * 1024)),
+                _ => {
+                    let batch = generate_batch(&mut rng);
+                    let is_acknowledged = write_batch(&mut store, &batch).is_ok();
+                    for (key, value) in batch {
+                        let allowed = allowed_values.get_mut(&key).unwrap();
+                        allowed.retain(|_| !is_acknowledged);
+                        allowed.push(value);
+                    }
+                }
+            }
+        }
+        file = match rng.random_range(0..3) {
+            0 => file.simulate_restart(),
+            // A quarantined record is not relocated, so a torn erasure in its page can destroy it.
+            1 if store.quarantine.is_empty() => file.simulate_torn_physical_sectors(&mut rng),
+            _ => file.simulate_power_loss(&mut rng),
+        };
+    }
+    file.lock_state().bad_sectors.clear();
+    let (mut store, values, _) = open_store(&file);
+    for (key, allowed) in allowed_values {
+        let actual = values.get(&key).cloned();
+        assert!(allowed.contains(&actual), "seed {seed}: key {} has an unexpected value", key[0]);
+    }
+    // `ShareStore::open` would repair the file header.
+    file.write_bytes(0, &[0; BLOCK_SIZE]).unwrap();
+    file.sync_writes().unwrap();
+    erase_damage(&mut store);
+    assert_erased(&file, &store);
+}
