@@ -229,6 +229,22 @@ fn set_aside_file_is_removed_only_when_the_store_has_its_keys() {
     assert_eq!(unseal_all_values(&path), [b"new"]);
 }
 
+/// D1: no record of another node or sealing key authenticates, although all are intact.
+#[test]
+fn set_aside_file_of_another_sealing_key_is_kept() {
+    let (_path, directory, share_path) = create_populated_directory();
+    let set_aside_path = share_path.with_extension("replaced-0");
+    let other_path = tempfile::tempdir().unwrap();
+    let other_key = SealingKey::generate();
+    let other = DataDirectory::initialize(&other_path, [1; 16], 1, &other_key, &[2; 32]).unwrap();
+    open_store(&other).0.write_batch(&[create_put(0, b"only copy")]).unwrap();
+    fs::copy(other_path.path().join(SHARE_FILE_NAME), &set_aside_path).unwrap();
+
+    let mut store = open_store(&directory).0;
+    store.erase_damage().unwrap();
+    assert!(set_aside_path.exists());
+}
+
 /// D2.
 #[test]
 fn changed_share_file_acknowledges_nothing_until_it_is_rewritten() {

@@ -190,8 +190,9 @@ impl StorageThread {
         match self.check_result(result) {
             Some(report) if report != DamageReport::default() => tracing::warn!(
                 ?report,
-                "kept unreadable blocks, or intact records of keys that this node lacks; a restart \
-                 loads those of the share file, and `keymend node salvage` those of other files"
+                "kept unreadable blocks, files of another node or sealing key, or intact records \
+                 that this node lacks; a restart loads those of the share file, and `keymend node \
+                 salvage` those of other files"
             ),
             _ => {}
         }

@@ -42,6 +42,7 @@ pub type RecordKey = [u8; 40];
 pub struct ShareStore {
     slot_file: SlotFile,
     path: PathBuf,
+    header: FileHeader,
     has_set_aside_files: bool,
     _directory_lock: Arc<File>,
 }
@@ -93,8 +94,8 @@ impl ShareStore {
         slot_file.recover_records(&mut on_record).add_context("load", &path)?;
         let report = OpenReport { record_count: slot_file.index.len(), damaged_record_count };
         let has_set_aside_files = !list_set_aside_files(directory.get_path())?.is_empty();
-        let _directory_lock = Arc::clone(&directory.lock);
-        Ok((Self { slot_file, path, has_set_aside_files, _directory_lock }, report))
+        let (header, _directory_lock) = (directory.header, Arc::clone(&directory.lock));
+        Ok((Self { slot_file, path, header, has_set_aside_files, _directory_lock }, report))
     }
 
     /// Applies `operations` durably with one `fdatasync`. The last operation on a key wins.
@@ -128,14 +129,15 @@ impl ShareStore {
     /// V5: erases the damaged records and the set-aside files, whose readable parts still reveal
     /// old shares. Call it only when every key is recovered (D1).
     ///
-    /// It keeps what is unreadable, and the intact records that no loaded one supersedes.
+    /// It keeps what is unreadable or foreign, and the intact records that no loaded one supersedes.
     pub fn erase_damage(&mut self) -> Result<DamageReport, StoreError> {
         let mut report = self.slot_file.release_quarantine().add_context("read", &self.path)?;
         self.sync_erasures()?;
         let directory_path = self.path.parent().expect("the path was joined to a directory");
         let mut has_kept_file = false;
         for path in list_set_aside_files(directory_path)? {
-            let kept = self.slot_file.compare_set_aside_file(&path).add_context("read", &path)?;
+            let kept = self.slot_file.compare_set_aside_file(&path, &self.header);
+            let kept = kept.add_context("read", &path)?;
             if kept == DamageReport::default() {
                 fs::remove_file(&path).add_context("remove", &path)?;
                 sync_parent_directory(&path)?;
@@ -143,6 +145,7 @@ impl ShareStore {
                 has_kept_file = true;
                 report.unreadable_block_count += kept.unreadable_block_count;
                 report.unloaded_record_count += kept.unloaded_record_count;
+                report.foreign_file_count += kept.foreign_file_count;
             }
         }
         self.has_set_aside_files = has_kept_file;

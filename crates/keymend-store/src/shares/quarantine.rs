@@ -15,6 +15,8 @@ pub struct DamageReport {
     pub unreadable_block_count: usize,
     /// The intact records that no loaded one supersedes, in the share file or a set-aside file.
     pub unloaded_record_count: usize,
+    /// The set-aside files of another cluster, node, sealing key or format version.
+    pub foreign_file_count: usize,
 }
 
 impl SlotFile {

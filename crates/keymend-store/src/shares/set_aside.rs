@@ -6,11 +6,13 @@ use std::path::{Path, PathBuf};
 
 use super::extent::Extent;
 use super::quarantine::DamageReport;
+use super::read_header;
 use super::scanner::{ExtentContent, Scanner};
 use super::slot_file::SlotFile;
 use crate::StoreError;
 use crate::error::IoContext;
 use crate::file::list_directory;
+use crate::header::FileHeader;
 
 const REPLACED_FILE_PREFIX: &str = "shares.replaced-";
 /// The file that an interrupted rewrite leaves.
@@ -42,8 +44,17 @@ pub(super) fn set_file_aside(path: &Path) -> Result<(), StoreError> {
 
 impl SlotFile {
     /// Returns what this file does not replace of the set-aside file at `path`.
-    pub(super) fn compare_set_aside_file(&self, path: &Path) -> io::Result<DamageReport> {
+    pub(super) fn compare_set_aside_file(
+        &self,
+        path: &Path,
+        expected_header: &FileHeader,
+    ) -> io::Result<DamageReport> {
         let file = File::open(path)?;
+        if read_header(&file)
+            .is_some_and(|header| header.check_matches(expected_header, path).is_err())
+        {
+            return Ok(DamageReport { foreign_file_count: 1, ..DamageReport::default() });
+        }
         let mut scanner = Scanner::from_file(&file, &self.cipher)?;
         let mut report = DamageReport::default();
         while let Some((_, content)) = scanner.read_next_extent()? {
