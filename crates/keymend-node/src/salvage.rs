@@ -27,6 +27,8 @@ pub struct SalvageReport {
     pub salvaged_key_count: usize,
     /// The records of the source that are unreadable or fail authentication.
     pub damaged_record_count: usize,
+    /// Whether the node's own share file had damaged records, and was set aside with them.
+    pub has_set_file_aside: bool,
     /// The keys whose record in the source does not verify, with the reason.
     pub invalid_keys: BTreeMap<KeyId, String>,
 }
@@ -71,6 +73,14 @@ pub fn salvage_shares(
     }
     (report.source_key_count, report.salvaged_key_count) = (source_keys.len(), salvaged_keys.len());
 
+    // D1: a damaged record may hold a newer share than the salvaged one, and become readable again.
+    report.has_set_file_aside = store.has_damaged_records() && !salvaged_keys.is_empty();
+    if report.has_set_file_aside {
+        let entries = entries.iter().filter(|(_, entry)| !entry.is_empty());
+        store
+            .rewrite_file(&directory, entries.map(|(key_id, entry)| (key_id.0, entry.encode())))?;
+        return Ok(report);
+    }
     for key_ids in Vec::from_iter(salvaged_keys).chunks(BATCH_LENGTH) {
         let values: Vec<_> = key_ids.iter().map(|key_id| entries[key_id].encode()).collect();
         let operations: Vec<_> = (key_ids.iter().zip(&values))

@@ -123,7 +123,13 @@ impl ShareStore {
 
     /// Returns whether damaged records or set-aside files await [`ShareStore::erase_damage`].
     pub fn has_damage(&self) -> bool {
-        self.has_set_aside_files || !self.slot_file.quarantine.is_empty()
+        self.has_set_aside_files || self.has_damaged_records()
+    }
+
+    /// Returns whether the share file has records that were not loaded. A write of their key
+    /// replaces them.
+    pub fn has_damaged_records(&self) -> bool {
+        !self.slot_file.quarantine.is_empty()
     }
 
     /// V5: erases the damaged records and the set-aside files, whose readable parts still reveal

@@ -1,7 +1,8 @@
 //! T8: the guard of `node approve`, and `node salvage`.
 
 use std::collections::BTreeMap;
-use std::fs;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use keymend_protocol::key::KeyEntry;
@@ -177,11 +178,8 @@ fn read_entries(cluster: &LocalCluster, node_id: u32) -> (ShareStore, Vec<([u8; 
     (ShareStore::open(&directory.unwrap(), add_entry).unwrap().0, entries)
 }
 
-/// V5
-#[tokio::test(flavor = "multi_thread")]
-async fn salvage_restores_no_share_that_a_refresh_has_replaced() {
-    let workspace = Workspace::new();
-    let (cluster, key_id) = start_populated_cluster(&workspace).await;
+/// Copies the share file of node 1 to `backup`, refreshes `key_id`, and stops node 1.
+async fn back_up_and_refresh_key(workspace: &Workspace, cluster: &LocalCluster, key_id: &str) {
     fs::copy(workspace.get_path("node-1/data/shares"), workspace.get_path("backup")).unwrap();
     workspace.run_command(&format!("key refresh {key_id}"));
     wait_until("the refresh has settled", || {
@@ -189,6 +187,41 @@ async fn salvage_restores_no_share_that_a_refresh_has_replaced() {
         status.to_string().contains(r#""unsettled":0"#)
     });
     cluster.kill_node(NodeId(1)).await.unwrap();
+}
+
+/// D1: the record of the refreshed share is damaged during the first salvage only.
+#[tokio::test(flavor = "multi_thread")]
+async fn salvaged_share_does_not_erase_a_newer_one_that_is_damaged() {
+    let workspace = Workspace::new();
+    let (cluster, key_id) = start_populated_cluster(&workspace).await;
+    back_up_and_refresh_key(&workspace, &cluster, &key_id).await;
+    let key = key_id.parse::<KeyId>().unwrap().0;
+    let read_floor = || BTreeMap::from_iter(read_entries(&cluster, 1).1)[&key].get_floor();
+    let expected_floor = read_floor();
+    let path = workspace.get_path("node-1/data/shares");
+    let (bytes, file) = (fs::read(&path).unwrap(), File::options().write(true).open(path).unwrap());
+    let offsets = (0..bytes.len() - key.len()).filter(|offset| bytes[*offset..].starts_with(&key));
+    let offsets: Vec<_> = offsets.collect();
+    let write_key_bytes = |byte| {
+        offsets.iter().for_each(|offset| file.write_all_at(&[byte], *offset as u64).unwrap());
+    };
+
+    write_key_bytes(!key[0]);
+    let report = workspace.run_json("node salvage backup --config node-1/node.toml");
+    assert_eq!(report["salvaged_key_count"], 1);
+    assert!(read_floor() < expected_floor);
+    write_key_bytes(key[0]);
+    workspace.run_command("node salvage node-1/data --config node-1/node.toml");
+    assert_eq!(read_floor(), expected_floor);
+    assert_eq!(read_entries(&cluster, 1).1.len(), KEY_COUNT);
+}
+
+/// V5
+#[tokio::test(flavor = "multi_thread")]
+async fn salvage_restores_no_share_that_a_refresh_has_replaced() {
+    let workspace = Workspace::new();
+    let (cluster, key_id) = start_populated_cluster(&workspace).await;
+    back_up_and_refresh_key(&workspace, &cluster, &key_id).await;
     let report = workspace.run_json("node salvage backup --config node-1/node.toml");
     assert_eq!(
         (&report["source_key_count"], &report["salvaged_key_count"]),

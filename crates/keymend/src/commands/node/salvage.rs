@@ -34,6 +34,13 @@ impl Arguments {
             report.salvaged_key_count, report.source_key_count
         );
         context.output.print_result(&report, text)?;
+        if report.has_set_file_aside {
+            context.output.print_note(format_args!(
+                "warning: this node's share file has damaged records and was set aside; if they \
+                 become readable, salvage {:?}",
+                config.data_directory
+            ));
+        }
         if let Some((key_id, problem)) = report.invalid_keys.first_key_value() {
             let message = format!(
                 "{} keys of the source do not verify, for example key_id {key_id}: {problem}; check \
