@@ -70,7 +70,11 @@ impl ApprovalArguments {
         if !self.dry_run && self.propose.is_none() {
             return session.submit_change(signed).await;
         }
-        session.check_change(&change).await?;
+        session.check_change(&change)?;
+        // T8: `--offline` defers this to the submission, which `--accept-key-loss` would not guard.
+        if !self.offline {
+            fencing::check_fencing(session, &change).await?;
+        }
         if let Some(path) = &self.propose {
             write_proposal(path, &signed, WriteMode::CreatePublic)?;
         }

@@ -90,7 +90,8 @@ impl<'a> Session<'a> {
         let mut report = ChangeReport::new(&signed, &state)?;
         let mut save_result = Ok(());
         if !state.get_changes().contains_key(&report.digest) {
-            self.check_change(&change).await?;
+            self.check_change(&change)?;
+            check_fencing(self, &change).await?;
             check_length(&signed)?;
             // The cluster file must not gain a change that the nodes refuse.
             let changes = [signed];
@@ -144,8 +145,8 @@ impl<'a> Session<'a> {
         delivery
     }
 
-    /// Checks the preconditions of `change`.
-    pub(super) async fn check_change(&self, change: &Change) -> Result<()> {
+    /// Checks the preconditions of `change`, except T8.
+    pub(super) fn check_change(&self, change: &Change) -> Result<()> {
         let state = self.get_state();
         check_against_state(change, &state)?;
         if !self.allows_omissions {
@@ -157,7 +158,7 @@ impl<'a> Session<'a> {
             check_reported_omissions(change, survey)?;
             check_against_nodes(change, &state, survey)?;
         }
-        check_fencing(self, change).await
+        Ok(())
     }
 }
 

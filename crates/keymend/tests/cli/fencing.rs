@@ -64,6 +64,8 @@ async fn approval_that_leaves_fewer_than_three_shares_needs_a_signed_option() {
     workspace
         .run_command(&format!("{approve} {APPROVAL} --propose early.json --client-key absent"));
     workspace.expect_error(1, &format!("{approve} {APPROVAL} --offline"), "cannot ask the nodes");
+    // An offline proposal needs no option, which would disable the check at its submission.
+    workspace.run_command(&format!("{approve} {APPROVAL} --offline --propose offline.json"));
 
     cluster.kill_node(NodeId(3)).await.unwrap();
     let cluster_file = workspace.read_file("cluster.json");
@@ -74,6 +76,7 @@ async fn approval_that_leaves_fewer_than_three_shares_needs_a_signed_option() {
         workspace.expect_error(1, &format!("{approve} {option}"), REFUSAL);
     }
     workspace.expect_error(1, "proposal submit early.json", REFUSAL);
+    workspace.expect_error(1, "proposal submit offline.json", REFUSAL);
     workspace.expect_error(1, "proposal submit early.json --offline", "cannot ask the nodes");
     workspace.expect_error(1, "proposal submit early.json --client-key absent", "may leave keys");
     assert_eq!(workspace.read_file("cluster.json"), cluster_file);
