@@ -9,6 +9,7 @@ mod oracles;
 mod repair;
 mod secrecy;
 pub(crate) mod support;
+mod transcripts;
 mod vectors;
 
 pub(crate) use vectors::omit_from_bip445_draft_0_6;

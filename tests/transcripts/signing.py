@@ -1,0 +1,130 @@
+"""The three rounds of DKLs23, from docs/ecdsa.md and docs/transcripts.md."""
+
+import hmac
+from itertools import permutations
+
+from curves import SECP256K1
+from oblivious import (
+    GADGET,
+    ORDER,
+    Setup,
+    compute_inner_product,
+    hash_parts,
+    hash_to_scalar,
+    run_extension,
+    run_vole,
+)
+from sharing import Polynomial, evaluate_polynomial
+from transcript import Stream, Transcript
+
+QUORUM = [1, 3, 5]
+
+# Both orders of a pair of signers map to its setup.
+Setups = dict[tuple[int, int], Setup]
+
+
+def derive_tweak(secret: int, chain_code: bytes, path: list[int]) -> int:
+    """Returns the sum of the BIP-32 tweaks along the non-hardened `path`."""
+    tweak = 0
+    for index in path:
+        data = SECP256K1.encode_multiple(secret + tweak) + index.to_bytes(4, "big")
+        output = hmac.digest(chain_code, data, "sha512")
+        tweak, chain_code = tweak + int.from_bytes(output[:32], "big"), output[32:]
+    return tweak % ORDER
+
+
+def sign_digest(
+    transcript: Transcript, prefix: str, key: Polynomial, path: list[int], setups: Setups
+) -> None:
+    curve, encode_scalar = SECP256K1, SECP256K1.encode_scalar
+    stream = Stream(prefix)
+    attempt, chain_code, digest = (stream.draw_bytes(32) for _ in range(3))
+    tweak = derive_tweak(key[0], chain_code, path)
+    public_key = curve.encode_multiple(key[0] + tweak)
+    context = hash_parts(
+        "context", attempt, bytes(QUORUM), public_key, encode_scalar(tweak), digest
+    )
+    routes = list(permutations(QUORUM, 2))
+    peers = {i: [j for j in QUORUM if j != i] for i in QUORUM}
+
+    # Round 1. In `extensions[i, j]`, signer i is the receiver.
+    streams = {i: Stream(f"{prefix}/round1/{i}") for i in QUORUM}
+    nonces = {i: curve.reduce_bytes(streams[i].draw_bytes(32)) for i in QUORUM}
+    phi = {i: curve.reduce_bytes(streams[i].draw_bytes(32)) for i in QUORUM}
+    openings = {i: streams[i].draw_bytes(32) for i in QUORUM}
+    nonce_points = {i: curve.encode_multiple(nonces[i]) for i in QUORUM}
+    nu = {
+        i: hash_parts("session nonce", context, bytes([i]), nonce_points[i], openings[i])
+        for i in QUORUM
+    }
+    extensions, chi, psi = {}, {}, {}
+    for i, j in routes:
+        setup = setups[i, j]
+        extension = run_extension(setup.directions_by_receiver[i], setup.identifier, streams[i])
+        extensions[i, j] = extension
+        chi[i, j] = compute_inner_product(GADGET, extension.choices)
+        psi[i, j] = phi[i] - chi[i, j]
+        transcript.record_values(
+            f"{prefix}/round1/{i}-{j}",
+            context=context,
+            session_nonce=nu[i],
+            setup_id=setup.identifier,
+            commitment=hash_parts(
+                "commitment", context, bytes([i, j]), encode_scalar(psi[i, j]), openings[i]
+            ),
+            extension=extension.request,
+        )
+
+    # Round 2. In `voles[i, j]`, signer i is the sender.
+    session = hash_parts("session", context, *nu.values())
+    streams = {i: Stream(f"{prefix}/round2/{i}") for i in QUORUM}
+    inputs, voles = {}, {}
+    for i in QUORUM:
+        weight = curve.compute_lagrange_coefficient(QUORUM, i, 0)
+        zero_share = sum(
+            (1 if i > j else -1) * hash_to_scalar("zero", setups[i, j].zero_seed, session)
+            for j in peers[i]
+        )
+        inputs[i] = [nonces[i], weight * (evaluate_polynomial(key, i) + tweak) + zero_share]
+    for i, j in routes:
+        vole = voles[i, j] = run_vole(extensions[j, i], inputs[i], streams[i])
+        for value, c, d in zip(inputs[i], vole.sender_outputs, vole.receiver_outputs, strict=True):
+            assert (c + d - value * chi[j, i]) % ORDER == 0, "checks 4 and 5"
+        transcript.record_values(
+            f"{prefix}/round2/{i}-{j}",
+            session=session,
+            nonce_point=nonce_points[i],
+            mask_offset=encode_scalar(psi[i, j]),
+            opening=openings[i],
+            key_point=curve.encode_multiple(inputs[i][1]),
+            output_points=b"".join(map(curve.encode_multiple, vole.sender_outputs)),
+            vole=vole.message,
+        )
+
+    # Round 3.
+    nonce_point = curve.sum_points(map(curve.multiply_generator, nonces.values()))
+    r, h = nonce_point[0] % ORDER, curve.reduce_bytes(digest)
+    numerator = denominator = 0
+    for i in QUORUM:
+        mask = phi[i] + sum(psi[j, i] for j in peers[i])
+        u, v = (
+            inputs[i][m] * mask
+            + sum(voles[i, j].sender_outputs[m] + voles[j, i].receiver_outputs[m] for j in peers[i])
+            for m in (0, 1)
+        )
+        w = h * phi[i] + r * v
+        numerator, denominator = numerator + w, denominator + u
+        transcript.record_values(
+            f"{prefix}/round3/{i}",
+            nonce_point=curve.encode_point(nonce_point),
+            numerator=encode_scalar(w),
+            denominator=encode_scalar(u),
+        )
+
+    s = numerator * pow(denominator, -1, ORDER) % ORDER
+    assert (s * sum(nonces.values()) - h - r * (key[0] + tweak)) % ORDER == 0, "check 9"
+    transcript.record_values(
+        prefix,
+        signature=encode_scalar(r) + encode_scalar(min(s, ORDER - s)),
+        recovery_id=bytes([nonce_point[1] % 2 ^ (s > ORDER // 2)]),
+    )
