@@ -22,6 +22,7 @@ mod signature;
 mod tests;
 
 pub use error::{Error, Result};
+pub use group::{get_arithmetic_name, select_library_arithmetic};
 pub use index::{HOLDER_COUNT, Quorum, ShareIndex, THRESHOLD};
 pub use point::{Commitments, PointBytes};
 pub use scheme::{Curve, Scheme};

@@ -41,6 +41,8 @@ mod signature;
 mod signer;
 #[cfg(test)]
 mod tests;
+#[cfg(all(test, target_arch = "x86_64", target_os = "linux"))]
+mod trace_tests;
 mod vole;
 
 pub use error::{Check, FailureClass, SetupError, SigningError};

@@ -7,7 +7,10 @@ mod stand_in;
 #[cfg(target_arch = "x86_64")]
 pub(crate) mod vector;
 
-use std::ops::{Add, Neg};
+use std::{
+    ops::{Add, Neg},
+    sync::atomic::{AtomicBool, Ordering},
+};
 
 pub(crate) use hash_to_group::HashToGroup;
 pub(crate) use scalar::Scalar;
@@ -138,6 +141,25 @@ pub(crate) enum Backend {
     StandIn,
 }
 
+static REQUIRES_LIBRARY: AtomicBool = AtomicBool::new(cfg!(feature = "library-arithmetic"));
+
+/// Makes this process use the libraries for all later curve arithmetic, on any processor.
+///
+/// A key that was prepared earlier keeps its back end.
+pub fn select_library_arithmetic() {
+    REQUIRES_LIBRARY.store(true, Ordering::Relaxed);
+}
+
+/// Returns the back end that this process uses: `library`, `vector` or `stand-in`.
+pub fn get_arithmetic_name() -> &'static str {
+    match Backend::select_current() {
+        Backend::Library => "library",
+        #[cfg(target_arch = "x86_64")]
+        Backend::Vector => "vector",
+        Backend::StandIn => "stand-in",
+    }
+}
+
 #[cfg(test)]
 thread_local! {
     /// Lets a test run the public interface on each back end.
@@ -156,11 +178,11 @@ impl Backend {
         if USES_STAND_IN_ARITHMETIC { Self::StandIn } else { Self::select_fastest() }
     }
 
-    /// Returns the fastest back end for the real curves that this build may use.
+    /// Returns the fastest back end for the real curves that this process may use.
     #[inline]
     pub(crate) fn select_fastest() -> Self {
         #[cfg(target_arch = "x86_64")]
-        if !cfg!(feature = "library-arithmetic") && vector::is_supported() {
+        if !REQUIRES_LIBRARY.load(Ordering::Relaxed) && vector::is_supported() {
             return Self::Vector;
         }
         Self::Library

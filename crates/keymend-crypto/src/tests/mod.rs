@@ -9,6 +9,8 @@ mod oracles;
 mod repair;
 mod secrecy;
 pub(crate) mod support;
+#[cfg(all(target_arch = "x86_64", target_os = "linux"))]
+pub(crate) mod tracer;
 mod transcripts;
 mod vectors;
 

@@ -1,6 +1,6 @@
 //! Comparisons with independent implementations.
 
-use std::{collections::BTreeMap, fs, io::ErrorKind, process::Command};
+use std::{collections::BTreeMap, fs, process::Command};
 
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use curve25519_dalek::Scalar;
@@ -91,13 +91,9 @@ fn verify_threshold_signatures_with_aws_lc() {
 }
 
 #[test]
+#[ignore = "needs OpenSSL 3; run .ci/cryptography"]
 fn verify_threshold_signature_with_openssl_binary() {
     const SUBJECT_PUBLIC_KEY_INFO_PREFIX: &str = "302a300506032b6570032100";
-    match Command::new("openssl").arg("version").output() {
-        Ok(output) if output.stdout.starts_with(b"OpenSSL 3") => {}
-        Err(error) if error.kind() != ErrorKind::NotFound => panic!("cannot run openssl: {error}"),
-        _ => return eprintln!("skipped: OpenSSL 3 is not installed"),
-    }
     let (public_key, signature) = run_on_backend(Backend::Library, |rng| {
         let key = SharedKey::create_random(Curve::Ed25519, rng);
         let target = key.get_root_target();

@@ -27,10 +27,11 @@ pub(crate) fn omit_from_bip445_draft_0_6(fields: [&[u8]; 2]) -> [&[u8]; 2] {
 
 /// Runs `test` with the content of `file_name` on each real back end.
 fn run_with_file(file_name: &str, test: impl Fn(&str)) {
-    let Some(directory) = std::env::var_os("KEYMEND_VECTORS_DIR") else {
-        return eprintln!("skipped {file_name}: KEYMEND_VECTORS_DIR is not set");
-    };
-    let content = fs::read_to_string(Path::new(&directory).join(file_name)).unwrap();
+    let directory =
+        std::env::var_os("KEYMEND_VECTORS_DIR").expect("KEYMEND_VECTORS_DIR is not set");
+    let path = Path::new(&directory).join(file_name);
+    let content = fs::read_to_string(&path)
+        .unwrap_or_else(|error| panic!("cannot read {}: {error}", path.display()));
     // Later drafts call this field `signer_id`. The aggregation file has neither.
     let previous = USES_BIP445_DRAFT_0_6.get();
     USES_BIP445_DRAFT_0_6.set(previous || content.contains("\"my_id\""));
@@ -84,6 +85,7 @@ fn commit_nonce(curve: Curve, pair: [[u8; 32]; 2]) -> Nonce {
 }
 
 #[test]
+#[ignore = "needs KEYMEND_VECTORS_DIR; run .ci/cryptography"]
 fn reproduce_rfc9591_signature() {
     run_with_json("rfc9591-frost-ed25519-sha512.json", |vectors| {
         let (inputs, curve) = (&vectors["inputs"], Curve::Ed25519);
@@ -120,6 +122,7 @@ fn reproduce_rfc9591_signature() {
 
 /// No standard has repair vectors, but the 3 shares of the RFC lie on one line.
 #[test]
+#[ignore = "needs KEYMEND_VECTORS_DIR; run .ci/cryptography"]
 fn interpolate_rfc9591_share_at_nonzero_index() {
     run_with_json("rfc9591-frost-ed25519-sha512.json", |vectors| {
         let get_share = |index: ShareIndex| {
@@ -137,6 +140,7 @@ fn interpolate_rfc9591_share_at_nonzero_index() {
 }
 
 #[test]
+#[ignore = "needs KEYMEND_VECTORS_DIR; run .ci/cryptography"]
 fn verify_bip340_vectors() {
     run_with_file("bip340-test-vectors.csv", |content| {
         assert!(content.lines().count() > 15);
@@ -152,6 +156,7 @@ fn verify_bip340_vectors() {
 }
 
 #[test]
+#[ignore = "needs KEYMEND_VECTORS_DIR; run .ci/cryptography"]
 fn reproduce_bip341_output_keys() {
     run_with_json("bip341-wallet-test-vectors.json", |vectors| {
         for case in list_items(&vectors["scriptPubKey"]) {
@@ -237,12 +242,14 @@ impl Bip445Case<'_> {
 }
 
 #[test]
+#[ignore = "needs KEYMEND_VECTORS_DIR; run .ci/cryptography"]
 fn reproduce_bip445_signature_shares() {
     Bip445Case::run_section("sign_verify", "valid_tests", |case| case.assert_signature_share());
     Bip445Case::run_section("tweak", "valid_tests", |case| case.assert_signature_share());
 }
 
 #[test]
+#[ignore = "needs KEYMEND_VECTORS_DIR; run .ci/cryptography"]
 fn reject_bip445_invalid_signature_shares() {
     Bip445Case::run_section("sign_verify", "verify_fail_tests", |vector| {
         let position = parse_integer(&vector.case["signer_index"]);
@@ -259,6 +266,7 @@ fn reject_bip445_invalid_signature_shares() {
 
 /// The aggregation file lists only sums of nonces. The signing file has the addends.
 #[test]
+#[ignore = "needs KEYMEND_VECTORS_DIR; run .ci/cryptography"]
 fn reproduce_bip445_signatures() {
     run_with_json("bip445/sign_verify_vectors.json", |signing_vectors| {
         Bip445Case::run_section("sig_agg", "valid_tests", |vector| {

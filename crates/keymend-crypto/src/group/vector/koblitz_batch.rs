@@ -22,7 +22,7 @@ pub(super) const TERM_COUNT: usize = LANE_COUNT / 2;
 
 /// The coordinates `X`, `Y` and `Z` of 8 points.
 #[derive(Clone, Copy)]
-struct Points([Reduced<Koblitz>; 3]);
+pub(super) struct Points(pub(super) [Reduced<Koblitz>; 3]);
 
 /// Returns `scalar·point` for each of at most [`TERM_COUNT`] terms.
 pub(super) fn multiply_terms(terms: &[(Scalar, PointPair<Koblitz>)]) -> Vec<PointPair<Koblitz>> {
@@ -111,7 +111,7 @@ impl Points {
         Self([zero, Reduced::ONE, zero])
     };
 
-    fn add_points(&mut self, other: &Self) {
+    pub(super) fn add_points(&mut self, other: &Self) {
         run_vectorized(
             #[inline(always)]
             || {
@@ -136,7 +136,7 @@ impl Points {
     }
 
     #[inline(always)]
-    fn double_points(&mut self) {
+    pub(super) fn double_points(&mut self) {
         let [x, y, z] = self.0;
         // `zz` is scaled by 3b.
         let (yy, zz) = (y.square_lanes(), z.square_lanes().scale_lanes([21; 4]));

@@ -4,6 +4,8 @@
 //! give each of 8 points one lane. Scalar arithmetic stays with the libraries, and the tests compare
 //! every operation with the library back end. See journal/curve-arithmetic.md.
 
+#[cfg(test)]
+mod bounds;
 mod curve;
 mod edwards;
 mod field;
@@ -14,6 +16,8 @@ mod lanes;
 mod multiply;
 #[cfg(test)]
 mod tests;
+#[cfg(all(test, target_os = "linux"))]
+mod trace_tests;
 
 use std::{
     marker::PhantomData,

@@ -15,16 +15,17 @@ use super::{
     lanes::{Lanes, run_vectorized},
 };
 use crate::{
-    PointBytes,
+    Curve, PointBytes,
     group::{Group, Scalar, library, library::tests::list_scalars},
 };
 
-/// Runs a test for both curves, if the processor supports the back end.
-fn run_if_supported(tests: [fn(&mut ChaCha8Rng); 2]) {
-    if !is_supported() {
-        return eprintln!("skipped: the processor has no AVX-512 IFMA");
+/// Runs a test for both curves, with several seeds.
+fn run_with_seeds(tests: [fn(&mut ChaCha8Rng); 2]) {
+    assert!(is_supported(), "the test needs AVX-512 IFMA");
+    for seed in 2..5 {
+        println!("seed {seed}");
+        tests.iter().for_each(|test| test(&mut ChaCha8Rng::seed_from_u64(seed)));
     }
-    tests.iter().for_each(|test| test(&mut ChaCha8Rng::seed_from_u64(2)));
 }
 
 /// Draws limbs that are mostly at or near the given `bounds`, where carry errors occur.
@@ -111,8 +112,9 @@ fn compare_field<C: VectorCurve>(rng: &mut ChaCha8Rng) {
 }
 
 #[test]
+#[ignore = "needs AVX-512 IFMA; run .ci/cryptography"]
 fn match_big_integers_at_limb_bounds() {
-    run_if_supported([compare_field::<Edwards>, compare_field::<Koblitz>]);
+    run_with_seeds([compare_field::<Edwards>, compare_field::<Koblitz>]);
 }
 
 /// Runs every group operation, on operands that include the identity and equal and opposite points.
@@ -151,8 +153,9 @@ fn compare_operations<C: VectorCurve, L: Group<Scalar = C::Scalar>>(rng: &mut Ch
 }
 
 #[test]
+#[ignore = "needs AVX-512 IFMA; run .ci/cryptography"]
 fn match_library_group_operations() {
-    run_if_supported([
+    run_with_seeds([
         compare_operations::<Edwards, library::Ed25519>,
         compare_operations::<Koblitz, library::Secp256k1>,
     ]);
@@ -193,8 +196,9 @@ fn compare_decoding<C: VectorCurve, L: Group<Scalar = C::Scalar>>(rng: &mut ChaC
 }
 
 #[test]
+#[ignore = "needs AVX-512 IFMA; run .ci/cryptography"]
 fn match_library_decoding() {
-    run_if_supported([
+    run_with_seeds([
         compare_decoding::<Edwards, library::Ed25519>,
         compare_decoding::<Koblitz, library::Secp256k1>,
     ]);
@@ -267,8 +271,9 @@ fn compare_endomorphism_points(rng: &mut ChaCha8Rng) {
 }
 
 #[test]
+#[ignore = "needs AVX-512 IFMA; run .ci/cryptography"]
 fn match_library_on_exceptional_points() {
-    run_if_supported([compare_torsion_points, compare_endomorphism_points]);
+    run_with_seeds([compare_torsion_points, compare_endomorphism_points]);
 }
 
 /// Covers every SEC1 tag, and every value of the padding byte of Ed25519.
@@ -289,9 +294,83 @@ fn compare_outer_bytes<C: VectorCurve, L: Group<Scalar = C::Scalar>>(rng: &mut C
 }
 
 #[test]
+#[ignore = "needs AVX-512 IFMA; run .ci/cryptography"]
 fn match_library_on_tag_and_padding_bytes() {
-    run_if_supported([
+    run_with_seeds([
         compare_outer_bytes::<Edwards, library::Ed25519>,
         compare_outer_bytes::<Koblitz, library::Secp256k1>,
+    ]);
+}
+
+/// Returns an integer that exercises carries: runs of equal bits, which either have random lengths
+/// or end within one bit of a limb boundary.
+fn generate_bit_runs<C: VectorCurve>(rng: &mut ChaCha8Rng) -> U256 {
+    let (mode, mut is_set, mut value) = (rng.next_u32() % 5, rng.next_u32() & 1 == 1, U256::ZERO);
+    for position in 0..256 {
+        let is_near_boundary = |limb_bits: u32| (position + 1) % limb_bits < 3;
+        is_set ^= match mode {
+            0 => is_near_boundary(C::RADIX_BITS) && rng.next_u32().is_multiple_of(3),
+            1 => is_near_boundary(64) && rng.next_u32().is_multiple_of(3),
+            _ => rng.next_u32().is_multiple_of([2, 16, 90][mode as usize - 2]),
+        };
+        value |= U256::from_u8(is_set.into()).shl_vartime(position);
+    }
+    value
+}
+
+fn combine_decoded_points<G: Group>(
+    encodings: &[PointBytes; 2],
+    scalars: &[G::Scalar; 4],
+) -> Option<Vec<PointBytes>> {
+    let points = G::decode_points(encodings).ok()?;
+    let terms: Vec<_> = scalars.iter().copied().zip(points.iter().copied().cycle()).collect();
+    let mut results = G::multiply_points(&terms);
+    results.extend([
+        G::multiply_generator(&scalars[0]),
+        G::combine_vartime(&terms[..3]),
+        G::combine_with_generator_vartime(&scalars[1], &scalars[2], &points[0]),
+        points[0] + points[1],
+        G::clear_cofactor(points[1] + -points[0]),
+    ]);
+    let encodings = G::encode_points(&results);
+    assert!(G::encode_points_vartime(&results) == encodings);
+    Some(encodings)
+}
+
+fn compare_bit_runs<C: VectorCurve, L: Group<Scalar = C::Scalar>>(rng: &mut ChaCha8Rng) {
+    const CASE_COUNT: usize = 4000;
+    let mut accepted_count = 0;
+    for _ in 0..CASE_COUNT {
+        let mut generate_bytes = || -> [u8; 32] {
+            let value = generate_bit_runs::<C>(rng);
+            match C::Scalar::CURVE {
+                Curve::Ed25519 => value.to_le_bytes().into(),
+                Curve::Secp256k1 => value.to_be_bytes().into(),
+            }
+        };
+        let encodings = [false, true].map(|has_odd_y| match C::Scalar::CURVE {
+            Curve::Ed25519 => PointBytes::from_ed25519(&generate_bytes()),
+            Curve::Secp256k1 => PointBytes::from_x_coordinate(&generate_bytes(), has_odd_y),
+        });
+        let scalars = [(); 4].map(|()| {
+            std::iter::repeat_with(&mut generate_bytes)
+                .find_map(|bytes| C::Scalar::decode_bytes(&bytes).ok())
+                .unwrap()
+        });
+        let expected = combine_decoded_points::<L>(&encodings, &scalars);
+        let actual = combine_decoded_points::<Vectorized<C>>(&encodings, &scalars);
+        assert_eq!(actual, expected, "{encodings:?}");
+        accepted_count += usize::from(expected.is_some());
+    }
+    // About half of all coordinates are on the curve.
+    assert!(accepted_count > CASE_COUNT / 8, "only {accepted_count} cases had valid points");
+}
+
+#[test]
+#[ignore = "needs AVX-512 IFMA; run .ci/cryptography"]
+fn match_library_on_bit_runs() {
+    run_with_seeds([
+        compare_bit_runs::<Edwards, library::Ed25519>,
+        compare_bit_runs::<Koblitz, library::Secp256k1>,
     ]);
 }
