@@ -34,6 +34,9 @@ pub struct Config {
     pub metrics_listen: Option<SocketAddr>,
     /// The most threads in each of the signing and background pools. Threads start on demand.
     pub worker_threads: Option<NonZeroUsize>,
+    /// The implementation of the curves.
+    #[serde(default)]
+    pub arithmetic: Arithmetic,
     /// The most shares per second that this node repairs for itself. Unlimited by default.
     pub max_repair_rate: Option<NonZeroU32>,
     /// The seconds between two passes of the scrubber over the share file.
@@ -98,6 +101,20 @@ impl AuditConfig {
     }
 }
 
+/// The implementation of the curves. It applies to the whole process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Arithmetic {
+    /// keymend's vector code on a processor with AVX-512 IFMA, and otherwise the libraries.
+    #[default]
+    #[serde(alias = "AUTO")]
+    Auto,
+    /// Always the libraries, which take about 4 times as long as the vector code. Select it if policy
+    /// allows only third-party curve arithmetic. See journal/vector-arithmetic-checks.md.
+    #[serde(alias = "LIBRARY")]
+    Library,
+}
+
 /// The encoding of log lines.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -148,6 +165,7 @@ impl Config {
             api_listen,
             metrics_listen: None,
             worker_threads: None,
+            arithmetic: Arithmetic::default(),
             max_repair_rate: None,
             scrub_interval_s: None,
             tls_certificate: None,

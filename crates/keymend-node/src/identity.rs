@@ -13,7 +13,7 @@ use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
 use zeroize::Zeroizing;
 
-use crate::{Config, NodeError, SealingKeySource};
+use crate::{Arithmetic, Config, NodeError, SealingKeySource};
 
 /// Seals a new incarnation key in a blank data directory, and returns its public key (T1).
 ///
@@ -39,9 +39,13 @@ pub(crate) fn open_directory(config: &Config) -> Result<(DataDirectory, ClusterS
     Ok((DataDirectory::open(&config.data_directory, cluster_id, node_id, &sealing_key)?, cluster))
 }
 
+/// Also selects the arithmetic, because every use of a data directory starts here.
 fn load_inputs(config: &Config) -> Result<(ClusterState, SealingKey), NodeError> {
     if keymend_crypto::USES_STAND_IN_ARITHMETIC {
         return Err(NodeError::StandInArithmetic);
+    }
+    if config.arithmetic == Arithmetic::Library {
+        keymend_crypto::select_library_arithmetic();
     }
     let path = &config.cluster_file;
     let cluster = ClusterFile::load_state(path).map_err(|error| {

@@ -22,7 +22,7 @@ mod storage;
 mod tap;
 mod workers;
 
-pub use config::{AuditConfig, Config, LogFormat, LogLevel, SealingKeySource};
+pub use config::{Arithmetic, AuditConfig, Config, LogFormat, LogLevel, SealingKeySource};
 pub use error::NodeError;
 pub use handle::NodeHandle;
 pub use http::create_router;

@@ -111,6 +111,7 @@ impl NodeServer {
             cluster_id = %handle.get_cluster_id(),
             public_key,
             key_count,
+            arithmetic = %keymend_crypto::get_arithmetic_name(),
             peer_listen = %config.peer_listen,
             api_listen = %config.api_listen,
             "node started"

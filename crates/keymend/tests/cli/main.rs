@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "test helpers fail by panicking")]
 
 mod approval;
+mod arithmetic;
 mod creation_faults;
 mod docs;
 mod fencing;
