@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
-use keymend_client::Client;
+use keymend_client::{Client, Error};
 use keymend_protocol::NodeId;
 use keymend_protocol::api::NodeStatus;
 use keymend_protocol::cluster::{Change, ClusterState, Record, SignedChange};
@@ -134,7 +134,20 @@ impl<'a> Session<'a> {
         };
         let mut delivery = Delivery { not_stored: survey.errors.clone(), ..Delivery::default() };
         let submissions = survey.statuses.iter().map(submit_missing);
-        for (node_id, result) in survey.statuses.keys().zip(join_all(submissions).await) {
+        let results: Vec<_> = survey.statuses.keys().zip(join_all(submissions).await).collect();
+        let refusal = results.iter().find_map(|(node_id, result)| match result {
+            Err(Error::Refused(error)) if !error.code.is_retryable() => Some((node_id, error)),
+            _ => None,
+        });
+        if let Some((node_id, error)) = refusal {
+            self.context.output.print_note(format_args!(
+                "warning: node {node_id} refuses a change of the cluster file: {:?}. If no node \
+                 stores it, start no node with this file, and replace the file with a copy that \
+                 lacks that change",
+                error.message
+            ));
+        }
+        for (node_id, result) in results {
             match result {
                 Ok(_) => delivery.stored.push(*node_id),
                 Err(error) => drop(delivery.not_stored.insert(*node_id, error.to_string())),

@@ -26,6 +26,12 @@ fn build_rotation(workspace: &Workspace) -> String {
     format!("operator rotate --operator {fifth} --operator {sixth}")
 }
 
+/// Returns the command that replaces node 5 by a host with the new key `name`.
+fn build_approval(workspace: &Workspace, name: &str) -> String {
+    let public_key = workspace.run_command(&format!("client keygen {name}.key"));
+    format!("node approve 5 --public-key {public_key} --fence-running {APPROVAL}")
+}
+
 fn submit_from_outdated_file(workspace: &Workspace, proposal: &str) {
     workspace.run_command(&format!("--cluster outdated.json proposal submit {proposal} --offline"));
     workspace.run_command("--cluster outdated.json cluster sync");
@@ -131,6 +137,43 @@ async fn omitted_approval_is_refused_across_a_restart_and_serves_once_adopted() 
         let text = String::from_utf8(output.stdout).unwrap();
         text.contains("serving") && text.contains("1 held")
     });
+}
+
+/// T8
+#[tokio::test(flavor = "multi_thread")]
+async fn adoption_of_an_approval_is_checked_like_a_fencing() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let rotation = build_rotation(&workspace);
+    workspace.run_command(&format!("{rotation} {APPROVAL} {NEW_APPROVAL} --propose r.proposal"));
+    workspace.write_file("offline.json", workspace.read_file("cluster.json"));
+    workspace.run_command("--cluster offline.json proposal submit r.proposal --offline");
+    let report = workspace.run_json(&build_approval(&workspace, "replacement"));
+    let digest = report["digest"].as_str().unwrap();
+
+    let adoption = format!(
+        "--cluster offline.json operator adopt {digest} --from-file cluster.json --offline"
+    );
+    workspace.expect_error(1, &format!("{adoption} {NEW_APPROVAL}"), "--accept-key-loss");
+    workspace
+        .run_command(&format!("{adoption} --accept-key-loss --propose a.proposal {NEW_APPROVAL}"));
+    let report =
+        workspace.run_command("--cluster offline.json proposal submit a.proposal --offline");
+    assert!(report.contains("ACCEPT THE LOSS") && report.contains(digest), "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sync_names_a_change_of_the_cluster_file_that_the_nodes_refuse() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
+    workspace.run_command(&build_approval(&workspace, "replacement"));
+    let abandoned = build_approval(&workspace, "abandoned");
+    workspace
+        .run_command(&format!("--cluster outdated.json {abandoned} --offline --accept-key-loss"));
+    for expected in ["already has an incarnation 2", "start no node with"] {
+        workspace.expect_error(4, "--cluster outdated.json cluster sync", expected);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
