@@ -223,7 +223,7 @@ impl Node {
         // The first heartbeat of an ended process can arrive after that of its successor.
         let is_duplicate = self.links.peers.get(&node_id).is_some_and(|peer| {
             self.links.links[&link_id].opened_at >= peer.newest_link_opened_at
-                && peer.processes.was_replaced(process.boot_id)
+                && peer.processes.is_duplicate(process.boot_id, self.get_now())
         });
         if is_duplicate && !claim.is_duplicate {
             let claim = Some(Claim { is_duplicate, ..claim });
@@ -288,7 +288,7 @@ impl Node {
         peer.link_id = Some(link_id);
         if opened_at >= peer.newest_link_opened_at {
             peer.newest_link_opened_at = opened_at;
-            peer.processes.record_process(process.boot_id);
+            peer.processes.record_process(process.boot_id, self.time.monotonic);
         }
         // S9: a renewal loses no frame, so nonce pools and inventories stay valid.
         if is_renewal {

@@ -8,8 +8,9 @@ use std::collections::VecDeque;
 use keymend_crypto::identity::{PublicKey, Signature, SigningKey};
 use serde::{Deserialize, Serialize};
 
-use crate::BootId;
+use super::UNRESPONSIVE_AFTER;
 use crate::encoding::hash_parts;
+use crate::{BootId, Instant};
 
 /// The processes of one peer that a node remembers.
 const MAX_KNOWN_PROCESS_COUNT: usize = 64;
@@ -86,21 +87,29 @@ impl ProcessProof {
     }
 }
 
-/// The processes of one peer that have had the current link, the latest last.
+/// The processes of one peer that have had the current link, and since when, the latest last.
 #[derive(Default)]
-pub(super) struct ProcessHistory(VecDeque<BootId>);
+pub(super) struct ProcessHistory(VecDeque<(BootId, Instant)>);
 
 impl ProcessHistory {
-    /// Returns whether another process has had the link since `boot_id` had it.
-    pub(super) fn was_replaced(&self, boot_id: BootId) -> bool {
-        self.0.contains(&boot_id) && self.0.back() != Some(&boot_id)
+    /// Returns whether a link of `boot_id` at `now` shows that two processes are running.
+    ///
+    /// Either another process has had the link since `boot_id` had it, or new processes come so
+    /// fast that the oldest would be forgotten before it can dial again.
+    pub(super) fn is_duplicate(&self, boot_id: BootId, now: Instant) -> bool {
+        match self.0.iter().position(|(known, _)| *known == boot_id) {
+            Some(index) => index + 1 < self.0.len(),
+            None => {
+                self.0.len() == MAX_KNOWN_PROCESS_COUNT && now - self.0[1].1 < UNRESPONSIVE_AFTER
+            }
+        }
     }
 
-    pub(super) fn record_process(&mut self, boot_id: BootId) {
-        self.0.retain(|known| *known != boot_id);
+    pub(super) fn record_process(&mut self, boot_id: BootId, now: Instant) {
+        self.0.retain(|(known, _)| *known != boot_id);
         if self.0.len() == MAX_KNOWN_PROCESS_COUNT {
             self.0.pop_front();
         }
-        self.0.push_back(boot_id);
+        self.0.push_back((boot_id, now));
     }
 }

@@ -194,3 +194,39 @@ fn repair_across_renewals_raises_no_alarm() {
         assert_eq!(cluster.get_node(node_id).get_status().alarm_count, 0);
     }
 }
+
+#[test]
+fn copy_that_connects_once_raises_an_alarm_within_a_second() {
+    let (mut cluster, _, _, [copied, observer, ..]) = start_with_key(5);
+    let copy = cluster.start_copy(copied, &cluster.snapshot_disk(copied));
+    cluster.run_for(SECOND / 100);
+    cluster.set_machine_paused(copy, true);
+    cluster.run_for(SECOND);
+    assert_eq!(count_duplicate_alarms(&cluster, observer, copied), 1);
+}
+
+/// The pause stands for the original's dial delay. A copy can open its links in advance.
+#[test]
+fn copy_with_more_boot_ids_than_a_peer_remembers_raises_an_alarm() {
+    let (mut cluster, _, _, [copied, observer, ..]) = start_with_key(5);
+    let (disk, original) = (cluster.snapshot_disk(copied), cluster.get_machine_id(copied));
+    cluster.set_machine_paused(original, true);
+    for _ in 0..64 {
+        let copy = cluster.start_copy(copied, &disk);
+        cluster.run_for(SECOND / 100);
+        cluster.set_machine_paused(copy, true);
+    }
+    cluster.set_machine_paused(original, false);
+    cluster.run_for(3 * SECOND);
+    assert!(count_duplicate_alarms(&cluster, observer, copied) > 0);
+}
+
+#[test]
+fn node_that_restarts_ten_times_a_second_raises_no_alarm() {
+    let (mut cluster, _, _, [restarted, observer, ..]) = start_with_key(5);
+    for _ in 0..100 {
+        cluster.restart_node(restarted);
+        cluster.run_for(SECOND / 10);
+    }
+    assert_eq!(count_duplicate_alarms(&cluster, observer, restarted), 0);
+}
