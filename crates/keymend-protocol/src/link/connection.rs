@@ -111,7 +111,7 @@ impl Node {
             node.flush_audit_summaries(Some(node.get_now()));
             node.dial_permanent_peers();
             node.dial_replacement_links();
-            node.expire_staging();
+            node.gossip.staging.expire_pages(&node.cluster, node.time.monotonic);
             match node.state {
                 NodeState::Serving => node.handle_tick(),
                 // T3: its own repair does not wait.

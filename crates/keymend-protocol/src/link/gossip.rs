@@ -39,7 +39,7 @@ pub(crate) struct Gossip {
     /// The tag that was last requested on any link.
     requested_tag: Option<u64>,
     stored_digest: StateDigest,
-    pub(super) staging: Option<Staging>,
+    pub(super) staging: Staging,
     /// The tags of the states that the operators have confirmed for this process.
     confirmed_tags: BTreeSet<u64>,
     /// T6: the omitted changes for which this process has raised an alarm.
@@ -54,7 +54,7 @@ impl Gossip {
             recent_changes: VecDeque::new(),
             requested_tag: None,
             stored_digest: stored.get_digest(),
-            staging: None,
+            staging: Staging::default(),
             confirmed_tags: BTreeSet::new(),
             reported_omissions: BTreeSet::new(),
         }

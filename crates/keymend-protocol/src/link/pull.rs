@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use super::staging::StagedPages;
 use super::{HEARTBEAT_INTERVAL, LinkMessage};
 use crate::cluster::{ChangeCursor, ChangeError, ChangePage, MergeOutcome, SignedChange};
 use crate::message::Message;
@@ -41,8 +42,7 @@ pub(super) struct Transfer {
     next: ChangeCursor,
     /// When `next` was last requested, or became the next page.
     requested_at: Instant,
-    staging_id: u64,
-    digests: BTreeSet<ChangeDigest>,
+    pages: StagedPages,
 }
 
 impl Node {
@@ -106,24 +106,26 @@ impl Node {
             return;
         }
         link.sync.paged_at = now;
-        let previous = link.sync.transfer.take();
-        let staging_id = previous.as_ref().map(|transfer| transfer.staging_id);
-        let Ok((staging_id, outcome)) = self.stage_changes(staging_id, changes) else {
+        let (tag, mut pages) = match link.sync.transfer.take() {
+            Some(transfer) => (transfer.tag, transfer.pages),
+            None => (tag, StagedPages::new(&self.cluster)),
+        };
+        let Some(outcome) = self.gossip.staging.add_page(&self.cluster, now, &mut pages, changes)
+        else {
             return self.request_changes(link_id);
         };
         self.report_fork(link_id, &outcome);
-        let Some(staging) = &self.gossip.staging else { return };
-        let (tag, mut digests) =
-            previous.map_or((tag, BTreeSet::new()), |transfer| (transfer.tag, transfer.digests));
-        digests.extend(staging.list_valid_digests(changes));
         let Some(next) = next else {
-            return self.finish_pull(link_id, tag, sent_us, &staging.list_changes(digests));
+            return match self.gossip.staging.list_changes(&pages) {
+                Some(changes) => self.finish_pull(link_id, tag, sent_us, &changes),
+                None => self.request_changes(link_id),
+            };
         };
         // While another link is ahead with the same changes, this one continues only on its timer.
         let is_redundant = !changes.is_empty()
             && outcome.accepted.is_empty()
-            && now - staging.progressed_at < HEARTBEAT_INTERVAL;
-        let transfer = Transfer { sent_us, tag, next, requested_at: now, staging_id, digests };
+            && now - self.gossip.staging.progressed_at < HEARTBEAT_INTERVAL;
+        let transfer = Transfer { sent_us, tag, next, requested_at: now, pages };
         self.links.links.entry(link_id).and_modify(|link| link.sync.transfer = Some(transfer));
         if !is_redundant {
             self.request_change_page(link_id, sent_us, next);

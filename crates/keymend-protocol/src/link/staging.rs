@@ -3,8 +3,11 @@
 //! Each page is verified when it arrives, so that only changes of the operators occupy memory. The
 //! node applies them after the last page, so that it stores its state once, and never acts on a
 //! destruction or a removal whose cancellation is on a later page.
+//!
+//! Anyone can send pages, so transfers share only storage. Each is verified under its own operator
+//! chain, and applies only its own changes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::RngExt;
@@ -15,81 +18,146 @@ use crate::{ChangeDigest, Instant, Node};
 
 /// The pages are dropped when no other follows for this long.
 const STAGING_TIMEOUT: Duration = Duration::from_secs(60);
+/// S6: a further upload replaces the one with the fewest bytes.
+const MAX_UPLOAD_COUNT: usize = 64;
+/// The `upload_id` of an upload that has no new change yet, and so needs no memory.
+const EMPTY_UPLOAD_ID: u64 = 0;
 
-/// A copy of the cluster state, with the pages of all unfinished transfers.
+/// The pages of all unfinished transfers.
+#[derive(Default)]
 pub(super) struct Staging {
-    id: u64,
-    state: ClusterState,
-    used_at: Instant,
-    /// When a page last contained a new, valid change.
+    /// By the last element of their operator chain.
+    pools: BTreeMap<ChangeDigest, Pool>,
+    /// The transfers over HTTP, each with the time of its latest page. A link owns its transfer.
+    uploads: BTreeMap<u64, (StagedPages, Instant)>,
+    /// When a page last contained a valid change that was not staged yet.
     pub(super) progressed_at: Instant,
 }
 
+/// The staged changes that are valid under one operator chain.
+struct Pool {
+    /// Contains only the genesis and the rotations.
+    chain: ClusterState,
+    changes: BTreeMap<ChangeDigest, SignedChange>,
+    used_at: Instant,
+}
+
+/// What one transfer has staged.
+pub(super) struct StagedPages {
+    operator_link: ChangeDigest,
+    digests: BTreeSet<ChangeDigest>,
+    byte_count: usize,
+}
+
+impl StagedPages {
+    pub(super) fn new(cluster: &ClusterState) -> Self {
+        Self { operator_link: cluster.get_operator_link(), digests: BTreeSet::new(), byte_count: 0 }
+    }
+}
+
+impl Pool {
+    fn new(state: &ClusterState, now: Instant) -> Self {
+        let chain = state.get_operator_chain().iter();
+        let changes: Vec<_> = chain.map(|digest| state.get_changes()[digest].clone()).collect();
+        let chain = ClusterState::from_changes(state.get_cluster_id(), &changes)
+            .expect("the operator chain was verified before");
+        Self { chain, changes: BTreeMap::new(), used_at: now }
+    }
+}
+
 impl Staging {
-    /// A rotation that the node has applied meanwhile decides which changes are valid.
-    pub(super) fn is_usable(&self, cluster: &ClusterState, now: Instant) -> bool {
-        now - self.used_at < STAGING_TIMEOUT
-            && self.state.get_operator_chain().starts_with(cluster.get_operator_chain())
-    }
-
-    /// Returns the digests of the valid ones among `changes`, which were staged.
-    pub(super) fn list_valid_digests(
-        &self,
+    /// Verifies `changes`, and adds the valid ones to `pages`. Returns `None` if those have expired.
+    pub(super) fn add_page(
+        &mut self,
+        cluster: &ClusterState,
+        now: Instant,
+        pages: &mut StagedPages,
         changes: &[SignedChange],
-    ) -> impl Iterator<Item = ChangeDigest> {
-        let digests = changes.iter().map(SignedChange::compute_digest);
-        digests.filter(|digest| self.state.get_changes().contains_key(digest))
+    ) -> Option<MergeOutcome> {
+        self.expire_pages(cluster, now);
+        if pages.operator_link == cluster.get_operator_link() {
+            self.pools.entry(pages.operator_link).or_insert_with(|| Pool::new(cluster, now));
+        }
+        let pool = self.pools.get(&pages.operator_link)?;
+        let mut missing = changes.to_vec();
+        missing.retain(|change| !cluster.get_changes().contains_key(&change.compute_digest()));
+        let mut state = pool.chain.clone();
+        let mut outcome = state.merge_changes(&missing);
+        pages.operator_link = state.get_operator_link();
+        let pool = self.pools.entry(pages.operator_link).or_insert_with(|| Pool::new(&state, now));
+        pool.used_at = now;
+        outcome.accepted.retain(|change| {
+            let digest = change.compute_digest();
+            if pages.digests.insert(digest) {
+                pages.byte_count += change.body.len();
+            }
+            pool.changes.insert(digest, change.clone()).is_none()
+        });
+        if !outcome.accepted.is_empty() {
+            self.progressed_at = now;
+        }
+        Some(outcome)
     }
 
-    /// Returns the changes with `digests`, and the operator chain under which they are valid.
-    pub(super) fn list_changes(&self, mut digests: BTreeSet<ChangeDigest>) -> Vec<SignedChange> {
-        digests.extend(self.state.get_operator_chain());
-        digests.iter().filter_map(|digest| self.state.get_changes().get(digest)).cloned().collect()
+    /// Returns the changes of `pages`, unless they have expired or precede a rotation among them.
+    pub(super) fn list_changes(&self, pages: &StagedPages) -> Option<Vec<SignedChange>> {
+        let Pool { chain, changes, .. } = self.pools.get(&pages.operator_link)?;
+        let find_change = |digest| changes.get(digest).or(chain.get_changes().get(digest)).cloned();
+        pages.digests.iter().map(find_change).collect()
+    }
+
+    /// A rotation that the node has applied meanwhile decides which changes are valid.
+    pub(super) fn expire_pages(&mut self, cluster: &ClusterState, now: Instant) {
+        self.uploads.retain(|_, (_, used_at)| now - *used_at < STAGING_TIMEOUT);
+        self.pools.retain(|_, pool| {
+            now - pool.used_at < STAGING_TIMEOUT
+                && pool.chain.get_operator_chain().starts_with(cluster.get_operator_chain())
+        });
     }
 }
 
 impl Node {
-    /// Verifies and keeps one page, without applying it. The first page has no `staging_id`.
+    /// Verifies and keeps one page of an upload, without applying it. The first has no `upload_id`.
     ///
-    /// Returns the `staging_id` of the next page.
+    /// Returns the `upload_id` of the next page.
     pub fn stage_changes(
         &mut self,
-        staging_id: Option<u64>,
+        upload_id: Option<u64>,
         changes: &[SignedChange],
     ) -> Result<(u64, MergeOutcome), RequestError> {
-        let now = self.get_now();
-        self.expire_staging();
-        staging_id.map(|staging_id| self.find_staging(staging_id)).transpose()?;
-        let staging = self.gossip.staging.get_or_insert_with(|| Staging {
-            id: self.rng.random::<u32>().into(),
-            state: self.cluster.clone(),
-            used_at: now,
-            progressed_at: Instant::default(),
-        });
-        let outcome = staging.state.merge_changes(changes);
-        staging.used_at = now;
-        if !outcome.accepted.is_empty() {
-            staging.progressed_at = now;
+        let (now, staging) = (self.get_now(), &mut self.gossip.staging);
+        let (upload_id, mut pages) = match upload_id {
+            None | Some(EMPTY_UPLOAD_ID) => {
+                (self.rng.random_range(1..=u32::MAX).into(), StagedPages::new(&self.cluster))
+            }
+            Some(id) => (id, staging.uploads.remove(&id).ok_or_else(|| reject_upload(id))?.0),
+        };
+        let outcome = (staging.add_page(&self.cluster, now, &mut pages, changes))
+            .ok_or_else(|| reject_upload(upload_id))?;
+        if pages.digests.is_empty() {
+            return Ok((EMPTY_UPLOAD_ID, outcome));
         }
-        Ok((staging.id, outcome))
+        let smallest = staging.uploads.iter().min_by_key(|(_, (pages, _))| pages.byte_count);
+        if let Some((&id, _)) = smallest.filter(|_| staging.uploads.len() == MAX_UPLOAD_COUNT) {
+            staging.uploads.remove(&id);
+        }
+        staging.uploads.insert(upload_id, (pages, now));
+        Ok((upload_id, outcome))
     }
 
-    /// Returns every staged change that the node lacks, for [`Self::submit_changes`].
-    pub fn list_staged_changes(&self, staging_id: u64) -> Result<Vec<SignedChange>, RequestError> {
-        let staged = self.find_staging(staging_id)?.state.get_changes().iter();
-        let missing = staged.filter(|(digest, _)| !self.cluster.get_changes().contains_key(digest));
-        Ok(missing.map(|(_, change)| change.clone()).collect())
+    /// Returns the changes of an upload, for [`Self::submit_changes`].
+    pub fn list_staged_changes(&self, upload_id: u64) -> Result<Vec<SignedChange>, RequestError> {
+        if upload_id == EMPTY_UPLOAD_ID {
+            return Ok(Vec::new());
+        }
+        let staging = &self.gossip.staging;
+        (staging.uploads.get(&upload_id).and_then(|(pages, _)| staging.list_changes(pages)))
+            .ok_or_else(|| reject_upload(upload_id))
     }
+}
 
-    fn find_staging(&self, staging_id: u64) -> Result<&Staging, RequestError> {
-        self.gossip.staging.as_ref().filter(|staging| staging.id == staging_id).ok_or_else(|| {
-            let message = format!("the pages of upload_id {staging_id} expired; send all again");
-            RequestError::new(ErrorCode::Unavailable, message)
-        })
-    }
-
-    pub(super) fn expire_staging(&mut self) {
-        let now = self.get_now();
-        self.gossip.staging.take_if(|staging| !staging.is_usable(&self.cluster, now));
-    }
+fn reject_upload(upload_id: u64) -> RequestError {
+    let message =
+        format!("the pages of upload_id {upload_id} expired; send all again, rotations first");
+    RequestError::new(ErrorCode::Unavailable, message)
 }

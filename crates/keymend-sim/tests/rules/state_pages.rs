@@ -1,5 +1,6 @@
 //! T3: cluster state travels in pages.
 
+use keymend_protocol::api::NodeState;
 use keymend_protocol::cluster::{Change, KeyStatus, MoveRate, Record, SignedChange};
 use keymend_protocol::link::{LinkMessage, PageHeader};
 use keymend_protocol::message::Message;
@@ -133,4 +134,67 @@ fn pages_cross_a_rotation_and_a_network_that_loses_and_reorders_frames() {
     cluster.wait_until("the node has stored the state", |cluster| {
         cluster.get_node(absent).get_stored_digest() == expected.get_digest()
     });
+}
+
+fn approve_move_rate(cluster: &Cluster, sequence: u64) -> SignedChange {
+    cluster.approve_records(vec![Record::MoveRate(MoveRate { sequence, keys_per_second: 50 })])
+}
+
+/// Sends one page that is not the last of its upload, and returns the `upload_id`.
+fn upload_page(cluster: &mut Cluster, upload_id: Option<u64>, change: &SignedChange) -> u64 {
+    let changes = std::slice::from_ref(change);
+    let result = cluster.with_node(NodeId(1), |node| node.stage_changes(upload_id, changes));
+    let (upload_id, outcome) = result.unwrap();
+    assert_eq!(outcome.refused, []);
+    upload_id
+}
+
+/// The rotation would make the peers' status change invalid.
+#[test]
+fn rotation_in_an_unfinished_upload_hides_no_change_from_a_starting_node() {
+    let (mut cluster, absent) = (start_cluster(1), NodeId(1));
+    let key_id = cluster.create_key(keymend_crypto::Scheme::Ed25519).record.key_id;
+    let rotation = cluster.propose_rotation().change;
+    cluster.crash_node(absent);
+    cluster.set_key_status(key_id, KeyStatus::Disabled);
+    cluster.run_for(SECOND);
+    cluster.restart_node(absent);
+    upload_page(&mut cluster, None, &rotation);
+    cluster.wait_until("the node serves", |cluster| {
+        cluster.get_node(absent).get_state() == NodeState::Serving
+    });
+    let state = cluster.get_node(absent).get_cluster_state();
+    assert_eq!(state.get_key_status(&key_id), KeyStatus::Disabled);
+    assert_eq!(state.get_operator_chain().len(), 1);
+}
+
+#[test]
+fn upload_neither_applies_nor_depends_on_the_pages_of_others() {
+    let mut cluster = start_cluster(PAGE_BYTES);
+    let expected = [1, 2, 3].map(|sequence| approve_move_rate(&cluster, sequence));
+    let upload_id = upload_page(&mut cluster, None, &expected[0]);
+    upload_page(&mut cluster, Some(upload_id), &expected[1]);
+    let (other, rotation) = (approve_move_rate(&cluster, 4), cluster.propose_rotation().change);
+    upload_page(&mut cluster, None, &rotation);
+    for _ in 0..200 {
+        upload_page(&mut cluster, None, &other);
+    }
+    upload_page(&mut cluster, Some(upload_id), &expected[2]);
+    let staged = cluster.get_node(NodeId(1)).list_staged_changes(upload_id).unwrap();
+    assert_eq!(staged.len(), expected.len());
+    assert!(expected.iter().all(|change| staged.contains(change)));
+}
+
+#[test]
+fn upload_fails_after_its_timeout_or_with_a_rotation_after_other_changes() {
+    let mut cluster = start_cluster(PAGE_BYTES);
+    let (change, rotation) = (approve_move_rate(&cluster, 1), cluster.propose_rotation().change);
+    let upload_ids = [(); 2].map(|()| upload_page(&mut cluster, None, &change));
+    upload_page(&mut cluster, Some(upload_ids[0]), &rotation);
+    let list_errors = |cluster: &Cluster| {
+        upload_ids.map(|id| cluster.get_node(NodeId(1)).list_staged_changes(id).is_err())
+    };
+    assert_eq!(list_errors(&cluster), [true, false]);
+    cluster.run_for(62 * SECOND);
+    assert_eq!(list_errors(&cluster), [true, true]);
 }
