@@ -9,6 +9,7 @@ mod commitment;
 mod coordinator;
 mod participant;
 mod plan;
+mod seed;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -21,6 +22,8 @@ use serde::{Deserialize, Serialize};
 pub use commitment::{DealingHash, compute_dealing_hash};
 pub use plan::{Plan, Purpose, Reason, Resharing};
 
+use self::participant::Participation;
+use self::seed::SeedIndex;
 use crate::api::{Request, RequestError};
 use crate::invariant::{InvariantResult, require_at_most, require_equal};
 use crate::key::{Endorsement, HeldVersion, KeyEntry, KeyRecord, Stage, VersionId};
@@ -65,9 +68,11 @@ pub(crate) struct Dealings {
     waiting: VecDeque<(Requester, Request)>,
     /// Refreshes that wait for this node's dealing or settlement of the same key.
     deferred: BTreeMap<KeyId, Vec<(Requester, Request)>>,
-    participations: BTreeMap<DealingId, participant::Participation>,
-    /// The dealings whose sub-shares a job is combining, with their placement seeds.
-    combining: BTreeMap<DealingId, Seed>,
+    participations: BTreeMap<DealingId, Participation>,
+    /// The participations that have the plan of a creation.
+    started_creations: SeedIndex,
+    /// The creations whose sub-shares a job is combining.
+    combining_creations: SeedIndex,
     /// The participations that each peer has opened, oldest first.
     opened: BTreeMap<NodeId, BTreeSet<(Instant, DealingId)>>,
     /// T4: the origins of the refreshes that settled here, until their requests have expired.
@@ -84,7 +89,8 @@ impl Default for Dealings {
             waiting: VecDeque::new(),
             deferred: BTreeMap::new(),
             participations: BTreeMap::new(),
-            combining: BTreeMap::new(),
+            started_creations: SeedIndex::default(),
+            combining_creations: SeedIndex::default(),
             opened: BTreeMap::new(),
             settled_origins: BTreeMap::new(),
             lineages: BTreeMap::new(),
@@ -105,8 +111,18 @@ impl Dealings {
 
     pub(crate) fn check_invariants(&self, limits: &Limits, has_jobs: bool) -> InvariantResult {
         if !has_jobs {
-            require_equal("the count of dealings being combined", self.combining.len(), 0)?;
+            require_equal(
+                "the creations being combined",
+                self.combining_creations.count_creations(),
+                0,
+            )?;
         }
+        let seeds = self.participations.values().filter_map(Participation::get_creation_seed);
+        require_equal(
+            "the started creations",
+            self.started_creations.count_creations(),
+            seeds.count(),
+        )?;
         let counts = || self.opened.values().map(BTreeSet::len);
         require_equal("the peers' participation count", counts().sum(), self.participations.len())?;
         let max_count = counts().max().unwrap_or_default();

@@ -74,6 +74,11 @@ impl Plan {
         }
     }
 
+    /// Returns the placement seed, if the dealing is a creation.
+    pub(super) fn get_creation_seed(&self) -> Option<Seed> {
+        matches!(self.purpose, Purpose::Create(_)).then(|| self.get_seed())
+    }
+
     /// Returns the key, unless the dealing creates it.
     pub(super) fn get_key_id(&self) -> Option<KeyId> {
         match &self.purpose {

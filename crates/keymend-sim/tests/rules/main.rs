@@ -18,6 +18,7 @@ mod regressions;
 mod repair;
 mod retirement;
 mod routing;
+mod seed_reuse;
 mod stale_versions;
 mod startup;
 mod state_pages;
