@@ -166,8 +166,9 @@ fn derive_rare_messages(message: &Message) -> Vec<Message> {
             ];
             refusals.into_iter().chain(others).map(Message::from).collect()
         }
-        Message::Deal(DealMessage::Prepared { dealing_id, .. }) => vec![
-            DealMessage::SeedUnused(dealing_id).into(),
+        Message::Deal(DealMessage::Prepared { dealing_id, ref record, .. }) => vec![
+            DealMessage::CheckSeed(dealing_id, record.layout, record.origin).into(),
+            DealMessage::SeedChecked(dealing_id, Ok(())).into(),
             DealMessage::Refused(dealing_id, error).into(),
         ],
         Message::Settle(SettleMessage { key_id, version, .. }) => vec![

@@ -24,10 +24,6 @@ pub(super) struct Coordination {
     recipients: Holders,
     /// The dealers and recipients, all of which must take part.
     participants: BTreeSet<NodeId>,
-    /// For a creation, the seed's holders in each older active layout. Three of each must vote.
-    earlier_holders: Vec<Holders>,
-    /// `None` once they have, and the participants have the plan.
-    voters: Option<BTreeSet<NodeId>>,
     record: Option<Arc<KeyRecord>>,
     endorsements: [Option<Endorsement>; HOLDER_COUNT],
     requester: Option<Requester>,
@@ -227,64 +223,32 @@ impl Node {
         purpose: Purpose,
         requester: Option<Requester>,
     ) -> Result<(), RequestError> {
-        let mut layouts = self.cluster.get_active_layouts();
-        let newest = layouts.next().ok_or_else(|| {
+        let newest = self.cluster.get_newest_layout().ok_or_else(|| {
             RequestError::new(ErrorCode::Unavailable, "the cluster has no layout")
         })?;
         let plan = Arc::new(Plan { attempt: self.rng.random(), layout: newest.get_id(), purpose });
-        let seed = plan.get_seed();
-        let recipients = newest.select_holders(seed);
-        let earlier_holders: Vec<_> = layouts
-            .filter(|_| plan.get_key_id().is_none())
-            .map(|placement| placement.select_holders(seed))
-            .collect();
+        let recipients = newest.select_holders(plan.get_seed());
         let participants: BTreeSet<_> =
             plan.get_dealers(&recipients).into_iter().chain(recipients).collect();
         // V4
         self.check_reachable(participants.iter().copied())?;
         self.check_stores(recipients)?;
-        let outsiders =
-            earlier_holders.iter().flatten().filter(|holder| !participants.contains(holder));
-        for outsider in outsiders.copied().collect::<BTreeSet<_>>() {
-            self.send(outsider, DealMessage::Start(plan.clone()));
+        for participant in &participants {
+            self.send(*participant, DealMessage::Start(plan.clone()));
         }
         let dealing_id = plan.compute_id(self.id);
         let (endorsements, started_at) = ([None; HOLDER_COUNT], self.get_now());
-        // A recipient checks the seed before it deals, and nothing is prepared without its dealing.
-        let voters = Some(participants.clone());
         let coordination = Coordination {
             plan,
             recipients,
             participants,
-            earlier_holders,
-            voters,
             record: None,
             endorsements,
             requester,
             started_at,
         };
         self.dealings.coordinated.insert(dealing_id, coordination);
-        self.count_unused_seed(self.id, dealing_id);
         Ok(())
-    }
-
-    /// L2: sends the plan to the participants once 3 holders in each older layout lack the seed.
-    ///
-    /// Afterwards it would be too late, because any holder can finish a prepared creation (V3).
-    pub(super) fn count_unused_seed(&mut self, voter: NodeId, dealing_id: DealingId) {
-        let Some(coordination) = self.dealings.coordinated.get_mut(&dealing_id) else { return };
-        let Some(voters) = &mut coordination.voters else { return };
-        voters.insert(voter);
-        let has_voted = |holders: &Holders| {
-            holders.iter().filter(|holder| voters.contains(holder)).count() >= THRESHOLD
-        };
-        if coordination.earlier_holders.iter().all(has_voted) {
-            coordination.voters = None;
-            let plan = coordination.plan.clone();
-            for participant in coordination.participants.clone() {
-                self.send(participant, DealMessage::Start(plan.clone()));
-            }
-        }
     }
 
     /// Counts a recipient's signature of the prepare claim.
@@ -332,9 +296,7 @@ impl Node {
         mut error: RequestError,
     ) {
         let Some(coordination) = self.dealings.coordinated.get(&dealing_id) else { return };
-        if coordination.participants.contains(&sender)
-            || coordination.earlier_holders.iter().flatten().any(|holder| *holder == sender)
-        {
+        if coordination.participants.contains(&sender) {
             // L2: the other creation may be a confirmed key, and only a node that has it can tell.
             let (plan, seed) = (coordination.plan.clone(), coordination.plan.get_seed());
             if let Purpose::Create(request) = &plan.purpose

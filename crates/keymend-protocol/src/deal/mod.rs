@@ -25,6 +25,7 @@ pub use plan::{Plan, Purpose, Reason, Resharing};
 use self::participant::Participation;
 use self::seed::SeedIndex;
 use crate::api::{Request, RequestError};
+use crate::cluster::LayoutId;
 use crate::invariant::{InvariantResult, require_at_most, require_equal};
 use crate::key::{Endorsement, HeldVersion, KeyEntry, KeyRecord, Stage, VersionId};
 use crate::route::Requester;
@@ -56,8 +57,10 @@ pub enum DealMessage {
         /// Its signature of the prepare claim.
         endorsement: Endorsement,
     },
-    /// From a holder of the seed in an older layout, which has no key with that seed (L2).
-    SeedUnused(DealingId),
+    /// From a dealer of a creation in the given layout to the seed's holders in older ones (L2).
+    CheckSeed(DealingId, LayoutId, Seed),
+    /// Answers `CheckSeed`, with `Ok` if the holder has no key with that seed.
+    SeedChecked(DealingId, Result<(), RequestError>),
     /// From a participant that will not continue.
     Refused(DealingId, RequestError),
 }
@@ -167,7 +170,12 @@ impl Node {
             DealMessage::Prepared { dealing_id, record, endorsement } => {
                 self.count_dealing_vote(sender, dealing_id, record, endorsement)
             }
-            DealMessage::SeedUnused(dealing_id) => self.count_unused_seed(sender, dealing_id),
+            DealMessage::CheckSeed(dealing_id, layout_id, seed) => {
+                self.answer_seed_check(sender, dealing_id, layout_id, seed)
+            }
+            DealMessage::SeedChecked(dealing_id, result) => {
+                self.count_seed_vote(sender, dealing_id, result)
+            }
             DealMessage::Refused(dealing_id, error) => {
                 self.handle_dealing_refusal(sender, dealing_id, error)
             }

@@ -46,7 +46,7 @@ fn start_two_cells() -> (Cluster, Request, [NodeId; 5], [NodeId; 5]) {
 }
 
 /// Publishes a layout in which the two cells have exchanged their keys.
-fn swap_cells(cluster: &mut Cluster) {
+pub fn swap_cells(cluster: &mut Cluster) {
     let Layout { number, mut cells } =
         cluster.get_cluster_state().get_newest_layout().unwrap().get_layout().clone();
     cells.iter_mut().for_each(|cell| cell.cell_id ^= 1);

@@ -13,8 +13,9 @@ use keymend_protocol::key::{Certificate, Claim, Endorsement, HeldVersion, KeyEnt
 use keymend_protocol::message::Message;
 use keymend_protocol::settle::Step;
 use keymend_protocol::{DealingId, KeyId, NodeId};
-use keymend_sim::{Cluster, Verdict};
+use keymend_sim::{Cluster, ClusterOptions, Verdict};
 
+use crate::regressions::swap_cells;
 use crate::support::*;
 
 const CORRUPT: NodeId = NodeId(5);
@@ -149,5 +150,29 @@ fn holders_that_prepare_two_creations_in_opposite_orders_settle_one_key() {
     cluster.clear_frame_hook();
     cluster.run_for(30 * SECOND);
     let key = cluster.execute_key_request(HONEST[0], request).unwrap();
+    assert_eq!(list_settled_keys(&cluster), BTreeSet::from([key.record.key_id]));
+}
+
+/// The key awaits its move to another cell, whose holders know nothing of its seed.
+#[test]
+fn coordinator_that_skips_the_older_layout_creates_no_second_key() {
+    let options = ClusterOptions { node_count: 12, cell_count: 2, ..ClusterOptions::default() };
+    let mut cluster = Cluster::start(options);
+    let request = cluster.create_key_request(Scheme::Ed25519);
+    let key = cluster.execute_key_request(NodeId(1), request.clone()).unwrap();
+    cluster.publish_records(vec![cluster.get_cluster_state().propose_move_rate(0)]);
+    swap_cells(&mut cluster);
+    cluster.run_for(SECOND);
+    let plan = create_plan(&cluster, &request, 1);
+    let new_holders = cluster.get_holders(key.record.key_id);
+    let layout = cluster.get_cluster_state().get_newest_layout().unwrap().get_layout();
+    let mut cells =
+        layout.cells.iter().map(|cell| cell.members.iter().map(|member| member.node_id));
+    let mut cell = cells.find(|cell| cell.clone().any(|id| id == new_holders[0])).unwrap();
+    let coordinator = cell.find(|node_id| !new_holders.contains(node_id)).unwrap();
+    for holder in new_holders {
+        assert!(cluster.inject_message(coordinator, holder, DealMessage::Start(plan.clone())));
+    }
+    cluster.run_for(30 * SECOND);
     assert_eq!(list_settled_keys(&cluster), BTreeSet::from([key.record.key_id]));
 }
