@@ -1,7 +1,7 @@
 //! Whether a recipient may prepare a version of an existing key, given what it already holds.
 
-use crate::Limits;
 use crate::key::{HeldVersion, KeyEntry, Stage, VersionId};
+use crate::{Limits, RecordDigest};
 
 /// The unsettled versions that a layout may have, however many the older layouts have used.
 const MIN_LAYOUT_ALLOWANCE: usize = 4;
@@ -44,17 +44,21 @@ pub(super) enum Refusal {
 impl Candidate {
     /// Returns how many prepared versions `entry` may have, this one included.
     ///
-    /// `pending_refresh` is a committed refresh that its client may yet see confirmed.
+    /// `known_refreshes` are those that its plan names.
     pub(super) fn check_admission(
         &self,
         entry: &KeyEntry,
-        pending_refresh: Option<VersionId>,
+        known_refreshes: &[RecordDigest],
         limits: &Limits,
     ) -> Result<usize, Refusal> {
         let floor = entry.get_floor();
         if let Some(floor) = floor.filter(|floor| self.id <= *floor) {
             return Err(Refusal::Obsolete(floor.number));
         }
+        // V7: its client may have seen a committed refresh confirmed, however long ago that was.
+        let refresh = entry.get_committed().find(|held| held.record.is_refresh());
+        let pending_refresh =
+            refresh.map(|held| held.id).filter(|id| !known_refreshes.contains(&id.digest));
         if let Some(baseline) = floor.max(pending_refresh)
             && !self.lineage.is_after(baseline)
         {

@@ -203,8 +203,9 @@ impl Node {
                 },
             )?;
         let highest = (highest.record != parent.record).then_some(highest);
+        let known_refreshes = self.list_known_refreshes(&parent.record.key_id);
         self.start_dealing(
-            Purpose::Reshare(Resharing { parent, dealers, highest, reason }),
+            Purpose::Reshare(Resharing { parent, dealers, highest, known_refreshes, reason }),
             requester,
         )
     }

@@ -8,7 +8,7 @@ use crate::api::{Operation, Request};
 use crate::cluster::{Holders, LayoutId};
 use crate::encoding::{hash_parts, hash_value};
 use crate::key::{CertifiedRecord, KeyDescriptor, KeyRecord};
-use crate::{ClusterId, DealingId, KeyId, Namespace, NodeId, Seed};
+use crate::{ClusterId, DealingId, KeyId, Namespace, NodeId, RecordDigest, Seed};
 
 /// Everything that the participants of a dealing must agree on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,6 +39,8 @@ pub struct Resharing {
     pub dealers: Quorum,
     /// The highest certified version known, if it is above `parent`. It justifies the new number.
     pub highest: Option<CertifiedRecord>,
+    /// V7: refreshes that the coordinator knows. Their digests prove that this plan is the later one.
+    pub known_refreshes: Vec<RecordDigest>,
     /// What authorizes the dealing (T4).
     pub reason: Reason,
 }

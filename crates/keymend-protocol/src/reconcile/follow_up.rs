@@ -9,7 +9,7 @@ use super::Reconciler;
 use crate::deal::Reason;
 use crate::key::{CertifiedRecord, KeyEntry, Stage, VersionId};
 use crate::settle::{SettleMessage, Step, Waiters};
-use crate::{Instant, KeyId, Node, NodeId};
+use crate::{Instant, KeyId, Node, NodeId, RecordDigest};
 
 /// A prepared share for which no certificate appears is dropped after this long.
 const PREPARED_TIMEOUT: Duration = Duration::from_secs(60);
@@ -77,22 +77,11 @@ impl Node {
         }
     }
 
-    /// V7: returns the highest committed refresh in `entry`, the latest entry of `key_id`.
-    ///
-    /// It bars older dealings until every participation that was open at its commit has expired. A
-    /// refresh that never settles must not bar them longer, or it could block its own supersession.
-    pub(crate) fn find_pending_refresh(
-        &self,
-        key_id: &KeyId,
-        entry: &KeyEntry,
-    ) -> Option<VersionId> {
-        let highest = entry.get_committed().next()?.id;
-        let durable = self.reconciler.unsettled.get(key_id).and_then(|key| key.committed);
-        let has_stalled = durable.is_some_and(|(id, committed_at)| {
-            id == highest && self.get_now() - committed_at > PREPARED_TIMEOUT
-        });
-        let refresh = entry.get_committed().find(|held| held.record.is_refresh());
-        refresh.map(|held| held.id).filter(|_| !has_stalled)
+    /// V7: returns the highest certified refreshes of `key_id` that its holders have shown.
+    pub(crate) fn list_known_refreshes(&self, key_id: &KeyId) -> Vec<RecordDigest> {
+        let records = self.reconciler.tasks.get(key_id).into_iter().flat_map(|task| &task.records);
+        let refreshes = records.rev().filter(|(_, known)| known.record.is_refresh());
+        refreshes.map(|(id, _)| id.digest).take(self.limits.committed_versions_per_key).collect()
     }
 
     /// Returns whether `certified` is not known to lack the holders that it needs to settle.

@@ -63,7 +63,13 @@ impl CorruptHolder {
         Arc::new(Plan {
             attempt: self.cluster.get_rng().random(),
             layout: self.cluster.get_cluster_state().get_newest_layout().unwrap().get_id(),
-            purpose: Purpose::Reshare(Resharing { parent, dealers, highest, reason }),
+            purpose: Purpose::Reshare(Resharing {
+                parent,
+                dealers,
+                highest,
+                known_refreshes: Vec::new(),
+                reason,
+            }),
         })
     }
 
@@ -244,6 +250,67 @@ fn dealing_that_began_before_a_refresh_is_not_prepared_after_it() {
         fixture.cluster.run_for(SECOND / 10);
         assert_eq!(fixture.votes.borrow().len(), 0, "is_settled: {is_settled}");
     }
+}
+
+/// The network delays the sub-shares for 5 minutes, and the settle certificate never arrives.
+#[test]
+fn delayed_dealing_is_not_prepared_after_an_unsettled_refresh() {
+    let mut fixture = CorruptHolder::start();
+    let highest = fixture.deal_withheld_versions(3);
+    let (corrupt, honest, key_id) = (fixture.corrupt, fixture.honest, fixture.key_id);
+    let plan = fixture.create_plan(Some(highest), Reason::Supersede);
+    let (stale_id, victim) = (plan.compute_id(corrupt), honest[3]);
+    fixture.set_hook(move |sender, recipient, message| match message {
+        Message::Deal(DealMessage::SubShare { dealing_id, .. })
+            if *dealing_id == stale_id && recipient == victim =>
+        {
+            Verdict::Hold
+        }
+        Message::Settle(SettleMessage { step: Step::Store(certificate), .. })
+            if certificate.get_stage() == Stage::Settled && recipient == victim =>
+        {
+            Verdict::Drop
+        }
+        Message::Reconcile(_) if [sender, recipient].contains(&victim) => Verdict::Drop,
+        _ => Verdict::Deliver,
+    });
+    fixture.send_plan(&plan, &honest);
+    let early_votes = fixture.votes.take();
+    assert_eq!(early_votes.len(), 3);
+    let refreshed = fixture.cluster.refresh_key(honest[0], key_id).unwrap();
+    fixture.cluster.run_for(300 * SECOND);
+    let unsettled = (refreshed.record.number, Stage::Committed);
+    assert!(list_versions(&fixture.cluster, victim, key_id).contains(&unsettled));
+    fixture.votes.replace(early_votes);
+    fixture.send_plan(&plan, &[victim]);
+    assert_eq!(fixture.cluster.release_held_frames(), 3);
+    fixture.cluster.run_for(SECOND / 10);
+    assert!(fixture.take_certificate().is_none(), "the stale version has a certificate");
+}
+
+/// V3: only one holder has committed the refresh, and a higher version cannot settle either.
+#[test]
+fn refresh_that_cannot_settle_does_not_bar_its_supersession() {
+    let mut fixture = CorruptHolder::start();
+    let (corrupt, honest, key_id) = (fixture.corrupt, fixture.honest, fixture.key_id);
+    let refresh = fixture.deal_withheld_versions(2);
+    let higher = fixture.deal_version(Some(refresh.clone()), Reason::Supersede).unwrap();
+    drop_messages(&mut fixture.cluster, |_, _, message| {
+        matches!(message, Message::Settle(_) | Message::Reconcile(_))
+    });
+    fixture.send_certificate(corrupt, &honest[..1], &refresh);
+    fixture.send_certificate(corrupt, &honest[1..2], &higher);
+    // Each holder loses its prepared shares.
+    for holder in honest {
+        let mut disk = fixture.cluster.snapshot_disk(holder);
+        let entry = Arc::make_mut(disk.entries.get_mut(&key_id).unwrap());
+        entry.versions.retain(|held| held.certificate.is_some());
+        fixture.cluster.restore_disk(holder, &disk);
+    }
+    fixture.cluster.clear_frame_hook();
+    fixture.cluster.wait_until("version 4 settles", |cluster| {
+        honest.iter().all(|holder| list_versions(cluster, *holder, key_id) == [(4, Stage::Settled)])
+    });
 }
 
 #[test]

@@ -196,6 +196,7 @@ fn dealers_refuse_a_coordinator_without_authorization() {
             parent: key.clone(),
             dealers: Quorum::ALL[9],
             highest: None,
+            known_refreshes: Vec::new(),
             reason,
         })
     };
