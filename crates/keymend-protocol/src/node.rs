@@ -150,6 +150,7 @@ impl Node {
         if time.has_jumped_since(std::mem::replace(&mut self.time, time)) {
             // S9: another run of this process may have used them.
             self.erase_signing_secrets();
+            self.close_participations(|_| true);
             self.revoke_acknowledgements();
         }
     }

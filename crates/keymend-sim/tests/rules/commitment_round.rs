@@ -345,3 +345,31 @@ fn dealing_of_an_expired_participation_is_never_revealed() {
     creation.cluster.run_for(30 * SECOND);
     assert_eq!(creation.revealed.borrow().len(), 0);
 }
+
+/// S9: the first run of a restored machine may have revealed the dealing.
+#[test]
+fn dealing_does_not_outlive_a_jump_of_the_wall_clock() {
+    for (skew_ms, expected_count) in [(200, 4 * 4), (5_000, 0)] {
+        let mut creation = ScriptedCreation::start(Scheme::EcdsaSecp256k1);
+        HONEST.iter().for_each(|node_id| creation.cluster.set_clock_skew(*node_id, skew_ms));
+        let dealing = creation.create_dealing();
+        creation.send_hash(&dealing);
+        assert_eq!(creation.revealed.borrow().len(), expected_count, "skew_ms {skew_ms}");
+    }
+}
+
+/// S9: the job computed its dealing before the jump, and a repeated plan reopens the participation.
+#[test]
+fn dealing_job_does_not_outlive_a_jump_of_the_wall_clock() {
+    let mut creation = ScriptedCreation::start(Scheme::EcdsaSecp256k1);
+    creation.cluster.run_for(8 * SECOND);
+    creation.cluster.set_job_time(HONEST[0], SECOND);
+    creation.send_plan();
+    creation.cluster.set_job_time(HONEST[0], 10 * SECOND);
+    HONEST.iter().for_each(|node_id| creation.cluster.set_clock_skew(*node_id, 5_000));
+    creation.send_plan();
+    let dealing = creation.create_dealing();
+    creation.send_hash(&dealing);
+    creation.cluster.run_for(2 * SECOND);
+    assert_eq!(creation.revealed.borrow().len(), 0);
+}
