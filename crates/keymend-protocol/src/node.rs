@@ -94,7 +94,7 @@ impl Node {
         config: NodeConfig,
         identity: SigningKey,
         cluster: ClusterState,
-        entries: impl IntoIterator<Item = (KeyId, KeyEntry)>,
+        entries: impl IntoIterator<Item = (KeyId, impl Into<Arc<KeyEntry>>)>,
         entropy: EntropySource,
         time: Time,
     ) -> Self {

@@ -16,7 +16,7 @@ pub(crate) struct StoredData {
     directory: DataDirectory,
     pub(super) store: ShareStore,
     cluster_store: ClusterStore,
-    /// The durable entries. They share their records and shares with the node.
+    /// The durable entries. The node refers to the same allocations.
     entries: BTreeMap<KeyId, Arc<KeyEntry>>,
     changes: Vec<SignedChange>,
 }
@@ -26,12 +26,17 @@ impl StoredData {
     pub fn new(
         directory: DataDirectory,
         store: ShareStore,
-        entries: &[(KeyId, KeyEntry)],
+        entries: &[(KeyId, Arc<KeyEntry>)],
         cluster_store: ClusterStore,
         changes: Vec<SignedChange>,
     ) -> Self {
-        let entries = entries.iter().map(|(key_id, entry)| (*key_id, Arc::new(entry.clone())));
-        Self { directory, store, cluster_store, entries: entries.collect(), changes }
+        Self {
+            directory,
+            store,
+            cluster_store,
+            entries: entries.iter().cloned().collect(),
+            changes,
+        }
     }
 
     /// Durably replaces the cluster state.

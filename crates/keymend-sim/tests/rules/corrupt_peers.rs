@@ -364,7 +364,7 @@ fn unapproved_link_holds_a_bounded_number_of_bytes() {
         config,
         identity,
         state,
-        [],
+        std::iter::empty::<(_, keymend_protocol::key::KeyEntry)>(),
         EntropySource::from_test_seed([1; 32]),
         Time::default(),
     );
