@@ -11,6 +11,8 @@ runbook then said to erase the old disks and destroy the keys, although copying 
   count. That also covers blank replacements that answer but hold nothing.
 - **The override is a record of the signed change.** As an option of `proposal submit`, one person could add it after the
   approvals. The record names no key count, because the count changes while a proposal waits.
+- **An offline proposal is checked only at its submission.** This departs from T8, which refuses an unknown answer at both times.
+  That made every offline proposal carry the override, which then disabled the check that can ask the nodes.
 - **Nodes do not enforce it.** A merge must not depend on who is reachable at the time. So a fully approved change that is posted
   straight to a node skips the second check, and approvals that are submitted at the same instant do not see each other.
 - **A removal has no check of its own.** It is refused while the node is in an active layout, and a retirement needs L4's count of

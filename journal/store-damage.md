@@ -30,7 +30,7 @@ be unreadable itself, and a clock must not decide a share's safety. The file's l
 damage, the first write grows the file, syncs, and continues from the block count times 2^32. On a full disk that write fails.
 
 A returning record loses against any later write of its key, without a merge. A node writes a key that it lacks only after a repair
-or a dealing, and either shows that 3 other holders have it.
+or a dealing, and either shows that 3 other holders have it. A salvage shows nothing of the kind, so it first sets a damaged file aside.
 
 ## Changed files (D2)
 
@@ -56,4 +56,4 @@ The figures are bytes per byte of record, for 6,250 records of 1 KiB in batches 
 
 The chosen variant keeps the format. Its worst case in space, one key per batch, equals a page per record. In a file of 0.1.0,
 records cross page boundaries, so the first replacement can move all of them, once. It needs a second index, by position. Its
-effect on speed and memory was not measured.
+effect on speed was not measured; [a model review](review-of-fixes-store.md) counted its memory.

@@ -245,6 +245,22 @@ fn set_aside_file_of_another_sealing_key_is_kept() {
     assert!(set_aside_path.exists());
 }
 
+/// D2: backup programs and configuration management raise no alarm.
+#[test]
+fn copying_linking_and_chmod_are_no_change() {
+    let (path, directory, _) = create_populated_directory();
+    directory.write_cluster_state(Base, b"state").unwrap();
+    let mut store = open_store(&directory).0;
+    for name in ["identity", "cluster-state", SHARE_FILE_NAME] {
+        let file_path = path.path().join(name);
+        fs::copy(&file_path, file_path.with_extension("copy")).unwrap();
+        fs::hard_link(&file_path, file_path.with_extension("link")).unwrap();
+        fs::set_permissions(&file_path, fs::Permissions::from_mode(0o640)).unwrap();
+    }
+    assert_eq!((directory.find_changed_file(), store.find_changed_file()), (None, None));
+    store.write_batch(&[create_put(1, b"b")]).unwrap();
+}
+
 /// D2.
 #[test]
 fn changed_share_file_acknowledges_nothing_until_it_is_rewritten() {
