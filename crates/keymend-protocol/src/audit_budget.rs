@@ -8,7 +8,7 @@ use std::mem::{Discriminant, discriminant};
 use std::time::Duration;
 
 use crate::api::{ErrorCode, Request};
-use crate::{Alarm, AuditEvent, IncarnationDigest, Instant, NodeId, RecordDigest};
+use crate::{Alarm, AuditEvent, IncarnationDigest, Instant, KeyId, NodeId, RecordDigest};
 
 /// A source can log this many events at once, and then one per [`REFILL_INTERVAL`].
 const BURST_EVENT_COUNT: u32 = 100;
@@ -31,21 +31,24 @@ impl Cause {
         Self::new(authorization.expires_at_ms, [&authorization.client.0, item_hash])
     }
 
-    /// Identifies the repair of one version by one incarnation on the day of `unix_ms`.
-    pub(crate) fn from_repair(
-        requester: IncarnationDigest,
-        record: RecordDigest,
-        unix_ms: u64,
-    ) -> Self {
-        Self::new(compute_day_end(unix_ms), [&requester.0, &record.0])
+    /// Identifies the help for one incarnation's repairs of one key on the day of `unix_ms`. No
+    /// cause of a repair names the version, because a corrupt node can produce any number of them.
+    pub(crate) fn from_repair(requester: IncarnationDigest, key_id: KeyId, unix_ms: u64) -> Self {
+        Self::new(compute_day_end(unix_ms), [&requester.0, &key_id.0])
     }
 
-    /// Identifies the dealings of one key to one set of recipients on the day of `unix_ms`. A
-    /// holder can start them again and again.
+    /// Identifies this node's repairs of one key, or its dealings of one key to one set of
+    /// recipients, on the day of `unix_ms`. A holder can provoke both again and again.
     pub(crate) fn from_event(event: &AuditEvent, unix_ms: u64) -> Option<Self> {
-        let AuditEvent::Dealt { key_id, recipients, .. } = event else { return None };
-        let recipients = recipients.map(|node_id| node_id.0.to_le_bytes());
-        Some(Self::new(compute_day_end(unix_ms), [&key_id.0, recipients.as_flattened()]))
+        let expires_at_ms = compute_day_end(unix_ms);
+        match event {
+            AuditEvent::Repaired { key_id, .. } => Some(Self::new(expires_at_ms, [&key_id.0, &[]])),
+            AuditEvent::Dealt { key_id, recipients, .. } => {
+                let recipients = recipients.map(|node_id| node_id.0.to_le_bytes());
+                Some(Self::new(expires_at_ms, [&key_id.0, recipients.as_flattened()]))
+            }
+            _ => None,
+        }
     }
 
     /// Identifies the settlement of the version `record`, which happens once.
@@ -71,6 +74,7 @@ enum Source {
     Signature,
     Dealing,
     Supersession,
+    Repair,
     Contribution(NodeId),
     Alarm(Discriminant<Alarm>, Option<NodeId>),
 }
@@ -83,6 +87,7 @@ impl Source {
             AuditEvent::Signed { .. } => Some(Self::Signature),
             AuditEvent::Dealt { .. } => Some(Self::Dealing),
             AuditEvent::VersionSettled { .. } => Some(Self::Supersession),
+            AuditEvent::Repaired { .. } => Some(Self::Repair),
             AuditEvent::Contributed { requester, .. } => Some(Self::Contribution(*requester)),
             AuditEvent::Alarm { alarm } => {
                 let peer = match alarm {
@@ -93,7 +98,6 @@ impl Source {
                 Some(Self::Alarm(discriminant(alarm), peer))
             }
             AuditEvent::ChangeAccepted { .. }
-            | AuditEvent::Repaired { .. }
             | AuditEvent::Erased { .. }
             | AuditEvent::Summary { .. } => None,
         }
@@ -171,7 +175,18 @@ impl AuditBudget {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::KeyId;
+
+    #[test]
+    fn repairs_of_further_versions_spend_the_budget() {
+        let mut budget = AuditBudget::default();
+        let is_logged = |version: &u64| {
+            let (key_id, record) = (KeyId([*version as u8; 40]), RecordDigest([0; 32]));
+            let event = AuditEvent::Repaired { key_id, version: *version, record };
+            let cause = Cause::from_event(&event, 0);
+            budget.admit_event(event, cause, Instant(0)).is_some()
+        };
+        assert_eq!((0..1000).filter(is_logged).count(), 256 + 100);
+    }
 
     #[test]
     fn repeated_dealings_spend_the_budget_and_each_key_is_logged_daily() {

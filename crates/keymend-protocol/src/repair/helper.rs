@@ -71,7 +71,7 @@ impl Node {
         let event =
             AuditEvent::Contributed { key_id, record: digest, requester, helpers: helper_node_ids };
         let incarnation = IncarnationDigest(context.requester_incarnation);
-        let cause = Cause::from_repair(incarnation, digest, self.time.unix_ms);
+        let cause = Cause::from_repair(incarnation, key_id, self.time.unix_ms);
         self.record_caused_event(event, Some(cause));
         Some(contribution)
     }

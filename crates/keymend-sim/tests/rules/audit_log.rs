@@ -77,6 +77,23 @@ fn repeated_repair_requests_cannot_flood_the_audit_log() {
     assert_eq!(counts, (MAX_LOGGED_COUNT, 3000 - MAX_LOGGED_COUNT));
 }
 
+/// Refreshes stand in for the supersessions that a corrupt node can chain without a client.
+#[test]
+fn repair_requests_for_ever_new_versions_cannot_flood_the_audit_log() {
+    let (mut cluster, _, key_id, [helper, .., requester]) = start_with_key(5);
+    for _ in 0..200 {
+        let digest = refresh_and_settle(&mut cluster, key_id).record.compute_version_id().digest;
+        let target = RepairTarget { key_id, digest, helpers: Quorum::ALL[0] };
+        let message = RepairMessage::Request { target, needs_record: false };
+        cluster.inject_message(requester, helper, message);
+        cluster.run_for(SECOND / 100);
+    }
+    let is_contribution = |event: &AuditEvent| matches!(event, AuditEvent::Contributed { .. });
+    let (logged_count, summarized_count) = count_events(&mut cluster, helper, is_contribution);
+    assert_eq!(logged_count + summarized_count, 200);
+    assert!(logged_count < 150, "{logged_count}");
+}
+
 #[test]
 fn replays_cannot_flood_the_audit_log_or_hide_a_new_signature() {
     let (mut cluster, key, _, [holder, ..]) = start_with_key(5);
