@@ -6,7 +6,7 @@ use anyhow::Result;
 use futures_util::future::try_join_all;
 use keymend_client::Client;
 use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
-use keymend_protocol::api::{InspectFilter, NodeState, NodeStatus, Requirement};
+use keymend_protocol::api::{InspectFilter, NodeFault, NodeState, NodeStatus, Requirement};
 use keymend_protocol::cluster::{ClusterState, count_placeable};
 use keymend_protocol::{KeyId, NodeId};
 
@@ -57,8 +57,11 @@ pub async fn assess_risk(
             InspectFilter::AtRiskWithout(excluded.into_iter().collect())
         }
     };
-    let serving = select_members(|status| status.state == NodeState::Serving);
-    let inspections = serving.iter().map(|node_id| inspect_keys(client, *node_id, &filter, None));
+    // A node with a wrong clock can refuse the expiry of the request.
+    let inspected = select_members(|status| {
+        status.state == NodeState::Serving && !status.faults.contains(&NodeFault::WrongClock)
+    });
+    let inspections = inspected.iter().map(|node_id| inspect_keys(client, *node_id, &filter, None));
     let reports = match try_join_all(inspections).await {
         Ok(reports) => reports,
         Err(error) if requirement == Requirement::Share => {
@@ -74,10 +77,12 @@ pub async fn assess_risk(
     };
     let key_ids: BTreeSet<_> =
         reports.iter().flatten().map(|key| key.key_id).filter(is_affected).collect();
-    if key_ids.is_empty() && count_placeable_holders(&state, &uninformed) == HOLDER_COUNT {
+    let unheard = &uninformed | &(&members - &inspected);
+    if key_ids.is_empty() && count_placeable_holders(&state, &unheard) == HOLDER_COUNT {
         return Ok(Risk::Unknown(format!(
-            "nodes {} are unreachable, recovering or replaced, so their keys are unknown",
-            format_list(&uninformed)
+            "nodes {} are unreachable, recovering, replaced or have a wrong clock, so their keys \
+             are unknown",
+            format_list(&unheard)
         )));
     }
     Ok(Risk::Keys(key_ids))

@@ -2,11 +2,47 @@
 
 use std::fs;
 use std::num::NonZeroU64;
+use std::process::{Command, Stdio};
 
 use keymend_protocol::NodeId;
 use serde_json::json;
 
+use crate::process::{NodeProcess, RUN_NODE};
 use crate::support::{APPROVAL, TIMEOUT, Workspace, wait_until};
+
+/// A library for `LD_PRELOAD` that sets the wall clock 10 minutes ahead.
+const CLOCK_LIBRARY_SOURCE: &str = "
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock_id, struct timespec *time) {
+    int result = syscall(SYS_clock_gettime, clock_id, time);
+    time->tv_sec += clock_id == CLOCK_REALTIME ? 600 : 0;
+    return result;
+}
+";
+
+/// Such a node refuses the expiry of every request, an inspection included.
+#[tokio::test(flavor = "multi_thread")]
+async fn node_with_a_wrong_clock_can_stop_and_is_no_spare_holder() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    workspace.run_command("key create --scheme ed25519");
+    workspace.write_file("clock.c", CLOCK_LIBRARY_SOURCE);
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "-o", "clock.so", "clock.c"]);
+    assert!(compiler.current_dir(workspace.get_directory()).status().unwrap().success());
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    let mut command = workspace.build_command(RUN_NODE);
+    command.env("LD_PRELOAD", "./clock.so").stderr(Stdio::null());
+    let _node = NodeProcess(command.spawn().unwrap());
+    wait_until("node 1 serves with a wrong clock", || {
+        let report = workspace.run_json("cluster status");
+        report["problems"]["1"][0] == "not ready: the clock differs from the peers' clocks"
+    });
+    workspace.run_command("cluster can-stop 1,5");
+    workspace.expect_error(1, "cluster can-stop 4,5", "cannot be stopped safely");
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn node_with_a_full_audit_volume_is_named_and_is_no_spare_holder() {

@@ -12,10 +12,10 @@ use serde_json::Value;
 
 use crate::support::{APPROVAL, BINARY, TIMEOUT, Workspace, wait_until};
 
-const RUN_NODE: &str = "node run --config node-1/node.toml";
+pub const RUN_NODE: &str = "node run --config node-1/node.toml";
 
 /// Kills the node when a test fails.
-struct NodeProcess(Child);
+pub struct NodeProcess(pub Child);
 
 impl NodeProcess {
     fn start(workspace: &Workspace, stderr: impl Into<Stdio>) -> Self {
