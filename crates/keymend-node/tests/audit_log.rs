@@ -130,6 +130,41 @@ async fn file_is_deleted_only_after_the_archive_command_succeeds() {
 }
 
 #[tokio::test]
+async fn hung_archive_command_ends_with_its_child_processes() {
+    let mut cluster = TestCluster::new();
+    let (lock_path, marker_path) =
+        (cluster.directory.path().join("lock"), cluster.directory.path().join("marker"));
+    let script = format!("flock {lock_path:?} -c 'touch {marker_path:?}; sleep 100'; exit 1");
+    let config = cluster.configs.get_mut(&1).unwrap();
+    config.audit.max_file_size = NonZeroU64::new(1);
+    config.audit.archive_command = Some(["sh", "-c", &script].map(String::from).into());
+    cluster.start_all().await;
+    cluster.create_keys(1).await;
+    wait_until("the command runs", async || marker_path.exists()).await;
+    drop(cluster.remove_node(1));
+    let lock_file = fs::File::open(lock_path).unwrap();
+    wait_until("the command's children end", async || lock_file.try_lock().is_ok()).await;
+    let directory = cluster.configs[&1].get_audit_directory();
+    assert_eq!(list_log_files(&directory).unwrap()[0].first_sequence, 0);
+}
+
+#[tokio::test]
+async fn archive_command_that_falls_behind_does_not_extend_the_forecast() {
+    let mut cluster = TestCluster::new();
+    let config = cluster.configs.get_mut(&1).unwrap();
+    config.audit.max_file_size = NonZeroU64::new(1);
+    config.audit.archive_command = Some(["sh", "-c", "sleep 1"].map(String::from).into());
+    cluster.start_all().await;
+    let key_ids = cluster.create_keys(20).await;
+    wait_until("the forecast is limited", async || {
+        cluster.sign_with_keys(1, &key_ids).await.unwrap();
+        let status = cluster.get_handle(1).get_status().await.unwrap();
+        status.audit_remaining_days.is_some_and(|days| days < 9999)
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn node_logs_its_pending_summaries_when_it_stops() {
     let mut cluster = TestCluster::start().await;
     let operation = Operation::Sign(SignArguments {

@@ -1,6 +1,7 @@
 //! The archive thread, which compresses closed audit files and runs `audit.archive_command`.
 
 use std::io;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Stdio};
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use keymend_crypto::identity::PublicKey;
 use keymend_protocol::NodeId;
 use keymend_store::StoreError;
 use keymend_store::audit::list_log_files;
+use rustix::process::{Pid, Signal, kill_process_group};
 
 use super::Health;
 use crate::metrics::Metrics;
@@ -85,7 +87,9 @@ impl ArchiveThread {
                 continue;
             }
             let result = self.process_closed_files(open_sequence);
-            self.health.is_archiving.store(self.command.is_some() && result.is_ok(), Relaxed);
+            let has_caught_up =
+                result.is_ok() && self.health.open_sequence.load(Relaxed) == open_sequence;
+            self.health.is_archiving.store(self.command.is_some() && has_caught_up, Relaxed);
             match result {
                 Ok(()) => (finished_sequence, delay) = (open_sequence, CHECK_INTERVAL),
                 Err(ArchiveError::Stopping) => return,
@@ -133,6 +137,7 @@ impl ArchiveThread {
             .arg(std::path::absolute(path)?)
             .env("KEYMEND_NODE_ID", self.node_id.to_string())
             .env("KEYMEND_INCARNATION_KEY", const_hex::encode(self.public_key.0))
+            .process_group(0)
             .stdin(Stdio::null())
             .stdout(Stdio::null())
             .spawn()?;
@@ -148,7 +153,8 @@ impl ArchiveThread {
                 break error;
             }
         };
-        child.kill()?;
+        // The children of a script must end too. The unreaped leader keeps the group's ID in use.
+        kill_process_group(Pid::from_child(&child), Signal::KILL).map_err(io::Error::from)?;
         child.wait()?;
         Err(error)
     }

@@ -60,7 +60,7 @@ struct Health {
     pending_since: Mutex<Option<Instant>>,
     /// The first sequence number of the open file.
     open_sequence: AtomicU64,
-    /// Whether `audit.archive_command` is set, and its last run did not fail.
+    /// Whether `audit.archive_command` is set, succeeds and keeps up with the log.
     is_archiving: AtomicBool,
 }
 
