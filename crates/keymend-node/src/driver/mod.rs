@@ -342,6 +342,10 @@ impl Driver {
                 true => tracing::info!("the node has recovered from its faults"),
                 false => tracing::error!(?faults, "the node has faults"),
             }
+            // R10: the audit log can be on the store's volume, and a holder needs it to sign.
+            if faults.difference(&self.logged_faults).any(|fault| fault.prevents_storing()) {
+                self.services.audit.request_probe();
+            }
             self.services.metrics.fault_count.set(faults.len() as i64);
             self.logged_faults = faults;
         }

@@ -123,7 +123,14 @@ impl AuditLog {
         Ok(())
     }
 
-    /// Fails if the next event would find no space or no intact file.
+    /// Writes a checkpoint even if no line is unsigned, which tests the volume.
+    pub fn write_probe(&mut self) -> Result<(), StoreError> {
+        self.has_unsigned_lines = true;
+        self.write_checkpoint()
+    }
+
+    /// Fails if the next events would find no space or no intact file. It fails a sixteenth of a
+    /// file early, so that the events which occur until the caller reacts still fit.
     pub fn check_writable(&mut self) -> Result<(), StoreError> {
         self.restore_changed_file()?;
         if self.is_rotation_due() {

@@ -56,6 +56,7 @@ struct Health {
     dropped_count: AtomicU64,
     free_bytes: AtomicU64,
     is_failing: AtomicBool,
+    needs_probe: AtomicBool,
     /// The time of the oldest event that the thread is writing, or the start of its operation.
     pending_since: Mutex<Option<Instant>>,
     /// The first sequence number of the open file.
@@ -140,6 +141,11 @@ impl AuditWriter {
         health.backlog_count.fetch_add(1, Relaxed);
         let result = self.sender.send(TimedEvent { queued_at: Instant::now(), time_ms, event });
         assert!(result.is_ok(), "the audit thread runs until its sender is dropped");
+    }
+
+    /// Makes the thread write and sync within a second, so that an idle log finds a faulty volume.
+    pub fn request_probe(&self) {
+        self.health.0.needs_probe.store(true, Relaxed);
     }
 
     /// Returns the free space of the log's volume.
@@ -246,6 +252,9 @@ impl AuditThread {
             let line = format!(r#"{{"event":"events_dropped","count":{dropped_count}}}"#);
             log.append_events(&[line])?;
             self.health.dropped_count.fetch_sub(dropped_count, Relaxed);
+        }
+        if self.health.needs_probe.swap(false, Relaxed) {
+            log.write_probe()?;
         }
         if needs_checkpoint
             || self.unsynced_byte_count >= CHECKPOINT_BYTES

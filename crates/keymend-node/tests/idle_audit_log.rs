@@ -1,0 +1,50 @@
+//! A disk that fails while the audit log has nothing to write. The limit applies to the process, so
+//! this file has one test.
+
+mod support;
+
+use keymend_crypto::Scheme;
+use keymend_protocol::api::{NodeFault, Operation};
+use keymend_store::audit::verify_log;
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use support::{NODE_IDS, TestCluster, wait_until};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// R10: otherwise the node counts as a verified holder until its next signature.
+#[tokio::test]
+async fn fault_of_the_store_tests_the_audit_log() {
+    let cluster = TestCluster::start().await;
+    cluster.create_keys(1).await;
+    let verify_node_log =
+        |node_id| verify_log(cluster.configs[&node_id].get_audit_directory(), |_, _, _| true);
+    for node_id in NODE_IDS {
+        wait_until("the audit log is idle", async || {
+            verify_node_log(node_id)
+                .is_ok_and(|report| report.event_count > 0 && report.unsigned_event_count == 0)
+        })
+        .await;
+    }
+
+    // With a handler for this signal, a write beyond the limit returns an error.
+    let _handler = signal(SignalKind::from_raw(Signal::XFSZ.as_raw())).unwrap();
+    let original_limit = getrlimit(Resource::Fsize);
+    setrlimit(Resource::Fsize, Rlimit { current: Some(0), ..original_limit }).unwrap();
+    let operation =
+        Operation::CreateKey { namespace: "test".parse().unwrap(), scheme: Scheme::Ed25519 };
+    cluster.submit_operations(1, vec![operation]).await;
+    // The first failure ends the creation, so not every node writes.
+    let mut faulty_node_id = None;
+    wait_until("a node reports both faults", async || {
+        for node_id in NODE_IDS {
+            let faults = cluster.get_handle(node_id).get_status().await.unwrap().faults;
+            if faults == [NodeFault::StoreFailing, NodeFault::AuditUnavailable].into() {
+                faulty_node_id = Some(node_id);
+            }
+        }
+        faulty_node_id.is_some()
+    })
+    .await;
+    setrlimit(Resource::Fsize, original_limit).unwrap();
+    cluster.wait_for_status(faulty_node_id.unwrap(), |status| status.is_ready).await;
+    verify_node_log(faulty_node_id.unwrap()).unwrap();
+}
