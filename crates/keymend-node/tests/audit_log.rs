@@ -4,7 +4,7 @@
 mod support;
 
 use std::fs;
-use std::num::NonZeroU64;
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::Path;
 
 use keymend_crypto::derivation::Tweak;
@@ -67,6 +67,18 @@ async fn full_volume_is_unavailable_before_the_first_signature() {
     wait_for_metric(&cluster, 1, "keymend_audit_available 0").await;
     wait_for_metric(&cluster, 1, "keymend_audit_remaining_days 0").await;
     assert_eq!(cluster.get_handle(1).get_status().await.unwrap().audit_remaining_days, Some(0));
+}
+
+#[tokio::test]
+async fn retention_does_not_extend_the_forecast_of_a_failing_log() {
+    let mut cluster = TestCluster::new();
+    let volume = cluster.directory.path().join("volume");
+    fs::write(&volume, "not a directory").unwrap();
+    let config = cluster.configs.get_mut(&1).unwrap();
+    (config.audit.directory, config.audit.max_file_count) =
+        (Some(volume.join("audit")), NonZeroUsize::new(10));
+    cluster.start_node(1);
+    wait_for_metric(&cluster, 1, "keymend_audit_remaining_days 0").await;
 }
 
 /// D3, S6: opening a FIFO blocks, as any operation does on a stalled volume.

@@ -97,15 +97,15 @@ pub enum StoreError {
     },
     /// The audit log may not grow further.
     #[error(
-        "the volume of {path} has {free_bytes} free bytes, below audit.min_free_bytes \
-         {min_free_bytes}; set audit.archive_command, or move all audit files but the newest"
+        "the volume of {path} has {free_bytes} free bytes, expected at least {min_free_bytes} (see \
+         audit.min_free_bytes); set audit.archive_command, or move all audit files but the newest"
     )]
     AuditVolumeFull {
         /// The audit directory.
         path: PathBuf,
         /// The free space of its volume.
         free_bytes: u64,
-        /// The configured reserve.
+        /// The configured reserve, or the part of it that the events in flight need.
         min_free_bytes: u64,
     },
     /// A system call failed.

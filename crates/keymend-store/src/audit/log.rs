@@ -13,6 +13,9 @@ use crate::error::IoContext;
 use crate::file::{create_private_directory, lock_file};
 use crate::watched_file::FileStamp;
 
+/// The limit of the space that [`AuditLog::check_writable`] keeps for the events in flight.
+const MAX_HEADROOM_BYTES: u64 = 1 << 20;
+
 /// An open audit log. Call [`AuditLog::write_checkpoint`] periodically and before exit.
 pub struct AuditLog {
     directory: PathBuf,
@@ -64,7 +67,7 @@ impl CheckpointSigner {
 
 impl AuditLog {
     /// Creates a log in `directory`, or continues its chain after removing a torn last line.
-    /// Continuing a log needs no free disk space.
+    /// Continuing a log needs no free disk space. On a full volume it applies the retention.
     pub fn open(
         directory: impl AsRef<Path>,
         options: AuditOptions,
@@ -76,6 +79,13 @@ impl AuditLog {
             Some(newest_file) => OpenFile::resume(&directory, newest_file)?,
             None => OpenFile::create(&directory, ChainHead::default())?,
         };
+        if let Some(max_file_count) = options.max_file_count
+            && count_free_bytes(&directory)? < options.min_free_bytes
+        {
+            let files = list_log_files(&directory)?;
+            let excess_count = files.len().saturating_sub(max_file_count.get());
+            files[..excess_count].iter().try_for_each(AuditFile::remove)?;
+        }
         let has_unsigned_lines = true;
         Ok(Self {
             directory,
@@ -100,7 +110,7 @@ impl AuditLog {
             return Ok(());
         }
         self.restore_changed_file()?;
-        if self.is_rotation_due() {
+        if self.current_file.get_length() >= self.options.max_file_size {
             self.rotate_file()?;
         }
         self.current_file.append_lines(EVENT_KIND, events)?;
@@ -133,8 +143,22 @@ impl AuditLog {
     /// file early, so that the events which occur until the caller reacts still fit.
     pub fn check_writable(&mut self) -> Result<(), StoreError> {
         self.restore_changed_file()?;
-        if self.is_rotation_due() {
-            self.list_excess_files()?;
+        let AuditOptions { max_file_size, max_file_count, min_free_bytes } = self.options;
+        let headroom = (max_file_size / 16).min(MAX_HEADROOM_BYTES);
+        let needs_reserve =
+            max_file_count.is_none() && self.current_file.get_length() + headroom >= max_file_size;
+        self.check_free_bytes(if needs_reserve {
+            min_free_bytes
+        } else {
+            min_free_bytes.min(headroom)
+        })
+    }
+
+    fn check_free_bytes(&self, min_free_bytes: u64) -> Result<(), StoreError> {
+        let free_bytes = count_free_bytes(&self.directory)?;
+        if free_bytes < min_free_bytes {
+            let path = self.directory.clone();
+            return Err(StoreError::AuditVolumeFull { path, free_bytes, min_free_bytes });
         }
         Ok(())
     }
@@ -164,28 +188,17 @@ impl AuditLog {
         Ok(())
     }
 
-    fn is_rotation_due(&self) -> bool {
-        self.current_file.get_length() >= self.options.max_file_size
-    }
-
     /// Returns the files that retention deletes at the next rotation, or why there can be none.
     fn list_excess_files(&self) -> Result<Vec<AuditFile>, StoreError> {
-        let free_bytes = count_free_bytes(&self.directory)?;
         let min_free_bytes = self.options.min_free_bytes;
-        let is_full = free_bytes < min_free_bytes;
-        match self.options.max_file_count {
-            Some(max_file_count) => {
-                let mut files = list_log_files(&self.directory)?;
-                let excess_count = (files.len() + 1).saturating_sub(max_file_count.get());
-                files.truncate(excess_count.max(is_full.into()));
-                Ok(files)
-            }
-            None if is_full => {
-                let path = self.directory.clone();
-                Err(StoreError::AuditVolumeFull { path, free_bytes, min_free_bytes })
-            }
-            None => Ok(Vec::new()),
-        }
+        let Some(max_file_count) = self.options.max_file_count else {
+            return self.check_free_bytes(min_free_bytes).map(|()| Vec::new());
+        };
+        let is_full = count_free_bytes(&self.directory)? < min_free_bytes;
+        let mut files = list_log_files(&self.directory)?;
+        let excess_count = (files.len() + 1).saturating_sub(max_file_count.get());
+        files.truncate(excess_count.max(is_full.into()));
+        Ok(files)
     }
 
     fn rotate_file(&mut self) -> Result<(), StoreError> {

@@ -286,6 +286,32 @@ fn full_volume_is_writable_only_with_a_retention() {
     assert_eq!(verify_directory(&directory).unwrap().file_count, 4);
 }
 
+/// Signatures are released until the node learns that the log is not writable.
+#[test]
+fn full_volume_accepts_the_events_in_flight() {
+    let directory = TempDir::new().unwrap();
+    let options =
+        AuditOptions { max_file_size: 1 << 20, max_file_count: None, min_free_bytes: u64::MAX };
+    let mut log = open_with_options(&directory, options);
+    while log.check_writable().is_ok() {
+        log.append_events(&["{}"; 10]).unwrap();
+    }
+    assert!(log.current_file.get_length() > 900_000);
+    (0..30).for_each(|_| log.append_events(&["{}"; 10]).unwrap());
+}
+
+/// A rotation needs free space, so it cannot be the only way to gain some.
+#[test]
+fn new_retention_applies_when_the_log_opens_on_a_full_volume() {
+    let directory = TempDir::new().unwrap();
+    let (_, files) = create_rotated_log(&directory);
+    let max_file_count = std::num::NonZeroUsize::new(3);
+    let options =
+        AuditOptions { max_file_count, min_free_bytes: u64::MAX, ..AuditOptions::default() };
+    drop(open_with_options(&directory, options));
+    assert_eq!(verify_directory(&directory).unwrap().first_sequence, files[1].first_sequence);
+}
+
 /// D2
 #[test]
 fn file_that_changes_under_the_log_is_written_again_and_reported() {

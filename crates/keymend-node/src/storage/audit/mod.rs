@@ -202,7 +202,7 @@ impl AuditThread {
             if let Some(path) = self.log.as_mut().and_then(AuditLog::take_changed_path) {
                 self.events.send_event(Event::FileChanged(path));
             }
-            self.update_capacity();
+            self.update_capacity(has_failed);
             self.health.is_failing.store(has_failed, Relaxed);
             *self.health.pending_since.lock() = None;
             if is_final {
@@ -212,10 +212,10 @@ impl AuditThread {
         }
     }
 
-    fn update_capacity(&mut self) {
+    fn update_capacity(&mut self, has_failed: bool) {
         let free_bytes = count_free_bytes(&self.directory).unwrap_or(0);
         let usable_bytes = free_bytes.saturating_sub(self.options.min_free_bytes);
-        let frees_space = self.options.max_file_count.is_some()
+        let frees_space = (self.options.max_file_count.is_some() && !has_failed)
             || (self.health.is_archiving.load(Relaxed) && usable_bytes > 0);
         let bytes_per_day = self.growth_rate.estimate_bytes_per_day(Instant::now());
         let remaining_days = match frees_space {
