@@ -6,7 +6,10 @@ use std::os::unix::fs::PermissionsExt;
 use keymend_crypto::identity::SigningKey;
 use serde_json::Value;
 
+use keymend_protocol::cluster::{Change, Record, SignedChange};
+
 use crate::approval::create_cluster;
+
 use crate::support::{APPROVAL, Workspace, check_output};
 
 const ADD_NODES: &str = "layout add-nodes nodes.csv --dry-run";
@@ -20,12 +23,29 @@ fn build_node_list() -> String {
         + &(1..=6).map(build_row).collect::<String>()
 }
 
+/// Returns the records that `nodes.csv` yields, without the time of the proposal.
+fn read_proposed_records(workspace: &Workspace) -> Vec<Record> {
+    workspace.run_command("layout add-nodes nodes.csv --propose nodes.proposal");
+    let proposal: SignedChange =
+        serde_json::from_str(&workspace.read_file("nodes.proposal")).unwrap();
+    std::fs::remove_file(workspace.get_path("nodes.proposal")).unwrap();
+    let Ok(Change::Records { mut records, .. }) = proposal.parse_body() else {
+        panic!("{proposal:?}")
+    };
+    for record in &mut records {
+        if let Record::Incarnation(incarnation) = record {
+            incarnation.proposed_at_ms = 0;
+        }
+    }
+    records
+}
+
 #[test]
 fn variants_of_a_node_list_give_the_same_change() {
     let (workspace, clean) = (Workspace::new(), build_node_list());
     create_cluster(&workspace);
     let (header, rows) = clean.split_once('\n').unwrap();
-    let digests = [
+    let changes = [
         clean.clone(),
         format!("\u{feff}{}", clean.replace('\n', "\r\n\r\n")),
         clean.to_uppercase().replace(":2,", ":2,0x").replace(',', " ; "),
@@ -36,9 +56,10 @@ fn variants_of_a_node_list_give_the_same_change() {
     ]
     .map(|variant| {
         workspace.write_file("nodes.csv", variant);
-        workspace.run_json(ADD_NODES)["digest"].clone()
+        read_proposed_records(&workspace)
     });
-    assert!(digests.iter().all(|digest| *digest == digests[0]), "{digests:?}");
+    assert!(changes[0].len() > 5);
+    assert!(changes.iter().all(|records| *records == changes[0]), "{changes:?}");
 }
 
 #[test]

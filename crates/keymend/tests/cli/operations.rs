@@ -44,7 +44,7 @@ async fn changes_take_effect_and_name_the_nodes_that_lack_them() {
     let [first, second] =
         [4, 5].map(|index| workspace.run_command(&format!("operator keygen operator-{index}.key")));
     workspace
-        .run_command(&format!("operator rotate --operator {first} --operator {second} {APPROVAL}"));
+        .run_command(&format!("operator rotate --operator {first} --operator {second} {APPROVAL} --operator-key operator-4.key --operator-key operator-5.key"));
     workspace.run_with_code(1, &sign);
     assert_eq!(workspace.run_json("cluster sync")["stored"], json!([1, 2, 3, 4, 5, 6]));
 }
@@ -107,7 +107,7 @@ async fn client_command_stores_an_operator_rotation() {
     let [first, second] =
         [1, 2].map(|index| workspace.run_command(&format!("operator keygen new-{index}.key")));
     workspace
-        .run_command(&format!("operator rotate --operator {first} --operator {second} {APPROVAL}"));
+        .run_command(&format!("operator rotate --operator {first} --operator {second} {APPROVAL} --operator-key new-1.key --operator-key new-2.key"));
     workspace.run_command("key create --scheme ed25519 --cluster client.json");
     let change = format!("layout set-rate 1 --offline --cluster client.json {APPROVAL}");
     workspace.expect_error(2, &change, "not a current operator");
