@@ -244,8 +244,8 @@ impl Node {
     ) -> Option<Scan> {
         let (namespace, ..) = self.authorize_listing(request).ok()?;
         let filter = Filter::new(&self.cluster, namespace, cursor).ok()?;
-        // A recovering node must not vouch for the absence of a key.
-        if !self.is_recovery_complete() {
+        // A recovering node must not vouch for the absence of a key, nor one that lacks its layout (T6).
+        if !self.is_recovery_complete() || self.cluster.has_omitted_layout() {
             return None;
         }
         let start = cursor.after.map_or(Bound::Unbounded, Bound::Excluded);
@@ -357,7 +357,7 @@ impl Node {
             None => Err(RequestError::new(
                 ErrorCode::Unavailable,
                 format!(
-                    "cannot list cell_id {}: more than 2 holders of some keys are silent or recovering, or a layout was retired meanwhile",
+                    "cannot list cell_id {}: more than 2 holders of some keys are silent or recovering, or a layout is omitted or was just retired",
                     listing.filter.get_cell_id()
                 ),
             )),

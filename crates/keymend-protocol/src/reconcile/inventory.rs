@@ -65,7 +65,8 @@ pub(super) struct PeerInventory {
     is_synced: bool,
     /// Whether the two fields above rest on a provisional page.
     is_provisional: bool,
-    /// Whether the peer has listed a version in a layout that this node lacks, as after an omission.
+    /// Whether the first pull listed a version in a layout that this node lacks, as after an omission.
+    /// The peer then counts as unheard.
     pub(super) has_unknown_layout: bool,
     /// The peer's latest process.
     boot_id: Option<BootId>,
@@ -89,7 +90,7 @@ struct Pull {
 
 impl PeerInventory {
     pub(super) fn is_synced(&self) -> bool {
-        self.is_synced
+        self.is_synced && !self.has_unknown_layout
     }
 
     fn get_bucket_digest(&self, bucket: usize) -> u128 {
@@ -354,7 +355,7 @@ impl Node {
         if !is_expected || next.is_some_and(|next| next <= start) || is_oversized {
             return;
         }
-        let is_first_pull = !inventory.is_some_and(PeerInventory::is_synced);
+        let is_first_pull = !inventory.is_some_and(|inventory| inventory.is_synced);
         let is_in_page =
             |key_id: &KeyId| *key_id >= start && next.is_none_or(|next| *key_id < next);
         let is_missing = |(key_id, entry): &(&KeyId, &KeyEntry)| {
@@ -409,7 +410,8 @@ impl Node {
     pub(crate) fn has_heard_holders(&self, key_id: &KeyId) -> bool {
         let has_covered = |peer: NodeId| {
             self.reconciler.inventories.get(&peer).is_some_and(|inventory| {
-                inventory.is_synced || inventory.heard_until > Some(*key_id)
+                (inventory.is_synced || inventory.heard_until > Some(*key_id))
+                    && !inventory.has_unknown_layout
             })
         };
         self.has_quorum_in_own_layouts(key_id, has_covered)

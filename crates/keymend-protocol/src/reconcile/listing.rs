@@ -68,7 +68,9 @@ impl Node {
         mut versions: VersionList,
         is_first_pull: bool,
     ) {
-        if versions.iter().any(|(version, _)| self.cluster.get_layout(version.layout).is_none()) {
+        let is_unknown =
+            |(version, _): &(VersionId, _)| self.cluster.get_layout(version.layout).is_none();
+        if is_first_pull && versions.iter().any(is_unknown) {
             self.reconciler.inventories.entry(peer).or_default().has_unknown_layout = true;
         }
         // L3: a version exists only where the placement puts both nodes.

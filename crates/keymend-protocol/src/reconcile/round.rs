@@ -56,8 +56,9 @@ impl Node {
                 || entry.find_version(&version.digest).is_some()
                 || entry.get_floor() == Some(*version)
         });
-        task.is_settled |= task.has_settled_record();
-        match task.decide_next_step(self.id, &entry) {
+        let decision = task.decide_next_step(self.id, &entry);
+        self.update_task(key_id, |task| task.is_settled |= task.has_settled_record());
+        match decision {
             Decision::Repair(order) => {
                 self.update_task(key_id, |task| {
                     task.has_verified_gap = true;
@@ -158,7 +159,22 @@ impl Node {
             task.find_silent_holder(known, self.id).is_none()
                 && task.count_shares(*version, known, &entry) < THRESHOLD
         };
-        let has_no_quorum = !task.records.is_empty() && task.records.iter().all(lacks_quorum);
+        // V3: a creation cannot settle once 3 holders lack it, whatever the silent ones have.
+        let is_refused = |(version, known): (&VersionId, &CertifiedRecord)| {
+            let lacks_share = |holder: &&NodeId| {
+                task.views
+                    .get(holder)
+                    .is_some_and(|view| view.is_fresh && view.get_stage(*version).is_none())
+            };
+            known.record.holders.iter().filter(lacks_share).count() >= THRESHOLD
+        };
+        // R6: a removal counts as an empty answer, so the others must not predate it.
+        let is_conclusive =
+            !task.records.is_empty() && task.queried_state_tag == self.gossip.get_tag();
+        let has_no_quorum = is_conclusive && task.records.iter().all(lacks_quorum);
+        let is_abandoned = is_conclusive
+            && !task.has_settled_record()
+            && task.records.iter().all(|known| lacks_quorum(known) || is_refused(known));
         // A task that opened without evidence of a missing version changes nothing by hearing nobody.
         // R6: answers of different rounds can come from holders that lost their disks in turn.
         let has_answered =
@@ -166,7 +182,7 @@ impl Node {
         let has_heard_holders = task.state == KeyState::Recovered
             || self.has_quorum_in_own_layouts(&key_id, has_answered);
         let state = match block_reason {
-            _ if has_no_quorum && !task.has_settled_record() => KeyState::Abandoned,
+            _ if is_abandoned => KeyState::Abandoned,
             // The holders of a new version may have answered before it was dealt.
             Some(_) if has_no_quorum && !task.has_new_record => KeyState::Unrecoverable,
             // The first round may have caught the holders in the middle of a change.

@@ -41,6 +41,8 @@ pub(super) struct Task {
     pub(super) records: BTreeMap<VersionId, CertifiedRecord>,
     /// Whether `records` has gained a version since the latest query was sent.
     pub(super) has_new_record: bool,
+    /// The tag of the cluster state in which that query was sent.
+    pub(super) queried_state_tag: u64,
     /// The results of this round's repairs.
     pub(super) repairs: Vec<(VersionId, Result<HeldVersion, BlockReason>)>,
     /// Whether a repaired share is stored and the key has not yet been reported `recovered`.
@@ -162,6 +164,7 @@ impl Node {
             views: BTreeMap::new(),
             records: BTreeMap::new(),
             has_new_record: false,
+            queried_state_tag: 0,
             repairs: Vec::new(),
             has_unreported_repair: false,
         };

@@ -28,6 +28,19 @@ impl Checker {
         signers.find(|signers| signers.len() >= THRESHOLD)
     }
 
+    /// Returns whether an unconfirmed key has 2 shares, and would have 3 if a `dead` holder had one.
+    pub(crate) fn has_undecided_creation(&self, cluster: &Cluster, dead: NodeSet) -> bool {
+        let unconfirmed = self.keys.iter().filter(|(_, key)| key.confirmed.is_none());
+        unconfirmed.flat_map(|(key_id, _)| self.list_copies(cluster, *key_id)).any(|version| {
+            let has_share = |holder: &NodeId| {
+                let entries = cluster.get_disk(*holder).entries.values();
+                entries.into_iter().any(|entry| entry.find_version(&version.id.digest).is_some())
+            };
+            !(version.holders & dead).is_empty()
+                && (version.holders - dead).iter().filter(has_share).count() == THRESHOLD - 1
+        })
+    }
+
     /// P6: each live holder has the newest settled version of every key with 3 live, honest helpers.
     pub(crate) fn check_repairs_finished(&self, cluster: &Cluster) -> CheckResult {
         let live = self.list_live_nodes(cluster);

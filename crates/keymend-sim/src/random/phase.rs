@@ -120,12 +120,12 @@ impl Simulation {
     }
 
     /// R8: two silent nodes can hide a key from blank nodes, and so delay the retirement of a layout
-    /// until the operators replace them.
+    /// until the operators replace them. So can one that may have the third share of a creation.
     fn replace_dead_nodes(&mut self) {
         let nodes = self.cluster.get_cluster_state().get_nodes();
         let remaining: NodeSet =
             self.dead_nodes.iter().filter(|node_id| !nodes[node_id].removed).collect();
-        if remaining.len() >= 2 {
+        if remaining.len() >= 2 || self.checker.has_undecided_creation(&self.cluster, remaining) {
             note!(self, "replace the dead nodes {remaining:?}");
             self.dead_nodes = self.dead_nodes - remaining;
             remaining.iter().for_each(|node_id| self.cluster.replace_node(node_id));

@@ -1,9 +1,9 @@
 //! T6: what a node may conclude while a rotation has omitted an approval or a layout.
 
 use keymend_protocol::Alarm;
-use keymend_protocol::api::{KeyState, Operation};
+use keymend_protocol::api::{ErrorCode, KeyState, Operation};
 use keymend_protocol::message::Message;
-use keymend_sim::Verdict;
+use keymend_sim::{Cluster, Verdict};
 
 use crate::support::*;
 
@@ -103,4 +103,41 @@ fn key_of_an_adopted_layout_is_not_recovered_before_its_repair() {
         get_key_state(cluster, requester, key_id) == KeyState::Recovered
     });
     assert_eq!(list_shares(&cluster, requester, key_id), expected);
+}
+
+/// R6: the backup lacks the omitted layout, so it cannot read the version that its peers list.
+#[test]
+fn restored_backup_is_not_recovered_while_its_peers_list_an_unknown_layout() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let added = cluster.add_node();
+    let backup = cluster.snapshot_disk(holders[1]);
+    let rotation = cluster.propose_rotation();
+    cluster.change_layout(&[added], &[holders[0]]);
+    cluster.wait_until("the key has moved", |cluster| {
+        list_shares(cluster, holders[0], key_id).is_empty()
+    });
+    let expected = list_shares(&cluster, holders[1], key_id);
+    cluster.publish_rotation(rotation);
+    cluster.restore_disk(holders[1], &backup);
+    let is_recovered =
+        |cluster: &Cluster| get_key_state(cluster, holders[1], key_id) == KeyState::Recovered;
+    assert!(!cluster.run_until(10 * SECOND, is_recovered));
+    cluster.adopt_omitted_changes();
+    cluster.wait_until("the key is recovered", is_recovered);
+    assert_eq!(list_shares(&cluster, holders[1], key_id), expected);
+}
+
+/// S7: the keys of an omitted layout can be in cells that no valid layout names.
+#[test]
+fn listing_fails_while_a_layout_is_omitted() {
+    let (mut cluster, _, _, holders) = start_with_key(5);
+    let rotation = cluster.propose_rotation();
+    let members = (0..5).map(|_| cluster.add_node()).collect::<Vec<_>>();
+    cluster.change_layout(&members, &[]);
+    cluster.publish_rotation(rotation);
+    cluster.run_for(5 * SECOND);
+    let listing = Operation::ListKeys { namespace: None, cursor: Default::default(), limit: 10 };
+    let request = cluster.create_request(listing);
+    let code = get_error_code(cluster.execute_request(holders[0], request));
+    assert_eq!(code, Some(ErrorCode::Unavailable));
 }

@@ -1,10 +1,14 @@
 //! S7: a request that needs the shares of an unrecoverable key fails at once, and no other does.
 
+use keymend_crypto::Scheme;
+use keymend_protocol::NodeId;
 use keymend_protocol::api::{ErrorCode, KeyState, RequestError};
 use keymend_protocol::health::ShareState;
+use keymend_protocol::key::Stage;
 use keymend_protocol::link::LinkMessage;
 use keymend_protocol::message::Message;
 use keymend_protocol::route::{Answer, RouteMessage};
+use keymend_sim::Cluster;
 
 use crate::support::*;
 
@@ -80,4 +84,51 @@ fn outdated_verdict_of_one_holder_fails_no_request() {
     for holder in holders {
         cluster.sign_with_key(holder, &key).unwrap();
     }
+}
+
+/// The round's answers predate the move, and the removal takes the third share out of them.
+#[test]
+fn holder_that_is_removed_during_a_round_makes_no_key_unrecoverable() {
+    for delay_ms in (0..3000).step_by(500) {
+        let (mut cluster, _, key_id, [requester, blank, removed, ..]) = start_with_key(5);
+        let added = [(); 3].map(|()| cluster.add_node());
+        drop_messages(&mut cluster, |_, _, message| matches!(message, Message::Repair(_)));
+        cluster.replace_node(requester);
+        cluster.replace_node(blank);
+        cluster.run_for(5 * SECOND + SECOND * delay_ms / 1000);
+        cluster.change_layout(&added, &[requester, blank, removed]);
+        cluster.wait_until("the key has moved", |cluster| {
+            list_shares(cluster, removed, key_id).is_empty()
+        });
+        cluster.remove_node(removed);
+        let is_unrecoverable = |cluster: &Cluster| {
+            get_key_state(cluster, requester, key_id) == KeyState::Unrecoverable
+        };
+        assert!(!cluster.run_until(10 * SECOND, is_unrecoverable), "delay_ms {delay_ms}");
+    }
+}
+
+/// L4: even if the dead holder had a share, there would be only 2. It is removed after the retirement.
+#[test]
+fn creation_with_one_share_and_one_dead_holder_does_not_block_a_retirement() {
+    let mut cluster = Cluster::with_node_count(5);
+    let (survivor, dead) = (NodeId(1), NodeId(5));
+    drop_messages(&mut cluster, |_, _, message| {
+        matches!(message, Message::Settle(_) | Message::Reconcile(_))
+    });
+    let request = cluster.create_key_request(Scheme::Ed25519);
+    assert!(cluster.execute_request(survivor, request).is_err());
+    let key_id = *cluster.get_disk(survivor).entries.keys().next().unwrap();
+    cluster.destroy_node(dead);
+    cluster.wait_until("only the coordinator has a share", |cluster| {
+        (2..5).all(|node_id| list_versions(cluster, NodeId(node_id), key_id).is_empty())
+    });
+    assert_eq!(list_versions(&cluster, survivor, key_id), [(1, Stage::Committed)]);
+    cluster.clear_frame_hook();
+    let added = cluster.add_node();
+    cluster.change_layout(&[added], &[dead]);
+    cluster.wait_until("no key awaits a move", |cluster| {
+        cluster.get_node(survivor).get_status().keys.awaiting_move == Some(0)
+    });
+    assert_eq!(get_key_state(&cluster, survivor, key_id), KeyState::Abandoned);
 }
