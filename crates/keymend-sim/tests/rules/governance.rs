@@ -8,8 +8,8 @@ use keymend_protocol::cluster::{
 };
 use keymend_protocol::deal::DealMessage;
 use keymend_protocol::message::Message;
-use keymend_protocol::{Alarm, KeyId, NodeId};
-use keymend_sim::Cluster;
+use keymend_protocol::{Alarm, KeyId, Limits, NodeId};
+use keymend_sim::{Cluster, ClusterOptions};
 
 use crate::support::*;
 
@@ -371,4 +371,31 @@ fn node_refuses_a_submitted_rotation_without_the_new_quorum_and_accepts_a_stored
     cluster.wait_until("every node has the rotation", |cluster| {
         cluster.list_nodes().into_iter().all(|node_id| has_rotation(cluster, node_id))
     });
+}
+
+/// T6: anyone can add a page to the copy in which a node also collects its peers' pages.
+#[test]
+fn uploaded_page_adds_no_rotation_without_the_new_quorum_to_a_pull() {
+    let limits = Limits { state_page_bytes: 1, ..Limits::default() };
+    let options = ClusterOptions { node_count: 5, limits, ..ClusterOptions::default() };
+    let (mut cluster, puller) = (Cluster::start(options), NodeId(1));
+    cluster.partition_nodes(&[puller]);
+    let rate = cluster.get_cluster_state().propose_move_rate(1);
+    let missed = cluster.sign_records(vec![rate]);
+    cluster.submit_changes(NodeId(2), &[missed]);
+    cluster.run_for(20 * SECOND);
+
+    let lost_key = SigningKey::from_seed(&[7; 32]).get_public_key();
+    let operators = OperatorSet::new(1, [lost_key]).unwrap();
+    let mut rotation = cluster.get_cluster_state().propose_rotation(operators);
+    if let Change::Rotation { requires_new_quorum, .. } = &mut rotation {
+        *requires_new_quorum = false;
+    }
+    let mut old_form = SignedChange::new(&rotation);
+    cluster.get_operator_keys().iter().for_each(|key| old_form.add_approval(key));
+    cluster.with_node(puller, |node| node.stage_changes(None, &[old_form])).unwrap();
+    cluster.heal_partitions();
+    cluster.run_for(30 * SECOND);
+    let expected = cluster.get_cluster_state().get_digest();
+    assert_eq!(cluster.get_node(puller).get_stored_digest(), expected);
 }
