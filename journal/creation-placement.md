@@ -20,7 +20,7 @@ real failure; a corrupt holder can cause one, but again only in a set that conta
 
 | Option | Reason |
 |---|---|
-| A header on every response | Nodes send `keymend-cannot-deal` for plain HTTP callers. It needs no request, but cannot name a link, and a new connection has no response yet |
+| A header on every response | Built and removed. It needs no request, but cannot name a link, and a new connection has no response yet |
 | A link is down if one end says so | After a pause of one node, its peers' reports would abandon creations that then finish, and leave surplus keys |
 | Read statuses only after a failure | A stalled disk makes the first creation wait for the dealing's timeout |
 | A new request ID after every `unavailable` | One node could steer placement, and a short outage would use up all 8 IDs |

@@ -38,8 +38,6 @@ pub const MAX_BODY_BYTES: usize = 16 << 20;
 
 /// A node adds this header to every response until its first recovery and its ECDSA setups are complete.
 pub const WARM_UP_HEADER: &str = "keymend-warming-up";
-/// A node adds this header to every response while it has found a fault in itself (D3).
-pub const CANNOT_DEAL_HEADER: &str = "keymend-cannot-deal";
 
 /// The TLS server name for which a node always presents the certificate of its incarnation key.
 pub const INCARNATION_SERVER_NAME: &str = "incarnation.keymend.invalid";

@@ -31,8 +31,6 @@ pub(crate) struct Metrics {
     pub audit_remaining_days: Gauge,
     pub audit_archive_failures: Counter,
     pub warmed_up: Gauge,
-    /// Read for each response. A scrape exports the faults by kind.
-    pub fault_count: Gauge,
     pub received_frames: Counter,
     pub received_bytes: Counter,
     pub dropped_frames: Counter,
@@ -95,7 +93,6 @@ impl Metrics {
             audit_remaining_days: Gauge::default(),
             audit_archive_failures: Counter::default(),
             warmed_up: Gauge::default(),
-            fault_count: Gauge::default(),
             received_frames: Counter::default(),
             received_bytes: Counter::default(),
             dropped_frames: Counter::default(),

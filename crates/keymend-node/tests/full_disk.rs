@@ -33,7 +33,6 @@ async fn nothing_is_acknowledged_until_the_disk_works_again() {
     setrlimit(Resource::Fsize, original_limit).unwrap();
     // D3
     for expected in [
-        "keymend-cannot-deal: 1",
         r#"keymend_fault{fault="store_failing"} 1"#,
         r#"keymend_fault{fault="audit_unavailable"} 1"#,
         r#"keymend_fault{fault="wrong_clock"} 0"#,
@@ -52,7 +51,8 @@ async fn nothing_is_acknowledged_until_the_disk_works_again() {
         })
         .await;
     }
-    assert!(!cluster.fetch_path(1, "/livez").await.contains("keymend-cannot-deal"));
+    let metrics = cluster.fetch_path(1, "/metrics").await;
+    assert!(metrics.contains(r#"keymend_fault{fault="store_failing"} 0"#), "{metrics}");
     cluster.sign_with_keys(1, &key_ids).await.unwrap();
     cluster.get_handle(1).submit_changes(vec![change]).await.unwrap();
 

@@ -346,7 +346,6 @@ impl Driver {
             if faults.difference(&self.logged_faults).any(|fault| fault.prevents_storing()) {
                 self.services.audit.request_probe();
             }
-            self.services.metrics.fault_count.set(faults.len() as i64);
             self.logged_faults = faults;
         }
         let state = self.node.get_state();

@@ -17,7 +17,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
-use keymend_api::{CANNOT_DEAL_HEADER, WARM_UP_HEADER};
+use keymend_api::WARM_UP_HEADER;
 use keymend_protocol::api::{ErrorCode, RequestError};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -142,9 +142,6 @@ impl HttpServer {
         });
         if self.metrics.warmed_up.get() == 0 {
             response.headers_mut().insert(WARM_UP_HEADER, HeaderValue::from_static("1"));
-        }
-        if self.metrics.fault_count.get() > 0 {
-            response.headers_mut().insert(CANNOT_DEAL_HEADER, HeaderValue::from_static("1"));
         }
         #[cfg(feature = "plaintext-tap")]
         let response = crate::tap::record_response(response).await;
