@@ -7,6 +7,7 @@
 mod connection;
 mod dial;
 mod gossip;
+mod page;
 mod process;
 mod pull;
 mod staging;
@@ -57,7 +58,8 @@ pub enum LinkMessage {
     Changes {
         /// `None` for changes that are pushed.
         page: Option<PageHeader>,
-        /// The changes.
+        /// The changes, at most those of one page.
+        #[serde(deserialize_with = "page::deserialize_changes")]
         changes: Vec<SignedChange>,
     },
 }

@@ -3,7 +3,7 @@
 use keymend_protocol::api::NodeState;
 use keymend_protocol::cluster::{Change, KeyStatus, MoveRate, Record, SignedChange};
 use keymend_protocol::link::{LinkMessage, PageHeader};
-use keymend_protocol::message::Message;
+use keymend_protocol::message::{Frame, Message};
 use keymend_protocol::{Limits, NodeId};
 use keymend_sim::{Cluster, ClusterOptions, FrameFaults};
 
@@ -197,4 +197,20 @@ fn upload_fails_after_its_timeout_or_with_a_rotation_after_other_changes() {
     assert_eq!(list_errors(&cluster), [true, false]);
     cluster.run_for(62 * SECOND);
     assert_eq!(list_errors(&cluster), [true, true]);
+}
+
+/// S6: an empty change has 2 bytes in a frame, and needs far more once it is decoded and refused.
+#[test]
+fn frame_has_at_most_the_changes_of_a_page() {
+    let decode_frame = |change: SignedChange, change_count| {
+        let message = LinkMessage::Changes { page: None, changes: vec![change; change_count] };
+        let mut bytes = Vec::new();
+        Frame { state_tag: 0, message: Message::Link(message) }.encode_into(&mut bytes);
+        Frame::decode(&bytes).is_ok()
+    };
+    let cluster_id = keymend_protocol::ClusterId([0; 16]);
+    let smallest = SignedChange::new(&Change::Records { cluster_id, records: Vec::new() });
+    let change_count = Limits::default().state_page_bytes / smallest.body.len();
+    assert!(decode_frame(smallest, change_count));
+    assert!(!decode_frame(SignedChange { body: "".into(), approvals: Vec::new() }, 10_000));
 }
