@@ -16,9 +16,7 @@ impl ClusterState {
         key_id: &KeyId,
         absent: &BTreeSet<NodeId>,
     ) -> BTreeSet<NodeId> {
-        let may_hold = |holder: &NodeId| {
-            !absent.contains(holder) && self.get_current_incarnation(*holder).is_some()
-        };
+        let may_hold = |holder: &NodeId| !absent.contains(holder) && !self.is_removed(*holder);
         self.get_retired_layouts()
             .map(|placement| placement.select_holders(key_id.get_seed()))
             .map(|holders| holders.into_iter().filter(may_hold).collect::<Vec<_>>())

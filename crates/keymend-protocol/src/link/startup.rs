@@ -33,12 +33,10 @@ pub(super) fn count_merges(
     node_id: NodeId,
     merged_peers: &BTreeSet<NodeId>,
 ) -> Vec<CellMerge> {
-    let is_removed =
-        |member: &NodeId| cluster.get_nodes().get(member).is_some_and(|node| node.removed);
     let count_cell = |(layout_id, cell): (LayoutId, &Cell)| {
         let members = cell.members.iter().map(|member| member.node_id);
         let (merged, unmerged_nodes): (Vec<_>, Vec<_>) = members
-            .filter(|member| !is_removed(member))
+            .filter(|member| !cluster.is_removed(*member))
             .partition(|member| *member == node_id || merged_peers.contains(member));
         let majority = (merged.len() + unmerged_nodes.len()) / 2 + 1;
         CellMerge {

@@ -273,3 +273,30 @@ fn starting_node_does_not_advance_an_unsettled_version_that_it_repaired() {
         list_shares(cluster, starting, key_id).len() == 1
     });
 }
+
+#[test]
+fn restarted_and_replaced_nodes_serve_with_the_smallest_majority() {
+    let (mut cluster, key, _, [restarted, replaced, _, first_down, second_down]) =
+        start_with_key(5);
+    [first_down, second_down].into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    cluster.restart_node(restarted);
+    cluster.run_for(2 * SECOND);
+    cluster.sign_with_key(restarted, &key).unwrap();
+    cluster.replace_node(replaced);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(get_state(&cluster, replaced), NodeState::Serving);
+}
+
+/// T6: the omitted approvals leave the former holders without a current incarnation.
+#[test]
+fn former_holder_whose_approval_is_omitted_can_still_have_a_share() {
+    let (mut cluster, _, key_id, old_holders) = start_with_key(5);
+    let added: Vec<_> = (0..5).map(|_| cluster.add_node()).collect();
+    cluster.change_layout(&added, &old_holders);
+    cluster.retire_old_layouts();
+    let rotation = cluster.propose_rotation();
+    old_holders.iter().for_each(|holder| cluster.replace_node(*holder));
+    cluster.publish_rotation(rotation);
+    let state = cluster.get_cluster_state();
+    assert_eq!(state.list_possible_former_holders(&key_id, &[].into()), old_holders.into());
+}
