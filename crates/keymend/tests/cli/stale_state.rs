@@ -12,6 +12,14 @@ fn read_changes(workspace: &Workspace) -> Value {
     serde_json::from_str::<Value>(&workspace.read_file("cluster.json")).unwrap()["changes"].take()
 }
 
+fn check_peer_addresses(workspace: &Workspace) -> Value {
+    let output = workspace.build_command("cluster preflight --json").output().unwrap();
+    let report: Value =
+        serde_json::from_slice(output.stdout.split(|byte| *byte == b'\n').next().unwrap()).unwrap();
+    let checks = report["checks"].as_array().unwrap();
+    checks.iter().find(|check| check["name"] == "peer addresses").unwrap().clone()
+}
+
 /// The state exceeds the limits of a frame and of a body, and each change exceeds a page.
 #[tokio::test(flavor = "multi_thread")]
 async fn large_state_reaches_the_nodes_an_absent_node_and_an_old_cluster_file() {
@@ -83,26 +91,36 @@ async fn operators_confirm_a_minority_and_see_what_the_others_can_still_sign() {
 async fn preflight_fails_for_a_peer_address_that_accepts_no_link() {
     let workspace = Workspace::new();
     let cluster = workspace.start_cluster(5).await;
-    let check_addresses = || {
-        let output = workspace.build_command("cluster preflight --json").output().unwrap();
-        let report: Value =
-            serde_json::from_slice(output.stdout.split(|byte| *byte == b'\n').next().unwrap())
-                .unwrap();
-        let checks = report["checks"].as_array().unwrap();
-        checks.iter().find(|check| check["name"] == "peer addresses").unwrap().clone()
-    };
-    assert_eq!(check_addresses()["detail"], "all 5 nodes accept links with their approved keys");
+    assert_eq!(
+        check_peer_addresses(&workspace)["detail"],
+        "all 5 nodes accept links with their approved keys"
+    );
 
     // This socket never answers a handshake.
     let silent = TcpListener::bind("127.0.0.1:0").unwrap();
     let other_node = cluster.get_cluster_state().get_nodes()[&NodeId(2)].peer_address.clone();
     for address in [silent.local_addr().unwrap().to_string(), other_node] {
         workspace.run_command(&format!("node set-address 1 --peer-address {address} {APPROVAL}"));
-        let check = check_addresses();
+        let check = check_peer_addresses(&workspace);
         assert_eq!(check["passed"], false);
         assert!(
             check["detail"].as_str().unwrap().contains(&format!("node 1 at {address}")),
             "{check}"
         );
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn preflight_warns_when_it_reaches_no_peer_address() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let silent = [(); 5].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    for (node_id, listener) in (1..).zip(&silent) {
+        let address = listener.local_addr().unwrap();
+        workspace.run_command(&format!(
+            "node set-address {node_id} --peer-address {address} {APPROVAL}"
+        ));
+    }
+    let check = check_peer_addresses(&workspace);
+    assert_eq!((&check["passed"], &check["is_warning"]), (&json!(true), &json!(true)), "{check}");
 }

@@ -32,7 +32,7 @@ pub async fn check_cluster(context: &Context) -> Result<()> {
         checklist.add_check("readiness", check_readiness(&survey));
         checklist.add_check("cluster state", check_state(&survey, &state));
         let node_ids = survey.statuses.keys().copied();
-        checklist.add_check("peer addresses", check_peer_addresses(&state, node_ids).await);
+        check_peer_addresses(&mut checklist, &state, node_ids).await;
         checklist.add_check("peer links", check_links(&survey));
         checklist.add_check("round trips", check_round_trips(&survey));
         checklist.add_check("clocks", check_clocks(&survey, &client).await);
