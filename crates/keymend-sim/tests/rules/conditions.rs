@@ -5,9 +5,11 @@ use std::time::Duration;
 use keymend_crypto::Scheme;
 use keymend_protocol::NodeId;
 use keymend_protocol::api::{ErrorCode, NodeFault};
+use keymend_protocol::key::{Stage, VersionId};
 use keymend_protocol::link::LinkMessage;
 use keymend_protocol::message::Message;
-use keymend_sim::Cluster;
+use keymend_protocol::reconcile::ReconcileMessage;
+use keymend_sim::{Cluster, Verdict};
 
 use crate::support::*;
 
@@ -168,5 +170,40 @@ fn start_waits_for_setups_with_all_but_two_peers() {
         let status = cluster.get_node(NodeId(5)).get_status();
         assert_eq!(status.is_ready, is_ready, "mute_count {mute_count}");
         assert!(!status.is_ready_with_all_peers());
+    }
+}
+
+/// The liars withhold their inventories, deny their shares, or list a version that does not exist.
+#[test]
+fn two_lying_holders_cannot_hold_up_a_start_or_fail_a_key() {
+    for (node_count, lie_index) in
+        [5, 9].into_iter().flat_map(|count| [0, 1, 2].map(|index| (count, index)))
+    {
+        let (mut cluster, key, key_id, holders) = start_with_key(node_count);
+        let (restarted, version) = (holders[2], key.record.compute_version_id());
+        let invented = vec![(VersionId { number: 9, ..version }, Stage::Settled)];
+        cluster.set_frame_hook(move |sender, _, frame| {
+            let Message::Reconcile(message) = &mut frame.message else { return Verdict::Deliver };
+            match (message, lie_index) {
+                _ if !holders[..2].contains(&sender) => {}
+                (ReconcileMessage::Summary { digest, may_lack_keys }, _) => {
+                    (*digest, *may_lack_keys) = (1, true);
+                }
+                (ReconcileMessage::Page(page), 1 | 2) => {
+                    page.differing_buckets.insert(key_id.0[0]);
+                    page.keys =
+                        (lie_index == 2).then(|| (key_id, invented.clone())).into_iter().collect();
+                }
+                _ => return Verdict::Drop,
+            }
+            Verdict::Deliver
+        });
+        cluster.restart_node(restarted);
+        assert_continuous_readiness(&mut cluster, &holders[3..], 10 * SECOND);
+        assert_continuous_readiness(&mut cluster, &holders[2..], 10 * SECOND);
+        for holder in &holders[2..] {
+            assert!(!cluster.get_node(*holder).is_key_unrecoverable(&key_id));
+            cluster.sign_with_key(*holder, &key).unwrap();
+        }
     }
 }
