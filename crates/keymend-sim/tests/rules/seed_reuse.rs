@@ -153,7 +153,22 @@ fn holders_that_prepare_two_creations_in_opposite_orders_settle_one_key() {
     assert_eq!(list_settled_keys(&cluster), BTreeSet::from([key.record.key_id]));
 }
 
-/// The key awaits its move to another cell, whose holders know nothing of its seed.
+#[test]
+fn repeated_plan_for_a_confirmed_key_creates_no_second_key() {
+    let mut cluster = Cluster::with_node_count(6);
+    let request = cluster.create_key_request(Scheme::Ed25519);
+    let key = cluster.execute_key_request(NodeId(1), request.clone()).unwrap();
+    let coordinator = find_outsider(&cluster, &key.record.holders);
+    let plan = create_plan(&cluster, &request, 1);
+    for holder in key.record.holders {
+        assert!(cluster.inject_message(coordinator, holder, DealMessage::Start(plan.clone())));
+    }
+    cluster.run_for(30 * SECOND);
+    assert_eq!(list_settled_keys(&cluster), BTreeSet::from([key.record.key_id]));
+}
+
+/// The key awaits its move to another cell, whose holders know nothing of its seed. Two of its
+/// holders deny the key, and the answers of the other three are lost.
 #[test]
 fn coordinator_that_skips_the_older_layout_creates_no_second_key() {
     let options = ClusterOptions { node_count: 12, cell_count: 2, ..ClusterOptions::default() };
@@ -163,6 +178,16 @@ fn coordinator_that_skips_the_older_layout_creates_no_second_key() {
     cluster.publish_records(vec![cluster.get_cluster_state().propose_move_rate(0)]);
     swap_cells(&mut cluster);
     cluster.run_for(SECOND);
+    let old_holders = key.record.holders;
+    cluster.set_frame_hook(move |sender, _, frame| {
+        if let Message::Deal(DealMessage::SeedChecked(_, result)) = &mut frame.message {
+            if !old_holders[..2].contains(&sender) {
+                return Verdict::Drop;
+            }
+            *result = Ok(());
+        }
+        Verdict::Deliver
+    });
     let plan = create_plan(&cluster, &request, 1);
     let new_holders = cluster.get_holders(key.record.key_id);
     let layout = cluster.get_cluster_state().get_newest_layout().unwrap().get_layout();
