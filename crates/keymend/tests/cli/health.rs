@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::num::NonZeroU64;
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 
 use keymend_protocol::NodeId;
 use serde_json::json;
@@ -28,13 +28,11 @@ async fn node_with_a_wrong_clock_can_stop_and_is_no_spare_holder() {
     let workspace = Workspace::new();
     let cluster = workspace.start_cluster(5).await;
     workspace.run_command("key create --scheme ed25519");
-    workspace.write_file("clock.c", CLOCK_LIBRARY_SOURCE);
-    let mut compiler = Command::new("cc");
-    compiler.args(["-shared", "-fPIC", "-o", "clock.so", "clock.c"]);
-    assert!(compiler.current_dir(workspace.get_directory()).status().unwrap().success());
     cluster.kill_node(NodeId(1)).await.unwrap();
     let mut command = workspace.build_command(RUN_NODE);
-    command.env("LD_PRELOAD", "./clock.so").stderr(Stdio::null());
+    command
+        .env("LD_PRELOAD", workspace.compile_library(CLOCK_LIBRARY_SOURCE))
+        .stderr(Stdio::null());
     let _node = NodeProcess(command.spawn().unwrap());
     wait_until("node 1 serves with a wrong clock", || {
         let report = workspace.run_json("cluster status");

@@ -6,6 +6,7 @@ mod approval;
 mod arithmetic;
 mod creation_faults;
 mod docs;
+mod entropy;
 mod fencing;
 mod format_1;
 mod governance;

@@ -43,6 +43,15 @@ impl Workspace {
         fs::write(self.get_path(name), content).unwrap();
     }
 
+    /// Compiles the C code `source` for `LD_PRELOAD`, and returns the library's relative path.
+    pub fn compile_library(&self, source: &str) -> &'static str {
+        self.write_file("preload.c", source);
+        let mut compiler = Command::new("cc");
+        compiler.args(["-shared", "-fPIC", "-o", "preload.so", "preload.c"]);
+        assert!(compiler.current_dir(self.get_directory()).status().unwrap().success());
+        "./preload.so"
+    }
+
     pub fn read_file(&self, name: &str) -> String {
         fs::read_to_string(self.get_path(name)).unwrap()
     }
