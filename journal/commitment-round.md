@@ -26,5 +26,5 @@ way on a local chain, with no alarm. The same position lets a dealer make a BIP-
   prepares is uniform. A dealer that sends different hashes causes different records, which get no certificate.
 - A dealing that differs from its hash raises no alarm. An honest dealer that restarts and receives a duplicate of the plan
   sends a second hash too, so the mismatch proves nothing. The client's error names the dealer.
-- A corrupt holder can still abort after it has seen the key, and so select among the keys of a client's retries. That is
-  a few bits; the forgery needs 256.
+- A corrupt holder can still abort after it has seen the key, and repeat the plan until the request expires. A million
+  attempts select 20 bits; the forgery needs 256.

@@ -21,7 +21,7 @@ The simulator replaces the source with a seeded one, so runs stay repeatable.
 
 If a restored machine repeats its entropy, a job of another kind could get the same bytes: ECDSA's round 2 transmits what
 round 1 keeps secret. So the seed is a keyed hash of the job's purpose, and for round 1 also of the share and the request.
-The node erases nonces and open sessions when its two clocks diverge by more than 1 s between two inputs. A stall between
+The node erases nonces, open sessions and unrevealed dealings when its two clocks diverge by more than 1 s between two inputs. A stall between
 the readings of the two clocks has the same effect, which costs one retry per open request. A snapshot whose wall clock is
 not corrected before the first request is not detected, so snapshots stay outside the threat model.
 

@@ -35,10 +35,13 @@ the test of concurrent refreshes missed its 2 s. Now each commit acknowledgement
 way to a rival that all 5 have. Any other rival lacks a vote, and step 2 keeps it from getting one. Giving way in every attempt
 then deadlocked 8 of 26,000 seeds, in which the rival's coordinator had stopped. So only the first attempt gives way.
 
-**Limits.** While the refresh has not settled at a holder, step 2 ends 60 s after its last commit. A permanent bar would
-deadlock a key whose refresh is committed at that holder alone, below another version that cannot settle. A participation lasts
-40 s at most, so a rival then needs frames that a live link delayed for longer, and a holder from which the settle certificate was
-withheld as long. A restored backup also brings back the prepared shares that it contains.
+**The end of step 2.** A permanent bar would deadlock a key whose refresh is committed at one holder alone, below another version
+that cannot settle. The bar therefore first ended 60 s after the commit, but the adversary controls the network and can delay
+sub-shares for longer. Now a plan lists the digests of the refreshes that its coordinator knows. The dealing ID covers them, so
+they prove that the honest dealers dealt later, and the bar needs no clock.
+
+**Limit.** A restored backup brings back the shares that it contains, and 3 corrupt or restored holders can repair a rival.
+Dropping prepared shares at each start would close most of that, but a restart would then undo the dealings in progress (V3).
 
 ## The limit of unsettled versions (V7)
 
@@ -58,8 +61,10 @@ lost, so 2 of 1,428 such request IDs later created a key.
 | A retryable error until the shares expire | Creation stalls for 60 s |
 | Drop the prepared shares at once, and let the retry deal again | Chosen. It is as safe as the timeout, on which no safety depends |
 
-A holder thus has one creation per seed at a time. Two can still not both settle: the second needs all 5 holders to have been
-without the first, which then lacks the 3 helpers of a repair.
+A holder thus has one creation per seed at a time. That alone was not enough: two holders could prepare A, drop it and prepare B,
+while two did the reverse, and with one corrupt holder both settled. So a holder that prepares a creation also ends the others of its
+seed. Every honest holder then deals and prepares them in the same order, and lacks the first when it deals the second. The first
+has no honest helper left for a repair.
 
 An `abandoned` creation remains a conflict. Its committed shares are never deleted, since they could be the last ones of a
 confirmed key, and a second key beside them could not be told from the first. That conflict lasts while one of their disks does,

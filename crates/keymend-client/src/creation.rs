@@ -52,7 +52,7 @@ impl Client {
     /// Creates the one key of `token`, or returns it if an earlier call created it.
     ///
     /// The token fixes the holders, so this fails while one of them is unreachable. After
-    /// [`ErrorCode::CreationConflict`], the token has no key: use a new one.
+    /// [`ErrorCode::CreationConflict`], discard the token and use a new one.
     ///
     /// The token is bound to the client key: with another client key, it creates another key.
     pub async fn create_key_with_token(
@@ -99,7 +99,7 @@ impl Client {
     /// Creates one key for each of `request_ids`, or returns the key that an earlier call created.
     ///
     /// Store the IDs first to make creation idempotent across crashes. An ID fails while one of its
-    /// holders is unreachable, and after [`ErrorCode::CreationConflict`] it never succeeds. Like a
+    /// holders is unreachable, and after [`ErrorCode::CreationConflict`] it must be discarded. Like a
     /// token, it is bound to the client key.
     pub async fn create_keys_with_ids(
         &self,

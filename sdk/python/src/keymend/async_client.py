@@ -119,9 +119,9 @@ class AsyncClient:
         """Create a key. It is durable, and its public key is verified, when this returns.
 
         Every call with the same 32-byte `token` returns the same key. The token fixes the holders,
-        so the call fails while one of them is unreachable. After the error `creation_conflict`, the
-        token has no key: use a new one. The token is bound to the client key: with another client
-        key, it creates another key.
+        so the call fails while one of them is unreachable. After the error `creation_conflict`,
+        discard the token and use a new one. The token is bound to the client key: with another
+        client key, it creates another key.
         """
         if token is not None:
             if len(token) != 32:
