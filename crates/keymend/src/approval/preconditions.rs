@@ -73,6 +73,25 @@ pub(super) fn check_against_nodes(
     Ok(())
 }
 
+/// P10: an outdated cluster file can lack a revocation, which a higher sequence number would undo.
+///
+/// A client's first record precedes every revocation.
+pub(super) fn check_offline_submission(change: &Change) -> Result<()> {
+    let Change::Records { records, .. } = change else { return Ok(()) };
+    for record in records {
+        let Record::Client(client) = record else { continue };
+        ensure!(
+            client.sequence == 1 || client.grants.is_empty(),
+            Failure::Refused(format!(
+                "--offline cannot ask the nodes whether the client {:?} is revoked, so it changes \
+                 no permissions; pass --propose, and submit the proposal without --offline",
+                client.name
+            ))
+        );
+    }
+    Ok(())
+}
+
 /// Returns why `record`, one of `records`, must not be applied to `state`.
 fn find_problem(record: &Record, records: &[Record], state: &ClusterState) -> Option<String> {
     let (expected, subject) = match record {

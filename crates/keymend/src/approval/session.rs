@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use super::exposure::Exposure;
 use super::fencing::check_fencing;
-use super::preconditions::{check_against_nodes, check_against_state};
+use super::preconditions::{check_against_nodes, check_against_state, check_offline_submission};
 use super::rotation::{check_reported_omissions, is_reported_adoption};
 use super::{ChangeReport, check_omissions};
 use crate::context::Context;
@@ -92,6 +92,9 @@ impl<'a> Session<'a> {
         if !state.get_changes().contains_key(&report.digest) {
             self.check_change(&change)?;
             check_fencing(self, &change).await?;
+            if self.survey.is_none() && !state.get_nodes().is_empty() {
+                check_offline_submission(&change)?;
+            }
             check_length(&signed)?;
             // The cluster file must not gain a change that the nodes refuse.
             let changes = [signed];

@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::json;
 
 use crate::approval::{approve_proposal, build_enrollment, create_cluster, list_clients};
-use crate::support::{APPROVAL, Workspace, wait_until};
+use crate::support::{APPROVAL, Workspace, check_output, wait_until};
 
 const FIXTURE: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures/format-1-governance");
@@ -255,6 +255,26 @@ fn schedule_that_shortens_the_waiting_period_says_so() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn offline_permissions_from_an_outdated_file_undo_no_revocation() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    let enrollment = format!("{} {APPROVAL}", build_enrollment(&workspace, "stolen"));
+    workspace.run_command(&enrollment);
+    workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
+    workspace.run_command(&format!("client revoke stolen {APPROVAL}"));
+    // The second change would have a higher sequence number than the revocation.
+    let offline = format!("--cluster outdated.json {enrollment} --offline");
+    let outputs = [(); 2].map(|()| workspace.build_command(&offline).output().unwrap());
+    workspace.run_command("--cluster outdated.json cluster sync");
+    let signing = format!("--client-key stolen.key sign {key_id} --message 00");
+    workspace.expect_error(1, &signing, "is revoked");
+    for output in outputs {
+        assert!(check_output(output, 1, &offline).1.contains("--offline cannot ask the nodes"));
+    }
+}
+
 #[test]
 fn name_selects_at_most_one_active_client() {
     // Release 0.1.0 enrolled two clients named `wallet`.
@@ -266,7 +286,7 @@ fn name_selects_at_most_one_active_client() {
     let public_key = &message[message.len() - 64..];
     let enroll_again =
         format!("client enroll --name wallet --public-key {public_key} --allow read");
-    workspace.run_command(&format!("{enroll_again} {approval}"));
+    workspace.run_command(&format!("{enroll_again} {approval} --propose again.proposal"));
     workspace.run_command(&format!("client revoke {public_key} {approval}"));
 
     let enroll_new = format!("{} {approval}", build_enrollment(&workspace, "wallet"));
