@@ -37,7 +37,8 @@ creation runs the confirmation round again, so its certificate has the new incar
 - While a key awaits its move, its token gets a retryable error. Its old holders are exactly those that the SDK must not trust.
 - The seed hashes the client's public key, so that one client cannot take another's seeds. A token is therefore bound to the
   client key.
-- Destruction erases the entry that reserved the seed, so a token created a second key. The coordinator now refuses the seed
+- Destruction erases the entry that reserved the seed, so a token created a second key. Every holder now refuses the seed
   of a destroyed key, which it reads from the key IDs in the cluster state.
+- While a rotation omits a layout, its holders cannot be asked for the seed, so a node that knows of it creates no key.
 - The gateway used `amz-sdk-invocation-id` as a token. Callers that are restored from one snapshot repeat it, and two customers
   got one key. It uses no token now.

@@ -4,7 +4,7 @@ A disabled or unrecoverable key was shown with a normal deposit address. Every k
 
 | Part | Source | Trust |
 |---|---|---|
-| `disabled`, `pending_destruction`, `destroyed` | The operators' records | The Rust SDK takes them from its own cluster state, and merges the sender's state first if the two differ. The Python SDK does not evaluate these records, and reports the node's word |
+| `disabled`, `pending_destruction`, `destroyed` | The operators' records | The SDKs compare the sender's word with their own cluster state, and merge the sender's state if the two conflict. A key is `enabled` only if both say so: an omitted change (T6) disables a key on the nodes, but never reaches a client |
 | `unrecoverable` | A holder that has a share, and knows that 3 others have lost theirs | One holder's word. In a listing, the word of any holder and any of the 3 entry nodes counts |
 
 | Option | Reason |

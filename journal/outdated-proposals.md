@@ -24,8 +24,10 @@ A field with the schedule's digest would have left destructions of the old form,
 That rule would have had to let them win, or to be this one. The cost is that a key which 0.1.0 erased despite its
 cancellation now shows the cancellation's status.
 
-No rule helps a holder that receives the destruction while it is cut off from the cancellation. It erases its share, and
-repairs it once it has both. With 3 such holders the key is lost, so `key enable` fails unless every node has stored it.
+That rule alone lost the key when 3 holders received the destruction while they were cut off from the cancellation. So a holder
+erases only once a majority of its cell has announced exactly its state. That majority meets any majority that stored the
+cancellation, as in T3. Waiting for 4 or 5 of the key's holders would protect more, but 2 corrupt holders could then prevent
+every erasure. A cancellation that only a minority has stored can still lose, and `key enable` then fails.
 
 ## Approvals
 
@@ -73,5 +75,5 @@ They lack the new quorum's approvals, and no signature shows whether one was sto
   replacement that had seen the abandoned approval first refusing its own approval for good.
 
 So until the cluster's first new rotation, one that the old quorum approved with the old CLI can still enter through an approved
-node that is corrupt or starts blank from that cluster file, or as a staged page during a transfer of several pages. That takes
+node that is corrupt or starts blank from that cluster file. That takes
 the quorum's signatures, and the quorum is the root of trust.
