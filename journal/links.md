@@ -8,6 +8,7 @@ all nodes were unready and a creation took over 20 s.
 
 The boot ID is now the hash of a key that the process generates and of its start time. That key signs a hash of each link's TLS
 exporter. A peer remembers 64 processes per node; with the former 2, a copy that connected under two IDs hid the original's return.
+So did 64 IDs, until 64 processes within 2.5 s became an alarm too.
 
 A new process must take over at once, because after a power loss the old link looks alive for 2.5 s. So nothing is refused until a
 replaced process returns. From then on, each peer keeps the one that started first. The order in which a peer saw them would not

@@ -8,13 +8,23 @@
 | Apply each page when it arrives | Not built. Each page would rewrite the stored state, which is quadratic. A page can also hold a destruction, and a later one its cancellation. |
 | Collect the pages, then verify them | Not built. State is exempt from authentication, so anyone could fill the node's memory. |
 | One transfer at a time | Not built. Anyone could occupy it. |
-| Verify each page against a copy of the state, and apply all after the last | Chosen. Only operator-signed changes occupy memory, once for all links. Signatures are verified twice. |
+| Verify each page against one shared copy of the state | Built first. A rotation in anyone's unfinished upload made the peers' pages invalid, so a starting node served without them. |
+| Verify each page under its transfer's own operator chain, and apply all after the last | Chosen. Only operator-signed changes occupy memory, once for all transfers with that chain. Signatures are verified twice. |
 
 The operator chain comes first, because it decides what is valid. A request lists only the digests of its own range, so it is
 bounded too. A returning node asks all its peers; a link whose page was already staged by another continues at one page a second.
 In the test with 6 peers, the node receives less than 1.5 times the state.
 
-Each page still rehashes the 16-byte digests of all changes. That term is quadratic, but with 100,000 changes it is 1.6 MB per page.
+A page's verification involves only the operator chain, so the time is linear. CPU seconds of one run in the test profile:
+
+| Status records | Per change | Staging | Applying |
+|---|---|---|---|
+| 120,000 | 15,000 | 0.15 | 0.17 |
+| 1,200,000 | 15,000 | 1.45 | 1.59 |
+| 12,000 | 1 | 0.57 | 1.13 |
+| 120,000 | 1 | 6.5 | 12.1 |
+
+Applying is one step of the event loop, so a node that catches up on that much is silent meanwhile.
 
 A change is signed as a whole, so it is never split. The separate limit of 4 MiB for unauthenticated frames is gone, because a
 blank node must receive any change before it can authenticate a link. The limit on what all such links buffer stays. Such a
