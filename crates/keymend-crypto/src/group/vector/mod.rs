@@ -4,7 +4,8 @@
 //! give each of 8 points one lane. Scalar arithmetic stays with the libraries, and the tests compare
 //! every operation with the library back end. See journal/curve-arithmetic.md.
 
-#[cfg(test)]
+// The proof takes 25 s to compile and is the same in every build, so only the default one has it.
+#[cfg(all(test, debug_assertions, not(feature = "library-arithmetic")))]
 mod bounds;
 mod curve;
 mod edwards;
