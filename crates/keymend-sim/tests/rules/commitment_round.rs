@@ -17,7 +17,7 @@ use keymend_protocol::encoding::hash_parts;
 use keymend_protocol::key::{CertifiedRecord, Claim, Endorsement};
 use keymend_protocol::message::Message;
 use keymend_protocol::settle::{SettleMessage, Step};
-use keymend_protocol::{DealingId, NodeId, RecordDigest};
+use keymend_protocol::{DealingId, Limits, NodeId, RecordDigest};
 use keymend_sim::{Cluster, RushedCreation, RushingDealer, Verdict};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -372,4 +372,60 @@ fn dealing_job_does_not_outlive_a_jump_of_the_wall_clock() {
     creation.send_hash(&dealing);
     creation.cluster.run_for(2 * SECOND);
     assert_eq!(creation.revealed.borrow().len(), 0);
+}
+
+/// The corrupt holder reads the honest dealings, and repeats the plan with another dealing once the
+/// honest holders have lost the hashes.
+#[test]
+fn evicted_or_restarted_participation_never_reuses_a_revealed_dealing() {
+    let forget_hashes: [fn(&mut Cluster, NodeId); 2] =
+        [Cluster::restart_node, |cluster, holder| {
+            for number in 0..Limits::default().participations_per_peer {
+                let other_id = DealingId(hash_parts("other", &[&number.to_be_bytes()]));
+                cluster.inject_message(CORRUPT, holder, DealMessage::Commitment(other_id, [0; 32]));
+            }
+        }];
+    for forget_hashes in forget_hashes {
+        let mut creation = ScriptedCreation::start(Scheme::Ed25519);
+        let [first, second] = [(); 2].map(|()| creation.create_dealing());
+        creation.send_hash(&first);
+        let earlier = creation.revealed.take();
+        assert_eq!(earlier.len(), 4 * 4);
+        HONEST.iter().for_each(|holder| forget_hashes(&mut creation.cluster, *holder));
+        creation.cluster.run_for(SECOND);
+        creation.send_hash(&second);
+        creation.send_dealing(&second);
+        assert_eq!(creation.count_prepared_holders(), 0);
+        creation.send_plan();
+        assert_eq!(creation.count_prepared_holders(), 4);
+        assert!(creation.revealed.borrow().iter().all(|dealing| !earlier.contains(dealing)));
+    }
+}
+
+/// The corrupt holder sends one hash to half of the holders, and another to the rest.
+#[test]
+fn equivocating_dealer_gets_no_record_that_all_holders_prepare() {
+    let mut creation = ScriptedCreation::start(Scheme::Ed25519);
+    let dealings = [(); 2].map(|()| creation.create_dealing());
+    let select_dealing = |node_id: NodeId| &dealings[node_id.0 as usize % 2];
+    let (dealing_id, index) = (creation.dealing_id, creation.get_index(CORRUPT));
+    creation.send_messages(|_, node_id| {
+        let hash = compute_dealing_hash(dealing_id, index, &select_dealing(node_id).public);
+        DealMessage::Commitment(dealing_id, hash)
+    });
+    // Only the holders that have the hash of this dealing accept it.
+    creation.send_dealing(&dealings[0]);
+    assert_eq!(creation.count_prepared_holders(), 2);
+}
+
+#[test]
+fn hash_for_another_dealer_index_is_refused() {
+    let mut creation = ScriptedCreation::start(Scheme::Ed25519);
+    let dealing = creation.create_dealing();
+    let (dealing_id, other_index) = (creation.dealing_id, creation.get_index(HONEST[0]));
+    let hash = compute_dealing_hash(dealing_id, other_index, &dealing.public);
+    creation.send_messages(|_, _| DealMessage::Commitment(dealing_id, hash));
+    assert_eq!(creation.revealed.borrow().len(), 4 * 4);
+    creation.send_dealing(&dealing);
+    assert_eq!(creation.count_prepared_holders(), 0);
 }
