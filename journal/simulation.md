@@ -114,5 +114,5 @@ do so after 25 s.
 Of 924,000 new seeds, 3 failed. Seed 2652782 reported a lost key, which was an error of the checker. The restored backup of a fenced
 incarnation helped to create the key and was then replaced. The checker did not count that node as unrecovered, although it
 reported the key as `pending`, and destroyed 2 more disks. Three at once are outside P7. The checker now treats that backup like a
-zombie. The other two, 2162167 and 2378002, fail the convergence check and are open. Each trace ends with a write by the node in
-question, so the check may only have come too early.
+zombie. We left the other two open, and guessed that both checks came too early. That was true only of 2378002, whose
+delayed frames opened sessions after the timeout had started. Seed 2162167 was a retirement that lost a key.

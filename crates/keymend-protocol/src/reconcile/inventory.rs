@@ -221,8 +221,11 @@ impl Node {
     }
 
     /// R6, T6: a listing in an unknown layout opened no task, and the layout may be known by now.
-    pub(crate) fn void_unreadable_inventories(&mut self) {
-        self.void_inventories(|inventory| std::mem::take(&mut inventory.has_unknown_layout));
+    /// An omission can also make a version unreadable whose task was already open.
+    pub(crate) fn void_unreadable_inventories(&mut self, have_omissions_changed: bool) {
+        self.void_inventories(|inventory| {
+            std::mem::take(&mut inventory.has_unknown_layout) || have_omissions_changed
+        });
     }
 
     /// Counts the peers whose inventories `is_void` selects as unheard, and pulls them again.

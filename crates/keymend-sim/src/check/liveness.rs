@@ -2,6 +2,7 @@
 
 use keymend_crypto::THRESHOLD;
 use keymend_protocol::api::{KeyState, NodeState};
+use keymend_protocol::cluster::Cell;
 use keymend_protocol::key::Stage;
 use keymend_protocol::{KeyId, NodeId};
 
@@ -18,6 +19,28 @@ impl Checker {
         };
         cluster.list_running_nodes().into_iter().filter(is_live).collect::<NodeSet>()
             - self.byzantine
+    }
+
+    /// T3: a node waits for no more than a majority of each of its cells.
+    pub(crate) fn check_nodes_serve(&self, cluster: &Cluster) -> CheckResult {
+        let running = cluster.list_running_nodes().into_iter();
+        let honest = running.filter(|node_id| is_approved(cluster, *node_id)).collect::<NodeSet>()
+            - self.byzantine;
+        for node_id in (honest - self.list_live_nodes(cluster)).iter() {
+            let layouts = cluster.get_cluster_state().get_active_layouts();
+            let cells: Vec<_> =
+                layouts.filter_map(|placement| placement.find_cell(node_id)).collect();
+            let has_majority = |cell: &&Cell| {
+                let members = cell.members.iter().filter(|member| honest.contains(member.node_id));
+                2 * members.count() > cell.members.len()
+            };
+            require!(
+                cells.is_empty() || !cells.iter().all(has_majority),
+                "T3",
+                "node_id {node_id} does not serve although nodes {honest:?} are running"
+            );
+        }
+        Ok(())
     }
 
     /// P4: returns the live holders of a version that 3 live, honest holders can sign with.

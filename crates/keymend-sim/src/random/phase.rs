@@ -87,6 +87,7 @@ impl Simulation {
             self.cluster.set_clock_skew(node_id, 0);
         }
         self.wait_until(RESUMPTION_TIMEOUT, |simulation| {
+            simulation.checker.check_nodes_serve(&simulation.cluster)?;
             simulation.checker.check_repairs_finished(&simulation.cluster)
         })?;
         self.list_confirmed_keys().into_iter().try_for_each(|key_id| self.check_signing(key_id))
@@ -157,10 +158,11 @@ impl Simulation {
             self.cluster.sync_operators();
             self.cluster.lift_reported_omissions();
         }
-        let (live, digest) = (
-            self.checker.list_live_nodes(&self.cluster),
-            self.cluster.get_cluster_state().get_digest(),
-        );
+        let live =
+            Some(self.checker.list_live_nodes(&self.cluster)).filter(|live| !live.is_empty());
+        // T3: the nodes may need one of these changes to reach a majority.
+        let live = live.unwrap_or_else(|| self.list_running_nodes() - self.checker.byzantine);
+        let digest = self.cluster.get_cluster_state().get_digest();
         let is_current =
             |node_id| self.cluster.get_node(node_id).get_cluster_state().get_digest() == digest;
         if !live.iter().any(is_current)

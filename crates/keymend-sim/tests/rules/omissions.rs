@@ -141,3 +141,29 @@ fn listing_fails_while_a_layout_is_omitted() {
     let code = get_error_code(cluster.execute_request(holders[0], request));
     assert_eq!(code, Some(ErrorCode::Unavailable));
 }
+
+/// R6: the node has read the listings, and loses their layout before it has repaired the key.
+#[test]
+fn omission_during_a_repair_does_not_leave_the_key_recovered() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let added = cluster.add_node();
+    let rotation = cluster.propose_rotation();
+    cluster.change_layout(&[added], &[holders[0]]);
+    cluster.wait_until("the key has moved", |cluster| {
+        list_shares(cluster, holders[0], key_id).is_empty()
+    });
+    let expected = list_shares(&cluster, added, key_id);
+    drop_messages(&mut cluster, |_, _, message| matches!(message, Message::Repair(_)));
+    cluster.crash_node(added);
+    cluster.corrupt_entry(added, key_id);
+    cluster.restart_node(added);
+    cluster.run_for(SECOND);
+    cluster.publish_rotation(rotation);
+    cluster.run_for(20 * SECOND);
+    cluster.clear_frame_hook();
+    cluster.adopt_omitted_changes();
+    cluster.wait_until("the key is recovered", |cluster| {
+        get_key_state(cluster, added, key_id) == KeyState::Recovered
+    });
+    assert_eq!(list_shares(&cluster, added, key_id), expected);
+}

@@ -28,7 +28,7 @@ fn read_proposed_records(workspace: &Workspace) -> Vec<Record> {
     workspace.run_command("layout add-nodes nodes.csv --propose nodes.proposal");
     let proposal: SignedChange =
         serde_json::from_str(&workspace.read_file("nodes.proposal")).unwrap();
-    std::fs::remove_file(workspace.get_path("nodes.proposal")).unwrap();
+    fs::remove_file(workspace.get_path("nodes.proposal")).unwrap();
     let Ok(Change::Records { mut records, .. }) = proposal.parse_body() else {
         panic!("{proposal:?}")
     };
