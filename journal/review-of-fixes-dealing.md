@@ -1,0 +1,46 @@
+# Model review of the fixes: dealing and secrets
+
+The review covered V6, V7, L2, L4 and S9.
+
+## What got through
+
+| Attempt | Result | Fix |
+|---|---|---|
+| One corrupt holder opens two creations of a seed. Two holders prepare A, drop it and prepare B; two do the reverse | Two settled keys (L2) | Preparing a creation ends the seed's other ones |
+| A corrupt coordinator does not ask the seed's holders in the older layout | Two settled keys (L2) | Each dealer asks them itself |
+| The network delays a stale dealing's sub-shares past the 60 s bar of a refresh | That version got its certificate (V7) | A plan names the refreshes that it follows, and the timer is gone |
+| The wall clock jumps while a dealing is unrevealed | It was still revealed (S9, V6) | The jump ends all participations, and their jobs' results are dropped |
+| The node seeds one generator at its start | No test examined the node's source (S9) | A test counts a real node's `getrandom` calls: 2 for 500 dealings with the mutation |
+
+## What held
+
+- **V6.** Each honest holder fixes the other four dealings before it reveals its own, so the key that it prepares is uniform,
+  however many of the others are corrupt. That is the order of the key generation functionality in DKLs23. Equivocation, a hash for
+  another index, repeated plans, expiry, eviction and restarts have directed tests, with one corrupt holder as coordinator. A
+  resharing cannot create a key, since its constant terms are checked against a certified record.
+- **The forgery on 5 real processes**, one of them patched. When it withheld its hash, it received no sub-share. When it sent a hash
+  and then a forged dealing, all 98 attempts were refused. With the hash check removed from the others, its first signature verified.
+- **A retirement during 10 stalled creations, on 8 real processes.** Release 0.1.0 lost all 9 settled keys in 1 of 4 runs. The
+  present code refused the retirement during the stall and lost no key in 4 of 4.
+- **V7's drop loses no key.** A version that is only prepared at one holder has not settled, so it has erased nothing.
+- **S3 during a renewal**, by reading. A failed check destroys the setup that it used, under that setup's lock, whether or not it
+  is being replaced. The quarantine then ends the exchange and the open sessions.
+
+## The random checks under mutations
+
+| Weakened | Seeds that fail |
+|---|---|
+| V7: rivals are neither dropped nor refused, and no refresh gives way | 29 of 20,000 |
+| V7: only the drop is removed | 0 of 20,000 |
+| L2: a holder ignores its key with the seed | 4 of 5,000 |
+| L2: a final conflict for prepared shares | 3 of about 9,700 |
+| L2: the older layouts' votes are not awaited | 0 of 35,000 |
+
+Byzantine nodes of the random runs do not plan, so only directed tests cover the second and the last.
+
+## Left as it is
+
+- Three corrupt or restored holders can revive a stale version; see [stale-versions.md](stale-versions.md).
+- The conflict of an `abandoned` creation stays final. No answer can exclude a later restore, and a retryable one would make
+  the SDKs wait instead of selecting a new request ID. A contradiction leaves an unused key, and loses none.
+- ECDSA setups outlive a clock jump. A restored snapshot can thus bring back one that a failed check had destroyed.
