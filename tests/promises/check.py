@@ -9,6 +9,7 @@ from pathlib import Path
 import node_checks
 import request_checks
 import store_checks
+from declared_faults import read_fault_events
 from history import Finding, History, read_history
 
 CHECKS: dict[str, Callable[[History], Iterator[Finding]]] = {
@@ -30,8 +31,18 @@ def main() -> None:
         metavar="CHECK",
         help="the checks that may have no observations; any other fails without one",
     )
+    parser.add_argument("--faults", type=Path, help="the faults that were injected from outside")
+    parser.add_argument(
+        "--max-recovery-s",
+        type=float,
+        default=60,
+        help="how long a node counts as faulty once it starts after a disk fault in --faults",
+    )
     arguments = parser.parse_args()
     history = read_history(arguments.directory)
+    if arguments.faults:
+        history.events += read_fault_events(arguments.faults, arguments.max_recovery_s)
+        history.events.sort(key=lambda event: event["end"])
     operations = history.get_operations("sign", *request_checks.KEY_OPERATIONS)
     counts = Counter(f"{o.event['kind']} {o.error_code or 'succeeded'}" for o in operations)
     for outcome, count in sorted(counts.items()):

@@ -4,41 +4,20 @@ import argparse
 import json
 import time
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 
 from history import HistoryWriter
 from recorder import Endpoints, Recorder, read_client_key
 from workload import Workload, repeat_steps
 
-# Lets the links of a node reopen after it answers the recorder again.
-RECONNECTION_DELAY_S = 3
 
-
-class OutageDetector:
-    """Records a fault from a node's last status before an outage until it is ready again."""
-
-    def __init__(self, endpoints: Endpoints, node_id: int) -> None:
-        self._endpoints, self._node_id = endpoints, node_id
-        self._last_healthy_time = time.time()
-        self._incarnation = endpoints.get_status(node_id)["incarnation"]
-
-    def poll_node(self) -> None:
-        endpoints, node_id, start = self._endpoints, self._node_id, time.time()
-        status = endpoints.get_status(node_id)
-        if status and status["incarnation"] != self._incarnation:
-            self._incarnation = status["incarnation"]
-            endpoints.history.write_event("disk_fault", node_ids=[node_id])
-        if not status or status["recovery"]["uptime_ms"] < (start - self._last_healthy_time) * 1e3:
-            endpoints.faulty_node_ids.add(node_id)
-        if node_id in endpoints.faulty_node_ids:
-            if not status.get("is_ready"):
-                return
-            end = time.time() + RECONNECTION_DELAY_S
-            endpoints.history.write_event(
-                "fault", name="outage", start=self._last_healthy_time, end=end, node_ids=[node_id]
-            )
-            endpoints.faulty_node_ids.remove(node_id)
-        self._last_healthy_time = start
+def update_routing(endpoints: Endpoints, node_id: int) -> None:
+    """Keep most clients away from an unready node. Only `check.py --faults` excuses a request."""
+    if endpoints.get_status(node_id).get("is_ready"):
+        endpoints.faulty_node_ids.discard(node_id)
+    else:
+        endpoints.faulty_node_ids.add(node_id)
 
 
 def main() -> None:
@@ -57,8 +36,8 @@ def main() -> None:
         endpoints.node_ids = list(endpoints.addresses)
         client = Recorder(endpoints, read_client_key(arguments.cluster_directory))
         workload = Workload(client, arguments.seed, arguments.keys)
-        detectors = [OutageDetector(endpoints, node_id) for node_id in endpoints.node_ids]
-        with repeat_steps(workload.build_steps() + [(d.poll_node, 0.2) for d in detectors]):
+        probes = [(partial(update_routing, endpoints, n), 0.2) for n in endpoints.node_ids]
+        with repeat_steps(workload.build_steps() + probes):
             time.sleep(arguments.until - time.time())
         workload.record_final_state()
 
