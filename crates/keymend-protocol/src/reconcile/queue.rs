@@ -7,7 +7,7 @@ use super::task::Phase;
 use crate::api::KeyState;
 use crate::invariant::{InvariantResult, require_at_most, require_equal};
 use crate::schedule::RateLimiter;
-use crate::{KeyId, Limits, Node, NodeId};
+use crate::{Instant, KeyId, Limits, Node, NodeId};
 
 /// The time between two slices that start tasks.
 const SLICE_INTERVAL: Duration = Duration::from_millis(1);
@@ -25,6 +25,8 @@ pub(super) enum Source {
 /// The fewest live holders first, then the keys that requests are waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct QueuePosition {
+    /// Set for a task that [`Node::defer_task`] queued. Those go last, oldest first.
+    deferred_at: Option<Instant>,
     live_holder_count: usize,
     pub(super) is_unrequested: bool,
     key_id: KeyId,
@@ -113,6 +115,15 @@ impl TaskQueue {
 
 impl Node {
     pub(super) fn enqueue_task(&mut self, key_id: KeyId, is_requested: bool) {
+        self.insert_task(key_id, is_requested, None);
+    }
+
+    /// P6: queues a task that a peer can cause without end, so that it starves no other task.
+    pub(super) fn defer_task(&mut self, key_id: KeyId) {
+        self.insert_task(key_id, false, Some(self.get_now()));
+    }
+
+    fn insert_task(&mut self, key_id: KeyId, is_requested: bool, deferred_at: Option<Instant>) {
         let holders = self
             .cluster
             .get_newest_layout()
@@ -126,6 +137,7 @@ impl Node {
                     .is_some_and(|inventory| inventory.may_lack_keys)
         };
         let position = QueuePosition {
+            deferred_at,
             live_holder_count: holders.into_iter().flatten().filter(is_live).count(),
             is_unrequested: !is_requested,
             key_id,

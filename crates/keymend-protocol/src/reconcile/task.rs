@@ -100,7 +100,11 @@ impl Node {
             && self.can_hold_key(&key_id)
             && self.open_task(key_id, source)
         {
-            self.enqueue_task(key_id, false);
+            if is_stored && sender != self.id {
+                self.defer_task(key_id);
+            } else {
+                self.enqueue_task(key_id, false);
+            }
         }
     }
 

@@ -11,6 +11,7 @@ mod holder_counts;
 mod key_loss;
 mod limits;
 mod links;
+mod lying_peers;
 mod moves;
 mod omissions;
 mod recovery;
