@@ -102,8 +102,9 @@ impl Node {
         let durable = backlog.get_keys(self.cluster.get_newest_layout()?.get_id())?;
         let staged = (self.keys.list_staged())
             .filter(|(key_id, entry)| !durable.contains(key_id) && backlog.is_awaiting_move(entry));
-        let abandoned = (self.reconciler.list_unsettled_keys())
-            .filter(|key_id| durable.contains(key_id) && self.is_abandoned(key_id));
+        let abandoned = (self.reconciler.list_unsettled_keys()).filter(|key_id| {
+            durable.contains(key_id) && self.is_abandoned_in_present_state(key_id)
+        });
         // A status names the stored state, and a rotation in memory can have omitted its layout.
         let is_state_stored = self.get_stored_digest() == self.cluster.get_digest();
         Some(durable.len() + staged.count() - abandoned.count())

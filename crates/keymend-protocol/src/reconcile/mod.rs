@@ -198,4 +198,12 @@ impl Node {
     pub(crate) fn is_abandoned(&self, key_id: &KeyId) -> bool {
         self.get_key_state(key_id) == KeyState::Abandoned
     }
+
+    /// L4: an abandoned creation can still settle until its holders know a newer layout, so only
+    /// answers in the present cluster state exempt it from a move.
+    pub(crate) fn is_abandoned_in_present_state(&self, key_id: &KeyId) -> bool {
+        self.reconciler.tasks.get(key_id).is_some_and(|task| {
+            task.state == KeyState::Abandoned && task.concluded_state_tag == self.gossip.get_tag()
+        })
+    }
 }

@@ -199,6 +199,7 @@ impl Node {
                 })
             }
         };
+        self.update_task(key_id, |task| task.concluded_state_tag = task.queried_state_tag);
         // T3: a starting node neither settles nor deals. Its tick takes the key up once it serves.
         let has_follow_up = self.state == NodeState::Serving && self.follow_up_key(key_id, &entry);
         self.finish_task_round(key_id, Some(state), state != KeyState::Recovered || has_follow_up);

@@ -43,6 +43,8 @@ pub(super) struct Task {
     pub(super) has_new_record: bool,
     /// The tag of the cluster state in which that query was sent.
     pub(super) queried_state_tag: u64,
+    /// The value of `queried_state_tag` in the latest round that reached a conclusion.
+    pub(super) concluded_state_tag: u64,
     /// The results of this round's repairs.
     pub(super) repairs: Vec<(VersionId, Result<HeldVersion, BlockReason>)>,
     /// Whether a repaired share is stored and the key has not yet been reported `recovered`.
@@ -169,6 +171,7 @@ impl Node {
             records: BTreeMap::new(),
             has_new_record: false,
             queried_state_tag: 0,
+            concluded_state_tag: 0,
             repairs: Vec::new(),
             has_unreported_repair: false,
         };

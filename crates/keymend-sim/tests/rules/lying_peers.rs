@@ -69,3 +69,51 @@ fn suggestions_of_stored_keys_do_not_starve_a_repair() {
     }
     assert_eq!(count_unrepaired(&cluster, &[*damaged]), 0);
 }
+
+/// The verdict `abandoned` lasts until the task's next round, and 2 liars complete the 3 counts of
+/// a retirement. The third empty view stands for a holder that dropped its prepared share.
+#[test]
+fn key_that_settles_after_its_abandonment_awaits_a_move() {
+    let mut cluster = Cluster::with_node_count(5);
+    let holder = NodeId(1);
+    let hide_shares = move |sender: NodeId, message: &mut Message| {
+        if let Message::Reconcile(ReconcileMessage::View(view)) = message
+            && sender > NodeId(2)
+        {
+            (view.versions, view.records) = (Vec::new(), Vec::new());
+        }
+    };
+    cluster.set_frame_hook(move |sender, recipient, frame| {
+        if recipient == holder {
+            hide_shares(sender, &mut frame.message);
+        }
+        let is_confirmation = matches!(get_step(&frame.message), Some(Step::Confirm(_)));
+        if is_confirmation { Verdict::Drop } else { Verdict::Deliver }
+    });
+    let request = cluster.create_key_request(Scheme::Ed25519);
+    assert!(cluster.execute_request(holder, request).is_err());
+    let key_id = *cluster.get_disk(holder).entries.keys().next().unwrap();
+    cluster.run_for(10 * SECOND);
+    assert_eq!(get_key_state(&cluster, holder, key_id), KeyState::Abandoned);
+    // The driver withholds the settle certificate from `holder`.
+    drop_messages(&mut cluster, move |_, recipient, message| {
+        let is_settled = matches!(get_step(message), Some(Step::Store(certificate)) if certificate.get_stage() == Stage::Settled);
+        recipient == holder && (is_settled || matches!(message, Message::Reconcile(_)))
+    });
+    cluster.wait_until("the key settles", |cluster| {
+        list_versions(cluster, NodeId(2), key_id) == [(1, Stage::Settled)]
+    });
+    drop_messages(&mut cluster, move |_, recipient, message| {
+        get_step(message).is_some()
+            || (recipient == holder
+                && matches!(message, Message::Reconcile(ReconcileMessage::Summary { .. })))
+    });
+    let added = cluster.add_node();
+    cluster.change_layout(&[added], &[NodeId(5)]);
+    let is_uncounted = |cluster: &Cluster| {
+        let status = cluster.get_node(holder).get_status();
+        status.stored_state_digest == cluster.get_cluster_state().get_digest()
+            && status.keys.awaiting_move == Some(0)
+    };
+    assert!(!cluster.run_until(10 * SECOND, is_uncounted));
+}
