@@ -329,6 +329,11 @@ impl ClusterState {
         self.restrictions.has_layout
     }
 
+    /// T6: returns whether the operators have discarded `layout_id`, and with it its key versions.
+    pub(crate) fn is_layout_lifted(&self, layout_id: LayoutId) -> bool {
+        self.records.lifted_layouts.contains(&layout_id)
+    }
+
     /// Returns what a node stores: the valid changes and the omitted ones.
     pub fn list_stored_changes(&self) -> Vec<SignedChange> {
         self.changes.values().chain(self.omitted.values()).cloned().collect()

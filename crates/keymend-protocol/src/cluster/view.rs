@@ -7,7 +7,7 @@ use std::sync::Arc;
 use keymend_crypto::identity::PublicKey;
 
 use super::{
-    ChangeError, ClientRecord, Incarnation, KeyStatus, KeyStatusRecord, LayoutId, MoveRate,
+    Change, ChangeError, ClientRecord, Incarnation, KeyStatus, KeyStatusRecord, LayoutId, MoveRate,
     NodeRecord, Placement, Record, SignedChange,
 };
 use crate::{ChangeDigest, IncarnationDigest, KeyId, NodeId};
@@ -30,6 +30,8 @@ pub(super) struct RecordView {
     pub(super) waiting_periods: BTreeMap<(KeyId, u64), u64>,
     /// T6: the omitted changes that the operators have adopted or lifted.
     pub(super) resolved_changes: BTreeSet<ChangeDigest>,
+    /// The layouts in the lifted changes.
+    pub(super) lifted_layouts: BTreeSet<LayoutId>,
 }
 
 impl RecordView {
@@ -65,6 +67,13 @@ impl RecordView {
                 Record::Lift(body) => {
                     let lifted = SignedChange { body, approvals: Vec::new() };
                     self.resolved_changes.insert(lifted.compute_digest());
+                    if let Ok(Change::Records { records, .. }) = lifted.parse_body() {
+                        let placements = records.into_iter().filter_map(|record| match record {
+                            Record::Layout(layout) => Placement::new(layout).ok(),
+                            _ => None,
+                        });
+                        self.lifted_layouts.extend(placements.map(|placement| placement.get_id()));
+                    }
                 }
             }
         }

@@ -223,8 +223,12 @@ impl Node {
     /// R6, T6: a listing in an unknown layout opened no task, and the layout may be known by now.
     /// An omission can also make a version unreadable whose task was already open.
     pub(crate) fn void_unreadable_inventories(&mut self, have_omissions_changed: bool) {
+        // The operators can still adopt a layout that they have lifted.
+        let is_adopted = |layout: &_| self.cluster.get_layout(*layout).is_some();
+        let adopted_count = self.reconciler.ignored_layouts.extract_if(.., is_adopted).count();
+        let are_all_void = have_omissions_changed || adopted_count > 0;
         self.void_inventories(|inventory| {
-            std::mem::take(&mut inventory.has_unknown_layout) || have_omissions_changed
+            std::mem::take(&mut inventory.has_unknown_layout) || are_all_void
         });
     }
 

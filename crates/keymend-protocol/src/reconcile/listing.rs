@@ -68,10 +68,14 @@ impl Node {
         mut versions: VersionList,
         is_first_pull: bool,
     ) {
-        let is_unknown =
-            |(version, _): &(VersionId, _)| self.cluster.get_layout(version.layout).is_none();
-        if is_first_pull && versions.iter().any(is_unknown) {
-            self.reconciler.inventories.entry(peer).or_default().has_unknown_layout = true;
+        let layouts = versions.iter().map(|(version, _)| version.layout);
+        for layout in layouts.filter(|id| is_first_pull && self.cluster.get_layout(*id).is_none()) {
+            // T6: peers keep the versions of a lifted layout for good, so no recovery waits for it.
+            if self.cluster.is_layout_lifted(layout) {
+                self.reconciler.ignored_layouts.insert(layout);
+            } else {
+                self.reconciler.inventories.entry(peer).or_default().has_unknown_layout = true;
+            }
         }
         // L3: a version exists only where the placement puts both nodes.
         versions.retain(|(version, _)| {

@@ -15,7 +15,7 @@ mod round;
 mod task;
 mod view;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,7 @@ pub use inventory::{InventoryPage, InventoryRequest};
 pub use view::KeyView;
 
 use crate::api::KeyState;
+use crate::cluster::LayoutId;
 use crate::key::{Stage, VersionId};
 use crate::{IncarnationDigest, Instant, KeyId, Node, NodeId, Priority};
 
@@ -75,6 +76,8 @@ pub(crate) struct Reconciler {
     listed: VecDeque<(Instant, KeyId)>,
     queue: queue::TaskQueue,
     refuted_listing_counts: BTreeMap<IncarnationDigest, usize>,
+    /// The lifted layouts in which peers have listed versions.
+    ignored_layouts: BTreeSet<LayoutId>,
     round_count: u64,
     /// The keys with a version that has not settled.
     unsettled: BTreeMap<KeyId, follow_up::UnsettledKey>,

@@ -117,3 +117,34 @@ fn key_that_settles_after_its_abandonment_awaits_a_move() {
     };
     assert!(!cluster.run_until(10 * SECOND, is_uncounted));
 }
+
+/// T6: the operators have accepted the loss of the keys that moved, but not of the others.
+#[test]
+fn replacement_recovers_after_a_layout_with_keys_is_lifted() {
+    let (mut cluster, key_ids) = start_with_small_window();
+    let added = cluster.add_node();
+    let rotation = cluster.propose_rotation();
+    cluster.change_layout(&[added], &[]);
+    cluster.run_for(10 * SECOND);
+    let is_unmoved = |key_id: &&KeyId| !cluster.get_holders(**key_id).contains(&added);
+    let unmoved: Vec<_> = key_ids.iter().filter(is_unmoved).copied().collect();
+    assert!(!unmoved.is_empty() && unmoved.len() < key_ids.len());
+    cluster.publish_rotation(rotation);
+    cluster.run_for(2 * SECOND);
+    let omitted = cluster.get_cluster_state().list_omitted_changes();
+    let adoptions: Vec<_> = omitted.map(|(_, change)| change.propose_adoption().unwrap()).collect();
+    cluster.lift_omitted_changes();
+    cluster.run_for(2 * SECOND);
+    cluster.replace_node(REQUESTER);
+    cluster.run_for(30 * SECOND);
+    assert_eq!(count_unrepaired(&cluster, &unmoved), 0);
+    let recovery = get_recovery(&cluster, REQUESTER);
+    assert!(recovery.is_complete, "{recovery:?}");
+
+    adoptions.into_iter().for_each(|records| cluster.publish_records(records));
+    let is_held = |key_id: &&KeyId| cluster.get_holders(**key_id).contains(&REQUESTER);
+    let held: Vec<_> = key_ids.iter().filter(is_held).copied().collect();
+    assert!(count_unrepaired(&cluster, &held) > 0);
+    cluster
+        .wait_until("the moved keys are repaired", |cluster| count_unrepaired(cluster, &held) == 0);
+}
