@@ -51,12 +51,19 @@ impl<T: Copy> PatternSet<T> {
                 self.search_raw(&decode_base64(&word[offset..]), "base64", &mut handle_match);
             }
         }
-        // The form in which `Debug` and JSON print a byte array.
-        let is_list = |byte: &u8| byte.is_ascii_digit() || b", \n".contains(byte);
+        // The forms in which `Debug`, JSON and hex dumps print a byte array.
+        const SEPARATORS: [char; 4] = [',', ' ', '\n', ':'];
+        let is_list = |byte: &u8| {
+            byte.is_ascii_hexdigit() || *byte == b'x' || SEPARATORS.contains(&char::from(*byte))
+        };
         for list in bytes.split(|byte| !is_list(byte)).filter(|list| list.len() >= 63) {
-            let numbers = str::from_utf8(list).expect("the list is ASCII").split([',', ' ', '\n']);
-            let decoded: Vec<u8> = numbers.filter_map(|number| number.parse().ok()).collect();
-            self.search_raw(&decoded, "decimal", &mut handle_match);
+            let numbers = str::from_utf8(list).expect("the list is ASCII").split(SEPARATORS);
+            for (radix, form) in [(10, "decimal"), (16, "hex list")] {
+                let parse_byte =
+                    |number: &str| u8::from_str_radix(number.trim_start_matches("0x"), radix).ok();
+                let decoded: Vec<u8> = numbers.clone().filter_map(parse_byte).collect();
+                self.search_raw(&decoded, form, &mut handle_match);
+            }
         }
     }
 
@@ -130,6 +137,13 @@ mod tests {
                 (URL_SAFE_NO_PAD.encode(&embedded).into(), "base64"),
                 (format!("{embedded:?}").into(), "decimal"),
                 (format!("{embedded:#?}").into(), "decimal"),
+                (format!("{embedded:x?}").into(), "hex list"),
+                (format!("{embedded:02X?}").into(), "hex list"),
+                (format!("{embedded:#x?}").into(), "hex list"),
+                (
+                    embedded.iter().flat_map(|byte| format!("{byte:02x}:").into_bytes()).collect(),
+                    "hex list",
+                ),
             ] {
                 assert_eq!(find_forms(secret, &text), [form], "{}", String::from_utf8_lossy(&text));
             }

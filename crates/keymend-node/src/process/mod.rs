@@ -78,6 +78,8 @@ fn install_log_subscriber(config: &Config, log_queue: LogQueue) {
         LogLevel::Info => Level::INFO,
         LogLevel::Debug => Level::DEBUG,
     };
+    // The leak scan must see every line that any `log_level` can produce.
+    let level = if cfg!(feature = "plaintext-tap") { Level::DEBUG } else { level };
     let builder = tracing_subscriber::fmt()
         .with_max_level(level)
         .with_writer(move || log_queue.clone())
