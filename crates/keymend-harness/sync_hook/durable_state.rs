@@ -12,6 +12,8 @@ use std::time::UNIX_EPOCH;
 
 /// The environment variable that gives the hook the directory of the state.
 pub const STATE_VARIABLE: &str = "KEYMEND_DURABLE_STATE";
+/// The environment variable with the milliseconds that the hook adds to each `fdatasync`.
+pub const DELAY_VARIABLE: &str = "KEYMEND_SYNC_DELAY_MS";
 /// The range of every byte of a file.
 pub const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 

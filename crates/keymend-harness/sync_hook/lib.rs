@@ -12,9 +12,12 @@ use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
-use std::{env, fs, mem, ptr};
+use std::time::Duration;
+use std::{env, fs, mem, ptr, thread};
 
-use durable_state::{STATE_VARIABLE, WHOLE_FILE, get_inode_name, record_directory, record_file};
+use durable_state::{
+    DELAY_VARIABLE, STATE_VARIABLE, WHOLE_FILE, get_inode_name, record_directory, record_file,
+};
 
 /// One inode, as this process has used it.
 #[derive(Default)]
@@ -56,6 +59,8 @@ extern "C" fn fsync(descriptor: c_int) -> c_int {
 
 #[unsafe(no_mangle)]
 extern "C" fn fdatasync(descriptor: c_int) -> c_int {
+    let delay_ms = env::var(DELAY_VARIABLE).ok().and_then(|text| text.parse().ok());
+    thread::sleep(Duration::from_millis(delay_ms.unwrap_or(0)));
     sync_inode(descriptor, *FDATASYNC)
 }
 

@@ -58,7 +58,8 @@ fn passes_a_small_scenario_with_every_operation_and_fault() {
 #[test]
 fn survives_power_loss_without_a_leak_or_an_alarm() {
     let directory = tempfile::tempdir().unwrap();
-    let (code, output) = run_scenario(include_str!("scan.toml"), directory.path(), &["--scan"]);
+    let options = ["--scan", "--sync-delay-ms=100"];
+    let (code, output) = run_scenario(include_str!("scan.toml"), directory.path(), &options);
     let report = read_report(directory.path());
     assert!(code == Some(0), "{}\n{output}", report["violation_counts"]);
     assert!(report["recoveries"][0]["share_count"].as_u64() > Some(0), "{output}");

@@ -57,6 +57,9 @@ pub struct RunOptions {
     /// The size of each node's thread pools [default: the node's default; 1 above 200 nodes]
     #[arg(long)]
     pub worker_threads: Option<usize>,
+    /// Delay each fdatasync of the nodes that lose power, so that a power loss precedes a late one.
+    #[arg(long, default_value_t = 0)]
+    pub sync_delay_ms: u64,
     /// Keep the data directories in the output directory.
     #[arg(long)]
     pub keep_data: bool,
@@ -93,7 +96,11 @@ pub async fn run_scenario(
         zone_count: scenario.cluster.zone_count,
         max_repair_rate: scenario.cluster.max_repair_rate,
         worker_threads: options.worker_threads.or((node_count > 200).then_some(1)),
-        environment: Some(build_environment_hook(scan.as_ref(), durable_states.clone())),
+        environment: Some(build_environment_hook(
+            scan.as_ref(),
+            durable_states.clone(),
+            options.sync_delay_ms,
+        )),
         advertise: Some(build_advertise_hook(&scenario, proxy.clone())),
         ..ClusterOptions::new(binary, work_directory.path().join("cluster"), node_count)
     })
@@ -196,10 +203,15 @@ pub async fn run_scenario(
     })
 }
 
-fn build_environment_hook(scan: Option<&Scan>, durable_states: DurableStates) -> EnvironmentHook {
-    let tap_variable = scan.map(Scan::get_tap_variable);
+fn build_environment_hook(
+    scan: Option<&Scan>,
+    durable_states: DurableStates,
+    sync_delay_ms: u64,
+) -> EnvironmentHook {
+    let mut variables = vec![(power_loss::DELAY_VARIABLE.to_owned(), sync_delay_ms.to_string())];
+    variables.extend(scan.map(Scan::get_tap_variable));
     Arc::new(move |node| {
-        durable_states.build_environment(node).into_iter().chain(tap_variable.clone()).collect()
+        durable_states.build_environment(node).into_iter().chain(variables.clone()).collect()
     })
 }
 

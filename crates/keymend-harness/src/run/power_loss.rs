@@ -18,6 +18,8 @@ use self::durable_state::{
     STATE_VARIABLE, WHOLE_FILE, get_inode_name, record_directory, record_file,
 };
 
+pub use self::durable_state::DELAY_VARIABLE;
+
 const HOOK_LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/sync_hook.so"));
 
 /// The synced content of the data directories of the nodes that can lose power.
