@@ -154,6 +154,10 @@ impl MockCluster {
             .route("/v1/sign", post(execute_batch::<SignBody, SignatureBody>))
             .route("/v1/create", post(execute_batch::<CreateKeyBody, KeyBody>))
             .route("/v1/refresh", post(execute_batch::<RefreshKeyBody, KeyBody>))
+            .fallback(async |node: MockNode| {
+                node.0.1.wait_until_resumed(node.0.0).await;
+                StatusCode::NOT_FOUND
+            })
             .with_state((node_id, self.shared.clone()));
         let shared = self.shared.clone();
         self.servers.entry(node_id).or_default().spawn(async move {
