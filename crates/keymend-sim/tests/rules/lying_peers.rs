@@ -145,6 +145,13 @@ fn replacement_recovers_after_a_layout_with_keys_is_lifted() {
     let is_held = |key_id: &&KeyId| cluster.get_holders(**key_id).contains(&REQUESTER);
     let held: Vec<_> = key_ids.iter().filter(is_held).copied().collect();
     assert!(count_unrepaired(&cluster, &held) > 0);
-    cluster
-        .wait_until("the moved keys are repaired", |cluster| count_unrepaired(cluster, &held) == 0);
+    let digest = cluster.get_cluster_state().get_digest();
+    cluster.wait_until("the moved keys are repaired", |cluster| {
+        let status = cluster.get_node(REQUESTER).get_status();
+        let is_repaired = count_unrepaired(cluster, &held) == 0;
+        assert!(
+            is_repaired || status.stored_state_digest != digest || !status.recovery.is_complete
+        );
+        is_repaired
+    });
 }
