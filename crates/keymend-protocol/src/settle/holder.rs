@@ -42,8 +42,9 @@ impl Node {
         };
         if acknowledgements.is_some() && held.get_stage() == Stage::Committed {
             // L4: this node may have repaired the version after it reported that no key remains.
-            if self.needs_move(&held.record) {
-                let problem = "knows a newer layout than that of";
+            // V7: an older dealing for an omitted layout would rank above it after the adoption.
+            if self.needs_move(&held.record) || self.cluster.has_omitted_layout() {
+                let problem = "knows a newer or an omitted layout beside that of";
                 return self.refuse_step(reply_to, ErrorCode::VersionConflict, problem);
             }
             let rivals = self.list_rivals(reply_to);

@@ -26,13 +26,18 @@ impl Checker {
         let running = cluster.list_running_nodes().into_iter();
         let honest = running.filter(|node_id| is_approved(cluster, *node_id)).collect::<NodeSet>()
             - self.byzantine;
+        let digest = cluster.get_cluster_state().get_digest();
+        let is_current =
+            |node_id| cluster.get_node(node_id).get_cluster_state().get_digest() == digest;
         for node_id in (honest - self.list_live_nodes(cluster)).iter() {
             let layouts = cluster.get_cluster_state().get_active_layouts();
             let cells: Vec<_> =
                 layouts.filter_map(|placement| placement.find_cell(node_id)).collect();
             let has_majority = |cell: &&Cell| {
-                let members = cell.members.iter().filter(|member| honest.contains(member.node_id));
-                2 * members.count() > cell.members.len()
+                let members =
+                    cell.members.iter().map(|member| member.node_id).collect::<NodeSet>() & honest;
+                // The few links between cells can all end at stopped nodes, and an approval with them.
+                2 * members.len() > cell.members.len() && members.iter().any(is_current)
             };
             require!(
                 cells.is_empty() || !cells.iter().all(has_majority),

@@ -167,3 +167,20 @@ fn omission_during_a_repair_does_not_leave_the_key_recovered() {
     });
     assert_eq!(list_shares(&cluster, added, key_id), expected);
 }
+
+/// V7: a version that was dealt for the omitted layout ranks above the refresh once that is adopted.
+#[test]
+fn no_refresh_is_confirmed_while_a_layout_is_omitted() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let added = cluster.add_node();
+    let rotation = cluster.propose_rotation();
+    cluster.crash_node(added);
+    cluster.change_layout(&[added], &[holders[0]]);
+    cluster.publish_rotation(rotation);
+    cluster.run_for(5 * SECOND);
+    let code = get_error_code(cluster.refresh_key(holders[1], key_id));
+    assert_eq!(code, Some(ErrorCode::VersionConflict));
+    cluster.lift_omitted_changes();
+    cluster.run_for(10 * SECOND);
+    refresh_and_settle(&mut cluster, key_id);
+}
