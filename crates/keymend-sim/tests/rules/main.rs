@@ -25,5 +25,6 @@ mod startup;
 mod state_pages;
 mod support;
 mod trust;
+mod two_corrupt_dealers;
 mod unrecoverable;
 mod versions;

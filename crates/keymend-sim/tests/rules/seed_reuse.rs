@@ -54,7 +54,7 @@ impl Transcript {
     }
 }
 
-fn create_plan(cluster: &Cluster, request: &Request, attempt: u8) -> Arc<Plan> {
+pub fn create_plan(cluster: &Cluster, request: &Request, attempt: u8) -> Arc<Plan> {
     let layout = cluster.get_cluster_state().get_newest_layout().unwrap().get_id();
     let purpose = Purpose::Create(request.clone().into());
     Arc::new(Plan { attempt: [attempt; 16], layout, purpose })
@@ -72,7 +72,7 @@ fn send_messages(
 }
 
 /// Returns the keys that have settled on any node.
-fn list_settled_keys(cluster: &Cluster) -> BTreeSet<KeyId> {
+pub fn list_settled_keys(cluster: &Cluster) -> BTreeSet<KeyId> {
     let entries = cluster.list_nodes().into_iter().flat_map(|id| &cluster.get_disk(id).entries);
     entries.filter(|(_, entry)| entry.get_settled().is_some()).map(|(key_id, _)| *key_id).collect()
 }
