@@ -429,8 +429,11 @@ impl Node {
         key_id: &KeyId,
         has_answered: impl Fn(NodeId) -> bool,
     ) -> bool {
-        let floor =
-            self.keys.get_entry(key_id).and_then(KeyEntry::get_floor).map(|version| version.layout);
+        let entry = self.keys.get_entry(key_id);
+        let floor = entry.and_then(KeyEntry::get_floor).map(|version| version.layout);
+        // The layout of a stored version can be omitted, or retired before its successor is known.
+        let held =
+            entry.into_iter().flat_map(KeyEntry::get_committed).map(|held| held.record.holders);
         let layouts =
             self.cluster.get_active_layouts().filter(|placement| Some(placement.get_id()) >= floor);
         let has_quorum = |holders: Holders| {
@@ -440,6 +443,7 @@ impl Node {
         layouts
             .map(|placement| placement.select_holders(key_id.get_seed()))
             .filter(|holders| holders.contains(&self.id))
+            .chain(held)
             .all(has_quorum)
     }
 }

@@ -199,7 +199,11 @@ impl Checker {
             "version {} of key_id {key_id} was confirmed when only nodes {settled_by:?} had settled it",
             id.number
         );
-        key.confirmed.get_or_insert_with(|| certified.clone());
+        // P7 does not cover a key whose creation had a replaced holder beside 2 Byzantine ones.
+        let holders: NodeSet = certified.record.holders.into_iter().collect();
+        if (holders - self.byzantine - key.unrecovered).len() >= THRESHOLD {
+            key.confirmed.get_or_insert_with(|| certified.clone());
+        }
         self.is_durability_outdated = true;
         Ok(())
     }

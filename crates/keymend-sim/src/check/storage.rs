@@ -40,6 +40,9 @@ impl Checker {
         }
         if let Some(successor) = &new.successor {
             self.check_certificate(cluster, node_id, successor)?;
+            // V2: a forwarding record is a stored settle certificate too.
+            let id = successor.record.compute_version_id();
+            self.get_version_history(id, &successor.record).settled_by.insert(node_id);
         }
         let highest = new.get_committed().next().map(|version| version.id).max(new.get_floor());
         // A failed write can precede the one that drops the forwarding record.

@@ -184,3 +184,26 @@ fn no_refresh_is_confirmed_while_a_layout_is_omitted() {
     cluster.run_for(10 * SECOND);
     refresh_and_settle(&mut cluster, key_id);
 }
+
+/// R6: without the layout of its own version, the node is a holder in none that it knows.
+#[test]
+fn node_that_loses_the_layout_of_its_version_still_needs_three_holders() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let added = cluster.add_node();
+    let rotation = cluster.propose_rotation();
+    cluster.change_layout(&[added], &[holders[0]]);
+    cluster.wait_until("the key has moved", |cluster| {
+        list_shares(cluster, holders[0], key_id).is_empty()
+    });
+    let backup = cluster.snapshot_disk(added);
+    refresh_and_settle(&mut cluster, key_id);
+    let expected = list_shares(&cluster, added, key_id);
+    cluster.publish_rotation(rotation);
+    cluster.restore_disk(added, &backup);
+    let is_recovered =
+        |cluster: &Cluster| get_key_state(cluster, added, key_id) == KeyState::Recovered;
+    assert!(!cluster.run_until(10 * SECOND, is_recovered));
+    cluster.adopt_omitted_changes();
+    cluster.wait_until("the key is recovered", is_recovered);
+    assert_eq!(list_shares(&cluster, added, key_id), expected);
+}

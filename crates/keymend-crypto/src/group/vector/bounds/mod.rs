@@ -137,7 +137,8 @@ fn prove_operation<C: VectorCurve, const IS_REDUCED: bool, const N: usize>(
     };
     // The formulas are inlined, and a symbolic lane is 10 times as large as a real one.
     let builder = thread::Builder::new().stack_size(256 << 20);
-    let result = thread::scope(|scope| builder.spawn_scoped(scope, prove).unwrap().join());
+    let result =
+        thread::scope(|scope| builder.spawn_scoped(scope, prove).expect("a thread starts").join());
     result.unwrap_or_else(|payload| panic::resume_unwind(payload));
 }
 
