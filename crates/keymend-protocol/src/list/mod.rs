@@ -83,6 +83,8 @@ struct Listing {
     candidates: Candidates,
     /// The keys that one of their holders has reported as unrecoverable.
     unrecoverable: BTreeSet<KeyId>,
+    /// How many holders have listed each key with another status.
+    refutation_counts: BTreeMap<KeyId, usize>,
     /// The layouts that were active at the start.
     layouts: Vec<LayoutId>,
     timer: TimerId,
@@ -111,8 +113,11 @@ impl Listing {
         if is_valid {
             for key in keys {
                 if !cluster.is_key_destroyed(&key.record.key_id, self.started_at_ms) {
-                    if key.is_unrecoverable() && key.record.holders.contains(&sender) {
+                    let is_holder = key.record.holders.contains(&sender);
+                    if is_holder && key.is_unrecoverable() {
                         self.unrecoverable.insert(key.record.key_id);
+                    } else if is_holder {
+                        *self.refutation_counts.entry(key.record.key_id).or_default() += 1;
                     }
                     self.candidates.insert_report(sender, key.certified);
                 }
@@ -223,6 +228,7 @@ impl Node {
             frontiers: BTreeMap::new(),
             candidates: Candidates::default(),
             unrecoverable: BTreeSet::new(),
+            refutation_counts: BTreeMap::new(),
             layouts: self
                 .cluster
                 .get_active_layouts()
@@ -345,7 +351,9 @@ impl Node {
         self.cancel_timer(listing.timer);
         let requester = listing.requester;
         let describe_key = |key: CertifiedRecord| {
-            let is_unrecoverable = listing.unrecoverable.contains(&key.record.key_id);
+            // S7: only the last 2 holders list a lost key, so their report stands unless 3 refute it.
+            let is_unrecoverable = listing.unrecoverable.contains(&key.record.key_id)
+                && listing.refutation_counts.get(&key.record.key_id) < Some(&THRESHOLD);
             KeyDetails::new(key, &self.cluster, is_unrecoverable)
         };
         let result = match frontier {

@@ -9,7 +9,7 @@ use rand::RngExt;
 use super::{Answer, Requester, RouteMessage, find_used_key, is_dealing};
 use crate::api::{ErrorCode, Operation, Request, RequestError, Response};
 use crate::cluster::Holders;
-use crate::key::Stage;
+use crate::key::{KeyDetails, Stage};
 use crate::schedule::TimerId;
 use crate::sign::SignMessage;
 use crate::{Instant, KeyId, Node, NodeId, Priority, RequestHandle, StateDigest};
@@ -34,6 +34,10 @@ pub(super) struct Route {
     /// Whether the holders in retired layouts have been added to `untried`.
     includes_retired_layouts: bool,
     unrecoverable: BTreeSet<NodeId>,
+    /// A holder's answer to a read with the status `unrecoverable`. It stands unless 3 refute it.
+    loss_report: Option<KeyDetails>,
+    /// The holders that served the key with another status after `loss_report`.
+    refuting_holders: BTreeSet<NodeId>,
     errors: Vec<RequestError>,
     started_at: Instant,
     hedge_timer: Option<TimerId>,
@@ -52,6 +56,17 @@ impl Route {
             "key_id {key_id} is unrecoverable: holders {node_ids} have lost their shares, and fewer than {THRESHOLD} remain"
         );
         Some(RequestError::new(ErrorCode::KeyUnrecoverable, message))
+    }
+
+    /// S7: records the verified `key` from `holder`, and returns whether it ends the request.
+    fn admit_key(&mut self, holder: NodeId, key: &KeyDetails) -> bool {
+        let is_read = matches!(self.request.item.operation, Operation::GetKey(_));
+        if is_read && key.is_unrecoverable() {
+            self.loss_report = Some(key.clone());
+            return false;
+        }
+        self.refuting_holders.insert(holder);
+        self.loss_report.is_none() || self.refuting_holders.len() >= THRESHOLD
     }
 
     fn may_queue(&self) -> bool {
@@ -117,6 +132,8 @@ impl Node {
             absent: select_own_id(matches!(own_answer, Answer::Absent)),
             includes_retired_layouts: false,
             unrecoverable: select_own_id(matches!(own_answer, Answer::Unrecoverable)),
+            loss_report: None,
+            refuting_holders: BTreeSet::new(),
             errors: Vec::new(),
             started_at: self.get_now(),
             hedge_timer: None,
@@ -302,6 +319,12 @@ impl Node {
             if let Some(mut response) = response {
                 if let Response::Key(key) = &mut response {
                     *key = key.resolve_status(&node.cluster);
+                    if let Some(route) = node.routes.forwarded.get_mut(&route_id)
+                        && !route.admit_key(holder, key)
+                    {
+                        route.verifying_count -= 1;
+                        return node.ask_holders(route_id, usize::MAX);
+                    }
                 }
                 return node.finish_route(route_id, Ok(response));
             }
@@ -357,9 +380,12 @@ impl Node {
         }
     }
 
-    /// Fewer than 3 holders agree on an error, so the result is retryable.
+    /// Returns an unrefuted `loss_report`, or a retryable error, because fewer than 3 holders agree.
     fn fail_route(&mut self, route_id: u64) {
         let Some(route) = self.routes.forwarded.get(&route_id) else { return };
+        if let Some(key) = route.loss_report.clone() {
+            return self.finish_route(route_id, Ok(Response::Key(key)));
+        }
         let message = route
             .errors
             .last()

@@ -1,16 +1,34 @@
 //! S7: a request that needs the shares of an unrecoverable key fails at once, and no other does.
 
 use keymend_crypto::Scheme;
-use keymend_protocol::NodeId;
-use keymend_protocol::api::{ErrorCode, KeyState, RequestError};
+use keymend_protocol::api::{ErrorCode, KeyState, Operation, RequestError, Response};
 use keymend_protocol::health::ShareState;
-use keymend_protocol::key::Stage;
+use keymend_protocol::key::{EffectiveStatus, Stage};
 use keymend_protocol::link::LinkMessage;
+use keymend_protocol::list::ListMessage;
 use keymend_protocol::message::Message;
 use keymend_protocol::route::{Answer, RouteMessage};
+use keymend_protocol::{KeyId, NodeId};
 use keymend_sim::Cluster;
 
 use crate::support::*;
+
+fn get_listed_status(cluster: &mut Cluster, entry_node: NodeId) -> EffectiveStatus {
+    let listing = Operation::ListKeys { namespace: None, cursor: Default::default(), limit: 10 };
+    let request = cluster.create_request(listing);
+    match cluster.execute_request(entry_node, request) {
+        Ok(Response::KeyPage(page)) => page.keys[0].status,
+        result => panic!("expected a page, got {result:?}"),
+    }
+}
+
+fn get_read_status(cluster: &mut Cluster, entry_node: NodeId, key_id: KeyId) -> EffectiveStatus {
+    let request = cluster.create_request(Operation::GetKey(key_id));
+    match cluster.execute_request(entry_node, request) {
+        Ok(Response::Key(key)) => key.status,
+        result => panic!("expected a key, got {result:?}"),
+    }
+}
 
 #[test]
 fn every_node_refuses_an_unrecoverable_key_at_once() {
@@ -27,8 +45,10 @@ fn every_node_refuses_an_unrecoverable_key_at_once() {
         assert_eq!(get_error_code(cluster.sign_with_key(node_id, &key)), expected, "{node_id}");
         assert_eq!(get_error_code(cluster.refresh_key(node_id, key_id)), expected, "{node_id}");
         assert_eq!(cluster.get_key(node_id, key_id).unwrap().record, key.record);
+        assert_eq!(get_read_status(&mut cluster, node_id, key_id), EffectiveStatus::Unrecoverable);
     }
     assert!(cluster.get_time() - started_at < SECOND / 2);
+    assert_eq!(get_listed_status(&mut cluster, holders[0]), EffectiveStatus::Unrecoverable);
     assert!(holders.iter().all(|holder| cluster.get_node(*holder).is_key_unrecoverable(&key_id)));
 
     cluster.restore_disk(holders[0], &backup);
@@ -65,6 +85,39 @@ fn two_lying_holders_cannot_make_a_key_unrecoverable() {
         }
         assert!(!edits.borrow().is_empty());
         assert!(!cluster.get_node(holders[4]).is_key_unrecoverable(&key_id));
+    }
+}
+
+/// Returns a cluster in which 2 holders report the status `unrecoverable`, and an entry node.
+fn start_with_false_statuses() -> (Cluster, KeyId, NodeId) {
+    let (mut cluster, _, key_id, holders) = start_with_key(7);
+    record_messages(&mut cluster, move |sender, _, message| {
+        let key = match message {
+            _ if !holders[..2].contains(&sender) => return None,
+            Message::List(ListMessage::ScanResponse { scan: Some(scan), .. }) => &mut scan.keys[0],
+            Message::Route(RouteMessage::Answer {
+                answer: Answer::Served(Ok(Response::Key(key))),
+                ..
+            }) => key,
+            _ => return None,
+        };
+        Some(std::mem::replace(&mut key.status, EffectiveStatus::Unrecoverable))
+    });
+    let entry_node = find_outsider(&cluster, &holders);
+    (cluster, key_id, entry_node)
+}
+
+#[test]
+fn two_lying_holders_cannot_list_a_key_as_unrecoverable() {
+    let (mut cluster, _, entry_node) = start_with_false_statuses();
+    assert_eq!(get_listed_status(&mut cluster, entry_node), EffectiveStatus::Enabled);
+}
+
+#[test]
+fn two_lying_holders_cannot_serve_a_key_as_unrecoverable() {
+    let (mut cluster, key_id, entry_node) = start_with_false_statuses();
+    for _ in 0..20 {
+        assert_eq!(get_read_status(&mut cluster, entry_node, key_id), EffectiveStatus::Enabled);
     }
 }
 
