@@ -28,8 +28,15 @@ pub(super) struct QueuePosition {
     /// Set for a task that [`Node::defer_task`] queued. Those go last, oldest first.
     deferred_at: Option<Instant>,
     live_holder_count: usize,
-    pub(super) is_unrequested: bool,
+    is_unrequested: bool,
     key_id: KeyId,
+}
+
+impl QueuePosition {
+    /// P6: a deferred task keeps its position, because a peer can send requests without end.
+    pub(super) fn can_be_prioritized(&self) -> bool {
+        self.is_unrequested && self.deferred_at.is_none()
+    }
 }
 
 #[derive(Default)]

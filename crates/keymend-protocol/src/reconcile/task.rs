@@ -119,7 +119,7 @@ impl Node {
     pub(crate) fn prioritize_key(&mut self, sender: NodeId, key_id: KeyId) {
         self.check_key_for(sender, key_id);
         if self.reconciler.tasks.get(&key_id).is_some_and(
-            |task| matches!(task.phase, Phase::Queued(position) if position.is_unrequested),
+            |task| matches!(task.phase, Phase::Queued(position) if position.can_be_prioritized()),
         ) {
             self.enqueue_task(key_id, true);
         }

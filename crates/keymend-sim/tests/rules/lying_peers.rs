@@ -1,11 +1,12 @@
 //! P6, L4: what peers withhold, repeat or list neither starves a recovery nor hides a confirmed key.
 
 use keymend_crypto::Scheme;
-use keymend_protocol::api::KeyState;
+use keymend_protocol::api::{KeyState, Operation};
 use keymend_protocol::key::Stage;
 use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_protocol::repair::RepairMessage;
+use keymend_protocol::route::RouteMessage;
 use keymend_protocol::settle::Step;
 use keymend_protocol::{KeyId, Limits, NodeId};
 use keymend_sim::{Cluster, ClusterOptions, Verdict};
@@ -30,21 +31,44 @@ fn count_unrepaired(cluster: &Cluster, key_ids: &[KeyId]) -> usize {
     key_ids.iter().filter(|key_id| list_shares(cluster, REQUESTER, **key_id).is_empty()).count()
 }
 
-/// Each retry of a key with both liars occupies the window for the longest repair timeout.
-#[test]
-fn retries_of_blocked_keys_do_not_starve_other_repairs() {
-    let (mut cluster, mut key_ids) = start_with_small_window();
+/// Replaces [`REQUESTER`] while 2 helpers withhold contributions. Returns the cluster, the blocked
+/// keys and the repairable ones.
+fn start_blocked_recovery() -> (Cluster, Vec<KeyId>, Vec<KeyId>) {
+    let (mut cluster, key_ids) = start_with_small_window();
     let liars = [NodeId(2), NodeId(3)];
     drop_messages(&mut cluster, move |sender, _, message| {
         liars.contains(&sender)
             && matches!(message, Message::Repair(RepairMessage::Response { .. }))
     });
-    let key_count = key_ids.len();
-    key_ids.retain(|key_id| !liars.iter().all(|liar| cluster.get_holders(*key_id).contains(liar)));
-    assert!(key_count - key_ids.len() >= 8, "{} of {key_count} keys are repairable", key_ids.len());
+    let (blocked, repairable): (Vec<_>, Vec<_>) = (key_ids.into_iter())
+        .partition(|key_id| liars.iter().all(|liar| cluster.get_holders(*key_id).contains(liar)));
+    assert!(blocked.len() >= 8, "only {} keys are blocked", blocked.len());
     cluster.replace_node(REQUESTER);
+    (cluster, blocked, repairable)
+}
+
+/// Each retry of a key with both liars occupies the window for the longest repair timeout.
+#[test]
+fn retries_of_blocked_keys_do_not_starve_other_repairs() {
+    let (mut cluster, _, repairable) = start_blocked_recovery();
     cluster.run_for(60 * SECOND);
-    assert_eq!(count_unrepaired(&cluster, &key_ids), 0);
+    assert_eq!(count_unrepaired(&cluster, &repairable), 0);
+}
+
+/// A request raises the priority of its key before its signature is verified.
+#[test]
+fn requests_for_blocked_keys_do_not_starve_other_repairs() {
+    let (mut cluster, blocked, repairable) = start_blocked_recovery();
+    let requests: Vec<_> =
+        blocked.iter().map(|key_id| cluster.create_request(Operation::GetKey(*key_id))).collect();
+    for route_id in 0..600 {
+        for request in &requests {
+            let message = RouteMessage::Forward { route_id, request: request.clone().into() };
+            cluster.inject_message(NodeId(2), REQUESTER, message);
+        }
+        cluster.run_for(SECOND / 10);
+    }
+    assert_eq!(count_unrepaired(&cluster, &repairable), 0);
 }
 
 /// The liar suggests the stored keys again as soon as their tasks close.
