@@ -192,6 +192,22 @@ tests:
               summary: "More than 25% of sign requests fail. keymend_requests_total has their codes."
       - { alertname: KeymendRequestsFailing, eval_time: 12m, exp_alerts: [] }
 
+  - name: creations succeed after retries, and later none does
+    interval: 1m
+    input_series:
+      - series: 'keymend_request_duration_seconds_count{job="keymend", instance="n1", operation="create_key"}'
+        values: 0x3 30x5 40+10x4
+      - series: 'keymend_failed_requests_total{job="keymend", instance="n1", operation="create_key"}'
+        values: 0x3 20x5 30+10x4
+    alert_rule_test:
+      - { alertname: KeymendRequestsFailing, eval_time: 5m, exp_alerts: [] }
+      - alertname: KeymendRequestsFailing
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { job: keymend, severity: critical, operation: create_key }
+            exp_annotations:
+              summary: "More than 25% of create_key requests fail. keymend_requests_total has their codes."
+
   - name: one request fails and one is late in a quiet cluster
     interval: 1m
     input_series:

@@ -81,9 +81,12 @@ groups:
           summary: "{{ $labels.instance }} has evidence of a faulty peer, disk or operator. Read its log."
 
       - alert: KeymendRequestsFailing
+        # A creation needs all 5 holders, so its attempts often fail before a retry succeeds.
         expr: >-
-          sum by (job, operation) (rate(keymend_failed_requests_total{operation=~"sign|create_key"}[3m]))
+          (sum by (job, operation) (rate(keymend_failed_requests_total{operation="sign"}[3m]))
           / sum by (job, operation) (rate(keymend_request_duration_seconds_count[3m])) > 0.25
+          or sum by (job, operation) (rate(keymend_failed_requests_total{operation="create_key"}[3m]))
+          / sum by (job, operation) (rate(keymend_request_duration_seconds_count[3m])) > 0.9)
           and sum by (job, operation) (increase(keymend_failed_requests_total[3m])) >= 3
         for: 30s
         labels: { severity: critical }
