@@ -8,6 +8,7 @@ use std::mem::{Discriminant, discriminant};
 use std::time::Duration;
 
 use crate::api::{ErrorCode, Request};
+use crate::key::KeyRecord;
 use crate::{Alarm, AuditEvent, IncarnationDigest, Instant, KeyId, NodeId, RecordDigest};
 
 /// A source can log this many events at once, and then one per [`REFILL_INTERVAL`].
@@ -54,6 +55,12 @@ impl Cause {
     /// Identifies the settlement of the version `record`, which happens once.
     pub(crate) fn from_settlement(record: RecordDigest) -> Self {
         Self::new(0, [&record.0, &[]])
+    }
+
+    /// Identifies the request of `refresh` on the day of `unix_ms`. Until that request settles, a
+    /// peer can replay it beside each supersession.
+    pub(crate) fn from_superseded_refresh(refresh: &KeyRecord, unix_ms: u64) -> Self {
+        Self::new(compute_day_end(unix_ms), [&refresh.key_id.0, &refresh.origin.0])
     }
 
     fn new(expires_at_ms: u64, [first, second]: [&[u8]; 2]) -> Self {

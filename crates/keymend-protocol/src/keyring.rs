@@ -209,10 +209,15 @@ impl Node {
         }) {
             self.remember_origin(&settled.record);
             // A peer that withholds each next certificate can supersede versions without end.
-            let is_repetition = old.get_floor().is_some_and(|old| old.layout == settled.id.layout)
-                && !old.versions.iter().any(|version| version.record.is_refresh());
+            let is_supersession = !settled.record.is_refresh()
+                && old.get_floor().is_some_and(|old| old.layout == settled.id.layout);
             let (version, record) = (settled.id.number, settled.id.digest);
-            let cause = (!is_repetition).then(|| Cause::from_settlement(record));
+            let cause = if is_supersession {
+                let refresh = old.versions.iter().rfind(|held| held.record.is_refresh());
+                refresh.map(|held| Cause::from_superseded_refresh(&held.record, self.time.unix_ms))
+            } else {
+                Some(Cause::from_settlement(record))
+            };
             self.record_caused_event(AuditEvent::VersionSettled { key_id, version, record }, cause);
         } else if new.versions.is_empty() && old.get_committed().next().is_some() {
             self.record_event(AuditEvent::Erased { key_id });

@@ -356,6 +356,16 @@ fn drained_holder_cannot_exhaust_the_limit_of_the_new_layout() {
 /// The corrupt node always has the certificate of a higher version, so it can deal without end.
 #[test]
 fn chain_of_supersessions_does_not_fill_the_audit_log() {
+    check_chain_of_supersessions(false);
+}
+
+/// The refresh is prepared again beside each version, and never settles.
+#[test]
+fn replayed_refresh_does_not_exempt_supersessions_from_the_audit_budget() {
+    check_chain_of_supersessions(true);
+}
+
+fn check_chain_of_supersessions(replays_refresh: bool) {
     let mut fixture = CorruptHolder::start();
     let (holders, key_id) = (fixture.key.record.holders, fixture.key_id);
     fixture.corrupt = find_outsider(&fixture.cluster, &holders);
@@ -364,7 +374,16 @@ fn chain_of_supersessions_does_not_fill_the_audit_log() {
         _ => Verdict::Deliver,
     });
     let mut current = fixture.deal_withheld_versions(2);
+    let mut request = fixture.cluster.create_request(Operation::RefreshKey(key_id));
     for number in 2..202 {
+        // A request expires after about 100 iterations.
+        if number % 50 == 0 {
+            request = fixture.cluster.create_request(Operation::RefreshKey(key_id));
+        }
+        if replays_refresh {
+            let reason = Reason::Refresh(request.clone().into());
+            fixture.deal_version(Some(current.clone()), reason).unwrap();
+        }
         let next = fixture.deal_version(Some(current.clone()), Reason::Supersede).unwrap();
         fixture.send_certificate(fixture.corrupt, &holders, &current);
         let hint = ReconcileMessage::Changed(key_id);
