@@ -178,6 +178,12 @@ impl PageRequest<'_> {
             })
         });
         self.client.verify_listed_keys(endpoint, &self.request, &page.keys).await?;
+        // T6: `disabled` stands without a signed change, unlike a status of destruction.
+        page.keys.retain(|key| {
+            let known = self.keys.get(&key.record.key_id);
+            key.is_unrecoverable()
+                || known.is_none_or(|known| known.status != EffectiveStatus::Disabled)
+        });
         self.keys.extend(page.keys.into_iter().map(|key| (key.record.key_id, key)));
         self.frontier = self.frontier.min(frontier);
         Ok(())

@@ -52,3 +52,22 @@ async fn two_nodes_cannot_list_a_key_that_cannot_sign_as_enabled() {
         }
     }
 }
+
+/// The client's cluster state does not confirm `destroyed`, so that status becomes `enabled`.
+#[tokio::test]
+async fn false_status_in_a_later_page_does_not_enable_a_disabled_key() {
+    let cluster = MockCluster::start().await;
+    for honest_index in 0..3 {
+        cluster.set_script(move |index, _, mut response| {
+            if let Response::KeyPage(page) = &mut response {
+                page.keys[0].status = match index % 3 == honest_index {
+                    true => EffectiveStatus::Disabled,
+                    false => EffectiveStatus::Destroyed,
+                };
+            }
+            Reply::Answer(response)
+        });
+        let page = cluster.create_client().list_keys(None, Bytes::new(), 1).await.unwrap();
+        assert_eq!(page.keys[0].status, EffectiveStatus::Disabled, "honest_index {honest_index}");
+    }
+}
