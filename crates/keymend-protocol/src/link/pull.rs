@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::staging::StagedPages;
 use super::{HEARTBEAT_INTERVAL, LinkMessage};
+use crate::api::NodeState;
 use crate::cluster::{ChangeCursor, ChangeError, ChangePage, MergeOutcome, SignedChange};
 use crate::message::Message;
 use crate::{Alarm, ChangeDigest, Instant, LinkId, Node};
@@ -43,6 +44,8 @@ pub(super) struct Transfer {
     /// When `next` was last requested, or became the next page.
     requested_at: Instant,
     pages: StagedPages,
+    /// Whether a page contained a change that this node refused.
+    has_refusal: bool,
 }
 
 impl Node {
@@ -94,7 +97,7 @@ impl Node {
         changes: &[SignedChange],
     ) {
         if start == ChangeCursor::FIRST && next.is_none() {
-            return self.finish_pull(link_id, tag, sent_us, changes);
+            return self.finish_pull(link_id, tag, sent_us, changes, false);
         }
         let now = self.get_now();
         let Some(link) = self.links.links.get_mut(&link_id) else { return };
@@ -106,18 +109,19 @@ impl Node {
             return;
         }
         link.sync.paged_at = now;
-        let (tag, mut pages) = match link.sync.transfer.take() {
-            Some(transfer) => (transfer.tag, transfer.pages),
-            None => (tag, StagedPages::new(&self.cluster)),
+        let (tag, mut pages, mut has_refusal) = match link.sync.transfer.take() {
+            Some(transfer) => (transfer.tag, transfer.pages, transfer.has_refusal),
+            None => (tag, StagedPages::new(&self.cluster), false),
         };
         let Some(outcome) = self.gossip.staging.add_page(&self.cluster, now, &mut pages, changes)
         else {
             return self.request_changes(link_id);
         };
         self.report_fork(link_id, &outcome);
+        has_refusal |= !outcome.refused.is_empty();
         let Some(next) = next else {
             return match self.gossip.staging.list_changes(&pages) {
-                Some(changes) => self.finish_pull(link_id, tag, sent_us, &changes),
+                Some(changes) => self.finish_pull(link_id, tag, sent_us, &changes, has_refusal),
                 None => self.request_changes(link_id),
             };
         };
@@ -125,7 +129,7 @@ impl Node {
         let is_redundant = !changes.is_empty()
             && outcome.accepted.is_empty()
             && now - self.gossip.staging.progressed_at < HEARTBEAT_INTERVAL;
-        let transfer = Transfer { sent_us, tag, next, requested_at: now, pages };
+        let transfer = Transfer { sent_us, tag, next, requested_at: now, pages, has_refusal };
         self.links.links.entry(link_id).and_modify(|link| link.sync.transfer = Some(transfer));
         if !is_redundant {
             self.request_change_page(link_id, sent_us, next);
@@ -133,14 +137,25 @@ impl Node {
     }
 
     /// Merges all that the peer knew at the local time `sent_us`, when its state had `tag`.
-    fn finish_pull(&mut self, link_id: LinkId, tag: u64, sent_us: u64, changes: &[SignedChange]) {
+    fn finish_pull(
+        &mut self,
+        link_id: LinkId,
+        tag: u64,
+        sent_us: u64,
+        changes: &[SignedChange],
+        mut has_refusal: bool,
+    ) {
         if !changes.is_empty() {
             let outcome = self.merge_peer_changes(link_id, changes);
             self.report_fork(link_id, &outcome);
+            has_refusal |= !outcome.refused.is_empty();
         }
         let Some(link) = self.links.links.get_mut(&link_id) else { return };
         link.sync.has_open_request = link.sync.transfer.is_some();
-        link.sync.merged_tag = Some(tag);
+        // T3: a refused change can be a revocation, so a starting node repeats the pull.
+        if !has_refusal || self.state == NodeState::Serving {
+            link.sync.merged_tag = Some(tag);
+        }
         link.sync.merged_until = link.sync.merged_until.max(Some(Instant(sent_us)));
     }
 

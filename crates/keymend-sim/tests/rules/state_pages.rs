@@ -214,3 +214,23 @@ fn frame_has_at_most_the_changes_of_a_page() {
     assert!(decode_frame(smallest, change_count));
     assert!(!decode_frame(SignedChange { body: "".into(), approvals: Vec::new() }, 10_000));
 }
+
+/// The node accepts an abandoned rotation, and then refuses its peers' rotation and status change.
+#[test]
+fn starting_node_counts_no_peer_whose_changes_it_refused() {
+    for page_bytes in [1, Limits::default().state_page_bytes] {
+        let (mut cluster, absent) = (start_cluster(page_bytes), NodeId(1));
+        let key_id = cluster.create_key(keymend_crypto::Scheme::Ed25519).record.key_id;
+        let [abandoned, rotation] = [(); 2].map(|()| cluster.propose_rotation());
+        cluster.crash_node(absent);
+        cluster.publish_rotation(rotation);
+        cluster.set_key_status(key_id, KeyStatus::Disabled);
+        cluster.run_for(SECOND);
+        cluster.restart_node(absent);
+        cluster.submit_changes(absent, &[abandoned.change]);
+        cluster.run_for(30 * SECOND);
+        let node = cluster.get_node(absent);
+        assert_eq!(node.get_cluster_state().get_key_status(&key_id), KeyStatus::Enabled);
+        assert_eq!(node.get_state(), NodeState::Merging, "page_bytes {page_bytes}");
+    }
+}
