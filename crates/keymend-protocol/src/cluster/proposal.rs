@@ -8,6 +8,10 @@ use super::{
 };
 use crate::{KeyId, NodeId};
 
+/// P10: what a revocation or a disabling adds to the sequence number. Other records add 1, so those
+/// from a cluster state that lacks the restriction rank below it.
+const RESTRICTION_STEP: u64 = 1_000_000;
+
 impl ClusterState {
     /// Returns `node` with the next sequence number of its node ID.
     pub fn propose_node(&self, node: NodeRecord) -> Record {
@@ -58,13 +62,18 @@ impl ClusterState {
         grants: Vec<Grant>,
     ) -> Record {
         let previous = self.get_clients().get(&public_key).map_or(0, |client| client.sequence);
-        Record::Client(ClientRecord { public_key, sequence: previous + 1, name, grants })
+        let step = if grants.is_empty() { RESTRICTION_STEP } else { 1 };
+        Record::Client(ClientRecord { public_key, sequence: previous + step, name, grants })
     }
 
     /// Returns the record that sets the status of `key_id`.
     pub fn propose_key_status(&self, key_id: KeyId, status: KeyStatus) -> Record {
-        let previous = self.get_key_statuses().get(&key_id).map_or(0, |record| record.sequence);
-        Record::KeyStatus(KeyStatusRecord { key_id, sequence: previous + 1, status })
+        let previous = self.get_key_statuses().get(&key_id);
+        // T7: a destruction and a cancellation both directly follow their schedule.
+        let was_enabled = previous.is_none_or(|record| record.status == KeyStatus::Enabled);
+        let step = if was_enabled && status != KeyStatus::Enabled { RESTRICTION_STEP } else { 1 };
+        let sequence = previous.map_or(0, |record| record.sequence) + step;
+        Record::KeyStatus(KeyStatusRecord { key_id, sequence, status })
     }
 
     /// Returns the record that limits each node to `keys_per_second` moves.

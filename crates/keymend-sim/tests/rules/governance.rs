@@ -4,7 +4,7 @@ use keymend_crypto::Scheme;
 use keymend_crypto::identity::SigningKey;
 use keymend_protocol::api::{ErrorCode, KeyPresence, NodeState};
 use keymend_protocol::cluster::{
-    Cell, Change, ChangeError, KeyStatus, Layout, OperatorSet, Record, SignedChange,
+    Cell, Change, ChangeError, ClusterState, KeyStatus, Layout, OperatorSet, Record, SignedChange,
 };
 use keymend_protocol::deal::DealMessage;
 use keymend_protocol::message::Message;
@@ -398,4 +398,36 @@ fn uploaded_page_adds_no_rotation_without_the_new_quorum_to_a_pull() {
     cluster.run_for(30 * SECOND);
     let expected = cluster.get_cluster_state().get_digest();
     assert_eq!(cluster.get_node(puller).get_stored_digest(), expected);
+}
+
+/// P10
+#[test]
+fn changes_from_an_outdated_state_outrank_no_revocation_or_disabling() {
+    let (mut cluster, _, key_id, [holder, ..]) = start_with_key(5);
+    let mut outdated = cluster.get_cluster_state().clone();
+    let client = outdated.get_clients()[&cluster.get_client_key().get_public_key()].clone();
+    let propose_grants = |state: &ClusterState| {
+        vec![
+            state.propose_client(client.public_key, client.name.clone(), client.grants.clone()),
+            state.propose_key_status(key_id, KeyStatus::Enabled),
+        ]
+    };
+    let get_access = |cluster: &Cluster| {
+        let state = cluster.get_node(holder).get_cluster_state();
+        (state.get_clients()[&client.public_key].grants.clone(), state.get_key_status(&key_id))
+    };
+    let revocation = revoke_client(&mut cluster);
+    cluster.submit_changes(holder, &[revocation]);
+    cluster.set_key_status(key_id, KeyStatus::Disabled);
+    for _ in 0..3 {
+        let change = cluster.approve_records(propose_grants(&outdated));
+        assert_eq!(outdated.merge_changes(std::slice::from_ref(&change)).accepted.len(), 1);
+        assert!(cluster.publish_proposal(&change));
+    }
+    cluster.run_for(SECOND);
+    assert_eq!(get_access(&cluster), (Vec::new(), KeyStatus::Disabled));
+
+    cluster.publish_records(propose_grants(cluster.get_cluster_state()));
+    cluster.run_for(SECOND);
+    assert_eq!(get_access(&cluster), (client.grants.clone(), KeyStatus::Enabled));
 }
