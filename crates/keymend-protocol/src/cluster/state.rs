@@ -329,6 +329,11 @@ impl ClusterState {
         self.restrictions.has_layout
     }
 
+    /// T6: returns whether an omitted change may cancel or postpone a destruction.
+    pub(crate) fn has_omitted_cancellation(&self) -> bool {
+        !self.restrictions.protected_keys.is_empty()
+    }
+
     /// T6: returns whether the operators have discarded `layout_id`, and with it its key versions.
     pub(crate) fn is_layout_lifted(&self, layout_id: LayoutId) -> bool {
         self.records.lifted_layouts.contains(&layout_id)

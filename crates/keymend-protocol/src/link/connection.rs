@@ -144,6 +144,7 @@ impl Node {
             echo_us,
             unix_ms: self.time.unix_ms,
             condition: self.health.get_announced_condition().clone(),
+            erasure_tag: (!self.cluster.has_omitted_cancellation()).then(|| self.gossip.get_tag()),
         };
         self.send_on_link(link_id, Message::Link(LinkMessage::Heartbeat(heartbeat)));
     }
@@ -170,6 +171,7 @@ impl Node {
         }
         link.introduction.take_if(|_| heartbeat.echo_us.is_some());
         link.last_heartbeat = Some((heartbeat.sent_us, now));
+        link.sync.erasure_tag = heartbeat.erasure_tag;
         let has_changed = link.is_authenticated && link.report.condition != heartbeat.condition;
         let clock_offset_ms = heartbeat.echo_us.map(|echo_us| {
             measure_clock_offset(self.time.unix_ms, heartbeat.unix_ms, now - Instant(echo_us))

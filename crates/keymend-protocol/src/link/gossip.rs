@@ -69,6 +69,8 @@ impl Gossip {
 pub(super) struct LinkSync {
     /// The tag of the latest frame.
     announced_tag: Option<u64>,
+    /// The `erasure_tag` of the latest heartbeat.
+    pub(super) erasure_tag: Option<u64>,
     /// The tag of the latest answer to a request.
     pub(super) merged_tag: Option<u64>,
     /// Everything that the other end knew at this local time is merged.
@@ -340,11 +342,11 @@ impl Node {
     }
 
     /// T7: returns whether a majority of each cell of this node has announced exactly its state. That
-    /// state then contains every change that a majority had stored before its newest change.
+    /// state then contains every cancellation that a majority had stored before its newest change.
     ///
     /// A node in no active layout holds no key that another node needs.
     pub(crate) fn has_agreeing_majority(&self) -> bool {
-        let cells = self.count_peers(|sync| sync.announced_tag == Some(self.gossip.tag));
+        let cells = self.count_peers(|sync| sync.erasure_tag == Some(self.gossip.tag));
         self.links.cell_peers.is_empty() || startup::has_majorities(&cells)
     }
 

@@ -431,3 +431,30 @@ fn changes_from_an_outdated_state_outrank_no_revocation_or_disabling() {
     cluster.run_for(SECOND);
     assert_eq!(get_access(&cluster), (client.grants.clone(), KeyStatus::Enabled));
 }
+
+/// T6, T7: the state digest does not cover the cancellation, so all nodes have the same one.
+#[test]
+fn holders_that_missed_an_omitted_cancellation_erase_nothing() {
+    let (mut cluster, key, key_id, holders) = start_with_key(7);
+    let shares = list_all_shares(&cluster, key_id);
+    cluster.schedule_destruction(key_id);
+    cluster.run_for(SECOND);
+    holders[..3].iter().for_each(|holder| cluster.crash_node(*holder));
+    let record = cluster.get_cluster_state().propose_key_status(key_id, KeyStatus::Enabled);
+    cluster.submit_changes(holders[4], &[cluster.approve_records(vec![record])]);
+    cluster.run_for(SECOND);
+    // The operators' cluster state lacks the cancellation.
+    assert!(cluster.publish_proposal(&cluster.propose_destruction(key_id)));
+    let rotation = cluster.propose_rotation();
+    cluster.publish_rotation(rotation);
+    cluster.run_for(SECOND);
+    holders[..3].iter().for_each(|holder| cluster.restart_node(*holder));
+    cluster.run_for(60 * SECOND);
+    assert_eq!(list_all_shares(&cluster, key_id), shares);
+
+    let state = cluster.get_node(holders[4]).get_cluster_state();
+    let (_, cancellation) = state.list_omitted_changes().next().unwrap();
+    cluster.publish_records(cancellation.propose_adoption().unwrap());
+    cluster.wait_until_ready();
+    cluster.sign_with_key(holders[0], &key).unwrap();
+}
