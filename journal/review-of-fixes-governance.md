@@ -28,10 +28,23 @@ that were enrolled again after a tie, and a proposal can be submitted without it
 - The tests of statuses, placement and file locks fail when their fixes are removed. The test of a cut link fails only when both
   the link reports and the new request ID after 3 failures are removed, since either suffices.
 
-## What is open
+## What was left open
 
 - A cancellation that only a minority of the cell has stored can lose. In a cell of 5, the majority is 3 holders.
 - Sequence numbers do not name their predecessors. Changes that are built on an outdated file and posted without the CLI's check,
   or while only outdated nodes answer, can outrank a revocation. Two offline `key enable` can outrank a `key disable`.
 - An SDK that starts from a file after an outdated rotation does not know the omitted fencings and layouts. A corrupt node can
   report `enabled` to a client that has not seen the disabling.
+
+## A second model review, of these fixes and of the links' fixes
+
+| Attempt | Result | Fix |
+|---|---|---|
+| A rotation that carries a destruction and omits its cancellation, which 3 holders of 7 nodes had missed | All digests were equal, so they erased their shares and lost the key | A node with an omitted key status does not count toward the majority |
+| Three grants and enablings from an outdated state, posted to the nodes | They outranked a revocation and a disabling | A restriction adds 1,000,000 to the sequence number |
+| An abandoned rotation, submitted to a starting node | It refused its peers' changes, counted them as merged, and served with a disabled key enabled | A pull with a refusal does not count at startup |
+| A false `destroyed` in a later page of a listing | It replaced `disabled`, and was resolved to `enabled` | `disabled` stays |
+
+For the second row, a field that names the predecessor was considered. It needs a new format, a second merge rule beside that of 0.1.0,
+and both in each SDK. The larger step needs none of these. It does not protect narrowed permissions or the revocations of 0.1.0, so the
+CLI still refuses to change permissions offline. docs/threat-model.md lists what remains.
