@@ -119,10 +119,11 @@ fn run_random_faults(seed: u64) {
                 }
             }
         }
+        // A quarantined record is not relocated, so a torn erasure in its page can destroy it.
+        let has_whole_pages = store.quarantine.iter().all(|run| *run == run.align_outward());
         file = match rng.random_range(0..3) {
             0 => file.simulate_restart(),
-            // A quarantined record is not relocated, so a torn erasure in its page can destroy it.
-            1 if store.quarantine.is_empty() => file.simulate_torn_physical_sectors(&mut rng),
+            1 if has_whole_pages => file.simulate_torn_physical_sectors(&mut rng),
             _ => file.simulate_power_loss(&mut rng),
         };
     }
