@@ -44,3 +44,24 @@ Byzantine nodes of the random runs do not plan, so only directed tests cover the
 - The conflict of an `abandoned` creation stays final. No answer can exclude a later restore, and a retryable one would make
   the SDKs wait instead of selecting a new request ID. A contradiction leaves an unused key, and loses none.
 - ECDSA setups outlive a clock jump. A restored snapshot can thus bring back one that a failed check had destroyed.
+
+## Second model review: two corrupt holders
+
+Directed tests with two corrupt holders, one of them the coordinator, found no fault in V6, or in L2 within one layout.
+
+**L2 fails across layouts.** All 5 holders prepare creation A, and the corrupt ones withhold its certificate. One honest holder drops A.
+After a layout change, it and the two corrupt ones are the 3 votes for the retry B, which is confirmed. A still has 3 shares, so
+it moves and settles too. By argument, one corrupt holder suffices if two honest ones drop A. This departs from L2.
+
+| Option | Result |
+|---|---|
+| Require all 5 votes | Sound, but the drain of a dead node then blocks every seed that it held, until the retirement |
+| A holder durably remembers each creation that it dropped, and abstains | Needs a new kind of stored record and a bound for it. Not built; the likely full fix |
+| B's holders refuse A's move | A remains committed in the old layout, which can then never be retired (L4) |
+| Honest holders answer a retry with the later creation | Chosen. It was the key with the higher ID. A stays as an unused key |
+
+Only the last one was built. A corrupt coordinator can still answer a retry with A.
+
+By reading, `CheckSeed` causes one answer and at most one settlement within the dealing window, and the frame limit of 16 KiB bounds
+a plan's named refreshes. A corrupt holder in an older layout can refuse every check, and so block the creation of its seeds
+until it is fenced or that layout is retired.
