@@ -32,6 +32,8 @@ Each has a directed test. The rate is that of the run in which it first appeared
 | A key is `recovered` although its peers list it in a layout that the node lacks | 1 of 360,000; 5 of 960,000; 1 of 1,600,000 | an outdated rotation |
 | A holder that is removed during a round makes a key that has moved `unrecoverable` | 1 of 960,000 | an early retirement |
 | A creation with one share and one dead holder blocks a retirement for good | 1 of 960,000 | a dead node |
+| A move that was prepared for an omitted layout settles above a confirmed refresh | 1 of 1,700,000 | an outdated rotation |
+| A node whose version is in no layout that it knows needs to hear nobody | 3 of 2,000,000 | a restored backup |
 | `task_counts` misses a change of a task | 1 of 960,000 | the invariants |
 
 ## Wrong guesses
@@ -45,6 +47,16 @@ Each has a directed test. The rate is that of the run in which it first appeared
   have slowed the reaction to a silent helper. The requester now tries the other sets as before, and only then keeps waiting.
 - One stuck seed looked like a fault of the gossip. All nodes had lost power before storing an approval, so the abandoned one was
   rightly the current one. The adversary now posts it only after the real one is stored.
+
+## Errors of the checks
+
+| Failure | Correction |
+|---|---|
+| A key did not converge after it had used up a limit of 4 versions | Such a seed restarts its nodes with the real limit |
+| No node served, so the operators submitted their changes to none | They then submit them to any running node |
+| A blank node stayed unapproved while half of all nodes were down, since every link between the cells ended at a stopped one | A node must serve only once the operators' state has reached its cell. The CLI delivers to every node |
+| V2 counted only holders of a version, although a forwarding record stores the certificate too | It counts both |
+| A key was created by 2 Byzantine holders and a replaced one, which P7 does not cover | Such a key does not count as confirmed |
 
 ## Left as it is
 

@@ -1,11 +1,19 @@
 //! T6: what a node may conclude while a rotation has omitted an approval or a layout.
 
-use keymend_protocol::Alarm;
 use keymend_protocol::api::{ErrorCode, KeyState, Operation};
 use keymend_protocol::message::Message;
+use keymend_protocol::{Alarm, KeyId, NodeId};
 use keymend_sim::{Cluster, Verdict};
 
 use crate::support::*;
+
+/// Replaces `drained` by `added` in the layout, and waits until it has erased its share.
+fn move_key(cluster: &mut Cluster, key_id: KeyId, drained: NodeId, added: NodeId) {
+    cluster.change_layout(&[added], &[drained]);
+    cluster.wait_until("the key has moved", |cluster| {
+        list_shares(cluster, drained, key_id).is_empty()
+    });
+}
 
 /// R6: unlike a removed node, one whose approval is omitted can have shares, and has not answered.
 #[test]
@@ -87,10 +95,7 @@ fn key_of_an_adopted_layout_is_not_recovered_before_its_repair() {
     let (mut cluster, _, key_id, holders) = start_with_key(5);
     let added = cluster.add_node();
     let rotation = cluster.propose_rotation();
-    cluster.change_layout(&[added], &[holders[0]]);
-    cluster.wait_until("the key has moved", |cluster| {
-        list_shares(cluster, holders[0], key_id).is_empty()
-    });
+    move_key(&mut cluster, key_id, holders[0], added);
     cluster.publish_rotation(rotation);
     let requester = holders[1];
     let expected = list_shares(&cluster, requester, key_id);
@@ -112,10 +117,7 @@ fn restored_backup_is_not_recovered_while_its_peers_list_an_unknown_layout() {
     let added = cluster.add_node();
     let backup = cluster.snapshot_disk(holders[1]);
     let rotation = cluster.propose_rotation();
-    cluster.change_layout(&[added], &[holders[0]]);
-    cluster.wait_until("the key has moved", |cluster| {
-        list_shares(cluster, holders[0], key_id).is_empty()
-    });
+    move_key(&mut cluster, key_id, holders[0], added);
     let expected = list_shares(&cluster, holders[1], key_id);
     cluster.publish_rotation(rotation);
     cluster.restore_disk(holders[1], &backup);
@@ -148,10 +150,7 @@ fn omission_during_a_repair_does_not_leave_the_key_recovered() {
     let (mut cluster, _, key_id, holders) = start_with_key(5);
     let added = cluster.add_node();
     let rotation = cluster.propose_rotation();
-    cluster.change_layout(&[added], &[holders[0]]);
-    cluster.wait_until("the key has moved", |cluster| {
-        list_shares(cluster, holders[0], key_id).is_empty()
-    });
+    move_key(&mut cluster, key_id, holders[0], added);
     let expected = list_shares(&cluster, added, key_id);
     drop_messages(&mut cluster, |_, _, message| matches!(message, Message::Repair(_)));
     cluster.crash_node(added);
@@ -191,10 +190,7 @@ fn node_that_loses_the_layout_of_its_version_still_needs_three_holders() {
     let (mut cluster, _, key_id, holders) = start_with_key(5);
     let added = cluster.add_node();
     let rotation = cluster.propose_rotation();
-    cluster.change_layout(&[added], &[holders[0]]);
-    cluster.wait_until("the key has moved", |cluster| {
-        list_shares(cluster, holders[0], key_id).is_empty()
-    });
+    move_key(&mut cluster, key_id, holders[0], added);
     let backup = cluster.snapshot_disk(added);
     refresh_and_settle(&mut cluster, key_id);
     let expected = list_shares(&cluster, added, key_id);
