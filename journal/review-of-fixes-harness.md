@@ -31,8 +31,8 @@ The tests are in `lying_peers.rs`.
 | A creation is abandoned, settles within the 20 s until the next round, and the layout changes | Its holder counted no key to move. With 2 liars, that suffices for a retirement. | Only a verdict in the present cluster state exempts a key. |
 | A node is replaced after a layout with keys was lifted | Its peers stayed unheard, so its recovery never completed. | Listings in a lifted layout are ignored, until an adoption. |
 
-The new order departs from R9 for retries only: a blocked key with few live holders waits behind the queued repairs, unless
-a holder reconnects or a request needs it. Ranking by the number of rounds would let suggestions, which are always in their
+The new order departs from R9 for retries only: a blocked key with few live holders waits behind the queued repairs.
+Ranking by the number of rounds would let suggestions, which are always in their
 first round, starve every retry.
 
 By reading only: a liar that lists an unknown layout, or sends a certificate that names one, gains no more than by silence.

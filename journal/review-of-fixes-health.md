@@ -38,4 +38,3 @@ Rejected options:
 - A node that reaches no peer, but that Prometheus or the CLI reaches, adds its keys with 1 holder to the counts.
 - When a write fails or stalls without warning, the signatures of the next 50 ms or 3 s wait in memory. Closing that gap needs a
   write before each release.
-- `KeymendRequestsFailing` counts attempts. In an idle cluster, the retries of 10 successful creations fired it.

@@ -130,6 +130,14 @@ impl Node {
         self.insert_task(key_id, false, Some(self.get_now()));
     }
 
+    /// Queues a task whose backoff has ended. That of a blocked key is deferred.
+    pub(super) fn retry_task(&mut self, key_id: KeyId) {
+        match self.reconciler.tasks.get(&key_id).map(|task| task.state) {
+            Some(KeyState::Blocked(_)) => self.defer_task(key_id),
+            _ => self.enqueue_task(key_id, false),
+        }
+    }
+
     fn insert_task(&mut self, key_id: KeyId, is_requested: bool, deferred_at: Option<Instant>) {
         let holders = self
             .cluster

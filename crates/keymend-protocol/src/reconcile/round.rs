@@ -233,10 +233,7 @@ impl Node {
             return self.close_task(key_id);
         }
         let delay = self.rng.random_range(delay / 2..=delay);
-        let timer = self.schedule(delay, move |node| match state {
-            KeyState::Blocked(_) => node.defer_task(key_id),
-            _ => node.enqueue_task(key_id, false),
-        });
+        let timer = self.schedule(delay, move |node| node.retry_task(key_id));
         self.set_task_phase(key_id, Phase::Backoff(timer));
     }
 }

@@ -140,7 +140,7 @@ impl Node {
             .map(|(key_id, _)| *key_id)
             .collect::<Vec<_>>()
         {
-            self.enqueue_task(key_id, false);
+            self.retry_task(key_id);
         }
     }
 

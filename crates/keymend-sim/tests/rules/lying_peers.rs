@@ -71,6 +71,19 @@ fn requests_for_blocked_keys_do_not_starve_other_repairs() {
     assert_eq!(count_unrepaired(&cluster, &repairable), 0);
 }
 
+/// A new link ends the backoff of each blocked key that the peer holds.
+#[test]
+fn reconnections_do_not_starve_other_repairs() {
+    for interval_ms in [100, 300, 600, 1000, 3000] {
+        let (mut cluster, _, repairable) = start_blocked_recovery();
+        for _ in 0..240_000 / interval_ms {
+            cluster.run_for(SECOND * interval_ms / 1000);
+            cluster.disconnect_nodes(NodeId(2), REQUESTER);
+        }
+        assert_eq!(count_unrepaired(&cluster, &repairable), 0, "interval_ms {interval_ms}");
+    }
+}
+
 /// The liar suggests the stored keys again as soon as their tasks close.
 #[test]
 fn suggestions_of_stored_keys_do_not_starve_a_repair() {
