@@ -17,6 +17,12 @@ The statuses of a survey are not simultaneous, so a count of 0 must also stay tr
 superseded layout. It may still repair such a version from holders that the CLI could not reach, so it also refuses to confirm
 one whose holders differ from the newest layout's. That version is superseded instead (V3).
 
+Counting every stage had a cost. When the winner of two competing layouts leaves a key on its holders, no version replaces a
+partly prepared move to the loser, so that move blocked the retirement for the 60 s timeout: `layout-changes.toml` ended 49 s
+after its load. Now a holder whose recovery is complete drops such versions as soon as another holder denies having one. Only
+prepared shares are dropped, as their timeout may do at any moment. A version that all 5 have prepared is still committed and
+superseded. Leaving prepared versions out of the count was rejected, because 3 of their shares could stay on removed disks.
+
 ## A confirmed refresh (V7)
 
 A corrupt holder could collect the certificate of a higher version, and present it after the operators had replaced that holder

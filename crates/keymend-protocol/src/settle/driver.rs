@@ -165,10 +165,31 @@ impl Node {
                         self.update_key(key_id, |entry| entry.drop_prepared_versions(0), |_, _| {});
                         code = ErrorCode::Unavailable;
                     }
+                } else if is_unprepared && self.is_recovery_complete() {
+                    self.drop_misplaced_prepared_versions(key_id);
                 }
                 self.finish_settlement(id, Err(RequestError::new(code, error.message)));
             }
             _ => {}
+        }
+    }
+
+    /// L4: drops the prepared versions of `key_id` whose holders differ from the newest layout's.
+    ///
+    /// They block a retirement, and this node would refuse to confirm them. They cannot have settled
+    /// without its commit, so they have erased no other version (V1).
+    fn drop_misplaced_prepared_versions(&mut self, key_id: KeyId) {
+        let versions = self.keys.get_latest(&key_id).into_iter().flat_map(|entry| &entry.versions);
+        let dropped_ids: Vec<_> = versions
+            .filter(|held| held.certificate.is_none() && self.needs_move(&held.record))
+            .map(|held| held.id)
+            .collect();
+        if !dropped_ids.is_empty() {
+            self.update_key(
+                key_id,
+                |entry| entry.versions.retain(|held| !dropped_ids.contains(&held.id)),
+                |_, _| {},
+            );
         }
     }
 

@@ -148,6 +148,26 @@ fn removed_nodes_keep_no_prepared_shares() {
     }
 }
 
+/// The move lacks the fifth share, and its layout is superseded, so it can never settle.
+#[test]
+fn partly_prepared_move_to_a_superseded_layout_does_not_delay_the_retirement() {
+    let (mut cluster, key, key_id, old_holders) = start_with_key(5);
+    let added = add_nodes::<5>(&mut cluster);
+    drop_messages(&mut cluster, move |_, recipient, message| {
+        recipient == added[4] && matches!(message, Message::Deal(_))
+    });
+    publish_layout(&mut cluster, 2, &added);
+    cluster.run_for(20 * SECOND);
+    assert!(list_versions(&cluster, added[0], key_id).contains(&(2, Prepared)));
+    publish_layout(&mut cluster, 3, &old_holders);
+    cluster.clear_frame_hook();
+    assert!(cluster.run_until(15 * SECOND, can_retire), "the retirement is blocked after 15 s");
+    for node_id in added {
+        assert_eq!(list_versions(&cluster, node_id, key_id), []);
+    }
+    cluster.sign_with_key(old_holders[0], &key).unwrap();
+}
+
 /// L2: after a retirement, nobody asks the old holders whether the seed is unused.
 #[test]
 fn one_request_id_yields_one_key_across_a_retirement() {
