@@ -49,18 +49,24 @@ Byzantine nodes of the random runs do not plan, so only directed tests cover the
 
 Directed tests with two corrupt holders, one of them the coordinator, found no fault in V6, or in L2 within one layout.
 
-**L2 fails across layouts.** All 5 holders prepare creation A, and the corrupt ones withhold its certificate. One honest holder drops A.
+**L2 failed across layouts.** All 5 holders prepare creation A, and the corrupt ones withhold its certificate. One honest holder drops A.
 After a layout change, it and the two corrupt ones are the 3 votes for the retry B, which is confirmed. A still has 3 shares, so
-it moves and settles too. By argument, one corrupt holder suffices if two honest ones drop A. This departs from L2.
+it moves and settles too. By argument, one corrupt holder suffices if two honest ones drop A.
 
 | Option | Result |
 |---|---|
-| Require all 5 votes | Sound, but the drain of a dead node then blocks every seed that it held, until the retirement |
-| A holder durably remembers each creation that it dropped, and abstains | Needs a new kind of stored record and a bound for it. Not built; the likely full fix |
+| Require all 5 votes | Chosen in the end. The drain of a dead node blocks every seed that it held, until the retirement |
+| A holder durably remembers each creation that it dropped, and abstains | Needs a new kind of stored record and a bound for it. Not built |
 | B's holders refuse A's move | A remains committed in the old layout, which can then never be retired (L4) |
-| Honest holders answer a retry with the later creation | Chosen. It was the key with the higher ID. A stays as an unused key |
+| Honest holders answer a retry with the later creation | Built first (bae7a1f), and removed. Both keys still settled, and a corrupt coordinator could return A |
+| The recipients of a move check the seed as for a creation | Not built. Without the commitment round, both keys can be committed, and then neither may settle |
 
-Only the last one was built. A corrupt coordinator can still answer a retry with A.
+We first rejected 5 votes for their cost, and overlooked that the same seeds are blocked before the drain too: the dead node is then
+one of their holders, and the SDKs avoid them. They now keep avoiding them until the retirement.
+
+Why 5 suffice: an honest voter lacks A and knows the newer layout, so it never prepares A again, and can get it only by repair. A repair
+or a move needs 3 holders that have A committed, so an honest one. The first honest holder to commit A had it prepared without
+interruption, and never drops a committed share, so it cannot have voted.
 
 By reading, `CheckSeed` causes one answer and at most one settlement within the dealing window, and the frame limit of 16 KiB bounds
 a plan's named refreshes. A corrupt holder in an older layout can refuse every check, and so block the creation of its seeds

@@ -194,8 +194,13 @@ impl Client {
                     continue;
                 };
                 let holders: BTreeSet<_> = holder_sets.iter().flatten().collect();
-                let probes =
-                    holders.iter().map(|id| view.endpoints[id].confirm_reachable(MAX_ANSWER_AGE));
+                let client = self.get_signing_key()?.get_public_key();
+                let seeds = request_ids.iter().map(|request_id| Seed::derive(&client, *request_id));
+                let participants: BTreeSet<_> =
+                    seeds.flat_map(|seed| list_participants(&view, seed)).collect();
+                let probes = participants
+                    .iter()
+                    .map(|id| view.endpoints[id].confirm_reachable(MAX_ANSWER_AGE));
                 if !join_all(probes.collect::<Vec<_>>()).await.contains(&false) {
                     let reports = &self.shared.dealing_reports;
                     let requests =
@@ -228,12 +233,12 @@ impl Client {
         let client = self.get_signing_key()?.get_public_key();
         let placement = view.state.get_newest_layout().ok_or(Error::MissingLayout)?;
         let (now, exclusions) = (Instant::now(), self.shared.dealing_reports.get_exclusions());
-        let is_usable = |node_id: &NodeId| {
-            let endpoint = view.endpoints.get(node_id);
+        let is_reachable = |node_id: NodeId| {
+            let endpoint = view.endpoints.get(&node_id);
             endpoint
                 .is_some_and(|endpoint| endpoint.compute_rank(now).0 < Reachability::Unreachable)
-                && exclusions.can_deal(*node_id)
         };
+        let is_usable = |node_id: &NodeId| is_reachable(*node_id) && exclusions.can_deal(*node_id);
         // A full search by every waiting creation would delay this client's other requests.
         let can_place_key = |cell: &Cell| {
             let members = cell.members.iter().filter(|member| is_usable(&member.node_id));
@@ -250,8 +255,10 @@ impl Client {
                 return None;
             }
             let holders = placement.select_holders(seed);
-            (holders.iter().all(is_usable) && exclusions.check_holders(&holders).is_ok())
-                .then_some((request_id, holders))
+            (holders.iter().all(is_usable)
+                && exclusions.check_holders(&holders).is_ok()
+                && list_participants(view, seed).all(is_reachable))
+            .then_some((request_id, holders))
         };
         Ok((0..count).map(|_| (0..MAX_SEARCH_LENGTH).find_map(|_| draw_request_id())).collect())
     }
@@ -289,6 +296,11 @@ impl Client {
         }
         Ok(())
     }
+}
+
+/// L2: returns the holders of `seed` in every active layout. A new key needs an answer from each.
+fn list_participants(view: &View, seed: Seed) -> impl Iterator<Item = NodeId> {
+    view.state.get_active_layouts().flat_map(move |placement| placement.select_holders(seed))
 }
 
 fn needs_new_id(error: &Error) -> bool {

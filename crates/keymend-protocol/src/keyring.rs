@@ -60,17 +60,11 @@ impl Keyring {
     }
 
     /// Returns a key with `seed` that is durable or being written, preferring a certified one.
-    ///
-    /// L2: of two keys it prefers the later creation. The earlier one had not settled when that
-    /// began, but corrupt holders can make it settle afterwards.
     pub(crate) fn find_by_seed(&self, seed: Seed) -> Option<KeyId> {
         let range = KeyId::new(seed, [0; 24])..=KeyId::new(seed, [0xff; 24]);
         let staged = self.staged.range(range.clone()).map(|(key_id, (_, entry))| (key_id, entry));
         let rank = |entry: &KeyEntry| {
-            let held = entry.versions.first().map(|held| &held.record);
-            let record = held.or(entry.successor.as_ref().map(|moved| &moved.record));
-            let creation_layout = record.map(|record| record.descriptor.creation_layout);
-            (entry.get_floor().is_some(), entry.get_committed().next().is_some(), creation_layout)
+            (entry.get_floor().is_some(), entry.get_committed().next().is_some())
         };
         self.durable
             .range(range)

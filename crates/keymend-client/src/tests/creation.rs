@@ -171,6 +171,21 @@ async fn places_new_keys_outside_a_silent_zone() {
     assert!(keys.iter().flat_map(|key| key.record.holders).all(|holder| !silent.contains(&holder)));
 }
 
+/// L2: a new key needs the votes of all its holders in an older layout.
+#[tokio::test]
+async fn draws_no_request_id_that_needs_the_vote_of_a_silent_drained_node() {
+    let (cluster, drained) = (MockCluster::start().await, NodeId(1));
+    let old_placement = cluster.get_state().get_newest_layout().unwrap().clone();
+    let layout = build_layout_without(2, &[drained]);
+    let change = approve_records(cluster.get_state().get_cluster_id(), vec![layout]);
+    cluster.shared.state.lock().merge_changes(&[change]);
+    cluster.shared.paused.send_replace(vec![drained]);
+    for key in cluster.create_client().create_keys(get_namespace(), Scheme::Ed25519, 20).await {
+        let seed = key.unwrap().record.key_id.get_seed();
+        assert!(!old_placement.select_holders(seed).contains(&drained));
+    }
+}
+
 /// L2: the search is bounded.
 #[tokio::test]
 async fn sends_no_creation_while_only_two_zones_are_reachable() {

@@ -2,26 +2,27 @@
 
 use std::collections::BTreeSet;
 
-use keymend_crypto::THRESHOLD;
-
 use crate::cluster::Holders;
 use crate::{DealingId, NodeId, Seed};
 
 /// One dealer's check that the seed of a creation has no key in an older active layout.
+///
+/// Every holder there must vote. An honest one may have dropped a creation that all 5 prepared, and
+/// any 3 others can still move it into the newest layout.
 #[derive(Default)]
 pub(super) struct SeedVotes {
-    /// The seed's holders in each of those layouts.
-    earlier_holders: Vec<Holders>,
-    /// Those that have yet to vote.
+    /// The holders that have yet to vote.
     awaited: BTreeSet<NodeId>,
 }
 
 impl SeedVotes {
     /// The `recipients` need not vote: each checks the seed before it deals.
-    pub(super) fn new(earlier_holders: Vec<Holders>, recipients: &Holders) -> Self {
-        let holders = earlier_holders.iter().flatten().copied();
-        let awaited = holders.filter(|holder| !recipients.contains(holder)).collect();
-        Self { earlier_holders, awaited }
+    pub(super) fn new(
+        earlier_holders: impl Iterator<Item = Holders>,
+        recipients: &Holders,
+    ) -> Self {
+        let awaited = earlier_holders.flatten().filter(|holder| !recipients.contains(holder));
+        Self { awaited: awaited.collect() }
     }
 
     pub(super) fn list_awaited_voters(&self) -> Vec<NodeId> {
@@ -33,11 +34,8 @@ impl SeedVotes {
         self.awaited.remove(&voter)
     }
 
-    /// Returns whether 3 holders in each layout have voted, so that one of them is honest.
     pub(super) fn is_complete(&self) -> bool {
-        self.earlier_holders.iter().all(|holders| {
-            holders.iter().filter(|holder| !self.awaited.contains(holder)).count() >= THRESHOLD
-        })
+        self.awaited.is_empty()
     }
 }
 

@@ -227,10 +227,10 @@ fn withheld_certificate_yields_no_second_key_in_one_layout() {
     }
 }
 
-/// L2: one honest holder has dropped the creation, so it completes the 3 votes for a retry in a
-/// newer layout. The withheld creation can still move there (journal/review-of-fixes-dealing.md).
+/// L2: one honest holder has dropped the creation, and only it and the corrupt ones answer a retry in
+/// a newer layout. The withheld creation still has 3 shares, so it can move there.
 #[test]
-fn retry_returns_the_confirmed_key_after_a_withheld_creation_has_moved() {
+fn withheld_certificate_yields_no_second_key_in_a_newer_layout() {
     for seed in 0..6 {
         let options =
             ClusterOptions { seed, node_count: 12, cell_count: 2, ..ClusterOptions::default() };
@@ -241,8 +241,8 @@ fn retry_returns_the_confirmed_key_after_a_withheld_creation_has_moved() {
         swap_cells(&mut cluster);
         cluster.run_for(SECOND);
         let new_holders = cluster.get_holders(withheld_key_id);
-        let key = cluster.execute_key_request(new_holders[0], request.clone()).unwrap();
-        assert_ne!(key.record.key_id, withheld_key_id);
+        let result = cluster.execute_key_request(new_holders[0], request.clone());
+        assert_eq!(get_error_code(result), Some(ErrorCode::Unavailable), "seed {seed}");
         cluster.clear_frame_hook();
         // Without its certificate, a holder would drop its share at the next denial.
         let held = &cluster.get_stored_entry(old_holders[0], withheld_key_id).unwrap().versions[0];
@@ -250,10 +250,10 @@ fn retry_returns_the_confirmed_key_after_a_withheld_creation_has_moved() {
         let message = SettleMessage { key_id: withheld_key_id, version: held.id, step };
         assert!(cluster.inject_message(old_holders[0], old_holders[3], message));
         cluster.run_for(30 * SECOND);
-        assert!(list_settled_keys(&cluster).contains(&withheld_key_id), "seed {seed}");
         for holder in new_holders {
             let retried = cluster.execute_key_request(holder, request.clone()).unwrap();
-            assert_eq!(retried.record.key_id, key.record.key_id, "seed {seed}");
+            assert_eq!(retried.record.key_id, withheld_key_id, "seed {seed}");
         }
+        assert_eq!(list_settled_keys(&cluster), BTreeSet::from([withheld_key_id]), "seed {seed}");
     }
 }

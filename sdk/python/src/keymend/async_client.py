@@ -267,9 +267,16 @@ class AsyncClient:
         """L2: draw request IDs until all their holders answer, and say that they can deal."""
         transport = self._transport
 
+        def list_participants(item: Item[Key]) -> set[int]:
+            """Return the holders in every active layout. A new key needs an answer from each."""
+            layouts, seed = transport.state.active_layouts, item.seed or b""
+            return {holder for layout in layouts for holder in self._select_holders(layout, seed)}
+
         def is_placeable(item: Item[Key]) -> bool:
             holders = self._find_holders(item.seed)
-            is_reachable = not any(transport.health[n].is_unreachable for n in holders)
+            is_reachable = not any(
+                transport.health[n].is_unreachable for n in list_participants(item)
+            )
             return is_reachable and self._reports.find_error(holders) is None
 
         while True:
@@ -281,10 +288,11 @@ class AsyncClient:
                     break
                 items.append(item)
             holders = {holder for item in items for holder in self._find_holders(item.seed)}
+            participants = {node_id for item in items for node_id in list_participants(item)}
             # An unreachable node gets a probe too, without a wait, so that it is used again.
-            for node_id in transport.state.nodes.keys() - holders:
+            for node_id in transport.state.nodes.keys() - participants:
                 transport.rank_node(node_id)
-            answers = await asyncio.gather(*map(transport.confirm_reachable, holders))
+            answers = await asyncio.gather(*map(transport.confirm_reachable, participants))
             if all(answers) and len(items) == count:
                 await self._reports.update_reports(holders)
                 if all(map(is_placeable, items)):
