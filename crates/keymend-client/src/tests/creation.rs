@@ -22,6 +22,13 @@ fn find_zone_members(node_ids: &[u32]) -> Vec<NodeId> {
     (1..=NODE_COUNT).map(NodeId).filter(is_member).collect()
 }
 
+/// Returns another seed whose key passes the client's check of the placement of `record`.
+fn find_seed_with_same_holders(state: &ClusterState, record: &KeyRecord) -> Seed {
+    let placement = state.get_newest_layout().unwrap();
+    let mut seeds = (0..1_000_000_u128).map(|number| Seed(number.to_le_bytes()));
+    seeds.find(|seed| placement.select_holders(*seed) == record.holders).unwrap()
+}
+
 /// Makes the first answer the result of `forge`, and checks that the client returns the second.
 async fn assert_rejects(
     cluster: &MockCluster,
@@ -43,10 +50,14 @@ async fn assert_rejects(
 /// V2
 #[tokio::test]
 async fn rejects_a_new_key_that_is_not_the_requested_and_settled_one() {
-    let forgeries: [fn(&ClusterState, KeyRecord) -> Key; 7] = [
+    let forgeries: [fn(&ClusterState, KeyRecord) -> Key; 8] = [
         |state, record| certify_record(state, record, Claim::Prepare),
         |state, record| {
             certify_record(state, build_record(state, record.descriptor, Seed([9; 16])), SETTLE)
+        },
+        |state, record| {
+            let seed = find_seed_with_same_holders(state, &record);
+            certify_record(state, build_record(state, record.descriptor, seed), SETTLE)
         },
         |state, record| {
             let descriptor =

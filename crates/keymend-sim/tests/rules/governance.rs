@@ -321,7 +321,12 @@ fn outdated_rotation_does_not_revive_a_fenced_incarnation() {
     cluster.publish_rotation(rotation);
 
     cluster.restore_disk(replaced, &stolen_disk);
+    // The certificate of version 2 names the omitted approval, which alone prevents its repair.
+    let senders = record_messages(&mut cluster, move |sender, recipient, message| {
+        (recipient == replaced && matches!(message, Message::Reconcile(_))).then_some(sender)
+    });
     cluster.run_for(60 * SECOND);
+    assert_eq!(senders.borrow().first(), None, "a peer accepts the fenced incarnation");
     assert!(list_versions(&cluster, replaced, key_id).iter().all(|(number, _)| *number == 1));
     cluster.sign_with_key(holders[1], &key).unwrap();
 

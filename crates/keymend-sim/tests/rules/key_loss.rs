@@ -1,6 +1,8 @@
 //! P7: schedules that lose a key when V1 or R6 is weakened. `mutations/` has the weakened rules.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use keymend_protocol::api::{KeyState, Operation};
 use keymend_protocol::key::Stage;
@@ -152,6 +154,31 @@ impl Adversary {
     }
 }
 
+/// Finds the holders that have no version when they answer a query that names version 2.
+#[derive(Default)]
+struct BlankAnswers {
+    rounds: BTreeSet<u64>,
+    senders: BTreeSet<NodeId>,
+}
+
+impl BlankAnswers {
+    fn record_message(&mut self, sender: NodeId, message: &ReconcileMessage) {
+        match message {
+            ReconcileMessage::Query { round, known, .. }
+                if known.iter().any(|(version, _)| version.number == 2) =>
+            {
+                self.rounds.insert(*round);
+            }
+            ReconcileMessage::View(view)
+                if view.versions.is_empty() && self.rounds.contains(&view.round) =>
+            {
+                self.senders.insert(sender);
+            }
+            _ => {}
+        }
+    }
+}
+
 fn is_repair(message: &Message) -> bool {
     matches!(message, Message::Repair(_))
 }
@@ -196,22 +223,41 @@ fn denials_of_holders_that_were_blank_in_turn_do_not_count() {
     let (mut adversary, holders @ [coordinator, waiting, first, second, _]) = Adversary::start();
     adversary.stall_refresh(Stage::Settled, &holders[1..]);
     adversary.cluster.set_disk_full(coordinator, true);
+    let answers = Rc::new(RefCell::new(BlankAnswers::default()));
     let starve_repairs = |adversary: &mut Adversary, starved: NodeId, muted: Option<NodeId>| {
+        let answers = answers.clone();
         drop_messages(&mut adversary.cluster, move |sender, recipient, message| match message {
             Message::Repair(RepairMessage::Response { .. }) => {
                 [waiting, starved].contains(&recipient)
             }
-            Message::Reconcile(_) => recipient == waiting && Some(sender) == muted,
+            Message::Reconcile(_) if recipient == waiting && Some(sender) == muted => true,
+            Message::Reconcile(message) => {
+                let is_query = matches!(message, ReconcileMessage::Query { .. });
+                if waiting == if is_query { sender } else { recipient } {
+                    answers.borrow_mut().record_message(sender, message);
+                }
+                false
+            }
             _ => get_step(message).is_some(),
         });
+    };
+    // Without these answers, `waiting` would have no denial to count.
+    let wait_for_blank_answer = |adversary: &mut Adversary, holder: NodeId| {
+        let deadline = adversary.cluster.get_time() + 30 * SECOND;
+        while !answers.borrow().senders.contains(&holder) {
+            assert!(adversary.cluster.get_time() < deadline, "no blank answer from {holder:?}");
+            adversary.observe_cluster();
+        }
     };
     starve_repairs(&mut adversary, first, None);
     adversary.restore_backup(waiting);
     adversary.replace_node(first);
     (0..3).for_each(|_| adversary.observe_cluster());
+    wait_for_blank_answer(&mut adversary, first);
     starve_repairs(&mut adversary, second, Some(first));
     (0..5).for_each(|_| adversary.observe_cluster());
     adversary.replace_node(second);
+    wait_for_blank_answer(&mut adversary, second);
     (0..8).for_each(|_| adversary.observe_cluster());
     adversary.cluster.release_held_frames();
     adversary.observe_cluster();

@@ -189,6 +189,7 @@ fn dealers_refuse_a_coordinator_without_authorization() {
     altered.item.operation = Operation::RefreshKey(key_id);
     let mut altered_creation = cluster.create_key_request(Scheme::Ed25519);
     altered_creation.item.request_id.0[0] ^= 1;
+    let valid_creation = cluster.create_key_request(Scheme::Ed25519);
     let valid = cluster.create_request(Operation::RefreshKey(key_id));
 
     let reshare = |reason| {
@@ -208,11 +209,17 @@ fn dealers_refuse_a_coordinator_without_authorization() {
         reshare(Reason::Supersede),
         reshare(Reason::Move),
         Purpose::Create(altered_creation.into()),
+        Purpose::Create(valid_creation.into()),
         refresh(valid),
     ];
     let has_dealt = purposes.map(|purpose| {
-        let sub_shares = record_messages(&mut cluster, |_, _, message| {
-            matches!(message, Message::Deal(DealMessage::SubShare { .. })).then_some(())
+        // `coordinator` sends no commitment, so the dealers of a creation send only their own.
+        let dealer_messages = record_messages(&mut cluster, |_, _, message| {
+            matches!(
+                message,
+                Message::Deal(DealMessage::Commitment(..) | DealMessage::SubShare { .. })
+            )
+            .then_some(())
         });
         let plan =
             std::sync::Arc::new(Plan { attempt: [0; 16], layout: key.record.layout, purpose });
@@ -220,9 +227,9 @@ fn dealers_refuse_a_coordinator_without_authorization() {
             assert!(cluster.inject_message(coordinator, holder, DealMessage::Start(plan.clone())));
         }
         cluster.run_for(SECOND);
-        !sub_shares.borrow().is_empty()
+        !dealer_messages.borrow().is_empty()
     });
-    assert_eq!(has_dealt, [false, false, false, false, false, false, true]);
+    assert_eq!(has_dealt, [false, false, false, false, false, false, true, true]);
 }
 
 /// T4
