@@ -68,6 +68,12 @@ Why 5 suffice: an honest voter lacks A and knows the newer layout, so it never p
 or a move needs 3 holders that have A committed, so an honest one. The first honest holder to commit A had it prepared without
 interruption, and never drops a committed share, so it cannot have voted.
 
+A second model review, by reading alone, found that this argument ends at the retirement. Neither sequence has a test or a fix:
+
+- A retirement needs the counts of only 3 holders. The corrupt ones and the honest one that dropped A supply them, B needs no votes,
+  and a later move of A checks no seed.
+- Suspected: the voters are fixed when a dealing starts, so dealers that lack an intermediate layout do not ask its holders.
+
 By reading, `CheckSeed` causes one answer and at most one settlement within the dealing window, and the frame limit of 16 KiB bounds
 a plan's named refreshes. A corrupt holder in an older layout can refuse every check, and so block the creation of its seeds
 until it is fenced or that layout is retired.

@@ -15,7 +15,8 @@ from keymend.errors import VerificationError
 def sign_large_change(cluster, sequence):
     """Submit a change of about 600 KB, so that two of them exceed a page."""
     cluster_id = json.loads((cluster.directory / "cluster.json").read_text())["cluster_id"]
-    client = {"public_key": hashlib.sha256(bytes([sequence])).hexdigest(), "sequence": 1}
+    # A record without grants is a revocation, which adds 1,000,000 to the sequence number.
+    client = {"public_key": hashlib.sha256(bytes([sequence])).hexdigest(), "sequence": 1_000_000}
     records = [{"client": {**client, "name": str(sequence) * 600_000, "grants": []}}]
     body = json.dumps({"records": {"cluster_id": cluster_id, "records": records}})
     path = cluster.directory / f"large-{sequence}.json"
