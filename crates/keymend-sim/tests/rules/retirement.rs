@@ -1,7 +1,6 @@
 //! L4: the nodes' counts permit a retirement only when it can neither lose nor expose a key.
 
 use keymend_crypto::Scheme;
-use keymend_protocol::NodeId;
 use keymend_protocol::api::Response;
 use keymend_protocol::cluster::{Cell, Layout, Record};
 use keymend_protocol::deal::{DealMessage, Purpose};
@@ -9,6 +8,7 @@ use keymend_protocol::key::Claim;
 use keymend_protocol::key::Stage::{Committed, Prepared};
 use keymend_protocol::message::Message;
 use keymend_protocol::settle::{SettleMessage, Step};
+use keymend_protocol::{KeyId, NodeId};
 use keymend_sim::{Cluster, Verdict};
 
 use crate::support::*;
@@ -129,17 +129,23 @@ fn stalled_creation_leaves_no_share_on_the_removed_nodes() {
     cluster.sign_with_key(NodeId(1), &key).unwrap();
 }
 
+/// Publishes layout 2 with 5 new nodes, of which the last receives no dealing, and returns them.
+fn prepare_partial_move(cluster: &mut Cluster, key_id: KeyId) -> [NodeId; 5] {
+    let added = add_nodes::<5>(cluster);
+    drop_messages(cluster, move |_, recipient, message| {
+        recipient == added[4] && matches!(message, Message::Deal(_))
+    });
+    publish_layout(cluster, 2, &added);
+    cluster.run_for(20 * SECOND);
+    assert!(list_versions(cluster, added[0], key_id).contains(&(2, Prepared)));
+    added
+}
+
 /// P3: any 3 prepared shares of the failed move interpolate to the private key.
 #[test]
 fn removed_nodes_keep_no_prepared_shares() {
     let (mut cluster, _, key_id, old_holders) = start_with_key(5);
-    let added = add_nodes::<5>(&mut cluster);
-    drop_messages(&mut cluster, move |_, recipient, message| {
-        recipient == added[4] && matches!(message, Message::Deal(_))
-    });
-    publish_layout(&mut cluster, 2, &added);
-    cluster.run_for(20 * SECOND);
-    assert!(list_versions(&cluster, added[0], key_id).contains(&(2, Prepared)));
+    let added = prepare_partial_move(&mut cluster, key_id);
     publish_layout(&mut cluster, 3, &old_holders);
     retire_when_permitted(&mut cluster, &added);
     cluster.run_for(120 * SECOND);
@@ -152,13 +158,7 @@ fn removed_nodes_keep_no_prepared_shares() {
 #[test]
 fn partly_prepared_move_to_a_superseded_layout_does_not_delay_the_retirement() {
     let (mut cluster, key, key_id, old_holders) = start_with_key(5);
-    let added = add_nodes::<5>(&mut cluster);
-    drop_messages(&mut cluster, move |_, recipient, message| {
-        recipient == added[4] && matches!(message, Message::Deal(_))
-    });
-    publish_layout(&mut cluster, 2, &added);
-    cluster.run_for(20 * SECOND);
-    assert!(list_versions(&cluster, added[0], key_id).contains(&(2, Prepared)));
+    let added = prepare_partial_move(&mut cluster, key_id);
     publish_layout(&mut cluster, 3, &old_holders);
     cluster.clear_frame_hook();
     assert!(cluster.run_until(15 * SECOND, can_retire), "the retirement is blocked after 15 s");
