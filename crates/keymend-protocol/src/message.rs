@@ -17,9 +17,8 @@ use crate::sign::SignMessage;
 
 /// The versions of the encoding of [`Frame`] that this release reads and writes.
 ///
-/// Each link uses the highest that both ends support. A release that changes a message adds a
-/// version and keeps the previous one, so that nodes can be upgraded one at a time.
-pub const PEER_FORMATS: RangeInclusive<u8> = 2..=2;
+/// Each link uses the highest that both ends support. A release that changes a message raises it.
+pub const PEER_FORMATS: RangeInclusive<u8> = 3..=3;
 
 /// What one node sends to another.
 #[derive(Debug, Serialize, Deserialize)]

@@ -41,7 +41,7 @@ pub(crate) struct Connector {
 /// The peer runs a release that this one cannot link with.
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "the peer supports none of the peer formats {PEER_FORMATS:?}; keymend 0.1.0 has only format 1, \
+    "the peer supports none of the peer formats {PEER_FORMATS:?}; it runs another release, \
      and CHANGELOG.md has the upgrade steps"
 )]
 struct NoCommonFormat;
