@@ -31,6 +31,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::check::{Rule, Violations};
 use crate::output::{Report, write_json};
+use crate::proxy::Proxy;
 use crate::run::RunOptions;
 use crate::scenario::Scenario;
 
@@ -93,18 +94,24 @@ fn execute_command(command: Command) -> Result<bool> {
 }
 
 fn run_locally(options: &RunOptions) -> Result<bool> {
-    let scenario = Scenario::read_file(&options.scenario)?;
+    let mut scenario = Scenario::read_file(&options.scenario)?;
+    options.node_overrides.update_scenario(&mut scenario);
     let report_path = options.output_dir.join("report.json");
     std::fs::create_dir_all(&options.output_dir)
         .with_context(|| format!("--output-dir {}", options.output_dir.display()))?;
     write_json(&report_path, &build_failure_report("the run has not finished"))?;
-    // The proxy has its own threads, so that the load generator cannot add to its delay.
-    let (runtime, proxy_runtime) = (build_runtime("load")?, build_runtime("proxy")?);
+    let runtime = build_runtime("load", count_pool_threads()?)?;
+    // The proxy has its own threads, so that the load generator cannot add to its delay. Separate
+    // runtimes avoid the wake-ups of work stealing.
+    let proxy_runtimes: Vec<_> =
+        (0..count_pool_threads()?).map(|_| build_runtime("proxy", 1)).collect::<Result<_>>()?;
+    let handles = proxy_runtimes.iter().map(|runtime| runtime.handle().clone());
+    let proxy = Proxy::new(scenario.cluster.clone(), handles.collect());
     let binary = match options.binary.as_deref() {
         None if options.scan => runtime.block_on(run_until_interrupt(scan::build_tap_binary()))?,
         path => find_binary(path)?,
     };
-    let run = run::run_scenario(scenario, options, binary, proxy_runtime.handle().clone());
+    let run = run::run_scenario(scenario, options, binary, proxy);
     let result = runtime.block_on(run_until_interrupt(run));
     let report = result.unwrap_or_else(|error| build_failure_report(&format!("{error:#}")));
     write_json(&report_path, &report)?;
@@ -132,8 +139,12 @@ fn build_failure_report(message: &str) -> Report {
     Report::from_violations(&violations)
 }
 
-fn build_runtime(name: &str) -> Result<Runtime> {
-    let thread_count = (std::thread::available_parallelism()?.get() / 4).max(2);
+/// Returns the number of threads of one client, or of the proxy.
+fn count_pool_threads() -> Result<usize> {
+    Ok((std::thread::available_parallelism()?.get() / 4).max(2))
+}
+
+fn build_runtime(name: &str, thread_count: usize) -> Result<Runtime> {
     Ok(Builder::new_multi_thread()
         .worker_threads(thread_count)
         .thread_name(name)

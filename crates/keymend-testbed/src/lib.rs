@@ -18,6 +18,6 @@ pub use error::TestbedError;
 pub use keys::{
     CUSTODY_MIX, create_keys, get_creation_concurrency, split_by_fraction, try_create_keys,
 };
-pub use node_files::{NodeFiles, NodeSettings};
+pub use node_files::{NodeFiles, NodeSettings, encode_config};
 pub use operators::{CLIENT_KEY_FILE_NAME, CLUSTER_FILE_NAME, Operators};
 pub use verifier::verify_independently;

@@ -24,7 +24,7 @@ pub struct NodeFiles {
 }
 
 /// The settings that differ between nodes or between test clusters.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct NodeSettings {
     /// The node.
     pub node_id: NodeId,
@@ -38,6 +38,8 @@ pub struct NodeSettings {
     pub max_repair_rate: Option<u32>,
     /// Limits the size of the node's thread pools.
     pub worker_threads: Option<usize>,
+    /// Replaces top-level settings of the configuration file.
+    pub overrides: toml::Table,
 }
 
 impl NodeFiles {
@@ -69,7 +71,7 @@ impl NodeFiles {
             )
         };
         let path = self.get_config_path();
-        fs::write(&path, config.encode_toml()?).add_context("write", &path)
+        fs::write(&path, encode_config(&config, &settings.overrides)?).add_context("write", &path)
     }
 
     /// Gives the node the present content of the cluster file at `source`.
@@ -113,6 +115,13 @@ impl NodeFiles {
         let text = Zeroizing::new(fs::read_to_string(&path).add_context("read", &path)?);
         SealingKey::parse_hex(&text).map_err(io::Error::other).add_context("parse", &path)
     }
+}
+
+/// Encodes `config` as TOML, with the top-level settings in `overrides` replaced.
+pub fn encode_config(config: &Config, overrides: &toml::Table) -> Result<String, TestbedError> {
+    let mut table: toml::Table = config.encode_toml()?.parse().expect("the encoding is TOML");
+    table.extend(overrides.clone());
+    Ok(table.to_string())
 }
 
 fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {

@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use keymend_node::{Config, SealingKeySource};
-use keymend_testbed::CLUSTER_FILE_NAME;
+use keymend_testbed::{CLUSTER_FILE_NAME, encode_config};
 use procfs::process::Process;
 
 use super::directory::{SEALING_KEY_FILE_NAME, TestDirectory};
 use super::part::{Part, UsagePart};
 use super::read_unix_ms;
+use crate::scenario::NodeOverrides;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -38,6 +39,8 @@ pub struct StartOptions {
     /// The size of each node's thread pools.
     #[arg(long)]
     worker_threads: Option<NonZeroUsize>,
+    #[command(flatten)]
+    node_overrides: NodeOverrides,
 }
 
 /// Starts the nodes, which end with this process, and returns false once all have exited.
@@ -66,7 +69,8 @@ pub async fn run_nodes(options: &StartOptions) -> Result<bool> {
 
 /// Must run on the main thread, because a node ends with the thread that started it.
 fn spawn_nodes(options: &StartOptions) -> Result<Vec<Child>> {
-    let test = TestDirectory::read_directory(&options.directory)?;
+    let mut test = TestDirectory::read_directory(&options.directory)?;
+    options.node_overrides.update_scenario(&mut test.scenario);
     let machine = test.machines.get(options.machine);
     let machine = machine.with_context(|| {
         format!("--machine is {}, expected below {}", options.machine, test.machines.len())
@@ -95,7 +99,7 @@ fn spawn_nodes(options: &StartOptions) -> Result<Vec<Child>> {
             )
         };
         let config_path = options.output_dir.join(format!("node-{node}.toml"));
-        fs::write(&config_path, config.encode_toml()?)?;
+        fs::write(&config_path, encode_config(&config, &test.scenario.cluster.node_settings)?)?;
         let log =
             OpenOptions::new().create(true).append(true).open(config_path.with_extension("log"))?;
         let mut command = Command::new(&binary);

@@ -20,7 +20,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use keymend_protocol::NodeId;
 use keymend_testbed::{AdvertiseHook, ClusterOptions, EnvironmentHook, Listener, LocalCluster};
-use tokio::runtime::Handle;
 use tokio::task::block_in_place;
 
 pub use context::RunContext;
@@ -35,7 +34,7 @@ use crate::load::{Load, create_missing_keys, get_client_options};
 use crate::output::{Measurements, Report, write_outputs};
 use crate::proxy::Proxy;
 use crate::scan::Scan;
-use crate::scenario::{Action, Scenario};
+use crate::scenario::{Action, NodeOverrides, Scenario};
 
 const READY_TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -57,6 +56,8 @@ pub struct RunOptions {
     /// The size of each node's thread pools [default: the node's default; 1 above 200 nodes]
     #[arg(long)]
     pub worker_threads: Option<usize>,
+    #[command(flatten)]
+    pub node_overrides: NodeOverrides,
     /// Delay each fdatasync of the nodes that lose power, so that a power loss precedes a late one.
     #[arg(long, default_value_t = 0)]
     pub sync_delay_ms: u64,
@@ -68,12 +69,12 @@ pub struct RunOptions {
     pub no_history: bool,
 }
 
-/// Runs `scenario` with `binary`, checks it and writes the outputs. The proxy uses `proxy_runtime`.
+/// Runs `scenario` with `binary`, checks it and writes the outputs.
 pub async fn run_scenario(
     scenario: Scenario,
     options: &RunOptions,
     binary: PathBuf,
-    proxy_runtime: Handle,
+    proxy: Proxy,
 ) -> Result<Report> {
     let output_directory = std::path::absolute(&options.output_dir)?;
     let work_directory = tempfile::Builder::new()
@@ -88,7 +89,6 @@ pub async fn run_scenario(
         &work_directory.path().join("durable"),
         scenario.find_targets(Action::PowerLoss),
     )?;
-    let proxy = Proxy::new(scenario.cluster.clone(), proxy_runtime);
     let node_count = scenario.cluster.node_count;
     let started = Instant::now();
     let cluster = LocalCluster::start(ClusterOptions {
@@ -96,6 +96,7 @@ pub async fn run_scenario(
         zone_count: scenario.cluster.zone_count,
         max_repair_rate: scenario.cluster.max_repair_rate,
         worker_threads: options.worker_threads.or((node_count > 200).then_some(1)),
+        node_settings: scenario.cluster.node_settings.clone(),
         environment: Some(build_environment_hook(
             scan.as_ref(),
             durable_states.clone(),
@@ -139,6 +140,7 @@ pub async fn run_scenario(
     let cpu_before = read_cpu_times(&context.cluster)?;
     let context =
         Arc::new(context.start_clock(Clock { start: Instant::now() + Duration::from_millis(20) }));
+    context.proxy.start_rate_limit();
     eprintln!("running the load for {} s", scenario.duration_s);
     let injector = faults::Injector::start(&context, &scenario);
     let run_load = sample_cpu_during(&context, cpu_before, async {
@@ -218,7 +220,9 @@ fn build_environment_hook(
 /// Routes through the proxy only the traffic that the scenario delays or can cut.
 fn build_advertise_hook(scenario: &Scenario, proxy: Proxy) -> AdvertiseHook {
     let partitioned: HashSet<NodeId> = scenario.find_targets(Action::Partition).collect();
-    let proxies_peers = !partitioned.is_empty() || scenario.cluster.zone_round_trip_ms > 0.0;
+    let proxies_peers = !partitioned.is_empty()
+        || scenario.cluster.zone_round_trip_ms > 0.0
+        || scenario.cluster.node_mbit_s.is_some();
     Arc::new(move |node, listener, address| {
         let is_proxied =
             if listener == Listener::Peer { proxies_peers } else { partitioned.contains(&node) };

@@ -38,6 +38,8 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         max_repair_rate: rng
             .random_bool(0.6)
             .then_some((share_count / THROTTLED_RECOVERY_S) as u32),
+        node_mbit_s: None,
+        node_settings: toml::Table::new(),
     };
     let scheme_count = rng.random_range(1..=3);
     let schemes = Scheme::ALL.into_iter().sample(&mut rng, scheme_count);

@@ -1,6 +1,7 @@
 //! The scenario file. `docs/testing.md` describes every field.
 
 mod generate;
+mod overrides;
 mod validate;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
 pub use generate::generate_scenario;
+pub use overrides::NodeOverrides;
 
 /// A cluster, its keys, a load, faults and expectations.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,6 +47,11 @@ pub struct ClusterSettings {
     pub zone_round_trip_ms: f64,
     /// Shares per second and recovering node.
     pub max_repair_rate: Option<u32>,
+    /// Limits each node's peer traffic in each direction, from the start of the load.
+    pub node_mbit_s: Option<f64>,
+    /// Added to each node's configuration file.
+    #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
+    pub node_settings: toml::Table,
 }
 
 /// The keys that exist before the load starts.

@@ -20,6 +20,7 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<()> {
     check_range("cluster.zone_count", cluster.zone_count, 3, MAX_NODE_COUNT)?;
     check_range("cluster.zone_round_trip_ms", cluster.zone_round_trip_ms, 0.0, 10_000.0)?;
     check_range("cluster.max_repair_rate", cluster.max_repair_rate.unwrap_or(1), 1, u32::MAX)?;
+    check_range("cluster.node_mbit_s", cluster.node_mbit_s.unwrap_or(1.0), 0.001, 1e6)?;
     for (scheme, weight) in &keys.schemes {
         check_range(&format!("keys.schemes.{scheme}"), *weight, 0.0, 1e9)?;
     }

@@ -329,6 +329,7 @@ impl LocalCluster {
                 metrics_listen: Some(self.get_listen_address(*node_id, Listener::Metrics)?),
                 max_repair_rate: self.options.max_repair_rate,
                 worker_threads: self.options.worker_threads,
+                overrides: self.options.node_settings.clone(),
             };
             let node = Arc::new(LocalNode::open(*node_id, &self.options));
             nodes.push(node.clone());

@@ -32,6 +32,8 @@ pub struct ClusterOptions {
     pub max_repair_rate: Option<u32>,
     /// Limits the size of each node's thread pools.
     pub worker_threads: Option<usize>,
+    /// Replaces top-level settings of each node's configuration file.
+    pub node_settings: toml::Table,
     /// Extends the environment of node processes.
     pub environment: Option<EnvironmentHook>,
     /// Replaces the advertised addresses, for example with those of a proxy.
@@ -51,6 +53,7 @@ impl ClusterOptions {
             zone_count: 6,
             max_repair_rate: None,
             worker_threads: None,
+            node_settings: toml::Table::new(),
             environment: None,
             advertise: None,
             is_detached: false,

@@ -1,23 +1,29 @@
-//! A TCP proxy that delays traffic between zones and silently stalls it during a partition.
+//! A TCP proxy that delays traffic between zones, limits its rate, and stalls it during a partition.
 //!
 //! Nodes advertise the proxy's listeners. A peer connection's source address identifies the node
 //! that dials, because each node has its own loopback address.
 
+mod link;
+
+use std::cell::RefCell;
 use std::collections::HashMap;
+use std::future::poll_fn;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use keymend_protocol::NodeId;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::Instant;
 
+use self::link::LinkQueue;
 use crate::scenario::ClusterSettings;
 
 /// The bytes in transit in one direction of one connection, like a TCP window.
@@ -29,15 +35,19 @@ const READ_BYTES: usize = 256 << 10;
 pub struct Proxy {
     settings: Arc<ClusterSettings>,
     topology: watch::Sender<Topology>,
-    runtime: Handle,
+    runtimes: Arc<[Handle]>,
 }
 
 #[derive(Default)]
 struct Topology {
     nodes_by_address: HashMap<IpAddr, NodeId>,
+    /// The outgoing and the incoming queue of each node, if `node_mbit_s` is set.
+    links: HashMap<NodeId, [Arc<LinkQueue>; 2]>,
     /// The partitions that list each node. Two endpoints are connected if their lists are equal.
     partitions: HashMap<NodeId, Vec<usize>>,
     partition_count: usize,
+    /// Whether the queues in `links` apply yet.
+    is_rate_limited: bool,
 }
 
 /// The two ends of a connection.
@@ -48,24 +58,31 @@ struct Route {
     target: NodeId,
 }
 
+/// The sender's outgoing and the receiver's incoming queue, unless the rate is unlimited.
+type Queues = Option<[Arc<LinkQueue>; 2]>;
+
 impl Proxy {
-    /// Creates a proxy whose tasks run on `runtime` and end with it.
-    pub fn new(settings: ClusterSettings, runtime: Handle) -> Self {
-        Self { settings: Arc::new(settings), topology: watch::Sender::default(), runtime }
+    /// Creates a proxy whose tasks run on `runtimes` and end with them.
+    pub fn new(settings: ClusterSettings, runtimes: Arc<[Handle]>) -> Self {
+        Self { settings: Arc::new(settings), topology: watch::Sender::default(), runtimes }
     }
 
     /// Opens a listener that forwards to `address` of `node`, and returns its address.
     pub fn add_listener(&self, node: NodeId, address: SocketAddr) -> io::Result<SocketAddr> {
-        let _guard = self.runtime.enter();
+        let runtime = &self.runtimes[node.0 as usize % self.runtimes.len()];
+        let _guard = runtime.enter();
         let socket = TcpSocket::new_v4()?;
         socket.bind(SocketAddr::new(address.ip(), 0))?;
         let listener = socket.listen(4096)?;
         let advertised = listener.local_addr()?;
         self.topology.send_modify(|topology| {
             topology.nodes_by_address.insert(address.ip(), node);
+            if let Some(mbit_s) = self.settings.node_mbit_s {
+                topology.links.entry(node).or_insert([mbit_s; 2].map(LinkQueue::new).map(Arc::new));
+            }
         });
         let proxy = self.clone();
-        self.runtime.spawn(async move {
+        runtime.spawn(async move {
             loop {
                 match listener.accept().await {
                     Ok((stream, source)) => {
@@ -84,6 +101,11 @@ impl Proxy {
             }
         });
         Ok(advertised)
+    }
+
+    /// Applies `node_mbit_s` from now on, also to open connections.
+    pub fn start_rate_limit(&self) {
+        self.topology.send_modify(|topology| topology.is_rate_limited = true);
     }
 
     /// Separates `nodes` from all other nodes and from clients.
@@ -119,50 +141,88 @@ impl Proxy {
         outbound.set_nodelay(true)?;
         let ((inbound_reader, inbound_writer), (outbound_reader, outbound_writer)) =
             (inbound.split(), outbound.split());
+        let [inbound_queues, outbound_queues] = self.find_queues(route);
         tokio::try_join!(
-            self.forward_bytes(route, inbound_reader, outbound_writer),
-            self.forward_bytes(route, outbound_reader, inbound_writer)
+            self.forward_bytes(route, inbound_queues, inbound_reader, outbound_writer),
+            self.forward_bytes(route, outbound_queues, outbound_reader, inbound_writer)
         )?;
         Ok(())
     }
 
-    /// Reads without waiting for the writer, so that the delay does not limit the throughput.
+    /// Passes each packet through the sender's queue, the delay and the receiver's queue. These stages
+    /// run concurrently, so that the delay does not limit the throughput. An empty packet is the end.
     async fn forward_bytes(
         &self,
         route: Route,
-        reader: ReadHalf<'_>,
+        queues: Queues,
+        mut reader: ReadHalf<'_>,
         mut writer: WriteHalf<'_>,
     ) -> io::Result<()> {
         let delay = self.get_delay(route);
         let window = Semaphore::new(WINDOW_BYTES);
-        let (sender, mut receiver) = mpsc::unbounded_channel::<(Instant, Bytes)>();
-        let read_chunks = async {
+        let [outgoing, incoming] = [0, 1].map(|index| Some(&*queues.as_ref()?[index]));
+        let enqueue_packet = |queue: Option<&LinkQueue>, packet: &Bytes| {
+            let now = Instant::now();
+            let queue = queue.filter(|_| self.topology.borrow().is_rate_limited);
+            queue.map_or(now, |queue| queue.enqueue_packet(now, packet.len()))
+        };
+        let (departures, mut in_transit) = mpsc::unbounded_channel();
+        let (arrivals, mut arrived) = mpsc::unbounded_channel();
+        let read_packets = async {
+            let packet_bytes = outgoing.map_or(READ_BYTES, LinkQueue::get_packet_bytes);
+            let mut chunk = Bytes::new();
             loop {
-                // A reset travels like the end of the stream: in order, and not across a partition.
-                let chunk = read_chunk(&reader).await.unwrap_or_default();
-                let length = chunk.len();
-                let is_sent = sender.send((Instant::now() + delay, chunk)).is_ok();
-                match window.acquire_many(length as u32).await {
-                    Ok(permit) if is_sent && length > 0 => permit.forget(),
-                    _ => return io::Result::Ok(()),
+                if chunk.is_empty() {
+                    // A reset travels like the end of the stream: in order, and not across a partition.
+                    chunk = read_chunk(&mut reader).await.unwrap_or_default();
+                }
+                let length = chunk.len().min(packet_bytes);
+                window.acquire_many(length as u32).await.map_err(io::Error::other)?.forget();
+                let packet = chunk.split_to(length);
+                let due = enqueue_packet(outgoing, &packet) + delay;
+                if departures.send((due, packet)).is_err() || length == 0 {
+                    return io::Result::Ok(());
                 }
             }
         };
-        let write_chunks = async {
-            while let Some((due, chunk)) = receiver.recv().await {
-                if due > Instant::now() {
-                    tokio::time::sleep_until(due).await;
-                }
-                self.wait_until_connected(route).await;
-                if chunk.is_empty() {
-                    break;
-                }
-                writer.write_all(&chunk).await?;
-                window.add_permits(chunk.len());
+        let transmit_packets = async move {
+            while let Some(packet) = self.receive_packet(route, &mut in_transit).await {
+                let due = enqueue_packet(incoming, &packet);
+                arrivals.send((due, packet)).map_err(io::Error::other)?;
+            }
+            Ok(())
+        };
+        let write_packets = async {
+            while let Some(packet) = self.receive_packet(route, &mut arrived).await {
+                writer.write_all(&packet).await?;
+                window.add_permits(packet.len());
             }
             writer.shutdown().await
         };
-        tokio::try_join!(read_chunks, write_chunks).map(drop)
+        tokio::try_join!(biased; read_packets, transmit_packets, write_packets).map(drop)
+    }
+
+    /// Returns the next packet once it is due and `route` is connected, or `None` at the end.
+    async fn receive_packet(
+        &self,
+        route: Route,
+        packets: &mut mpsc::UnboundedReceiver<(Instant, Bytes)>,
+    ) -> Option<Bytes> {
+        let (due, packet) = packets.recv().await?;
+        if due > Instant::now() {
+            tokio::time::sleep_until(due).await;
+        }
+        self.wait_until_connected(route).await;
+        (!packet.is_empty()).then_some(packet)
+    }
+
+    /// Returns the queues toward the target of `route`, and those from it.
+    fn find_queues(&self, route: Route) -> [Queues; 2] {
+        let links = &self.topology.borrow().links;
+        let (source, target) = (route.source, Some(route.target));
+        [(source, target), (target, source)].map(|(sender, receiver)| {
+            Some([links.get(&sender?)?[0].clone(), links.get(&receiver?)?[1].clone()])
+        })
     }
 
     fn get_delay(&self, route: Route) -> Duration {
@@ -188,16 +248,17 @@ impl Proxy {
     }
 }
 
-/// Reads through a temporary buffer. The page faults of one per connection would delay the first traffic.
-async fn read_chunk(reader: &ReadHalf<'_>) -> io::Result<Bytes> {
-    loop {
-        reader.readable().await?;
-        let mut buffer = Vec::with_capacity(READ_BYTES);
-        match reader.try_read_buf(&mut buffer) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-            result => return result.map(|_| Bytes::copy_from_slice(&buffer)),
-        }
-    }
+/// Reads through the thread's buffer. The page faults of one per connection would delay the first traffic.
+async fn read_chunk(reader: &mut ReadHalf<'_>) -> io::Result<Bytes> {
+    thread_local!(static BUFFER: RefCell<Vec<u8>> = vec![0; READ_BYTES].into());
+    poll_fn(|context| {
+        BUFFER.with_borrow_mut(|buffer| {
+            let mut buffer = ReadBuf::new(buffer);
+            let poll = Pin::new(&mut *reader).poll_read(context, &mut buffer);
+            poll.map_ok(|()| Bytes::copy_from_slice(buffer.filled()))
+        })
+    })
+    .await
 }
 
 #[cfg(test)]
@@ -208,20 +269,20 @@ mod tests {
     use super::*;
 
     /// Starts an echo server as node 1, and registers nodes 2 and 4. Node 4 is in the zone of node 1.
-    async fn start_proxy() -> (Proxy, SocketAddr) {
+    async fn start_proxy(node_mbit_s: Option<f64>) -> (Proxy, SocketAddr) {
         let settings = ClusterSettings {
             node_count: 6,
             zone_count: 3,
             zone_round_trip_ms: 40.0,
             max_repair_rate: None,
+            node_mbit_s,
+            node_settings: toml::Table::new(),
         };
-        let proxy = Proxy::new(settings, Handle::current());
+        let proxy = Proxy::new(settings, [Handle::current()].into());
         let server = TcpListener::bind("127.0.9.1:0").await.unwrap();
         let address = proxy.add_listener(NodeId(1), server.local_addr().unwrap()).unwrap();
         for node in [2, 4] {
-            proxy.topology.send_modify(|topology| {
-                topology.nodes_by_address.insert([127, 0, 9, node].into(), NodeId(node.into()));
-            });
+            proxy.add_listener(NodeId(node.into()), ([127, 0, 9, node], 0).into()).unwrap();
         }
         tokio::spawn(async move {
             while let Ok((stream, _)) = server.accept().await {
@@ -244,7 +305,7 @@ mod tests {
 
     #[tokio::test]
     async fn forwards_more_than_a_window_in_order_with_the_zone_delay() {
-        let (proxy, address) = start_proxy().await;
+        let (proxy, address) = start_proxy(None).await;
         let bytes: Vec<u8> = (0..2 * WINDOW_BYTES).map(|index| (index % 251) as u8).collect();
         assert!(echo_bytes([127, 0, 9, 2], address, &bytes).await == bytes);
         let get_delay_ms = |source: Option<u32>| {
@@ -254,8 +315,21 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn shares_the_rate_of_a_node_among_its_peers_and_exempts_clients() {
+        let (proxy, address) = start_proxy(Some(8.0)).await;
+        proxy.start_rate_limit();
+        let bytes: Vec<u8> = (0..250_000).map(|index| (index % 251) as u8).collect();
+        let started = Instant::now();
+        let echoes = [2, 4].map(|node| echo_bytes([127, 0, 9, node], address, &bytes));
+        assert!(futures_util::future::join_all(echoes).await.iter().all(|echo| *echo == bytes));
+        assert!(started.elapsed() >= Duration::from_millis(498));
+        let client_queues = proxy.find_queues(Route { source: None, target: NodeId(1) });
+        assert!(client_queues.iter().all(Option::is_none));
+    }
+
+    #[tokio::test]
     async fn stalls_peers_and_clients_until_healed() {
-        let (proxy, address) = start_proxy().await;
+        let (proxy, address) = start_proxy(None).await;
         proxy.partition_nodes(&[NodeId(1), NodeId(4)]);
         let stalled = [[127, 0, 9, 2], [127, 0, 0, 1]]
             .map(|source| tokio::spawn(echo_bytes(source, address, b"outside")));
