@@ -27,6 +27,7 @@
 mod base_ot;
 mod error;
 mod extension;
+pub mod five_holder;
 mod hash;
 mod kernel;
 mod message;

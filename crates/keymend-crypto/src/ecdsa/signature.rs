@@ -7,7 +7,8 @@ use super::{
     hash::{decode_scalar, reduce_bytes},
 };
 use crate::{
-    Curve, Error, THRESHOLD,
+    Curve, Error, ShareIndex, THRESHOLD,
+    derivation::SigningTarget,
     group::{Group, dispatch},
     signature::join_halves,
 };
@@ -28,8 +29,18 @@ pub fn aggregate(
     request: &SigningRequest,
     fragments: &[Fragment; THRESHOLD],
 ) -> Result<Signature, SigningError> {
+    combine_fragments(&request.target, &request.digest, request.quorum.get_indexes(), fragments)
+}
+
+/// Like [`aggregate`], for the `fragments` of any number of `signers`.
+pub(super) fn combine_fragments<const N: usize>(
+    target: &SigningTarget,
+    digest: &[u8; 32],
+    signers: [ShareIndex; N],
+    fragments: &[Fragment; N],
+) -> Result<Signature, SigningError> {
     let (mut numerator, mut denominator) = (Scalar::ZERO, Scalar::ZERO);
-    for (fragment, peer) in fragments.iter().zip(request.quorum.get_indexes()) {
+    for (fragment, peer) in fragments.iter().zip(signers) {
         let decode = |bytes, field| {
             decode_scalar(bytes).ok_or(SigningError::InvalidEncoding { peer, field })
         };
@@ -48,9 +59,9 @@ pub fn aggregate(
         .filter(|r| !bool::from(r.is_zero()))
         .ok_or(SigningError::JointCheckFailed(Check::NoncePoint))?;
     // Check 9. It compares the whole point, so a negated `s` fails too.
-    let generator_scalar = reduce_bytes(&request.digest) * s_inverse;
+    let generator_scalar = reduce_bytes(digest) * s_inverse;
     let is_valid = dispatch!(const Secp256k1, G => {
-        let public_key = G::decode_point(&request.target.get_point())?;
+        let public_key = G::decode_point(&target.get_point())?;
         let point = G::combine_with_generator_vartime(&generator_scalar, &(r * s_inverse), &public_key);
         G::encode_point_vartime(&point) == nonce_point
     });
