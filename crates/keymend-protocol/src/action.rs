@@ -11,7 +11,8 @@ use crate::cluster::SignedChange;
 use crate::encoding::hex_array;
 use crate::key::KeyEntry;
 use crate::message::Frame;
-use crate::{ChangeDigest, KeyId, Node, NodeId, RecordDigest, RequestId};
+use crate::schedule::JobResult;
+use crate::{ChangeDigest, KeyId, NodeId, RecordDigest, RequestId};
 
 /// Identifies a connection. The driver never reuses one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -25,10 +26,10 @@ pub struct RequestHandle(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct WriteId(pub u64);
 
-/// An output of [`Node::poll_action`].
+/// An output of [`crate::Node::poll_action`].
 #[derive(Debug)]
 pub enum Action {
-    /// Connect to a peer, then call [`Node::handle_link_opened`] or [`Node::handle_dial_failed`].
+    /// Connect to a peer, then call [`crate::Node::handle_link_opened`] or [`crate::Node::handle_dial_failed`].
     Dial {
         /// The expected peer.
         node_id: NodeId,
@@ -45,7 +46,7 @@ pub enum Action {
         /// The frame.
         frame: Frame,
     },
-    /// Seal and store an entry, fsync, then call [`Node::handle_write_finished`].
+    /// Seal and store an entry, fsync, then call [`crate::Node::handle_write_finished`].
     ///
     /// Writes of entries take effect and finish in the order of their actions.
     PersistKey {
@@ -56,14 +57,14 @@ pub enum Action {
         /// Replaces the stored entry; `None` deletes it.
         entry: Option<Arc<KeyEntry>>,
     },
-    /// Replace the stored cluster state, fsync, then call [`Node::handle_write_finished`].
+    /// Replace the stored cluster state, fsync, then call [`crate::Node::handle_write_finished`].
     PersistCluster {
         /// Identifies the write.
         write_id: WriteId,
         /// Every change, for [`crate::cluster::ClusterState::from_stored_changes`].
         changes: Vec<SignedChange>,
     },
-    /// Run a job on any thread, then call [`Node::handle_completion`].
+    /// Run a job on any thread, then call [`crate::Node::handle_completion`].
     Compute(Job),
     /// Answer a client. Every request is answered exactly once.
     Respond {
@@ -108,7 +109,11 @@ impl fmt::Debug for Job {
 }
 
 /// The result of a [`Job`].
-pub struct Completion(pub(crate) Box<dyn FnOnce(&mut Node) + Send>);
+pub struct Completion {
+    pub(crate) result: Box<JobResult>,
+    /// The peer against whose limit the job counts.
+    pub(crate) peer: Option<NodeId>,
+}
 
 /// An entry of the audit log. None contains a secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]

@@ -11,7 +11,7 @@ use crate::api::{
 };
 use crate::cluster::{KeyStatus, Permission};
 use crate::key::{CertificateCheck, CertifiedRecord, RecordError};
-use crate::{AuditEvent, ClusterId, Namespace, Node};
+use crate::{AuditEvent, ClusterId, Context, Namespace};
 
 /// Exceeds the incarnations of two cells and the active clients.
 const MAX_PREPARED_KEYS: usize = 256;
@@ -77,7 +77,7 @@ impl SignatureCheck {
     }
 }
 
-impl Node {
+impl Context {
     /// Checks the limits, the expiry and the client's enrolment, which need no key.
     pub(crate) fn admit_request(
         &mut self,

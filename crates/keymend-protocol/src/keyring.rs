@@ -10,18 +10,37 @@ use keymend_crypto::Scheme;
 
 use crate::api::{ErrorCode, RequestError};
 use crate::audit_budget::Cause;
+use crate::callback::WriteCallback;
+use crate::event::Event;
 use crate::key::KeyEntry;
-use crate::{Action, Alarm, AuditEvent, Instant, KeyId, Node, Seed, WriteId};
+use crate::{Action, AuditEvent, Context, Instant, KeyId, Seed, WriteId};
 
-type WriteCallback = Box<dyn FnOnce(&mut Node, bool) + Send>;
+/// Who learns whether a write is durable, after the events of the write have been dispatched (R7).
+pub(crate) enum WriteOwner {
+    None,
+    Callback(WriteCallback),
+}
+
+pub(crate) struct PendingWrite {
+    started_at: Instant,
+    /// `None` for a write of the cluster state.
+    pub(crate) entry: Option<EntryWrite>,
+    pub(crate) owner: WriteOwner,
+}
+
+pub(crate) struct EntryWrite {
+    key_id: KeyId,
+    entry: Arc<KeyEntry>,
+    /// The owner's change was not applied.
+    is_destroyed: bool,
+}
 
 #[derive(Default)]
 pub(crate) struct Keyring {
     durable: BTreeMap<KeyId, Arc<KeyEntry>>,
     /// The entry of each key's newest unfinished write.
     staged: BTreeMap<KeyId, (WriteId, Arc<KeyEntry>)>,
-    /// The unfinished writes, with the times at which they started.
-    writes: BTreeMap<WriteId, (Instant, WriteCallback)>,
+    writes: BTreeMap<WriteId, PendingWrite>,
     write_count: u64,
     held_count: usize,
     /// The schemes of the keys that the node has held since it started.
@@ -56,7 +75,11 @@ impl Keyring {
 
     /// Returns when the oldest unfinished write started.
     pub(crate) fn get_oldest_write_time(&self) -> Option<Instant> {
-        self.writes.values().next().map(|(started_at, _)| *started_at)
+        self.writes.values().next().map(|write| write.started_at)
+    }
+
+    pub(crate) fn take_write(&mut self, write_id: WriteId) -> Option<PendingWrite> {
+        self.writes.remove(&write_id)
     }
 
     /// Returns a key with `seed` that is durable or being written, preferring a certified one.
@@ -84,33 +107,13 @@ impl Keyring {
     }
 }
 
-impl Node {
-    /// Continues after a write. `is_durable` is false if the write or its fsync failed.
-    pub fn handle_write_finished(&mut self, write_id: WriteId, is_durable: bool) {
-        if let Some((_, callback)) = self.keys.writes.remove(&write_id) {
-            self.record_write_outcome(is_durable);
-            callback(self, is_durable);
-        }
-    }
-
-    /// D2: raises the alarm for a file that has changed under the driver.
-    pub fn report_changed_file(&mut self, path: String) {
-        self.raise_alarm(Alarm::FileChanged { path });
-        // D3: this write fails unless the driver has restored the file, so an idle node says so too.
-        self.write_cluster_state(|_, _| {});
-    }
-
-    /// Writes the entry of `key_id` again, which erases it if the key is destroyed.
-    pub(crate) fn rewrite_key(&mut self, key_id: KeyId) {
-        self.update_key(key_id, |_| {}, |_, _| {});
-    }
-
-    /// Changes the entry of `key_id`, and tells `continuation` whether the result is durable.
-    pub(crate) fn update_key(
+impl Context {
+    /// Changes the entry of `key_id`, and tells `owner` whether the result is durable.
+    pub(crate) fn write_entry(
         &mut self,
         key_id: KeyId,
         change: impl FnOnce(&mut KeyEntry),
-        continuation: impl FnOnce(&mut Self, bool) + Send + 'static,
+        owner: impl Into<WriteOwner>,
     ) {
         let mut entry = self.keys.get_latest(&key_id).cloned().unwrap_or_default();
         let is_destroyed = self.is_key_destroyed(&key_id);
@@ -120,17 +123,8 @@ impl Node {
             entry = KeyEntry::default();
         }
         let entry = Arc::new(entry);
-        let written = entry.clone();
-        let write_id = self.register_write(move |node, write_id, is_durable| {
-            if node.keys.staged.get(&key_id).is_some_and(|(newest, _)| *newest == write_id) {
-                node.keys.staged.remove(&key_id);
-            }
-            if is_durable {
-                node.record_entry_change(key_id, &written);
-                node.set_durable_entry(key_id, written);
-            }
-            continuation(node, is_durable && !is_destroyed);
-        });
+        let written = EntryWrite { key_id, entry: entry.clone(), is_destroyed };
+        let write_id = self.register_write(Some(written), owner.into());
         self.keys.staged.insert(key_id, (write_id, entry.clone()));
         self.actions.push_back(Action::PersistKey {
             write_id,
@@ -139,33 +133,41 @@ impl Node {
         });
     }
 
-    /// Tells `continuation` whether the latest entry of `key_id` has become durable.
-    pub(crate) fn wait_until_durable(
-        &mut self,
-        key_id: KeyId,
-        continuation: impl FnOnce(&mut Self, bool) + Send + 'static,
-    ) {
-        match self.keys.is_writing(&key_id) {
-            true => self.update_key(key_id, |_| {}, continuation),
-            false => continuation(self, true),
-        }
-    }
-
-    /// Returns the ID for a write whose end calls `callback`.
+    /// Returns the ID for a write whose outcome goes to `owner`.
     pub(crate) fn register_write(
         &mut self,
-        callback: impl FnOnce(&mut Self, WriteId, bool) + Send + 'static,
+        entry: Option<EntryWrite>,
+        owner: WriteOwner,
     ) -> WriteId {
         self.keys.write_count += 1;
         let write_id = WriteId(self.keys.write_count);
-        self.keys.writes.insert(
-            write_id,
-            (
-                self.time.monotonic,
-                Box::new(move |node, is_durable| callback(node, write_id, is_durable)),
-            ),
-        );
+        self.keys
+            .writes
+            .insert(write_id, PendingWrite { started_at: self.time.monotonic, entry, owner });
         write_id
+    }
+
+    /// Applies the outcome of `write`, and returns whether the owner's change is durable.
+    pub(crate) fn finish_entry_write(
+        &mut self,
+        write_id: WriteId,
+        write: EntryWrite,
+        is_durable: bool,
+    ) -> bool {
+        let EntryWrite { key_id, entry, is_destroyed } = write;
+        if self.keys.staged.get(&key_id).is_some_and(|(newest, _)| *newest == write_id) {
+            self.keys.staged.remove(&key_id);
+        }
+        if is_durable {
+            self.record_entry_change(key_id, &entry);
+            self.set_durable_entry(key_id, entry);
+        }
+        is_durable && !is_destroyed
+    }
+
+    /// Writes the entry of `key_id` again, which erases it if the key is destroyed.
+    pub(crate) fn rewrite_key(&mut self, key_id: KeyId) {
+        self.write_entry(key_id, |_| {}, WriteOwner::None);
     }
 
     pub(crate) fn set_durable_entry(&mut self, key_id: KeyId, entry: Arc<KeyEntry>) {
@@ -176,15 +178,12 @@ impl Node {
             self.keys.durable.insert(key_id, entry.clone())
         };
         if scheme.is_some_and(|scheme| self.keys.schemes.insert(scheme)) {
-            self.schedule(std::time::Duration::ZERO, Self::maintain_signing);
+            self.emit_event(Event::SchemeAdded);
         }
         let count_held = |entry: &KeyEntry| usize::from(entry.get_committed().next().is_some());
         self.keys.held_count =
             self.keys.held_count + count_held(&entry) - previous.as_deref().map_or(0, count_held);
-        self.update_inventories(key_id, previous.as_deref(), &entry);
-        self.update_unsettled_key(key_id, &entry);
-        self.count_holders(key_id);
-        self.sweep.backlog.update_key(key_id, &entry);
+        self.emit_event(Event::EntryChanged { key_id, previous, entry });
     }
 
     /// Returns the error for a step whose write failed.
@@ -201,7 +200,7 @@ impl Node {
         if let Some(settled) = new.get_settled().filter(|settled| {
             old.get_floor() < Some(settled.id) && old.find_version(&settled.id.digest).is_some()
         }) {
-            self.remember_origin(&settled.record);
+            self.emit_event(Event::VersionSettled(settled.record.clone()));
             // A peer that withholds each next certificate can supersede versions without end.
             let is_supersession = !settled.record.is_refresh()
                 && old.get_floor().is_some_and(|old| old.layout == settled.id.layout);

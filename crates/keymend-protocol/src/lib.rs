@@ -9,10 +9,13 @@ pub mod api;
 mod audit_budget;
 mod authorize;
 mod backlog;
+mod callback;
 pub mod cluster;
+mod context;
 pub mod deal;
 pub mod encoding;
 mod entropy;
+mod event;
 pub mod health;
 mod id;
 mod invariant;
@@ -36,6 +39,7 @@ mod time;
 pub use action::{
     Action, Alarm, AuditEvent, Completion, Job, LinkId, Priority, RequestHandle, WriteId,
 };
+pub(crate) use context::Context;
 pub use entropy::EntropySource;
 pub use id::{
     BootId, ChangeDigest, ClusterId, DealingId, IncarnationDigest, KeyId, LayoutDigest, Namespace,

@@ -1,36 +1,30 @@
 //! The state of a node, and the dispatch of its inputs.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
-use chacha20::ChaCha12Rng;
 use keymend_crypto::identity::SigningKey;
 
 use crate::api::NodeState;
-use crate::audit_budget::{AuditBudget, Cause};
-use crate::authorize::Verifiers;
 use crate::cluster::ClusterState;
 use crate::deal::Dealings;
-use crate::entropy::{EntropySource, Purpose};
+use crate::entropy::EntropySource;
+use crate::event::Event;
 use crate::health::Health;
 use crate::key::KeyEntry;
-use crate::keyring::Keyring;
-use crate::link::{Gossip, Links, ProcessKey};
+use crate::keyring::WriteOwner;
 use crate::list::Listings;
 use crate::message::Message;
 use crate::reconcile::Reconciler;
 use crate::repair::Repairs;
 use crate::route::Routes;
-use crate::schedule::Timers;
+use crate::schedule::{JobResult, Timer};
 use crate::settle::Settlements;
 use crate::sign::Signing;
 use crate::sweep::Sweep;
 use crate::{
-    Action, Alarm, AuditEvent, BootId, IncarnationDigest, Instant, KeyId, Limits, NodeId, Time,
+    Action, Alarm, BootId, Completion, Context, Instant, KeyId, Limits, NodeId, Time, WriteId,
 };
-
-/// S6: bounds the text of an alarm, which can quote a peer's message.
-const MAX_PROBLEM_LENGTH: usize = 256;
 
 /// The settings of a node.
 #[derive(Clone, Copy, Debug)]
@@ -48,35 +42,7 @@ pub struct NodeConfig {
 /// A driver calls [`Self::set_time`], then any `handle_` methods, then [`Self::poll_action`] until
 /// it returns `None`. It calls [`Self::handle_timeout`] once [`Self::get_next_timeout`] has passed.
 pub struct Node {
-    pub(crate) id: NodeId,
-    pub(crate) boot_id: BootId,
-    pub(crate) process_key: ProcessKey,
-    pub(crate) identity: Arc<SigningKey>,
-    /// This process's incarnation, while it is the approved, current one.
-    pub(crate) incarnation: Option<IncarnationDigest>,
-    pub(crate) state: NodeState,
-    pub(crate) cluster: ClusterState,
-    pub(crate) limits: Limits,
-    pub(crate) time: Time,
-    pub(crate) started_at: Instant,
-    /// Yields no secret: each of those has its own generator from `entropy` (S9).
-    pub(crate) rng: ChaCha12Rng,
-    pub(crate) entropy: EntropySource,
-    pub(crate) is_audit_available: bool,
-    pub(crate) alarm_count: u64,
-    pub(crate) last_alarm_at: Option<Instant>,
-    pub(crate) audit_budget: AuditBudget,
-
-    pub(crate) actions: VecDeque<Action>,
-    /// Messages from this node to itself, so that the state machines treat all holders alike.
-    pub(crate) loopback: VecDeque<Message>,
-    pub(crate) timers: Timers,
-    /// The unfinished jobs of [`Self::compute_for_peer`].
-    pub(crate) peer_job_counts: BTreeMap<NodeId, usize>,
-    pub(crate) links: Links,
-    pub(crate) gossip: Gossip,
-    pub(crate) keys: Keyring,
-    pub(crate) verifiers: Verifiers,
+    pub(crate) context: Context,
     pub(crate) signing: Signing,
     pub(crate) listings: Listings,
     pub(crate) routes: Routes,
@@ -98,47 +64,23 @@ impl Node {
         entropy: EntropySource,
         time: Time,
     ) -> Self {
-        let rng = entropy.create_generator(Purpose::Scheduling);
-        let key = SigningKey::generate(&mut entropy.create_generator(Purpose::ProcessKey));
-        let process_key = ProcessKey::new(key, time.unix_ms);
+        let context = Context::new(&config, identity, cluster, entropy, time);
         let mut node = Self {
-            id: config.node_id,
-            boot_id: process_key.compute_boot_id(),
-            process_key,
-            identity: identity.into(),
-            incarnation: None,
-            state: NodeState::AwaitingApproval,
-            limits: config.limits,
-            time,
-            started_at: time.monotonic,
-            is_audit_available: true,
-            alarm_count: 0,
-            last_alarm_at: None,
-            audit_budget: AuditBudget::default(),
-            actions: VecDeque::new(),
-            loopback: VecDeque::new(),
-            timers: Timers::default(),
-            peer_job_counts: BTreeMap::new(),
-            links: Links::default(),
-            gossip: Gossip::new(&cluster),
-            keys: Keyring::default(),
-            verifiers: Verifiers::default(),
             signing: Signing::default(),
             listings: Listings::default(),
             routes: Routes::default(),
             dealings: Dealings::default(),
-            settlements: Settlements::new(&entropy),
+            settlements: Settlements::new(&context.entropy),
             reconciler: Reconciler::new(config.max_repair_rate),
             repairs: Repairs::default(),
             sweep: Sweep::default(),
             health: Health::default(),
-            cluster,
-            rng,
-            entropy,
+            context,
         };
         for (key_id, entry) in entries {
             node.reconciler.clear_blank();
-            node.set_durable_entry(key_id, entry.into());
+            node.context.set_durable_entry(key_id, entry.into());
+            node.dispatch_events();
         }
         node.apply_cluster_state();
         node.start_heartbeats();
@@ -155,8 +97,76 @@ impl Node {
         }
     }
 
+    /// Returns when [`Self::handle_timeout`] is due.
+    pub fn get_next_timeout(&self) -> Option<Instant> {
+        self.context.timers.get_next_timeout()
+    }
+
+    /// Runs the timers that are due.
+    pub fn handle_timeout(&mut self) {
+        let now = self.context.get_now();
+        while let Some(timer) = self.context.timers.pop_due_timer(now) {
+            match timer {
+                Timer::Callback(callback) => callback(self),
+            }
+            self.dispatch_events();
+        }
+    }
+
+    /// Continues with the result of a job.
+    pub fn handle_completion(&mut self, Completion { result, peer }: Completion) {
+        if let Some(peer) = peer {
+            self.context.peer_job_counts.entry(peer).and_modify(|count| *count -= 1);
+        }
+        match *result {
+            JobResult::Callback(callback) => callback(self),
+        }
+        self.dispatch_events();
+    }
+
+    /// Continues after a write. `is_durable` is false if the write or its fsync failed.
+    pub fn handle_write_finished(&mut self, write_id: WriteId, mut is_durable: bool) {
+        let Some(write) = self.context.keys.take_write(write_id) else { return };
+        self.record_write_outcome(is_durable);
+        if let Some(entry) = write.entry {
+            is_durable = self.context.finish_entry_write(write_id, entry, is_durable);
+            self.dispatch_events();
+        }
+        match write.owner {
+            WriteOwner::None => {}
+            WriteOwner::Callback(callback) => callback(self, is_durable),
+        }
+        self.dispatch_events();
+    }
+
+    /// D2: raises the alarm for a file that has changed under the driver.
+    pub fn report_changed_file(&mut self, path: String) {
+        self.raise_alarm(Alarm::FileChanged { path });
+        // D3: this write fails unless the driver has restored the file, so an idle node says so too.
+        self.write_cluster_state(|_, _| {});
+    }
+
+    /// Passes each queued event to the subsystems that depend on it.
+    pub(crate) fn dispatch_events(&mut self) {
+        while let Some(event) = self.context.events.pop_front() {
+            match event {
+                Event::SchemeAdded => {
+                    self.schedule(Duration::ZERO, Self::maintain_signing);
+                }
+                Event::VersionSettled(record) => self.remember_origin(&record),
+                Event::EntryChanged { key_id, previous, entry } => {
+                    self.update_inventories(key_id, previous.as_deref(), &entry);
+                    self.update_unsettled_key(key_id, &entry);
+                    self.count_holders(key_id);
+                    self.sweep.backlog.update_key(key_id, &entry);
+                }
+            }
+        }
+    }
+
     /// Returns the next output.
     pub fn poll_action(&mut self) -> Option<Action> {
+        self.dispatch_events();
         while self.actions.is_empty() {
             let message = self.loopback.pop_front()?;
             self.handle_message(self.id, message);
@@ -193,6 +203,7 @@ impl Node {
             Message::Reconcile(message) => self.handle_reconcile_message(sender, message),
             Message::Repair(message) => self.handle_repair_message(sender, message),
         }
+        self.dispatch_events();
     }
 
     /// Called for each new authenticated link, unless it only renews a responsive one.
@@ -221,39 +232,5 @@ impl Node {
         self.watch_unsettled_keys();
         self.review_health();
         self.start_sweep();
-    }
-
-    pub(crate) fn get_now(&self) -> Instant {
-        self.time.monotonic
-    }
-
-    pub(crate) fn record_event(&mut self, event: AuditEvent) {
-        let cause = Cause::from_event(&event, self.time.unix_ms);
-        self.record_caused_event(event, cause);
-    }
-
-    /// Logs `event` if `cause` is new, and otherwise within the budget of its source.
-    pub(crate) fn record_caused_event(&mut self, event: AuditEvent, cause: Option<Cause>) {
-        let event = self.audit_budget.admit_event(event, cause, self.get_now());
-        self.actions.extend(event.map(Action::Audit));
-    }
-
-    /// Logs the summaries that are due at `now`. Before it exits, a driver passes `None` for all.
-    pub fn flush_audit_summaries(&mut self, now: Option<Instant>) {
-        self.actions.extend(self.audit_budget.take_summaries(now).into_iter().map(Action::Audit));
-        self.audit_budget.remove_expired_causes(self.time.unix_ms);
-    }
-
-    /// Counts `alarm` and logs it. A driver calls this for the faults that it detects itself.
-    pub fn raise_alarm(&mut self, alarm: Alarm) {
-        self.alarm_count += 1;
-        self.last_alarm_at = Some(self.get_now());
-        self.record_event(AuditEvent::Alarm { alarm });
-    }
-
-    /// Raises the alarm for a message that a correct node never sends.
-    pub(crate) fn report_misbehavior(&mut self, node_id: NodeId, problem: impl ToString) {
-        let problem = problem.to_string().chars().take(MAX_PROBLEM_LENGTH).collect();
-        self.raise_alarm(Alarm::PeerMisbehaved { node_id, problem });
     }
 }

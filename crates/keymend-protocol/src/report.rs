@@ -31,7 +31,7 @@ impl Node {
             state: self.state,
             is_ready: self.is_ready(),
             faults: self.list_faults(),
-            clock_offset_ms: self.health.get_clock_offset_ms(),
+            clock_offset_ms: self.clock_offset_ms,
             startup: self.get_startup_status(),
             stored_state_digest: self.get_stored_digest(),
             keys: KeyCounts {

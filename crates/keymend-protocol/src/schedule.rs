@@ -3,9 +3,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::{Action, Completion, Instant, Job, Node, NodeId, Priority};
+use crate::callback::Callback;
+use crate::{Action, Completion, Context, Instant, Job, NodeId, Priority};
 
-type Callback = Box<dyn FnOnce(&mut Node) + Send>;
+/// What a timer means, by the subsystem that started it.
+pub(crate) enum Timer {
+    Callback(Callback),
+}
+
+/// The output of a job, by the subsystem that started it.
+pub(crate) enum JobResult {
+    Callback(Callback),
+}
 
 /// Identifies a timer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -13,86 +22,73 @@ pub(crate) struct TimerId(Instant, u64);
 
 #[derive(Default)]
 pub(crate) struct Timers {
-    callbacks: BTreeMap<TimerId, Callback>,
+    pending: BTreeMap<TimerId, Timer>,
     created_count: u64,
 }
 
-impl Node {
-    /// Returns when [`Self::handle_timeout`] is due.
-    pub fn get_next_timeout(&self) -> Option<Instant> {
-        self.timers.callbacks.first_key_value().map(|(id, _)| id.0)
+impl Timers {
+    pub(crate) fn get_next_timeout(&self) -> Option<Instant> {
+        self.pending.first_key_value().map(|(id, _)| id.0)
     }
 
-    /// Runs the timers that are due.
-    pub fn handle_timeout(&mut self) {
-        let now = self.get_now();
-        while let Some(timer) =
-            self.timers.callbacks.first_entry().filter(|timer| timer.key().0 <= now)
-        {
-            timer.remove()(self);
-        }
+    pub(crate) fn pop_due_timer(&mut self, now: Instant) -> Option<Timer> {
+        Some(self.pending.first_entry().filter(|timer| timer.key().0 <= now)?.remove())
     }
+}
 
-    /// Continues with the result of a job.
-    pub fn handle_completion(&mut self, completion: Completion) {
-        completion.0(self);
-    }
-
-    /// Calls `callback` after `delay`, and never within the current [`Self::handle_timeout`].
-    pub(crate) fn schedule(
-        &mut self,
-        delay: Duration,
-        callback: impl FnOnce(&mut Self) + Send + 'static,
-    ) -> TimerId {
+impl Context {
+    /// Returns `timer` to its subsystem after `delay`, and never within the current timeout.
+    pub(crate) fn start_timer(&mut self, delay: Duration, timer: impl Into<Timer>) -> TimerId {
         self.timers.created_count += 1;
         let id = TimerId(
             self.get_now() + delay.max(Duration::from_micros(1)),
             self.timers.created_count,
         );
-        self.timers.callbacks.insert(id, Box::new(callback));
+        self.timers.pending.insert(id, timer.into());
         id
+    }
+
+    /// Runs `work` on any thread, and returns its result to its subsystem. Any input can come first.
+    pub(crate) fn start_job<T: Into<JobResult>>(
+        &mut self,
+        priority: Priority,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) {
+        self.push_job(priority, None, work);
+    }
+
+    /// Like [`Self::start_job`], for a background job that a message of `peer` causes.
+    ///
+    /// S6: while `peer` has too many unfinished jobs, this has the effect of a lost message.
+    pub(crate) fn start_peer_job<T: Into<JobResult>>(
+        &mut self,
+        peer: NodeId,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) {
+        if self.has_job_capacity(peer) {
+            *self.peer_job_counts.entry(peer).or_default() += 1;
+            self.push_job(Priority::Background, Some(peer), work);
+        }
+    }
+
+    fn push_job<T: Into<JobResult>>(
+        &mut self,
+        priority: Priority,
+        peer: Option<NodeId>,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) {
+        let work = Box::new(move || Completion { result: Box::new(work().into()), peer });
+        self.actions.push_back(Action::Compute(Job { priority, work }));
     }
 
     /// Does nothing if the timer has fired.
     pub(crate) fn cancel_timer(&mut self, id: TimerId) {
-        self.timers.callbacks.remove(&id);
+        self.timers.pending.remove(&id);
     }
 
-    /// Runs `work` on any thread, then `continuation` here. Any event can come between the two.
-    pub(crate) fn compute<T: Send + 'static>(
-        &mut self,
-        priority: Priority,
-        work: impl FnOnce() -> T + Send + 'static,
-        continuation: impl FnOnce(&mut Self, T) + Send + 'static,
-    ) {
-        let work = Box::new(move || {
-            let output = work();
-            Completion(Box::new(move |node| continuation(node, output)))
-        });
-        self.actions.push_back(Action::Compute(Job { priority, work }));
-    }
-
-    /// Returns whether [`Self::compute_for_peer`] would start a job for `peer`.
+    /// Returns whether [`Self::start_peer_job`] would start a job for `peer`.
     pub(crate) fn has_job_capacity(&self, peer: NodeId) -> bool {
         self.peer_job_counts.get(&peer).is_none_or(|count| *count < self.limits.jobs_per_peer)
-    }
-
-    /// Like [`Self::compute`], for a background job that a message of `peer` causes.
-    ///
-    /// S6: while `peer` has too many unfinished jobs, this has the effect of a lost message.
-    pub(crate) fn compute_for_peer<T: Send + 'static>(
-        &mut self,
-        peer: NodeId,
-        work: impl FnOnce() -> T + Send + 'static,
-        continuation: impl FnOnce(&mut Self, T) + Send + 'static,
-    ) {
-        if self.has_job_capacity(peer) {
-            *self.peer_job_counts.entry(peer).or_default() += 1;
-            self.compute(Priority::Background, work, move |node, output| {
-                node.peer_job_counts.entry(peer).and_modify(|count| *count -= 1);
-                continuation(node, output);
-            });
-        }
     }
 }
 

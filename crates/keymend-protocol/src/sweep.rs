@@ -11,7 +11,7 @@ use crate::cluster::LayoutId;
 use crate::deal::Reason;
 use crate::key::{HeldVersion, KeyEntry, KeyRecord};
 use crate::schedule::RateLimiter;
-use crate::{Alarm, Instant, KeyId, Node, Priority};
+use crate::{Alarm, Context, Instant, KeyId, Node, Priority};
 
 const SLICE_INTERVAL: Duration = Duration::from_millis(5);
 const PASS_INTERVAL: Duration = Duration::from_secs(2);
@@ -49,7 +49,7 @@ pub(crate) struct Tally {
 impl Node {
     /// Starts a pass if one is due.
     pub(crate) fn start_sweep(&mut self) {
-        let layout = self.cluster.get_newest_layout().map(|placement| placement.get_id());
+        let layout = self.context.cluster.get_newest_layout().map(|placement| placement.get_id());
         if !self.sweep.is_running
             && (self.get_now() - self.sweep.finished_at >= PASS_INTERVAL
                 || layout != self.sweep.finished.layout)
@@ -57,19 +57,11 @@ impl Node {
             self.sweep.is_running = true;
             self.sweep.is_queueing_moves = self.sweep.move_queue.is_empty();
             self.sweep.current = Tally { layout, ..Tally::default() };
-            self.sweep.backlog.set_target(self.cluster.get_newest_layout());
+            self.sweep.backlog.set_target(self.context.cluster.get_newest_layout());
             self.erase_destroyed_keys();
             self.scrub_shares();
             self.sweep_slice(KeyId::MIN);
         }
-    }
-
-    /// Returns whether the operators have destroyed `key_id`, and its waiting period has ended.
-    ///
-    /// T3: the state of a starting node may lack a cancellation.
-    pub(crate) fn is_key_destroyed(&self, key_id: &KeyId) -> bool {
-        self.state == crate::api::NodeState::Serving
-            && self.cluster.is_key_destroyed(key_id, self.time.unix_ms)
     }
 
     /// Erases the shares of the keys that the operators have destroyed.
@@ -86,11 +78,6 @@ impl Node {
         for key_id in destroyed.filter(is_stored).collect::<Vec<_>>() {
             self.rewrite_key(key_id);
         }
-    }
-
-    /// Returns whether the newest layout has other holders than `record`. Otherwise a key stays.
-    pub(crate) fn needs_move(&self, record: &KeyRecord) -> bool {
-        self.cluster.get_newest_layout().is_some_and(|newest| is_misplaced(record, newest))
     }
 
     /// L4: counts the keys that await a move at this instant, writes in flight included.
@@ -113,14 +100,15 @@ impl Node {
 
     fn sweep_slice(&mut self, start: KeyId) {
         let entries: Vec<_> = self
+            .context
             .keys
             .get_entries()
             .range(start..)
-            .take(self.limits.swept_keys_per_slice + 1)
+            .take(self.context.limits.swept_keys_per_slice + 1)
             .map(|(key_id, entry)| (*key_id, entry.clone()))
             .collect();
         for (offset, (key_id, entry)) in entries.into_iter().enumerate() {
-            if offset == self.limits.swept_keys_per_slice {
+            if offset == self.context.limits.swept_keys_per_slice {
                 self.schedule(SLICE_INTERVAL, move |node| node.sweep_slice(key_id));
                 return;
             }
@@ -128,7 +116,7 @@ impl Node {
         }
         let (now, sweep) = (self.get_now(), &mut self.sweep);
         sweep.backlog.mark_complete();
-        let is_paused = self.cluster.get_move_rate().keys_per_second == 0;
+        let is_paused = self.context.cluster.get_move_rate().keys_per_second == 0;
         if is_paused
             || (sweep.current.layout, sweep.current.awaiting_move)
                 != (sweep.finished.layout, sweep.finished.awaiting_move)
@@ -205,12 +193,6 @@ impl Node {
         true
     }
 
-    /// Returns whether an active layout makes this node a holder of `key_id`.
-    pub(crate) fn is_placed_here(&self, key_id: &KeyId) -> bool {
-        let mut layouts = self.cluster.get_active_layouts();
-        layouts.any(|placement| placement.select_holders(key_id.get_seed()).contains(&self.id))
-    }
-
     /// L4: a forwarding record is needed only while an active layout places the key on this node.
     fn drop_stale_forwarding_record(&mut self, key_id: KeyId, entry: &KeyEntry) {
         if entry.versions.is_empty() && !self.is_placed_here(&key_id) {
@@ -258,5 +240,26 @@ impl Node {
                 node.check_key(key_id);
             }
         });
+    }
+}
+
+impl Context {
+    /// Returns whether the operators have destroyed `key_id`, and its waiting period has ended.
+    ///
+    /// T3: the state of a starting node may lack a cancellation.
+    pub(crate) fn is_key_destroyed(&self, key_id: &KeyId) -> bool {
+        self.state == crate::api::NodeState::Serving
+            && self.cluster.is_key_destroyed(key_id, self.time.unix_ms)
+    }
+
+    /// Returns whether the newest layout has other holders than `record`. Otherwise a key stays.
+    pub(crate) fn needs_move(&self, record: &KeyRecord) -> bool {
+        self.cluster.get_newest_layout().is_some_and(|newest| is_misplaced(record, newest))
+    }
+
+    /// Returns whether an active layout makes this node a holder of `key_id`.
+    pub(crate) fn is_placed_here(&self, key_id: &KeyId) -> bool {
+        let mut layouts = self.cluster.get_active_layouts();
+        layouts.any(|placement| placement.select_holders(key_id.get_seed()).contains(&self.id))
     }
 }

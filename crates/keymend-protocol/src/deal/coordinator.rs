@@ -127,13 +127,13 @@ impl Node {
         request: Request,
         key_id: KeyId,
     ) -> Result<(), RequestError> {
-        let entry = self.keys.get_entry(&key_id).cloned().unwrap_or_default();
+        let entry = self.context.keys.get_entry(&key_id).cloned().unwrap_or_default();
         // Concurrent dealings of one key invalidate each other, so each holder runs one at a time.
         if self.is_dealing_key(&key_id)
             || self.settlements.find_highest(&key_id) > entry.get_floor()
         {
             let deferred = self.dealings.deferred.entry(key_id).or_default();
-            if deferred.len() >= self.limits.deferred_refreshes_per_key {
+            if deferred.len() >= self.context.limits.deferred_refreshes_per_key {
                 let message = format!("key_id {key_id} has {} refreshes queued", deferred.len());
                 return Err(RequestError::new(ErrorCode::Overloaded, message));
             }
@@ -224,10 +224,11 @@ impl Node {
         purpose: Purpose,
         requester: Option<Requester>,
     ) -> Result<(), RequestError> {
-        let newest = self.cluster.get_newest_layout().ok_or_else(|| {
+        let newest = self.context.cluster.get_newest_layout().ok_or_else(|| {
             RequestError::new(ErrorCode::Unavailable, "the cluster has no layout")
         })?;
-        let plan = Arc::new(Plan { attempt: self.rng.random(), layout: newest.get_id(), purpose });
+        let plan =
+            Arc::new(Plan { attempt: self.context.rng.random(), layout: newest.get_id(), purpose });
         let recipients = newest.select_holders(plan.get_seed());
         let participants: BTreeSet<_> =
             plan.get_dealers(&recipients).into_iter().chain(recipients).collect();
@@ -237,7 +238,7 @@ impl Node {
         for participant in &participants {
             self.send(*participant, DealMessage::Start(plan.clone()));
         }
-        let dealing_id = plan.compute_id(self.id);
+        let dealing_id = plan.compute_id(self.context.id);
         let (endorsements, started_at) = ([None; HOLDER_COUNT], self.get_now());
         let coordination = Coordination {
             plan,

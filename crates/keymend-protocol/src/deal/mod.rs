@@ -187,8 +187,11 @@ impl Node {
         let now = self.get_now();
         self.dealings.settled_origins.retain(|_, expires_at| *expires_at > now);
         self.dealings.lineages.retain(|(key_id, id), _| {
-            let held =
-                self.keys.get_latest(key_id).and_then(|entry| entry.find_version(&id.digest));
+            let held = self
+                .context
+                .keys
+                .get_latest(key_id)
+                .and_then(|entry| entry.find_version(&id.digest));
             held.is_some_and(|held| held.get_stage() != Stage::Settled)
         });
         self.expire_coordinations();

@@ -8,7 +8,7 @@ use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
 use super::clock::{MAX_CLOCK_OFFSET_MS, compute_median_offset};
 use super::{Condition, ShareState};
 use crate::api::{ErrorCode, KeyState, NodeFault, NodeState, RequestError};
-use crate::{Node, NodeId};
+use crate::{Context, Node, NodeId};
 
 /// The store is stalled while a write has been pending for longer than this.
 const MAX_WRITE_AGE: Duration = Duration::from_secs(3);
@@ -37,10 +37,6 @@ impl Node {
         checks.into_iter().filter_map(|(fault, is_present)| is_present.then_some(fault)).collect()
     }
 
-    pub(crate) fn has_wrong_clock(&self) -> bool {
-        self.health.clock_offset_ms.unsigned_abs() > MAX_CLOCK_OFFSET_MS
-    }
-
     /// Returns whether this node has started and has no fault.
     ///
     /// The start is latched, because a peer that restarts or joins reopens setups and the recovery.
@@ -66,7 +62,7 @@ impl Node {
     pub(crate) fn review_health(&mut self) {
         let peers = self.links.get_cell_peers().iter().filter(|peer| self.is_responsive(**peer));
         let offsets_ms = peers.filter_map(|peer| self.links.get_report(*peer)?.clock_offset_ms);
-        self.health.clock_offset_ms = compute_median_offset(offsets_ms.collect());
+        self.clock_offset_ms = compute_median_offset(offsets_ms.collect());
         self.health.has_started = self.has_started();
         self.probe_store();
         self.announce_condition();
@@ -147,5 +143,11 @@ impl Node {
             }
         }
         Ok(())
+    }
+}
+
+impl Context {
+    pub(crate) fn has_wrong_clock(&self) -> bool {
+        self.clock_offset_ms.unsigned_abs() > MAX_CLOCK_OFFSET_MS
     }
 }

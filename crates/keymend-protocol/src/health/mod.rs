@@ -59,8 +59,6 @@ pub(crate) struct Health {
     /// The condition that the heartbeats carry.
     announced: Condition,
     store: condition::StoreState,
-    /// The offset from the peers' clocks, as of the last tick.
-    clock_offset_ms: i64,
     /// Whether this process has ever had its shares and enough signing setups.
     has_started: bool,
     counts: counts::HolderCounts,
@@ -69,9 +67,5 @@ pub(crate) struct Health {
 impl Health {
     pub(crate) fn get_announced_condition(&self) -> &Condition {
         &self.announced
-    }
-
-    pub(crate) fn get_clock_offset_ms(&self) -> i64 {
-        self.clock_offset_ms
     }
 }

@@ -78,8 +78,8 @@ impl Node {
 
     /// Handles a frame that arrived on `link_id`.
     pub fn handle_frame(&mut self, link_id: LinkId, Frame { state_tag, message }: Frame) {
-        let Some(link) = self.links.links.get_mut(&link_id) else { return };
-        link.last_received_at = self.time.monotonic;
+        let Some(link) = self.context.links.links.get_mut(&link_id) else { return };
+        link.last_received_at = self.context.time.monotonic;
         match message {
             Message::Link(LinkMessage::Heartbeat(heartbeat)) => {
                 self.handle_heartbeat(link_id, &heartbeat)
@@ -108,11 +108,14 @@ impl Node {
                     node.send_heartbeat(link_id);
                 }
             }
-            node.flush_audit_summaries(Some(node.get_now()));
+            node.context.flush_audit_summaries(Some(node.context.get_now()));
             node.dial_permanent_peers();
             node.dial_replacement_links();
-            node.gossip.staging.expire_pages(&node.cluster, node.time.monotonic);
-            match node.state {
+            node.context
+                .gossip
+                .staging
+                .expire_pages(&node.context.cluster, node.context.time.monotonic);
+            match node.context.state {
                 NodeState::Serving => node.handle_tick(),
                 // T3: its own repair does not wait.
                 NodeState::Merging => node.exchange_inventories(),
@@ -151,7 +154,7 @@ impl Node {
 
     fn handle_heartbeat(&mut self, link_id: LinkId, heartbeat: &Heartbeat) {
         let now = self.get_now();
-        let Some(link) = self.links.links.get_mut(&link_id) else { return };
+        let Some(link) = self.context.links.links.get_mut(&link_id) else { return };
         let is_first = link.claim.is_none();
         if is_first {
             let Some(Introduction { proof, renewed_seed_id }) =
@@ -174,7 +177,11 @@ impl Node {
         link.sync.erasure_tag = heartbeat.erasure_tag;
         let has_changed = link.is_authenticated && link.report.condition != heartbeat.condition;
         let clock_offset_ms = heartbeat.echo_us.map(|echo_us| {
-            measure_clock_offset(self.time.unix_ms, heartbeat.unix_ms, now - Instant(echo_us))
+            measure_clock_offset(
+                self.context.time.unix_ms,
+                heartbeat.unix_ms,
+                now - Instant(echo_us),
+            )
         });
         link.report = PeerReport { condition: heartbeat.condition.clone(), clock_offset_ms };
         if is_first {
@@ -187,9 +194,10 @@ impl Node {
         if has_changed {
             self.review_holder_counts();
         }
-        let sender = self.links.links.get(&link_id).and_then(Link::get_sender);
-        if let Some((peer, echo_us)) =
-            sender.and_then(|sender| self.links.peers.get_mut(&sender)).zip(heartbeat.echo_us)
+        let sender = self.context.links.links.get(&link_id).and_then(Link::get_sender);
+        if let Some((peer, echo_us)) = sender
+            .and_then(|sender| self.context.links.peers.get_mut(&sender))
+            .zip(heartbeat.echo_us)
         {
             // Queues and pauses only lengthen a sample, so the estimate falls at once and rises slowly.
             // The peer chooses `echo_us`, and timeouts include the estimate, so it has a limit (P6).
@@ -203,13 +211,13 @@ impl Node {
 
     /// T2: authenticates a link whose key has become current, and closes one whose key no longer is.
     pub(super) fn review_link(&mut self, link_id: LinkId) {
-        let Some(link) = self.links.links.get_mut(&link_id) else { return };
+        let Some(link) = self.context.links.links.get_mut(&link_id) else { return };
         let Some(claim @ Claim { node_id, .. }) = link.claim else { return };
-        let current = self.cluster.get_current_incarnation(node_id);
-        let is_current = self.incarnation.is_some()
+        let current = self.context.cluster.get_current_incarnation(node_id);
+        let is_current = self.context.incarnation.is_some()
             && current.is_some_and(|(incarnation, _)| incarnation.public_key == link.public_key);
         let is_misdirected =
-            node_id == self.id || link.dialed.is_some_and(|dialed| dialed != node_id);
+            node_id == self.context.id || link.dialed.is_some_and(|dialed| dialed != node_id);
         if is_misdirected || (link.is_authenticated && !is_current) {
             self.close_link(link_id);
         } else if is_current && !link.is_authenticated && self.admit_process(link_id, claim) {
@@ -244,17 +252,17 @@ impl Node {
         link_id: LinkId,
         Claim { node_id, process, renewed_seed_id, .. }: Claim,
     ) {
-        self.links.links.entry(link_id).and_modify(|link| link.is_authenticated = true);
+        self.context.links.links.entry(link_id).and_modify(|link| link.is_authenticated = true);
         let is_responsive = self.is_responsive(node_id);
-        let peer = self.links.peers.entry(node_id).or_default();
-        let link = &self.links.links[&link_id];
+        let peer = self.context.links.peers.entry(node_id).or_default();
+        let link = &self.context.links.links[&link_id];
         let opened_at = link.opened_at;
         if link.dialed.is_some() {
             peer.dialer.record_success();
         }
         let mut is_renewal = false;
         if let Some((old_id, old)) =
-            peer.link_id.and_then(|old_id| Some((old_id, self.links.links.get(&old_id)?)))
+            peer.link_id.and_then(|old_id| Some((old_id, self.context.links.links.get(&old_id)?)))
         {
             let is_same_process = old.claim.is_some_and(|old| old.process == process);
             let is_simultaneous = (link.opened_at - old.opened_at)
@@ -286,17 +294,17 @@ impl Node {
                 return;
             }
         }
-        let peer = self.links.peers.entry(node_id).or_default();
+        let peer = self.context.links.peers.entry(node_id).or_default();
         peer.link_id = Some(link_id);
         if opened_at >= peer.newest_link_opened_at {
             peer.newest_link_opened_at = opened_at;
-            peer.processes.record_process(process.boot_id, self.time.monotonic);
+            peer.processes.record_process(process.boot_id, self.context.time.monotonic);
         }
         // S9: a renewal loses no frame, so nonce pools and inventories stay valid.
         if is_renewal {
             return;
         }
-        peer.last_used_at = self.time.monotonic;
+        peer.last_used_at = self.context.time.monotonic;
         for message in peer.dialer.take_queue() {
             self.send_on_link(link_id, message);
         }

@@ -8,7 +8,7 @@ use rand::RngExt;
 use super::startup::list_required_cells;
 use crate::api::NodeState;
 use crate::message::Message;
-use crate::{Action, Instant, Node, NodeId};
+use crate::{Action, Context, Instant, Node, NodeId};
 
 const MIN_DIAL_DELAY_MS: u64 = 25;
 /// With the transport's connect timeout, a healed partition is noticed within a second.
@@ -41,11 +41,11 @@ impl Dialer {
 impl Node {
     /// Handles an [`Action::Dial`] that produced no link.
     pub fn handle_dial_failed(&mut self, node_id: NodeId) {
-        let peer = self.links.peers.entry(node_id).or_default();
+        let peer = self.context.links.peers.entry(node_id).or_default();
         let had_queue = !peer.dialer.take_queue().is_empty();
         peer.dialer.is_active = false;
         peer.dialer.failure_count += 1;
-        peer.dialer.last_failure_at = Some(self.time.monotonic);
+        peer.dialer.last_failure_at = Some(self.context.time.monotonic);
         if had_queue {
             self.handle_peer_disconnected(node_id);
         }
@@ -135,6 +135,14 @@ impl Node {
         });
     }
 
+    fn needs_link(&self, node_id: NodeId) -> bool {
+        self.state != NodeState::Fenced
+            && (self.is_renewal_due(node_id)
+                || (self.links.is_permanent(node_id) && !self.is_responsive(node_id)))
+    }
+}
+
+impl Context {
     pub(super) fn can_dial_on_demand(&self, node_id: NodeId) -> bool {
         let peer = self.links.peers.get(&node_id);
         let has_failed = peer
@@ -158,12 +166,6 @@ impl Node {
         if !std::mem::replace(&mut dialer.is_active, true) {
             self.dial_node(node_id);
         }
-    }
-
-    fn needs_link(&self, node_id: NodeId) -> bool {
-        self.state != NodeState::Fenced
-            && (self.is_renewal_due(node_id)
-                || (self.links.is_permanent(node_id) && !self.is_responsive(node_id)))
     }
 
     /// Returns false if the node has no address.

@@ -10,8 +10,9 @@ use super::staging::Staging;
 use super::{Link, LinkMessage, startup};
 use crate::api::{CellMerge, NodeState, StartupStatus};
 use crate::cluster::{ClusterState, MergeOutcome, SignedChange};
+use crate::keyring::WriteOwner;
 use crate::message::Message;
-use crate::{Action, Alarm, AuditEvent, ChangeDigest, Instant, LinkId, Node, StateDigest};
+use crate::{Action, Alarm, AuditEvent, ChangeDigest, Context, Instant, LinkId, Node, StateDigest};
 
 /// The cell peers to which a node passes a change. A node that all of them miss, about 1 in 400,
 /// pulls it when it sees the next frame.
@@ -153,10 +154,13 @@ impl Node {
     }
 
     fn note_confirmations(&mut self, accepted: &[SignedChange]) {
-        for signed in accepted.iter().filter(|_| self.state != NodeState::Serving) {
-            let digests =
-                startup::list_confirmed_states(&self.cluster, signed, (self.id, self.boot_id));
-            self.gossip.confirmed_tags.extend(digests.into_iter().map(compute_tag));
+        for signed in accepted.iter().filter(|_| self.context.state != NodeState::Serving) {
+            let digests = startup::list_confirmed_states(
+                &self.context.cluster,
+                signed,
+                (self.context.id, self.context.boot_id),
+            );
+            self.context.gossip.confirmed_tags.extend(digests.into_iter().map(compute_tag));
         }
     }
 
@@ -224,18 +228,18 @@ impl Node {
     }
 
     fn update_tag(&mut self) {
-        self.gossip.tag = compute_tag(self.cluster.get_digest());
-        self.gossip.past_tags.insert(self.gossip.tag);
+        self.context.gossip.tag = compute_tag(self.context.cluster.get_digest());
+        self.context.gossip.past_tags.insert(self.context.gossip.tag);
     }
 
     fn add_reordered_tags(&mut self, accepted: &[SignedChange]) {
-        let Gossip { recent_changes, past_tags, .. } = &mut self.gossip;
+        let Gossip { recent_changes, past_tags, .. } = &mut self.context.gossip;
         accepted.iter().for_each(|change| recent_changes.push_front(change.compute_digest()));
         recent_changes.truncate(RECENT_CHANGE_COUNT);
         for mask in 1..1 << recent_changes.len() {
             let subset = recent_changes.iter().enumerate().filter(|(bit, _)| mask >> bit & 1 == 1);
             let excluded: Vec<_> = subset.map(|(_, digest)| *digest).collect();
-            past_tags.insert(compute_tag(self.cluster.compute_digest_without(&excluded)));
+            past_tags.insert(compute_tag(self.context.cluster.compute_digest_without(&excluded)));
         }
     }
 
@@ -253,28 +257,29 @@ impl Node {
         &mut self,
         continuation: impl FnOnce(&mut Self, bool) + Send + 'static,
     ) {
-        let digest = self.cluster.get_digest();
-        let write_id = self.register_write(move |node, _, is_durable| {
+        let digest = self.context.cluster.get_digest();
+        let callback = Box::new(move |node: &mut Self, is_durable| {
             if is_durable {
-                node.gossip.stored_digest = digest;
+                node.context.gossip.stored_digest = digest;
             }
             continuation(node, is_durable);
         });
-        self.actions.push_back(Action::PersistCluster {
+        let write_id = self.register_write(None, WriteOwner::Callback(callback));
+        self.context.actions.push_back(Action::PersistCluster {
             write_id,
-            changes: self.cluster.list_stored_changes(),
+            changes: self.context.cluster.list_stored_changes(),
         });
     }
 
     /// T2, T3: delivers `message` once its link is authenticated and its sender's state is merged.
     pub(super) fn deliver_when_merged(&mut self, link_id: LinkId, tag: u64, message: Message) {
         let now = self.get_now();
-        let Some(link) = self.links.links.get_mut(&link_id) else { return };
-        if let Some(sender) = link
-            .get_sender()
-            .filter(|_| can_handle(self.state, &message) && link.sync.is_merged(&self.gossip, tag))
-        {
-            self.links.peers.entry(sender).or_default().last_used_at = now;
+        let Some(link) = self.context.links.links.get_mut(&link_id) else { return };
+        if let Some(sender) = link.get_sender().filter(|_| {
+            can_handle(self.context.state, &message)
+                && link.sync.is_merged(&self.context.gossip, tag)
+        }) {
+            self.context.links.peers.entry(sender).or_default().last_used_at = now;
             return self.handle_message(sender, message);
         }
         let (max_count, max_bytes) =
@@ -289,11 +294,11 @@ impl Node {
 
     /// Starts a merge if the other end of `link_id`, whose state has `tag`, may know more.
     pub(super) fn compare_cluster_state(&mut self, link_id: LinkId, tag: u64) {
-        let Some(link) = self.links.links.get_mut(&link_id) else { return };
+        let Some(link) = self.context.links.links.get_mut(&link_id) else { return };
         link.sync.announced_tag = Some(tag);
-        if !link.sync.is_merged(&self.gossip, tag) && !link.sync.is_waiting {
+        if !link.sync.is_merged(&self.context.gossip, tag) && !link.sync.is_waiting {
             link.sync.is_waiting = true;
-            if self.gossip.requested_tag.replace(tag) != Some(tag) {
+            if self.context.gossip.requested_tag.replace(tag) != Some(tag) {
                 self.request_changes(link_id);
             }
             self.schedule(SYNC_INTERVAL, move |node| {
@@ -306,9 +311,9 @@ impl Node {
             self.release_held_messages(link_id);
         }
         // Concurrent changes give peers many different tags, so a request cannot wait for the timer.
-        if let Some(link) = self.links.links.get(&link_id)
+        if let Some(link) = self.context.links.links.get(&link_id)
             && link.is_authenticated
-            && link.sync.held.iter().any(|held| can_handle(self.state, &held.message))
+            && link.sync.held.iter().any(|held| can_handle(self.context.state, &held.message))
             && !link.sync.has_open_request
         {
             self.request_changes(link_id);
@@ -316,9 +321,9 @@ impl Node {
     }
 
     fn repeat_sync_request(&mut self, link_id: LinkId, interval: Duration) {
-        let Some(Link { sync, .. }) = self.links.links.get_mut(&link_id) else { return };
+        let Some(Link { sync, .. }) = self.context.links.links.get_mut(&link_id) else { return };
         let mut tags = sync.held.iter().map(|held| held.tag).chain(sync.announced_tag);
-        sync.is_waiting = !tags.all(|tag| sync.is_merged(&self.gossip, tag));
+        sync.is_waiting = !tags.all(|tag| sync.is_merged(&self.context.gossip, tag));
         if sync.is_waiting {
             self.request_changes(link_id);
             let interval = (2 * interval).min(super::HEARTBEAT_INTERVAL);
@@ -339,20 +344,6 @@ impl Node {
         self.count_peers(|sync| {
             sync.announced_tag.is_some_and(|tag| sync.is_merged(&self.gossip, tag))
         })
-    }
-
-    /// T7: returns whether a majority of each cell of this node has announced exactly its state. That
-    /// state then contains every cancellation that a majority had stored before its newest change.
-    ///
-    /// A node in no active layout holds no key that another node needs.
-    pub(crate) fn has_agreeing_majority(&self) -> bool {
-        let cells = self.count_peers(|sync| sync.erasure_tag == Some(self.gossip.tag));
-        self.links.cell_peers.is_empty() || startup::has_majorities(&cells)
-    }
-
-    fn count_peers(&self, is_counted: impl Fn(&LinkSync) -> bool) -> Vec<CellMerge> {
-        let links = self.links.links.values().filter(|link| is_counted(&link.sync));
-        startup::count_merges(&self.cluster, self.id, &links.filter_map(Link::get_sender).collect())
     }
 
     /// T3: starts to serve once a majority or the operators vouch for the node's state.
@@ -376,16 +367,17 @@ impl Node {
 
     fn release_held_messages(&mut self, link_id: LinkId) {
         let now = self.get_now();
-        let Some(link) = self.links.links.get_mut(&link_id) else { return };
+        let Some(link) = self.context.links.links.get_mut(&link_id) else { return };
         link.sync.held.retain(|held| now - held.received_at < HOLD_TIMEOUT);
         let Some(sender) = link.get_sender() else { return };
         let is_ready = |HeldMessage { tag, received_at, .. }: &HeldMessage| {
-            link.sync.is_merged(&self.gossip, *tag) || Some(*received_at) < link.sync.merged_until
+            link.sync.is_merged(&self.context.gossip, *tag)
+                || Some(*received_at) < link.sync.merged_until
         };
         let ready_count = link.sync.held.iter().take_while(|held| is_ready(held)).count();
         let ready = link.sync.held.drain(..ready_count);
         let (released, kept): (Vec<_>, Vec<_>) =
-            ready.partition(|held| can_handle(self.state, &held.message));
+            ready.partition(|held| can_handle(self.context.state, &held.message));
         kept.into_iter().rev().for_each(|held| link.sync.held.push_front(held));
         for HeldMessage { message, .. } in released {
             self.handle_message(sender, message);
@@ -404,4 +396,20 @@ pub(super) fn is_small(changes: &[SignedChange]) -> bool {
 
 fn compute_tag(digest: StateDigest) -> u64 {
     u128::from_le_bytes(digest.0) as u64
+}
+
+impl Context {
+    /// T7: returns whether a majority of each cell of this node has announced exactly its state. That
+    /// state then contains every cancellation that a majority had stored before its newest change.
+    ///
+    /// A node in no active layout holds no key that another node needs.
+    pub(crate) fn has_agreeing_majority(&self) -> bool {
+        let cells = self.count_peers(|sync| sync.erasure_tag == Some(self.gossip.tag));
+        self.links.cell_peers.is_empty() || startup::has_majorities(&cells)
+    }
+
+    fn count_peers(&self, is_counted: impl Fn(&LinkSync) -> bool) -> Vec<CellMerge> {
+        let links = self.links.links.values().filter(|link| is_counted(&link.sync));
+        startup::count_merges(&self.cluster, self.id, &links.filter_map(Link::get_sender).collect())
+    }
 }

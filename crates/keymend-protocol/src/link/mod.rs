@@ -29,7 +29,7 @@ pub use pull::{PageHeader, PageRequest};
 use crate::cluster::SignedChange;
 use crate::health::{Condition, PeerReport};
 use crate::message::{Frame, Message};
-use crate::{Action, BootId, Instant, LinkId, Node, NodeId, Priority};
+use crate::{Action, BootId, Context, Instant, LinkId, NodeId, Priority};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// After this silence a peer is unresponsive, and a second link is dialed beside the first.
@@ -202,7 +202,7 @@ impl Links {
     }
 }
 
-impl Node {
+impl Context {
     /// Sends `message` to the current incarnation of `recipient`, which may be this node.
     ///
     /// A node outside this node's cells is dialed on demand. Delivery is not guaranteed.

@@ -77,12 +77,13 @@ impl Node {
 
     pub(super) fn answer_page_request(&mut self, link_id: LinkId, request: &PageRequest) {
         let PageRequest { sent_us, start, end, ref known } = *request;
-        let ChangePage { changes, next } =
-            self.cluster.read_page((start, end), self.limits.state_page_bytes, |digest| {
-                !known.contains(digest)
-            });
-        if let Some(link) = self.links.links.get_mut(&link_id).filter(|_| next.is_some()) {
-            link.sync.paged_at = self.time.monotonic;
+        let ChangePage { changes, next } = self.context.cluster.read_page(
+            (start, end),
+            self.context.limits.state_page_bytes,
+            |digest| !known.contains(digest),
+        );
+        if let Some(link) = self.context.links.links.get_mut(&link_id).filter(|_| next.is_some()) {
+            link.sync.paged_at = self.context.time.monotonic;
         }
         let page = Some(PageHeader { sent_us, start, next });
         self.send_on_link(link_id, Message::Link(LinkMessage::Changes { page, changes }));
@@ -100,7 +101,7 @@ impl Node {
             return self.finish_pull(link_id, tag, sent_us, changes, false);
         }
         let now = self.get_now();
-        let Some(link) = self.links.links.get_mut(&link_id) else { return };
+        let Some(link) = self.context.links.links.get_mut(&link_id) else { return };
         let is_expected = match &link.sync.transfer {
             Some(transfer) => (transfer.sent_us, transfer.next) == (sent_us, start),
             None => start == ChangeCursor::FIRST && link.sync.is_waiting,
@@ -111,16 +112,17 @@ impl Node {
         link.sync.paged_at = now;
         let (tag, mut pages, mut has_refusal) = match link.sync.transfer.take() {
             Some(transfer) => (transfer.tag, transfer.pages, transfer.has_refusal),
-            None => (tag, StagedPages::new(&self.cluster), false),
+            None => (tag, StagedPages::new(&self.context.cluster), false),
         };
-        let Some(outcome) = self.gossip.staging.add_page(&self.cluster, now, &mut pages, changes)
+        let Some(outcome) =
+            self.context.gossip.staging.add_page(&self.context.cluster, now, &mut pages, changes)
         else {
             return self.request_changes(link_id);
         };
         self.report_fork(link_id, &outcome);
         has_refusal |= !outcome.refused.is_empty();
         let Some(next) = next else {
-            return match self.gossip.staging.list_changes(&pages) {
+            return match self.context.gossip.staging.list_changes(&pages) {
                 Some(changes) => self.finish_pull(link_id, tag, sent_us, &changes, has_refusal),
                 None => self.request_changes(link_id),
             };
@@ -128,9 +130,13 @@ impl Node {
         // While another link is ahead with the same changes, this one continues only on its timer.
         let is_redundant = !changes.is_empty()
             && outcome.accepted.is_empty()
-            && now - self.gossip.staging.progressed_at < HEARTBEAT_INTERVAL;
+            && now - self.context.gossip.staging.progressed_at < HEARTBEAT_INTERVAL;
         let transfer = Transfer { sent_us, tag, next, requested_at: now, pages, has_refusal };
-        self.links.links.entry(link_id).and_modify(|link| link.sync.transfer = Some(transfer));
+        self.context
+            .links
+            .links
+            .entry(link_id)
+            .and_modify(|link| link.sync.transfer = Some(transfer));
         if !is_redundant {
             self.request_change_page(link_id, sent_us, next);
         }
@@ -150,10 +156,10 @@ impl Node {
             self.report_fork(link_id, &outcome);
             has_refusal |= !outcome.refused.is_empty();
         }
-        let Some(link) = self.links.links.get_mut(&link_id) else { return };
+        let Some(link) = self.context.links.links.get_mut(&link_id) else { return };
         link.sync.has_open_request = link.sync.transfer.is_some();
         // T3: a refused change can be a revocation, so a starting node repeats the pull.
-        if !has_refusal || self.state == NodeState::Serving {
+        if !has_refusal || self.context.state == NodeState::Serving {
             link.sync.merged_tag = Some(tag);
         }
         link.sync.merged_until = link.sync.merged_until.max(Some(Instant(sent_us)));

@@ -125,14 +125,15 @@ impl Node {
         upload_id: Option<u64>,
         changes: &[SignedChange],
     ) -> Result<(u64, MergeOutcome), RequestError> {
-        let (now, staging) = (self.get_now(), &mut self.gossip.staging);
+        let (now, staging) = (self.get_now(), &mut self.context.gossip.staging);
         let (upload_id, mut pages) = match upload_id {
-            None | Some(EMPTY_UPLOAD_ID) => {
-                (self.rng.random_range(1..=u32::MAX).into(), StagedPages::new(&self.cluster))
-            }
+            None | Some(EMPTY_UPLOAD_ID) => (
+                self.context.rng.random_range(1..=u32::MAX).into(),
+                StagedPages::new(&self.context.cluster),
+            ),
             Some(id) => (id, staging.uploads.remove(&id).ok_or_else(|| reject_upload(id))?.0),
         };
-        let outcome = (staging.add_page(&self.cluster, now, &mut pages, changes))
+        let outcome = (staging.add_page(&self.context.cluster, now, &mut pages, changes))
             .ok_or_else(|| reject_upload(upload_id))?;
         if pages.digests.is_empty() {
             return Ok((EMPTY_UPLOAD_ID, outcome));

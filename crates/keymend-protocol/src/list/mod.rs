@@ -274,14 +274,22 @@ impl Node {
         if !listing.awaited.remove(&sender) {
             return;
         }
-        let scan = scan
-            .filter(|scan| !scan.keys.iter().any(|key| key.may_name_omitted_change(&self.cluster)));
+        let scan = scan.filter(|scan| {
+            !scan.keys.iter().any(|key| key.may_name_omitted_change(&self.context.cluster))
+        });
         let is_valid = scan.is_none_or(|scan| {
-            listing.add_scan(&self.cluster, sender, scan, self.limits.listing_keys_per_scan)
+            listing.add_scan(
+                &self.context.cluster,
+                sender,
+                scan,
+                self.context.limits.listing_keys_per_scan,
+            )
         });
         if listing.awaited.is_empty() {
             self.finish_listing(listing_id);
-        } else if !listing.is_in_grace_period && listing.find_frontier(&self.cluster).is_some() {
+        } else if !listing.is_in_grace_period
+            && listing.find_frontier(&self.context.cluster).is_some()
+        {
             listing.is_in_grace_period = true;
             self.schedule(GRACE_PERIOD, move |node| node.finish_listing(listing_id));
         }
@@ -298,7 +306,7 @@ impl Node {
         }
         listing.awaited.clear();
         // The cells are computed again, so a layout that arrived meanwhile cannot hide a key.
-        let Some(frontier) = listing.find_frontier(&self.cluster) else {
+        let Some(frontier) = listing.find_frontier(&self.context.cluster) else {
             return self.answer_listing(listing_id, None);
         };
         let unverified = listing.candidates.list_unverified(frontier, listing.limit);
@@ -333,7 +341,7 @@ impl Node {
         for (report, is_valid) in results {
             if is_valid {
                 listing.candidates.mark_verified(&report.key);
-            } else if !report.key.may_name_omitted_change(&self.cluster) {
+            } else if !report.key.may_name_omitted_change(&self.context.cluster) {
                 forgers.insert(report.sender);
             }
         }

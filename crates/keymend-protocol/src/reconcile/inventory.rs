@@ -140,7 +140,9 @@ impl Node {
             let halves = version.id.digest.0.as_chunks().0;
             let hash =
                 u128::from_le_bytes(halves[usize::from(version.get_stage() == Stage::Settled)]);
-            for holder in version.record.holders.into_iter().filter(|holder| *holder != self.id) {
+            for holder in
+                version.record.holders.into_iter().filter(|holder| *holder != self.context.id)
+            {
                 let digests =
                     &mut self.reconciler.inventories.entry(holder).or_default().bucket_digests;
                 digests.resize(BUCKET_COUNT, 0);
@@ -158,6 +160,7 @@ impl Node {
         }
         let may_lack_keys = self.may_lack_keys();
         let peers: Vec<_> = self
+            .context
             .links
             .get_cell_peers()
             .iter()
@@ -168,7 +171,7 @@ impl Node {
             let inventory = self.reconciler.inventories.entry(peer).or_default();
             let digest = inventory.compute_digest();
             match &inventory.pull {
-                Some(pull) if self.time.monotonic - pull.requested_at > PAGE_TIMEOUT => {
+                Some(pull) if self.context.time.monotonic - pull.requested_at > PAGE_TIMEOUT => {
                     self.request_page(peer)
                 }
                 None if !inventory.is_synced => self.start_pull(peer),
@@ -198,7 +201,7 @@ impl Node {
             inventory.pulled_digests = None;
         } else if inventory.pull.is_none()
             && inventory.pulled_digests != Some(digests)
-            && self.time.monotonic - inventory.pulled_at > pull_interval
+            && self.context.time.monotonic - inventory.pulled_at > pull_interval
         {
             inventory.pulled_digests = Some(digests);
             self.start_pull(peer);
@@ -224,7 +227,7 @@ impl Node {
     /// An omission can also make a version unreadable whose task was already open.
     pub(crate) fn void_unreadable_inventories(&mut self, have_omissions_changed: bool) {
         // The operators can still adopt a layout that they have lifted.
-        let is_adopted = |layout: &_| self.cluster.get_layout(*layout).is_some();
+        let is_adopted = |layout: &_| self.context.cluster.get_layout(*layout).is_some();
         let adopted_count = self.reconciler.ignored_layouts.extract_if(.., is_adopted).count();
         let are_all_void = have_omissions_changed || adopted_count > 0;
         self.void_inventories(|inventory| {
@@ -273,15 +276,15 @@ impl Node {
         let Some(pull) = inventory
             .pull
             .as_mut()
-            .filter(|_| unconfirmed_count < self.limits.unconfirmed_keys_per_peer)
+            .filter(|_| unconfirmed_count < self.context.limits.unconfirmed_keys_per_peer)
         else {
             return;
         };
-        pull.requested_at = self.time.monotonic;
+        pull.requested_at = self.context.time.monotonic;
         let (pull_id, start) = (pull.pull_id, pull.start);
         // This node scans the same range when the page arrives.
-        let bucket_count = (BUCKET_COUNT * self.limits.inventory_scanned_keys
-            / self.keys.get_entries().len().max(1))
+        let bucket_count = (BUCKET_COUNT * self.context.limits.inventory_scanned_keys
+            / self.context.keys.get_entries().len().max(1))
         .max(1);
         let digests = (usize::from(start.0[0])..BUCKET_COUNT)
             .take(bucket_count)
@@ -357,7 +360,7 @@ impl Node {
         let is_expected = inventory
             .and_then(|inventory| inventory.pull.as_ref())
             .is_some_and(|pull| (pull.pull_id, pull.start) == (pull_id, start));
-        let is_oversized = keys.len() > self.limits.inventory_page_keys
+        let is_oversized = keys.len() > self.context.limits.inventory_page_keys
             || keys.iter().any(|(_, versions)| versions.len() > super::view::MAX_VIEW_VERSIONS);
         if !is_expected || next.is_some_and(|next| next <= start) || is_oversized {
             return;
@@ -396,9 +399,9 @@ impl Node {
         }
         inventory.heard_until = inventory.heard_until.max(next);
         inventory.pull =
-            next.map(|start| Pull { pull_id, start, requested_at: self.time.monotonic });
+            next.map(|start| Pull { pull_id, start, requested_at: self.context.time.monotonic });
         if next.is_none() {
-            (inventory.is_synced, inventory.pulled_at) = (true, self.time.monotonic);
+            (inventory.is_synced, inventory.pulled_at) = (true, self.context.time.monotonic);
         }
         self.request_page(peer);
     }

@@ -69,9 +69,11 @@ impl Node {
         is_first_pull: bool,
     ) {
         let layouts = versions.iter().map(|(version, _)| version.layout);
-        for layout in layouts.filter(|id| is_first_pull && self.cluster.get_layout(*id).is_none()) {
+        for layout in
+            layouts.filter(|id| is_first_pull && self.context.cluster.get_layout(*id).is_none())
+        {
             // T6: peers keep the versions of a lifted layout for good, so no recovery waits for it.
-            if self.cluster.is_layout_lifted(layout) {
+            if self.context.cluster.is_layout_lifted(layout) {
                 self.reconciler.ignored_layouts.insert(layout);
             } else {
                 self.reconciler.inventories.entry(peer).or_default().has_unknown_layout = true;
@@ -79,11 +81,12 @@ impl Node {
         }
         // L3: a version exists only where the placement puts both nodes.
         versions.retain(|(version, _)| {
-            self.select_version_holders(&key_id, *version)
-                .is_some_and(|holders| holders.contains(&peer) && holders.contains(&self.id))
+            self.select_version_holders(&key_id, *version).is_some_and(|holders| {
+                holders.contains(&peer) && holders.contains(&self.context.id)
+            })
         });
         let Some(&(highest_version, _)) = versions.iter().max() else { return };
-        let entry = self.keys.get_latest(&key_id);
+        let entry = self.context.keys.get_latest(&key_id);
         let floor = entry.and_then(|entry| entry.get_floor());
         // Later pulls often see a round in progress. If it stalls, the watch of unsettled keys acts.
         let is_ahead = versions.iter().any(|(version, stage)| {

@@ -37,13 +37,13 @@ impl Node {
         if self.is_key_destroyed(&key_id) {
             return self.finish_task_round(key_id, Some(KeyState::Moved), false);
         }
-        let entry = self.keys.get_latest(&key_id).cloned().unwrap_or_default();
+        let entry = self.context.keys.get_latest(&key_id).cloned().unwrap_or_default();
         let Some(task) = self.reconciler.tasks.get_mut(&key_id) else { return };
         task.learn_entry(&entry);
         let Task { records, views, .. } = task.as_mut();
         // A removed node never answers again, and has no shares.
         let holders = records.values().flat_map(|known| known.record.holders);
-        for removed in holders.filter(|holder| self.cluster.is_removed(*holder)) {
+        for removed in holders.filter(|holder| self.context.cluster.is_removed(*holder)) {
             views.insert(removed, View { is_fresh: true, ..View::default() });
         }
         let is_shown = |version: &VersionId| {
@@ -56,7 +56,7 @@ impl Node {
                 || entry.find_version(&version.digest).is_some()
                 || entry.get_floor() == Some(*version)
         });
-        let decision = task.decide_next_step(self.id, &entry);
+        let decision = task.decide_next_step(self.context.id, &entry);
         self.update_task(key_id, |task| task.is_settled |= task.has_settled_record());
         match decision {
             Decision::Repair(order) => {
@@ -70,14 +70,17 @@ impl Node {
             }
             // T3: a starting node does not erase the share of a key that moved away.
             Decision::Finish(Outcome { successor: Some(_), .. })
-                if self.state != NodeState::Serving =>
+                if self.context.state != NodeState::Serving =>
             {
                 self.finish_task_round(key_id, Some(KeyState::Pending), true);
             }
             Decision::Finish(Outcome { updates, successor, block_reason }) => {
                 let has_gap = block_reason.is_some() || !updates.is_empty();
                 self.update_task(key_id, |task| task.has_verified_gap |= has_gap);
-                if updates.is_empty() && successor.is_none() && !self.keys.is_writing(&key_id) {
+                if updates.is_empty()
+                    && successor.is_none()
+                    && !self.context.keys.is_writing(&key_id)
+                {
                     return self.conclude_round(key_id, block_reason);
                 }
                 self.store_round(key_id, updates, successor, move |node| {

@@ -103,9 +103,9 @@ impl Node {
 
     pub(super) fn query_holders(&mut self, key_id: KeyId) {
         let Some(task) = self.reconciler.tasks.get_mut(&key_id) else { return };
-        self.keys.get_latest(&key_id).into_iter().for_each(|entry| task.learn_entry(entry));
+        self.context.keys.get_latest(&key_id).into_iter().for_each(|entry| task.learn_entry(entry));
         task.views.values_mut().for_each(|view| view.is_fresh = false);
-        (task.has_new_record, task.queried_state_tag) = (false, self.gossip.get_tag());
+        (task.has_new_record, task.queried_state_tag) = (false, self.context.gossip.get_tag());
         let known: VersionList = task
             .records
             .iter()

@@ -165,7 +165,7 @@ impl Node {
             .zip(&attempt.contributions)
             .filter(|(_, contribution)| contribution.is_none())
         {
-            self.repairs.suspects.insert(helper, self.time.monotonic + SUSPECT_DURATION);
+            self.repairs.suspects.insert(helper, self.context.time.monotonic + SUSPECT_DURATION);
             repair.failure = BlockReason::HolderUnreachable(helper);
         }
         self.try_next_helpers(key_id);
@@ -205,7 +205,7 @@ impl Node {
             return;
         }
         attempt.is_closed = true;
-        self.repairs.timeout.record_sample(self.time.monotonic - attempt.started_at);
+        self.repairs.timeout.record_sample(self.context.time.monotonic - attempt.started_at);
         let [Some(first), Some(second), Some(third)] = std::mem::take(&mut attempt.contributions)
         else {
             return;
@@ -218,7 +218,7 @@ impl Node {
         }
         // Helpers keep no session, so this can be a late answer to a request that needed no record.
         let is_usable =
-            |certified: &CertifiedRecord| !certified.may_name_omitted_change(&self.cluster);
+            |certified: &CertifiedRecord| !certified.may_name_omitted_change(&self.context.cluster);
         if repair.order.certified.is_none() && !first.certified.as_ref().is_some_and(is_usable) {
             return self.fail_helper_set(target, BlockReason::HelperRefused(members[0]));
         }

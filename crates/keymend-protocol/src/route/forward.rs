@@ -243,7 +243,7 @@ impl Node {
                         >= THRESHOLD
                 };
                 // S7: under another cluster state, the key can be with holders that were not asked.
-                let is_current = route.state_digest == self.cluster.get_digest();
+                let is_current = route.state_digest == self.context.cluster.get_digest();
                 if let Some(key_id) = route
                     .request
                     .item

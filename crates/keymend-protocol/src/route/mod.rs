@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::api::{ErrorCode, Operation, Request, RequestError, Response};
 use crate::invariant::{InvariantResult, require_at_most};
 use crate::key::{CertifiedRecord, HeldVersion, KeyDetails};
-use crate::{Action, KeyId, Limits, Namespace, Node, NodeId, Priority, RequestHandle};
+use crate::{Action, Context, KeyId, Limits, Namespace, Node, NodeId, Priority, RequestHandle};
 
 /// A forwarded request or its answer.
 #[derive(Debug, Serialize, Deserialize)]
@@ -143,7 +143,8 @@ impl Node {
                     request,
                     Some(namespace),
                     move |node, _| {
-                        node.respond(requester, Ok(Response::Key(node.describe_key(certified))))
+                        let key = node.describe_key(certified);
+                        node.respond(requester, Ok(Response::Key(key)))
                     },
                 );
             }
@@ -157,11 +158,10 @@ impl Node {
                     if let Operation::InspectKeys { filter, cursor, limit, salt } =
                         &request.item.operation
                     {
-                        node.respond(
-                            requester,
-                            node.inspect_keys(filter, cursor, *limit as usize, *salt)
-                                .map(Response::Inspection),
-                        );
+                        let result = node
+                            .inspect_keys(filter, cursor, *limit as usize, *salt)
+                            .map(Response::Inspection);
+                        node.respond(requester, result);
                     }
                 },
             ),
@@ -187,17 +187,6 @@ impl Node {
     pub(crate) fn describe_key(&self, certified: CertifiedRecord) -> KeyDetails {
         let is_unrecoverable = self.is_key_unrecoverable(&certified.record.key_id);
         KeyDetails::new(certified, &self.cluster, is_unrecoverable)
-    }
-
-    /// V2: only a key with a settled version is served.
-    pub(crate) fn find_settled(&self, key_id: &KeyId) -> Option<&HeldVersion> {
-        self.keys.get_entry(key_id)?.get_settled()
-    }
-
-    /// P4: a holder to which a key is moving signs before the move settles, because the old holders may be down.
-    pub(crate) fn find_signable(&self, key_id: &KeyId) -> Option<&HeldVersion> {
-        let entry = self.keys.get_entry(key_id)?;
-        entry.get_settled().or_else(|| entry.get_committed().find(|version| version.id.number > 1))
     }
 
     /// Authorizes `request` fully, then continues with it, or answers `requester` with the refusal.
@@ -235,25 +224,6 @@ impl Node {
         );
     }
 
-    pub(crate) fn respond(&mut self, requester: Requester, result: Result<Response, RequestError>) {
-        match requester {
-            Requester::Client(handle) => self.actions.push_back(Action::Respond { handle, result }),
-            Requester::Peer { node_id, route_id } => self
-                .send(node_id, RouteMessage::Answer { route_id, answer: Answer::Served(result) }),
-        }
-    }
-
-    /// Answers with `error`, and writes a final one to the audit log.
-    pub(crate) fn refuse_request(
-        &mut self,
-        requester: Requester,
-        request: &Request,
-        error: RequestError,
-    ) {
-        self.record_refusal(request, &error);
-        self.respond(requester, Err(error));
-    }
-
     /// Lets another holder serve `request`, because this node's versions cannot.
     pub(crate) fn reroute_request(&mut self, requester: Requester, request: Request) {
         let key_id = request.item.operation.get_key_id();
@@ -283,6 +253,47 @@ impl Node {
             && self.has_heard_holders(key_id)
             && !self.cluster.has_omitted_layout()
     }
+}
+
+/// Returns the key of which `operation` needs 3 shares. A read needs one holder's record only.
+fn find_used_key(operation: &Operation) -> Option<&KeyId> {
+    operation.get_key_id().filter(|_| !matches!(operation, Operation::GetKey(_)))
+}
+
+fn is_dealing(operation: &Operation) -> bool {
+    matches!(operation, Operation::CreateKey { .. } | Operation::RefreshKey(_))
+}
+
+impl Context {
+    /// V2: only a key with a settled version is served.
+    pub(crate) fn find_settled(&self, key_id: &KeyId) -> Option<&HeldVersion> {
+        self.keys.get_entry(key_id)?.get_settled()
+    }
+
+    /// P4: a holder to which a key is moving signs before the move settles, because the old holders may be down.
+    pub(crate) fn find_signable(&self, key_id: &KeyId) -> Option<&HeldVersion> {
+        let entry = self.keys.get_entry(key_id)?;
+        entry.get_settled().or_else(|| entry.get_committed().find(|version| version.id.number > 1))
+    }
+
+    pub(crate) fn respond(&mut self, requester: Requester, result: Result<Response, RequestError>) {
+        match requester {
+            Requester::Client(handle) => self.actions.push_back(Action::Respond { handle, result }),
+            Requester::Peer { node_id, route_id } => self
+                .send(node_id, RouteMessage::Answer { route_id, answer: Answer::Served(result) }),
+        }
+    }
+
+    /// Answers with `error`, and writes a final one to the audit log.
+    pub(crate) fn refuse_request(
+        &mut self,
+        requester: Requester,
+        request: &Request,
+        error: RequestError,
+    ) {
+        self.record_refusal(request, &error);
+        self.respond(requester, Err(error));
+    }
 
     /// V4: returns the error for the first of `node_ids` that is unreachable.
     pub(crate) fn check_reachable(
@@ -297,13 +308,4 @@ impl Node {
             None => Ok(()),
         }
     }
-}
-
-/// Returns the key of which `operation` needs 3 shares. A read needs one holder's record only.
-fn find_used_key(operation: &Operation) -> Option<&KeyId> {
-    operation.get_key_id().filter(|_| !matches!(operation, Operation::GetKey(_)))
-}
-
-fn is_dealing(operation: &Operation) -> bool {
-    matches!(operation, Operation::CreateKey { .. } | Operation::RefreshKey(_))
 }

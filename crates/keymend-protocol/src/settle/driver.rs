@@ -63,14 +63,14 @@ impl Node {
     ) {
         let id = (record.key_id, record.compute_version_id());
         if let Some(settlement) = self.settlements.driven.get_mut(&id) {
-            if settlement.waiters.requesters.len() < self.limits.waiters_per_settlement {
+            if settlement.waiters.requesters.len() < self.context.limits.waiters_per_settlement {
                 return settlement.waiters.requesters.extend(waiters.requesters);
             }
             let error = RequestError::new(
                 ErrorCode::Overloaded,
                 format!(
                     "{} copies of this request are in progress",
-                    self.limits.waiters_per_settlement
+                    self.context.limits.waiters_per_settlement
                 ),
             );
             return waiters
@@ -241,7 +241,7 @@ impl Node {
     fn start_round(&mut self, id: (KeyId, VersionId), step: Step) {
         let Some(settlement) = self.settlements.driven.get_mut(&id) else { return };
         (settlement.endorsements, settlement.acknowledgements) = Default::default();
-        (settlement.step, settlement.round_started_at) = (step, self.time.monotonic);
+        (settlement.step, settlement.round_started_at) = (step, self.context.time.monotonic);
         self.send_round(id);
     }
 

@@ -169,10 +169,10 @@ impl Node {
         };
         let now = self.get_now();
         let lane = &mut self.signing.lanes[Protocol::from(record.descriptor.scheme) as usize];
-        if !lane.push_request(&self.limits, now, requester, request) {
+        if !lane.push_request(&self.context.limits, now, requester, request) {
             let message = format!(
                 "node_id {} is overloaded: {} requests are queued ahead",
-                self.id,
+                self.context.id,
                 lane.count_queued()
             );
             self.respond(requester, Err(RequestError::new(ErrorCode::Overloaded, message)));

@@ -150,7 +150,7 @@ impl Node {
             if now >= pairing.expires_at {
                 pairing.destroy_setup();
             } else if now >= pairing.renews_at
-                && self.id < *peer_id
+                && self.context.id < *peer_id
                 && matches!(pairing.stage, Stage::Ready(..))
             {
                 pairing.start_renewal(Work::Offer);
