@@ -1,5 +1,6 @@
 //! The simulated cluster and its event loop.
 
+mod bandwidth;
 mod client;
 mod disk;
 mod fault;

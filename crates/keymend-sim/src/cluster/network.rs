@@ -8,6 +8,7 @@ use keymend_protocol::message::{Frame, Message, PEER_FORMATS};
 use keymend_protocol::{LinkId, LinkInfo, NodeId};
 use rand::RngExt;
 
+use super::bandwidth::Interface;
 use super::machine::{MachineId, ProcessId};
 use super::queue::Event;
 use super::{Cluster, Observation};
@@ -51,6 +52,7 @@ pub(super) struct Network {
     delays: BTreeMap<(NodeId, NodeId), Duration>,
     /// (sender, recipient)
     pub(super) blocked: BTreeSet<(MachineId, MachineId)>,
+    pub(super) interfaces: BTreeMap<NodeId, Interface>,
     hook: Option<FrameHook>,
     faults: FrameFaults,
     held_frames: Vec<(LinkId, Vec<u8>)>,
@@ -250,6 +252,7 @@ impl Cluster {
             Verdict::Drop => return,
             Verdict::Hold => return self.network.held_frames.push((link_id, bytes)),
         };
+        let delay = delay + self.reserve_bandwidth(sender, recipient, bytes.len());
         let faults = self.network.faults;
         if self.draw_fault(faults.duplication_probability) {
             let delay = delay + self.rng.random_range(Duration::ZERO..=faults.max_delay);
