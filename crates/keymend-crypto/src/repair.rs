@@ -17,8 +17,10 @@ use crate::{
     Commitments, Curve, Error, Quorum, Result, SecretScalar, ShareIndex, THRESHOLD, VerifiedShare,
     group::{Group, Scalar, dispatch},
     polynomial::compute_lagrange_coefficient,
-    verify_share,
 };
+
+/// The commitments of this many shares fill a whole number of vectors.
+const BATCH_LENGTH: usize = 8;
 
 /// Everything that a mask depends on. A helper fills it from its own key record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -132,8 +134,34 @@ pub fn combine_contributions(
     target: ShareIndex,
     contributions: &[SecretScalar; THRESHOLD],
 ) -> Result<VerifiedShare> {
-    let secret = dispatch!(curve, G => add_secrets::<<G as Group>::Scalar>(contributions))?;
-    verify_share(curve, commitments, target, secret)
+    combine_contribution_batch(curve, &[(commitments, target, contributions)]).remove(0)
+}
+
+/// The arguments of [`combine_contributions`] for one share.
+pub type RepairInput<'a> = (&'a Commitments, ShareIndex, &'a [SecretScalar; THRESHOLD]);
+
+/// Returns the result of [`combine_contributions`] for each of `inputs`.
+///
+/// R11: each share has its own exact check. Only the decoding of the commitments is batched, so
+/// that they fill the vector lanes.
+pub fn combine_contribution_batch(
+    curve: Curve,
+    inputs: &[RepairInput],
+) -> Vec<Result<VerifiedShare>> {
+    dispatch!(curve, G => inputs.chunks(BATCH_LENGTH).flat_map(combine_batch::<G>).collect())
+}
+
+fn combine_batch<G: Group>(inputs: &[RepairInput]) -> Vec<Result<VerifiedShare>> {
+    let encodings: Vec<_> = inputs.iter().flat_map(|(commitments, ..)| commitments.0).collect();
+    let points = match G::decode_points(&encodings) {
+        Ok(points) => points,
+        Err(error) if inputs.len() == 1 => return vec![Err(error)],
+        Err(_) => return inputs.chunks(1).flat_map(combine_batch::<G>).collect(),
+    };
+    let combine = |((_, target, contributions), points): (&RepairInput, _)| {
+        VerifiedShare::new::<G>(points, *target, add_secrets::<G::Scalar>(*contributions)?)
+    };
+    inputs.iter().zip(points.chunks(THRESHOLD)).map(combine).collect()
 }
 
 fn blind_share<S: Scalar>(

@@ -194,3 +194,35 @@ fn reject_shifted_share_under_true_commitments_only() {
             .unwrap();
     });
 }
+
+/// R11: a wrong sum or an invalid point fails its own share, and no other share of the batch.
+#[test]
+fn check_each_share_of_a_batch() {
+    run_on_all_groups(|curve, rng| {
+        let keys: Vec<_> = (0..20).map(|_| SharedKey::create_random(curve, rng)).collect();
+        let contexts = ShareIndex::ALL.into_iter().flat_map(list_contexts);
+        let mut inputs: Vec<_> = (keys.iter().zip(contexts))
+            .map(|(key, context)| {
+                (key.commitments, context.target, collect_contributions(key, &context))
+            })
+            .collect();
+        // The two errors cancel in the sum of the shares.
+        (inputs[1].2[0], inputs[2].2[0]) = (inputs[2].2[0].clone(), inputs[1].2[0].clone());
+        inputs[11].0.0[2].0.fill(0xff);
+        let batch: Vec<_> = inputs
+            .iter()
+            .map(|(commitments, target, values)| (commitments, *target, values))
+            .collect();
+        let results = combine_contribution_batch(curve, &batch);
+        assert_eq!(results.len(), keys.len());
+        for (index, result) in results.iter().enumerate() {
+            let expected = keys[index].get_share(inputs[index].1).expose_secret();
+            let expected = (![1, 2, 11].contains(&index)).then_some(expected);
+            assert_eq!(
+                result.as_ref().ok().map(|share| share.expose_secret()),
+                expected,
+                "index {index}"
+            );
+        }
+    });
+}
