@@ -1,9 +1,10 @@
 //! How one subsystem affects the others.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use crate::KeyId;
-use crate::key::{KeyEntry, KeyRecord};
+use crate::key::{CertifiedRecord, KeyEntry, KeyRecord};
+use crate::{KeyId, NodeId};
 
 /// Something that a subsystem has done or found. `Node::dispatch_events` lists the receivers.
 pub(crate) enum Event {
@@ -11,6 +12,20 @@ pub(crate) enum Event {
     SchemeAdded,
     /// The settle certificate of a version that the node held has become durable.
     VersionSettled(Arc<KeyRecord>),
+    /// The reconciler has learned something about a key.
+    KeyStateChanged(KeyId),
+    /// V3: it is this node's turn to advance a version.
+    VersionStalled(Stall),
     /// `entry` has replaced the durable entry of a key.
     EntryChanged { key_id: KeyId, previous: Option<Arc<KeyEntry>>, entry: Arc<KeyEntry> },
+}
+
+/// The highest known version of a key, which has not settled in time.
+pub(crate) enum Stall {
+    /// This node has prepared it, and knows no certificate.
+    Prepared(Arc<KeyRecord>),
+    /// This node has committed it.
+    Committed(CertifiedRecord),
+    /// `top` lacks the holders to settle. The `dealers` hold `parent`, and can supersede it.
+    Unsettleable { top: CertifiedRecord, parent: CertifiedRecord, dealers: BTreeSet<NodeId> },
 }

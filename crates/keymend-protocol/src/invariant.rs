@@ -47,7 +47,6 @@ impl Node {
         self.routes.check_invariants(&self.limits, has_jobs)?;
         self.dealings.check_invariants(&self.limits, has_jobs)?;
         self.sweep.backlog.check_invariants(self.keys.get_entries())?;
-        self.reconciler.check_invariants(&self.limits)?;
-        self.repairs.check_invariants(&self.limits, self.reconciler.list_working_keys())
+        self.reconciler.check_invariants(&self.limits)
     }
 }

@@ -13,11 +13,13 @@ use crate::audit_budget::Cause;
 use crate::callback::WriteCallback;
 use crate::event::Event;
 use crate::key::KeyEntry;
+use crate::reconcile::RecoveryWrite;
 use crate::{Action, AuditEvent, Context, Instant, KeyId, Seed, WriteId};
 
 /// Who learns whether a write is durable, after the events of the write have been dispatched (R7).
 pub(crate) enum WriteOwner {
     None,
+    Recovery(RecoveryWrite),
     Callback(WriteCallback),
 }
 

@@ -16,7 +16,6 @@ use crate::keyring::WriteOwner;
 use crate::list::Listings;
 use crate::message::Message;
 use crate::reconcile::Reconciler;
-use crate::repair::Repairs;
 use crate::route::Routes;
 use crate::schedule::{JobResult, Timer};
 use crate::settle::Settlements;
@@ -49,7 +48,6 @@ pub struct Node {
     pub(crate) dealings: Dealings,
     pub(crate) settlements: Settlements,
     pub(crate) reconciler: Reconciler,
-    pub(crate) repairs: Repairs,
     pub(crate) sweep: Sweep,
     pub(crate) health: Health,
 }
@@ -72,7 +70,6 @@ impl Node {
             dealings: Dealings::default(),
             settlements: Settlements::new(&context.entropy),
             reconciler: Reconciler::new(config.max_repair_rate),
-            repairs: Repairs::default(),
             sweep: Sweep::default(),
             health: Health::default(),
             context,
@@ -107,6 +104,7 @@ impl Node {
         let now = self.context.get_now();
         while let Some(timer) = self.context.timers.pop_due_timer(now) {
             match timer {
+                Timer::Recovery(timer) => self.reconciler.handle_timer(&mut self.context, timer),
                 Timer::Callback(callback) => callback(self),
             }
             self.dispatch_events();
@@ -119,6 +117,9 @@ impl Node {
             self.context.peer_job_counts.entry(peer).and_modify(|count| *count -= 1);
         }
         match *result {
+            JobResult::Recovery(result) => {
+                self.reconciler.handle_result(&mut self.context, *result)
+            }
             JobResult::Callback(callback) => callback(self),
         }
         self.dispatch_events();
@@ -134,6 +135,9 @@ impl Node {
         }
         match write.owner {
             WriteOwner::None => {}
+            WriteOwner::Recovery(write) => {
+                self.reconciler.handle_write(&mut self.context, write, is_durable)
+            }
             WriteOwner::Callback(callback) => callback(self, is_durable),
         }
         self.dispatch_events();
@@ -154,9 +158,16 @@ impl Node {
                     self.schedule(Duration::ZERO, Self::maintain_signing);
                 }
                 Event::VersionSettled(record) => self.remember_origin(&record),
+                Event::KeyStateChanged(key_id) => self.count_holders(key_id),
+                Event::VersionStalled(stall) => self.advance_stalled_version(stall),
                 Event::EntryChanged { key_id, previous, entry } => {
-                    self.update_inventories(key_id, previous.as_deref(), &entry);
-                    self.update_unsettled_key(key_id, &entry);
+                    self.reconciler.update_inventories(
+                        &mut self.context,
+                        key_id,
+                        previous.as_deref(),
+                        &entry,
+                    );
+                    self.reconciler.update_unsettled_key(&mut self.context, key_id, &entry);
                     self.count_holders(key_id);
                     self.sweep.backlog.update_key(key_id, &entry);
                 }
@@ -200,8 +211,12 @@ impl Node {
             Message::List(message) => self.handle_list_message(sender, message),
             Message::Deal(message) => self.handle_deal_message(sender, message),
             Message::Settle(message) => self.handle_settle_message(sender, message),
-            Message::Reconcile(message) => self.handle_reconcile_message(sender, message),
-            Message::Repair(message) => self.handle_repair_message(sender, message),
+            Message::Reconcile(message) => {
+                self.reconciler.handle_reconcile_message(&mut self.context, sender, message)
+            }
+            Message::Repair(message) => {
+                self.reconciler.handle_repair_message(&mut self.context, sender, message)
+            }
         }
         self.dispatch_events();
     }
@@ -209,9 +224,7 @@ impl Node {
     /// Called for each new authenticated link, unless it only renews a responsive one.
     pub(crate) fn handle_peer_connected(&mut self, peer: NodeId, boot_id: BootId) {
         self.handle_signer_connected(peer, boot_id);
-        self.note_peer_boot(peer, boot_id);
-        self.start_pull(peer);
-        self.resume_blocked_tasks(peer);
+        self.reconciler.handle_peer_connected(&mut self.context, peer, boot_id);
     }
 
     /// Called when `peer` has no link any more, or an attempt to connect to it failed.
@@ -228,8 +241,8 @@ impl Node {
         self.expire_routes();
         self.expire_dealings();
         self.expire_settlements();
-        self.exchange_inventories();
-        self.watch_unsettled_keys();
+        self.reconciler.exchange_inventories(&mut self.context);
+        self.reconciler.watch_unsettled_keys(&mut self.context, self.dealings.timeout.get());
         self.review_health();
         self.start_sweep();
     }

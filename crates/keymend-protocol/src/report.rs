@@ -45,7 +45,7 @@ impl Node {
             open_session_count: self.signing.count_sessions()
                 + self.dealings.count_sessions()
                 + self.settlements.count_sessions()
-                + self.repairs.count_sessions()
+                + self.reconciler.repairs.count_sessions()
                 + self.routes.count_sessions(),
             alarm_count: self.alarm_count,
             // Only the driver knows the volume.
@@ -75,9 +75,9 @@ impl Node {
     fn get_recovery_status(&self) -> RecoveryStatus {
         let count_milliseconds = |time: crate::Instant| (time - self.started_at).as_millis() as u64;
         let mut status = RecoveryStatus {
-            is_complete: self.is_recovery_complete(),
+            is_complete: self.reconciler.is_recovery_complete(&self.context),
             repaired: self.reconciler.repaired_keys.len(),
-            unheard_peers: self.list_unheard_peers().collect(),
+            unheard_peers: self.reconciler.list_unheard_peers(&self.context).collect(),
             last_repair_ms: self.reconciler.last_repair_at.map(count_milliseconds),
             uptime_ms: count_milliseconds(self.get_now()),
             ..RecoveryStatus::default()
@@ -192,9 +192,10 @@ impl Node {
 
     fn matches_filter(&self, filter: &InspectFilter, key_id: &KeyId) -> bool {
         match filter {
-            InspectFilter::Unrecovered => {
-                !matches!(self.get_key_state(key_id), KeyState::Recovered | KeyState::Moved)
-            }
+            InspectFilter::Unrecovered => !matches!(
+                self.reconciler.get_key_state(&self.context, key_id),
+                KeyState::Recovered | KeyState::Moved
+            ),
             InspectFilter::AtRiskWithout(node_ids) => {
                 self.is_key_at_risk(key_id, node_ids, Requirement::Signing)
             }
@@ -222,7 +223,7 @@ impl Node {
         KeyReport {
             key_id,
             scheme: versions.first().map(|version| version.record.descriptor.scheme),
-            state: self.get_key_state(&key_id),
+            state: self.reconciler.get_key_state(&self.context, &key_id),
             versions: versions.iter().map(report_version).collect(),
         }
     }

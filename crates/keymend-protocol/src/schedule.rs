@@ -4,15 +4,18 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::callback::Callback;
+use crate::reconcile::{RecoveryResult, RecoveryTimer};
 use crate::{Action, Completion, Context, Instant, Job, NodeId, Priority};
 
 /// What a timer means, by the subsystem that started it.
 pub(crate) enum Timer {
+    Recovery(RecoveryTimer),
     Callback(Callback),
 }
 
 /// The output of a job, by the subsystem that started it.
 pub(crate) enum JobResult {
+    Recovery(Box<RecoveryResult>),
     Callback(Callback),
 }
 

@@ -90,12 +90,14 @@ impl Node {
         let staged = (self.keys.list_staged())
             .filter(|(key_id, entry)| !durable.contains(key_id) && backlog.is_awaiting_move(entry));
         let abandoned = (self.reconciler.list_unsettled_keys()).filter(|key_id| {
-            durable.contains(key_id) && self.is_abandoned_in_present_state(key_id)
+            durable.contains(key_id)
+                && self.reconciler.is_abandoned_in_present_state(&self.context, key_id)
         });
         // A status names the stored state, and a rotation in memory can have omitted its layout.
         let is_state_stored = self.get_stored_digest() == self.cluster.get_digest();
-        Some(durable.len() + staged.count() - abandoned.count())
-            .filter(|count| *count > 0 || (is_state_stored && self.is_recovery_complete()))
+        Some(durable.len() + staged.count() - abandoned.count()).filter(|count| {
+            *count > 0 || (is_state_stored && self.reconciler.is_recovery_complete(&self.context))
+        })
     }
 
     fn sweep_slice(&mut self, start: KeyId) {
@@ -188,7 +190,7 @@ impl Node {
         let dealers = self.list_verified_holders(settled).collect();
         // V4: the next pass tries again. The other holders may already have moved the key.
         if self.start_resharing(parent, highest, &dealers, Reason::Move, None).is_err() {
-            self.check_key(key_id);
+            self.reconciler.check_key(&mut self.context, key_id);
         }
         true
     }
@@ -237,7 +239,7 @@ impl Node {
                 node.set_durable_entry(key_id, Arc::new(entry));
                 node.revoke_acknowledgements();
                 node.raise_alarm(Alarm::ShareCorrupted { key_id });
-                node.check_key(key_id);
+                node.reconciler.check_key(&mut node.context, key_id);
             }
         });
     }

@@ -155,7 +155,7 @@ impl Node {
         let is_unfinished = !is_repeated
             && highest.record.origin == origin
             && highest.record.number > 1
-            && self.can_settle(&key_id, &highest);
+            && self.reconciler.can_settle(&self.context, &key_id, &highest);
         if is_repeated || is_unfinished {
             // V2: this node's own settle certificate does not show that 3 holders have stored one.
             let CertifiedRecord { record, certificate } =
@@ -203,7 +203,8 @@ impl Node {
                 },
             )?;
         let highest = (highest.record != parent.record).then_some(highest);
-        let known_refreshes = self.list_known_refreshes(&parent.record.key_id);
+        let known_refreshes =
+            self.reconciler.list_known_refreshes(&self.context, &parent.record.key_id);
         self.start_dealing(
             Purpose::Reshare(Resharing { parent, dealers, highest, known_refreshes, reason }),
             requester,
@@ -352,7 +353,7 @@ impl Node {
         }
         if let Some(key_id) = coordination.plan.get_key_id() {
             self.dealings.resume_refreshes(&key_id);
-            self.check_key(key_id);
+            self.reconciler.check_key(&mut self.context, key_id);
         }
         self.start_waiting_dealings();
     }

@@ -53,7 +53,7 @@ impl Node {
             |peer: &&NodeId| self.is_responsive(**peer) && !self.can_sign_with(**peer);
         self.health.has_started
             || !self.is_warming_up()
-            || (self.is_recovery_complete()
+            || (self.reconciler.is_recovery_complete(&self.context)
                 && self.links.get_cell_peers().iter().filter(lacks_setup).count()
                     <= HOLDER_COUNT - THRESHOLD)
     }
@@ -72,7 +72,7 @@ impl Node {
     /// Sends heartbeats at once if this node's condition has changed.
     pub(crate) fn announce_condition(&mut self) {
         let is_unrecoverable = |(state, ..): (KeyState, _, _)| state == KeyState::Unrecoverable;
-        let shares = if !self.is_recovery_complete() {
+        let shares = if !self.reconciler.is_recovery_complete(&self.context) {
             ShareState::Recovering
         } else if self.reconciler.get_task_counts().any(is_unrecoverable) {
             ShareState::CompleteExceptUnrecoverable

@@ -118,7 +118,7 @@ impl Node {
             match node.context.state {
                 NodeState::Serving => node.handle_tick(),
                 // T3: its own repair does not wait.
-                NodeState::Merging => node.exchange_inventories(),
+                NodeState::Merging => node.reconciler.exchange_inventories(&mut node.context),
                 NodeState::AwaitingApproval | NodeState::Fenced => {}
             }
             node.start_heartbeats();

@@ -214,7 +214,7 @@ impl Node {
             (_, None) => NodeState::AwaitingApproval,
         };
         self.select_permanent_peers();
-        self.void_unreadable_inventories(omissions != reported);
+        self.reconciler.void_unreadable_inventories(&mut self.context, omissions != reported);
         for link_id in self.list_links() {
             self.review_link(link_id);
         }

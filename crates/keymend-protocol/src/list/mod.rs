@@ -251,7 +251,8 @@ impl Node {
         let (namespace, ..) = self.authorize_listing(request).ok()?;
         let filter = Filter::new(&self.cluster, namespace, cursor).ok()?;
         // A recovering node must not vouch for the absence of a key, nor one that lacks its layout (T6).
-        if !self.is_recovery_complete() || self.cluster.has_omitted_layout() {
+        if !self.reconciler.is_recovery_complete(&self.context) || self.cluster.has_omitted_layout()
+        {
             return None;
         }
         let start = cursor.after.map_or(Bound::Unbounded, Bound::Excluded);

@@ -21,11 +21,12 @@ impl Reconciler {
         }
         let counts = self.get_task_counts().map(|(state, delays, count)| ((state, delays), count));
         require_equal("task_counts", counts.collect(), expected_counts)?;
+        self.repairs.check_invariants(limits, self.list_working_keys())?;
         self.queue.check_invariants(&expected_queue, limits, !self.listed.is_empty())
     }
 
     /// Returns the keys whose task may have a running repair.
-    pub(crate) fn list_working_keys(&self) -> impl Iterator<Item = &KeyId> {
+    fn list_working_keys(&self) -> impl Iterator<Item = &KeyId> {
         let is_working =
             |phase: &Phase| matches!(phase, Phase::RepairingListed(_) | Phase::Working);
         self.tasks.iter().filter(move |(_, task)| is_working(&task.phase)).map(|(key_id, _)| key_id)

@@ -10,12 +10,13 @@ use std::time::Duration;
 use keymend_crypto::THRESHOLD;
 use serde::{Deserialize, Serialize};
 
+use super::RecoveryTimer;
 use super::queue::Source;
 use super::{ReconcileMessage, Reconciler, VersionList};
 use crate::api::KeyState;
 use crate::cluster::Holders;
 use crate::key::{KeyEntry, Stage, VersionId};
-use crate::{BootId, Instant, KeyId, Node, NodeId};
+use crate::{BootId, Context, Instant, KeyId, NodeId};
 
 const BUCKET_COUNT: usize = 256;
 /// Digests differ all the time while keys are being created, so periodic pulls are spaced.
@@ -124,10 +125,11 @@ impl Reconciler {
     }
 }
 
-impl Node {
+impl Reconciler {
     /// Updates the digests when the durable entry of `key_id` changes from `old` to `new`.
     pub(crate) fn update_inventories(
         &mut self,
+        context: &mut Context,
         key_id: KeyId,
         old: Option<&KeyEntry>,
         new: &KeyEntry,
@@ -140,11 +142,9 @@ impl Node {
             let halves = version.id.digest.0.as_chunks().0;
             let hash =
                 u128::from_le_bytes(halves[usize::from(version.get_stage() == Stage::Settled)]);
-            for holder in
-                version.record.holders.into_iter().filter(|holder| *holder != self.context.id)
+            for holder in version.record.holders.into_iter().filter(|holder| *holder != context.id)
             {
-                let digests =
-                    &mut self.reconciler.inventories.entry(holder).or_default().bucket_digests;
+                let digests = &mut self.inventories.entry(holder).or_default().bucket_digests;
                 digests.resize(BUCKET_COUNT, 0);
                 let digest = &mut digests[usize::from(key_id.0[0])];
                 *digest =
@@ -154,45 +154,49 @@ impl Node {
     }
 
     /// Announces this node's digests, and repeats the pulls whose answers are overdue.
-    pub(crate) fn exchange_inventories(&mut self) {
-        if self.reconciler.is_blank && self.is_recovery_complete() {
-            self.reconciler.is_blank = false;
+    pub(crate) fn exchange_inventories(&mut self, context: &mut Context) {
+        if self.is_blank && self.is_recovery_complete(context) {
+            self.is_blank = false;
         }
-        let may_lack_keys = self.may_lack_keys();
-        let peers: Vec<_> = self
-            .context
+        let may_lack_keys = self.may_lack_keys(context);
+        let peers: Vec<_> = context
             .links
             .get_cell_peers()
             .iter()
             .copied()
-            .filter(|peer| self.is_responsive(*peer))
+            .filter(|peer| context.is_responsive(*peer))
             .collect();
         for peer in peers {
-            let inventory = self.reconciler.inventories.entry(peer).or_default();
+            let inventory = self.inventories.entry(peer).or_default();
             let digest = inventory.compute_digest();
             match &inventory.pull {
-                Some(pull) if self.context.time.monotonic - pull.requested_at > PAGE_TIMEOUT => {
-                    self.request_page(peer)
+                Some(pull) if context.time.monotonic - pull.requested_at > PAGE_TIMEOUT => {
+                    self.request_page(context, peer)
                 }
-                None if !inventory.is_synced => self.start_pull(peer),
+                None if !inventory.is_synced => self.start_pull(context, peer),
                 _ => {}
             }
-            self.send(peer, ReconcileMessage::Summary { digest, may_lack_keys });
+            context.send(peer, ReconcileMessage::Summary { digest, may_lack_keys });
         }
     }
 
-    fn may_lack_keys(&self) -> bool {
-        self.reconciler.has_unrecovered_keys()
-            || (self.reconciler.is_blank && !self.is_recovery_complete())
+    fn may_lack_keys(&self, context: &Context) -> bool {
+        self.has_unrecovered_keys() || (self.is_blank && !self.is_recovery_complete(context))
     }
 
-    pub(super) fn handle_summary(&mut self, peer: NodeId, digest: u128, may_lack_keys: bool) {
-        let Reconciler { queue, max_repair_rate, last_repair_at, .. } = &self.reconciler;
+    pub(super) fn handle_summary(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        digest: u128,
+        may_lack_keys: bool,
+    ) {
+        let Self { queue, max_repair_rate, last_repair_at, .. } = &*self;
         let is_rebuilding = max_repair_rate.is_none()
-            && last_repair_at.is_some_and(|time| self.get_now() - time < PULL_INTERVAL)
+            && last_repair_at.is_some_and(|time| context.get_now() - time < PULL_INTERVAL)
             && queue.has_queued_tasks();
         let pull_interval = if is_rebuilding { REBUILD_PULL_INTERVAL } else { PULL_INTERVAL };
-        let inventory = self.reconciler.inventories.entry(peer).or_default();
+        let inventory = self.inventories.entry(peer).or_default();
         inventory.may_lack_keys = may_lack_keys;
         let digests = (inventory.compute_digest(), digest);
         if digests.0 == digest {
@@ -201,10 +205,10 @@ impl Node {
             inventory.pulled_digests = None;
         } else if inventory.pull.is_none()
             && inventory.pulled_digests != Some(digests)
-            && self.context.time.monotonic - inventory.pulled_at > pull_interval
+            && context.time.monotonic - inventory.pulled_at > pull_interval
         {
             inventory.pulled_digests = Some(digests);
-            self.start_pull(peer);
+            self.start_pull(context, peer);
         }
     }
 
@@ -213,89 +217,104 @@ impl Node {
     /// At most one other holder of a key is unrecovered at any instant. So provisional pages count
     /// only together with those of processes that were all running before the first was requested,
     /// and each new process of a peer voids them.
-    pub(crate) fn note_peer_boot(&mut self, peer: NodeId, boot_id: BootId) {
-        let inventory = self.reconciler.inventories.entry(peer).or_default();
+    pub(crate) fn note_peer_boot(&mut self, context: &mut Context, peer: NodeId, boot_id: BootId) {
+        let inventory = self.inventories.entry(peer).or_default();
         inventory.is_compared &= inventory.boot_id == Some(boot_id);
-        if inventory.boot_id.replace(boot_id) == Some(boot_id) || self.update_has_recovered() {
+        if inventory.boot_id.replace(boot_id) == Some(boot_id) || self.update_has_recovered(context)
+        {
             return;
         }
-        self.reconciler.last_boot_round = self.reconciler.round_count;
-        self.void_inventories(|inventory| std::mem::take(&mut inventory.is_provisional));
+        self.last_boot_round = self.round_count;
+        self.void_inventories(context, |inventory| std::mem::take(&mut inventory.is_provisional));
     }
 
     /// R6, T6: a listing in an unknown layout opened no task, and the layout may be known by now.
     /// An omission can also make a version unreadable whose task was already open.
-    pub(crate) fn void_unreadable_inventories(&mut self, have_omissions_changed: bool) {
+    pub(crate) fn void_unreadable_inventories(
+        &mut self,
+        context: &mut Context,
+        have_omissions_changed: bool,
+    ) {
         // The operators can still adopt a layout that they have lifted.
-        let is_adopted = |layout: &_| self.context.cluster.get_layout(*layout).is_some();
-        let adopted_count = self.reconciler.ignored_layouts.extract_if(.., is_adopted).count();
+        let is_adopted = |layout: &_| context.cluster.get_layout(*layout).is_some();
+        let adopted_count = self.ignored_layouts.extract_if(.., is_adopted).count();
         let are_all_void = have_omissions_changed || adopted_count > 0;
-        self.void_inventories(|inventory| {
+        self.void_inventories(context, |inventory| {
             std::mem::take(&mut inventory.has_unknown_layout) || are_all_void
         });
     }
 
     /// Counts the peers whose inventories `is_void` selects as unheard, and pulls them again.
-    fn void_inventories(&mut self, is_void: impl Fn(&mut PeerInventory) -> bool) {
+    fn void_inventories(
+        &mut self,
+        context: &mut Context,
+        is_void: impl Fn(&mut PeerInventory) -> bool,
+    ) {
         let mut voided = Vec::new();
-        for (peer, inventory) in &mut self.reconciler.inventories {
+        for (peer, inventory) in &mut self.inventories {
             if is_void(inventory) {
                 (inventory.is_synced, inventory.heard_until, inventory.pull) = (false, None, None);
                 voided.push(*peer);
             }
         }
         for peer in voided {
-            self.schedule(REPEATED_PULL_DELAY, move |node| node.start_pull(peer));
+            context.start_timer(REPEATED_PULL_DELAY, RecoveryTimer::RepeatPull(peer));
         }
     }
 
     /// Returns whether this node has heard 3 holders of every key and recovered it, since it started.
-    fn update_has_recovered(&mut self) -> bool {
-        self.reconciler.has_recovered = self.reconciler.has_recovered
-            || (self.is_recovery_complete() && self.list_unheard_peers().nth(1).is_none());
-        self.reconciler.has_recovered
+    fn update_has_recovered(&mut self, context: &mut Context) -> bool {
+        self.has_recovered = self.has_recovered
+            || (self.is_recovery_complete(context)
+                && self.list_unheard_peers(context).nth(1).is_none());
+        self.has_recovered
     }
 
     /// Starts to pull the inventory of `peer`, if it is a cell peer.
-    pub(crate) fn start_pull(&mut self, peer: NodeId) {
-        if self.links.get_cell_peers().contains(&peer) {
-            self.reconciler.round_count += 1;
+    pub(crate) fn start_pull(&mut self, context: &mut Context, peer: NodeId) {
+        if context.links.get_cell_peers().contains(&peer) {
+            self.round_count += 1;
             let pull = Pull {
-                pull_id: self.reconciler.round_count,
+                pull_id: self.round_count,
                 start: KeyId::MIN,
-                requested_at: self.get_now(),
+                requested_at: context.get_now(),
             };
-            self.reconciler.inventories.entry(peer).or_default().pull = Some(pull);
-            self.request_page(peer);
+            self.inventories.entry(peer).or_default().pull = Some(pull);
+            self.request_page(context, peer);
         }
     }
 
-    fn request_page(&mut self, peer: NodeId) {
-        let unconfirmed_count = self.reconciler.queue.count_tasks(Source::CellPeer(peer));
-        let Some(inventory) = self.reconciler.inventories.get_mut(&peer) else { return };
+    fn request_page(&mut self, context: &mut Context, peer: NodeId) {
+        let unconfirmed_count = self.queue.count_tasks(Source::CellPeer(peer));
+        let Some(inventory) = self.inventories.get_mut(&peer) else { return };
         let Some(pull) = inventory
             .pull
             .as_mut()
-            .filter(|_| unconfirmed_count < self.context.limits.unconfirmed_keys_per_peer)
+            .filter(|_| unconfirmed_count < context.limits.unconfirmed_keys_per_peer)
         else {
             return;
         };
-        pull.requested_at = self.context.time.monotonic;
+        pull.requested_at = context.time.monotonic;
         let (pull_id, start) = (pull.pull_id, pull.start);
         // This node scans the same range when the page arrives.
-        let bucket_count = (BUCKET_COUNT * self.context.limits.inventory_scanned_keys
-            / self.context.keys.get_entries().len().max(1))
+        let bucket_count = (BUCKET_COUNT * context.limits.inventory_scanned_keys
+            / context.keys.get_entries().len().max(1))
         .max(1);
         let digests = (usize::from(start.0[0])..BUCKET_COUNT)
             .take(bucket_count)
             .map(|bucket| inventory.get_bucket_digest(bucket))
             .collect();
-        self.send(peer, ReconcileMessage::Pull(InventoryRequest { pull_id, start, digests }));
+        context.send(peer, ReconcileMessage::Pull(InventoryRequest { pull_id, start, digests }));
     }
 
-    pub(super) fn answer_pull(&mut self, peer: NodeId, request: &InventoryRequest) {
+    pub(super) fn answer_pull(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        request: &InventoryRequest,
+    ) {
         let InventoryRequest { pull_id, start, digests } = request;
-        let inventory = self.reconciler.inventories.entry(peer).or_default();
+        let inventory = self.inventories.entry(peer).or_default();
         let buckets = (start.0[0]..=u8::MAX).zip(digests);
         let differing_buckets = buckets
             .filter(|(bucket, digest)| inventory.get_bucket_digest((*bucket).into()) != **digest)
@@ -305,10 +324,10 @@ impl Node {
             u8::try_from(usize::from(start.0[0]) + digests.len()).ok().map(get_bucket_start);
         let mut keys = Vec::new();
         for (scanned_count, (key_id, entry)) in
-            self.scan_buckets(&differing_buckets, *start).enumerate()
+            Self::scan_buckets(context, &differing_buckets, *start).enumerate()
         {
-            if scanned_count >= self.limits.inventory_scanned_keys
-                || keys.len() >= self.limits.inventory_page_keys
+            if scanned_count >= context.limits.inventory_scanned_keys
+                || keys.len() >= context.limits.inventory_page_keys
             {
                 next = Some(*key_id);
                 break;
@@ -327,26 +346,26 @@ impl Node {
             next,
             differing_buckets,
             keys,
-            may_lack_keys: self.may_lack_keys(),
-            has_recovered: self.update_has_recovered(),
+            may_lack_keys: self.may_lack_keys(context),
+            has_recovered: self.update_has_recovered(context),
         };
-        self.send(peer, ReconcileMessage::Page(page));
+        context.send(peer, ReconcileMessage::Page(page));
     }
 
     fn scan_buckets<'a>(
-        &'a self,
+        context: &'a Context,
         buckets: &'a BTreeSet<u8>,
         start: KeyId,
     ) -> impl Iterator<Item = (&'a KeyId, &'a KeyEntry)> {
         buckets.iter().flat_map(move |bucket| {
-            let entries = self.keys.get_entries().range(start.max(get_bucket_start(*bucket))..);
+            let entries = context.keys.get_entries().range(start.max(get_bucket_start(*bucket))..);
             entries
                 .take_while(move |(key_id, _)| key_id.0[0] == *bucket)
                 .map(|(key_id, entry)| (key_id, entry.as_ref()))
         })
     }
 
-    pub(super) fn handle_page(&mut self, peer: NodeId, page: InventoryPage) {
+    pub(super) fn handle_page(&mut self, context: &mut Context, peer: NodeId, page: InventoryPage) {
         let InventoryPage {
             pull_id,
             start,
@@ -356,11 +375,11 @@ impl Node {
             may_lack_keys,
             has_recovered,
         } = page;
-        let inventory = self.reconciler.inventories.get(&peer);
+        let inventory = self.inventories.get(&peer);
         let is_expected = inventory
             .and_then(|inventory| inventory.pull.as_ref())
             .is_some_and(|pull| (pull.pull_id, pull.start) == (pull_id, start));
-        let is_oversized = keys.len() > self.context.limits.inventory_page_keys
+        let is_oversized = keys.len() > context.limits.inventory_page_keys
             || keys.iter().any(|(_, versions)| versions.len() > super::view::MAX_VIEW_VERSIONS);
         if !is_expected || next.is_some_and(|next| next <= start) || is_oversized {
             return;
@@ -378,74 +397,83 @@ impl Node {
                 own.record.holders.contains(&peer) && !listed.iter().any(is_current)
             })
         };
-        let scanned = self
-            .scan_buckets(&differing_buckets, start)
+        let scanned = Self::scan_buckets(context, &differing_buckets, start)
             .take_while(|(key_id, _)| is_in_page(key_id));
         let missing_keys: Vec<_> = scanned.filter(is_missing).map(|(key_id, _)| *key_id).collect();
         // R8: the inventory is the union of all peers' lists. Tasks open before the peer counts as heard.
         for (key_id, versions) in keys {
-            self.handle_listing(peer, key_id, versions, is_first_pull);
+            self.handle_listing(context, peer, key_id, versions, is_first_pull);
         }
-        let inventory = self.reconciler.inventories.entry(peer).or_default();
+        let inventory = self.inventories.entry(peer).or_default();
         inventory.may_lack_keys = may_lack_keys;
         inventory.missing_keys.retain(|key_id| !is_in_page(key_id));
         inventory.missing_keys.extend(missing_keys);
         inventory.is_compared |= next.is_none();
-        if is_first_pull && !has_recovered && !self.reconciler.has_recovered {
-            if pull_id <= self.reconciler.last_boot_round {
-                return self.start_pull(peer);
+        if is_first_pull && !has_recovered && !self.has_recovered {
+            if pull_id <= self.last_boot_round {
+                return self.start_pull(context, peer);
             }
             inventory.is_provisional = true;
         }
         inventory.heard_until = inventory.heard_until.max(next);
         inventory.pull =
-            next.map(|start| Pull { pull_id, start, requested_at: self.context.time.monotonic });
+            next.map(|start| Pull { pull_id, start, requested_at: context.time.monotonic });
         if next.is_none() {
-            (inventory.is_synced, inventory.pulled_at) = (true, self.context.time.monotonic);
+            (inventory.is_synced, inventory.pulled_at) = (true, context.time.monotonic);
         }
-        self.request_page(peer);
+        self.request_page(context, peer);
     }
 
     /// Returns whether a listing of `key_id` by `peer` is still on its way.
-    pub(super) fn is_listing_expected(&self, peer: NodeId, key_id: &KeyId) -> bool {
-        let pull =
-            self.reconciler.inventories.get(&peer).and_then(|inventory| inventory.pull.as_ref());
+    pub(super) fn is_listing_expected(
+        &self,
+        context: &Context,
+        peer: NodeId,
+        key_id: &KeyId,
+    ) -> bool {
+        let pull = self.inventories.get(&peer).and_then(|inventory| inventory.pull.as_ref());
         pull.is_some_and(|pull| {
-            pull.start <= *key_id && self.get_now() - pull.requested_at < PAGE_TIMEOUT / 2
+            pull.start <= *key_id && context.get_now() - pull.requested_at < PAGE_TIMEOUT / 2
         })
     }
 
     /// R6, S7: returns whether the inventories of 3 other holders have covered `key_id`, in every
     /// layout in which this node could hold a current version of it.
-    pub(crate) fn has_heard_holders(&self, key_id: &KeyId) -> bool {
+    pub(crate) fn has_heard_holders(&self, context: &Context, key_id: &KeyId) -> bool {
         let has_covered = |peer: NodeId| {
-            self.reconciler.inventories.get(&peer).is_some_and(|inventory| {
+            self.inventories.get(&peer).is_some_and(|inventory| {
                 (inventory.is_synced || inventory.heard_until > Some(*key_id))
                     && !inventory.has_unknown_layout
             })
         };
-        self.has_quorum_in_own_layouts(key_id, has_covered)
+        self.has_quorum_in_own_layouts(context, key_id, has_covered)
     }
 
     pub(super) fn has_quorum_in_own_layouts(
         &self,
+        context: &Context,
         key_id: &KeyId,
         has_answered: impl Fn(NodeId) -> bool,
     ) -> bool {
-        let entry = self.keys.get_entry(key_id);
+        let entry = context.keys.get_entry(key_id);
         let floor = entry.and_then(KeyEntry::get_floor).map(|version| version.layout);
         // The layout of a stored version can be omitted, or retired before its successor is known.
         let held =
             entry.into_iter().flat_map(KeyEntry::get_committed).map(|held| held.record.holders);
-        let layouts =
-            self.cluster.get_active_layouts().filter(|placement| Some(placement.get_id()) >= floor);
+        let layouts = context
+            .cluster
+            .get_active_layouts()
+            .filter(|placement| Some(placement.get_id()) >= floor);
         let has_quorum = |holders: Holders| {
-            holders.into_iter().filter(|holder| *holder != self.id && has_answered(*holder)).count()
+            holders
+                .into_iter()
+                .filter(|holder| *holder != context.id && has_answered(*holder))
+                .count()
                 >= THRESHOLD
         };
         layouts
             .map(|placement| placement.select_holders(key_id.get_seed()))
-            .filter(|holders| holders.contains(&self.id))
+            .filter(|holders| holders.contains(&context.id))
             .chain(held)
             .all(has_quorum)
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use keymend_crypto::THRESHOLD;
 
+use super::Reconciler;
 use super::VersionList;
 use super::queue::Source;
 use super::task::{Phase, Task};
@@ -12,7 +13,7 @@ use crate::api::KeyState;
 use crate::cluster::Holders;
 use crate::key::{Stage, VersionId, find_index};
 use crate::repair::RepairOrder;
-use crate::{KeyId, Node, NodeId};
+use crate::{Context, KeyId, NodeId};
 
 /// How long a listed key waits for 3 equal listings before its holders are asked directly.
 const LISTING_WAIT: Duration = Duration::from_millis(150);
@@ -59,10 +60,11 @@ impl Task {
     }
 }
 
-impl Node {
+impl Reconciler {
     /// Handles the claim of `peer` that it holds `versions` of `key_id` together with this node.
     pub(super) fn handle_listing(
         &mut self,
+        context: &mut Context,
         peer: NodeId,
         key_id: KeyId,
         mut versions: VersionList,
@@ -70,23 +72,22 @@ impl Node {
     ) {
         let layouts = versions.iter().map(|(version, _)| version.layout);
         for layout in
-            layouts.filter(|id| is_first_pull && self.context.cluster.get_layout(*id).is_none())
+            layouts.filter(|id| is_first_pull && context.cluster.get_layout(*id).is_none())
         {
             // T6: peers keep the versions of a lifted layout for good, so no recovery waits for it.
-            if self.context.cluster.is_layout_lifted(layout) {
-                self.reconciler.ignored_layouts.insert(layout);
+            if context.cluster.is_layout_lifted(layout) {
+                self.ignored_layouts.insert(layout);
             } else {
-                self.reconciler.inventories.entry(peer).or_default().has_unknown_layout = true;
+                self.inventories.entry(peer).or_default().has_unknown_layout = true;
             }
         }
         // L3: a version exists only where the placement puts both nodes.
         versions.retain(|(version, _)| {
-            self.select_version_holders(&key_id, *version).is_some_and(|holders| {
-                holders.contains(&peer) && holders.contains(&self.context.id)
-            })
+            self.select_version_holders(context, &key_id, *version)
+                .is_some_and(|holders| holders.contains(&peer) && holders.contains(&context.id))
         });
         let Some(&(highest_version, _)) = versions.iter().max() else { return };
-        let entry = self.context.keys.get_latest(&key_id);
+        let entry = context.keys.get_latest(&key_id);
         let floor = entry.and_then(|entry| entry.get_floor());
         // Later pulls often see a round in progress. If it stalls, the watch of unsettled keys acts.
         let is_ahead = versions.iter().any(|(version, stage)| {
@@ -94,9 +95,9 @@ impl Node {
             Some(*version) > floor
                 && held.is_none_or(|held| is_first_pull && held.get_stage() < *stage)
         });
-        if is_ahead && self.open_task(key_id, Source::CellPeer(peer)) {
-            self.reconciler.listed.push_back((self.get_now(), key_id));
-            self.schedule_task_slice();
+        if is_ahead && self.open_task(context, key_id, Source::CellPeer(peer)) {
+            self.listed.push_back((context.get_now(), key_id));
+            self.schedule_task_slice(context);
         }
         let is_settled = versions.iter().any(|(_, stage)| *stage == Stage::Settled);
         let mut listing = Listing {
@@ -104,10 +105,10 @@ impl Node {
             highest_version,
             is_sole_and_settled: is_settled && versions.len() == 1,
             is_ahead,
-            is_refuted: self.count_refuted_listings(peer) >= MAX_REFUTED_LISTINGS,
+            is_refuted: self.count_refuted_listings(context, peer) >= MAX_REFUTED_LISTINGS,
         };
 
-        let Some(task) = self.reconciler.tasks.get_mut(&key_id) else { return };
+        let Some(task) = self.tasks.get_mut(&key_id) else { return };
         let is_known = match task.views.get(&peer) {
             Some(view) => versions.iter().all(|version| view.versions.contains(version)),
             None => {
@@ -138,62 +139,68 @@ impl Node {
             self.confirm_task(key_id);
         }
         if is_ready {
-            self.enqueue_task(key_id, false);
+            self.enqueue_task(context, key_id, false);
         }
     }
 
-    fn select_version_holders(&self, key_id: &KeyId, version: VersionId) -> Option<Holders> {
-        Some(self.cluster.get_layout(version.layout)?.select_holders(key_id.get_seed()))
+    fn select_version_holders(
+        &self,
+        context: &Context,
+        key_id: &KeyId,
+        version: VersionId,
+    ) -> Option<Holders> {
+        Some(context.cluster.get_layout(version.layout)?.select_holders(key_id.get_seed()))
     }
 
     /// Queues the listed keys for which no further listing can be expected.
-    pub(super) fn promote_listed_tasks(&mut self) {
-        let now = self.get_now();
-        for _ in 0..self.limits.promoted_tasks_per_slice {
-            let Some(&(listed_at, key_id)) = self.reconciler.listed.front() else { return };
-            let is_listed = self
-                .reconciler
-                .tasks
-                .get(&key_id)
-                .is_some_and(|task| matches!(task.phase, Phase::Listed));
+    pub(super) fn promote_listed_tasks(&mut self, context: &mut Context) {
+        let now = context.get_now();
+        for _ in 0..context.limits.promoted_tasks_per_slice {
+            let Some(&(listed_at, key_id)) = self.listed.front() else { return };
+            let is_listed =
+                self.tasks.get(&key_id).is_some_and(|task| matches!(task.phase, Phase::Listed));
             if is_listed && now - listed_at < LISTING_WAIT {
                 return;
             }
-            self.reconciler.listed.pop_front();
-            if is_listed && self.is_awaiting_listings(&key_id) {
-                self.reconciler.listed.push_back((now, key_id));
+            self.listed.pop_front();
+            if is_listed && self.is_awaiting_listings(context, &key_id) {
+                self.listed.push_back((now, key_id));
             } else if is_listed {
-                self.enqueue_task(key_id, false);
+                self.enqueue_task(context, key_id, false);
             }
         }
     }
 
     /// A query costs up to 20 signature checks, and cannot recover a key before 3 holders respond.
-    fn is_awaiting_listings(&self, key_id: &KeyId) -> bool {
-        let task = self.reconciler.tasks.get(key_id);
-        let is_expected = |holder: NodeId| self.is_listing_expected(holder, key_id);
-        task.is_some_and(|task| self.get_now() - task.opened_at < MAX_LISTING_WAIT)
-            && (!self.has_heard_holders(key_id)
-                || self.list_possible_holders(key_id).into_iter().any(is_expected))
+    fn is_awaiting_listings(&self, context: &Context, key_id: &KeyId) -> bool {
+        let task = self.tasks.get(key_id);
+        let is_expected = |holder: NodeId| self.is_listing_expected(context, holder, key_id);
+        task.is_some_and(|task| context.get_now() - task.opened_at < MAX_LISTING_WAIT)
+            && (!self.has_heard_holders(context, key_id)
+                || self.list_possible_holders(context, key_id).into_iter().any(is_expected))
     }
 
     /// The normal case needs no query: 3 holders list the same settled version and nothing else.
-    pub(super) fn plan_listed_repair(&self, key_id: &KeyId) -> Option<RepairOrder> {
-        let task = self.reconciler.tasks.get(key_id)?;
+    pub(super) fn plan_listed_repair(
+        &self,
+        context: &Context,
+        key_id: &KeyId,
+    ) -> Option<RepairOrder> {
+        let task = self.tasks.get(key_id)?;
         let version = task.find_unanimous_version()?;
-        let entry = self.keys.get_latest(key_id);
+        let entry = context.keys.get_latest(key_id);
         if entry.is_some_and(|entry| {
             entry.get_floor() >= Some(version)
                 || entry.versions.iter().any(|held| held.id >= version)
         }) {
             return None;
         }
-        let holders = self.select_version_holders(key_id, version)?;
+        let holders = self.select_version_holders(context, key_id, version)?;
         let candidates: BTreeSet<_> = task.listings.iter().map(|listing| listing.peer).collect();
         Some(RepairOrder {
             version,
             holders,
-            index: find_index(&holders, self.id)?,
+            index: find_index(&holders, context.id)?,
             candidates,
             certified: None,
         })
@@ -202,8 +209,8 @@ impl Node {
     /// R8: marks the listings that the query has refuted, so that they delay no recovery.
     ///
     /// The task stays open, because the key's own state still needs 3 answers (R6).
-    pub(super) fn refute_listings(&mut self, key_id: KeyId) {
-        let Some(task) = self.reconciler.tasks.get(&key_id) else { return };
+    pub(super) fn refute_listings(&mut self, context: &mut Context, key_id: KeyId) {
+        let Some(task) = self.tasks.get(&key_id) else { return };
         let is_disproved = |version: VersionId| {
             let lacks_version = |holder: &NodeId| {
                 task.views
@@ -211,7 +218,7 @@ impl Node {
                     .is_some_and(|view| view.is_fresh && view.get_stage(version).is_none())
             };
             task.records.range(version..).next().is_none()
-                && self.select_version_holders(&key_id, version).is_some_and(|holders| {
+                && self.select_version_holders(context, &key_id, version).is_some_and(|holders| {
                     holders.into_iter().filter(lacks_version).count() >= REFUTING_HOLDER_COUNT
                 })
         };
@@ -221,12 +228,12 @@ impl Node {
             .collect();
         for peer in peers {
             self.mark_listing_refuted(key_id, peer);
-            let Some((_, incarnation)) = self.cluster.get_current_incarnation(peer) else {
+            let Some((_, incarnation)) = context.cluster.get_current_incarnation(peer) else {
                 continue;
             };
-            *self.reconciler.refuted_listing_counts.entry(incarnation).or_default() += 1;
-            if self.count_refuted_listings(peer) == MAX_REFUTED_LISTINGS {
-                for key_id in self.reconciler.list_task_keys(KeyId::MIN).collect::<Vec<_>>() {
+            *self.refuted_listing_counts.entry(incarnation).or_default() += 1;
+            if self.count_refuted_listings(context, peer) == MAX_REFUTED_LISTINGS {
+                for key_id in self.list_task_keys(KeyId::MIN).collect::<Vec<_>>() {
                     self.mark_listing_refuted(key_id, peer);
                 }
             }
@@ -239,8 +246,10 @@ impl Node {
         });
     }
 
-    fn count_refuted_listings(&self, peer: NodeId) -> usize {
-        let Some((_, incarnation)) = self.cluster.get_current_incarnation(peer) else { return 0 };
-        self.reconciler.refuted_listing_counts.get(&incarnation).copied().unwrap_or_default()
+    fn count_refuted_listings(&self, context: &Context, peer: NodeId) -> usize {
+        let Some((_, incarnation)) = context.cluster.get_current_incarnation(peer) else {
+            return 0;
+        };
+        self.refuted_listing_counts.get(&incarnation).copied().unwrap_or_default()
     }
 }

@@ -7,6 +7,7 @@
 
 mod decide;
 mod follow_up;
+mod input;
 mod invariant;
 mod inventory;
 mod listing;
@@ -19,13 +20,15 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use input::{RecoveryResult, RecoveryTimer, RecoveryWrite};
 pub use inventory::{InventoryPage, InventoryRequest};
 pub use view::KeyView;
 
 use crate::api::KeyState;
 use crate::cluster::LayoutId;
 use crate::key::{Stage, VersionId};
-use crate::{IncarnationDigest, Instant, KeyId, Node, NodeId, Priority};
+use crate::repair::Repairs;
+use crate::{Context, IncarnationDigest, Instant, KeyId, NodeId, Priority};
 
 /// Versions with their stages on one node.
 pub type VersionList = Vec<(VersionId, Stage)>;
@@ -75,6 +78,7 @@ pub(crate) struct Reconciler {
     /// Tasks that wait for more listings, oldest first.
     listed: VecDeque<(Instant, KeyId)>,
     queue: queue::TaskQueue,
+    pub(crate) repairs: Repairs,
     refuted_listing_counts: BTreeMap<IncarnationDigest, usize>,
     /// The lifted layouts in which peers have listed versions.
     ignored_layouts: BTreeSet<LayoutId>,
@@ -138,75 +142,80 @@ impl Reconciler {
     }
 }
 
-impl Node {
-    pub(crate) fn handle_reconcile_message(&mut self, sender: NodeId, message: ReconcileMessage) {
+impl Reconciler {
+    pub(crate) fn handle_reconcile_message(
+        &mut self,
+        context: &mut Context,
+        sender: NodeId,
+        message: ReconcileMessage,
+    ) {
         match message {
             ReconcileMessage::Summary { digest, may_lack_keys } => {
-                self.handle_summary(sender, digest, may_lack_keys)
+                self.handle_summary(context, sender, digest, may_lack_keys)
             }
-            ReconcileMessage::Pull(request) => self.answer_pull(sender, &request),
-            ReconcileMessage::Page(page) => self.handle_page(sender, page),
+            ReconcileMessage::Pull(request) => self.answer_pull(context, sender, &request),
+            ReconcileMessage::Page(page) => self.handle_page(context, sender, page),
             ReconcileMessage::Query { key_id, round, known } => {
-                self.answer_query(sender, key_id, round, &known)
+                self.answer_query(context, sender, key_id, round, &known)
             }
-            ReconcileMessage::View(view) => self.handle_view(sender, view),
-            ReconcileMessage::Changed(key_id) => self.check_key_for(sender, key_id),
+            ReconcileMessage::View(view) => self.handle_view(context, sender, view),
+            ReconcileMessage::Changed(key_id) => self.check_key_for(context, sender, key_id),
         }
     }
 
     /// R8: no settled key is pending or blocked, and no key could be undiscovered.
-    pub(crate) fn is_recovery_complete(&self) -> bool {
-        if self.state != crate::api::NodeState::Serving || self.reconciler.has_unrecovered_keys() {
+    pub(crate) fn is_recovery_complete(&self, context: &Context) -> bool {
+        if context.state != crate::api::NodeState::Serving || self.has_unrecovered_keys() {
             return false;
         }
         // One silent peer can hide no key that has 3 shares. Waiting for it would keep blank nodes
         // waiting for each other.
-        if self.list_unheard_peers().nth(1).is_none() {
+        if self.list_unheard_peers(context).nth(1).is_none() {
             return true;
         }
         let is_silent_or_blank = |peer: &&NodeId| {
-            self.reconciler
-                .inventories
+            self.inventories
                 .get(peer)
                 .is_none_or(|inventory| !inventory.is_synced() || inventory.may_lack_keys)
         };
         let silent_or_blank_peers =
-            self.links.get_cell_peers().iter().filter(is_silent_or_blank).copied().collect();
-        !self
+            context.links.get_cell_peers().iter().filter(is_silent_or_blank).copied().collect();
+        !context
             .cluster
             .get_active_layouts()
-            .any(|placement| placement.can_place_together(self.id, &silent_or_blank_peers))
+            .any(|placement| placement.can_place_together(context.id, &silent_or_blank_peers))
     }
 
     /// Returns the cell peers whose inventory has not arrived since this node started.
-    pub(crate) fn list_unheard_peers(&self) -> impl Iterator<Item = NodeId> {
+    pub(crate) fn list_unheard_peers(&self, context: &Context) -> impl Iterator<Item = NodeId> {
         let is_heard = |peer: &NodeId| {
-            self.reconciler.inventories.get(peer).is_some_and(inventory::PeerInventory::is_synced)
+            self.inventories.get(peer).is_some_and(inventory::PeerInventory::is_synced)
         };
-        self.links.get_cell_peers().iter().copied().filter(move |peer| !is_heard(peer))
+        context.links.get_cell_peers().iter().copied().filter(move |peer| !is_heard(peer))
     }
 
     /// Returns this node's state for `key_id` (R6).
-    pub(crate) fn get_key_state(&self, key_id: &KeyId) -> KeyState {
-        let entry = self.keys.get_entry(key_id);
-        match self.reconciler.tasks.get(key_id) {
+    pub(crate) fn get_key_state(&self, context: &Context, key_id: &KeyId) -> KeyState {
+        let entry = context.keys.get_entry(key_id);
+        match self.tasks.get(key_id) {
             Some(task) => task.state,
             // A forwarding record is no exception: a later layout can have moved the key back.
-            None if !self.has_heard_holders(key_id) => KeyState::Pending,
+            None if !self.has_heard_holders(context, key_id) => KeyState::Pending,
             None if entry.is_some_and(|entry| entry.versions.is_empty()) => KeyState::Moved,
             None => KeyState::Recovered,
         }
     }
 
-    pub(crate) fn is_abandoned(&self, key_id: &KeyId) -> bool {
-        self.get_key_state(key_id) == KeyState::Abandoned
+    pub(crate) fn is_abandoned(&self, context: &Context, key_id: &KeyId) -> bool {
+        self.get_key_state(context, key_id) == KeyState::Abandoned
     }
 
     /// L4: an abandoned creation can still settle until its holders know a newer layout, so only
     /// answers in the present cluster state exempt it from a move.
-    pub(crate) fn is_abandoned_in_present_state(&self, key_id: &KeyId) -> bool {
-        self.reconciler.tasks.get(key_id).is_some_and(|task| {
-            task.state == KeyState::Abandoned && task.concluded_state_tag == self.gossip.get_tag()
+    pub(crate) fn is_abandoned_in_present_state(&self, context: &Context, key_id: &KeyId) -> bool {
+        self.tasks.get(key_id).is_some_and(|task| {
+            task.state == KeyState::Abandoned
+                && task.concluded_state_tag == context.gossip.get_tag()
         })
     }
 }

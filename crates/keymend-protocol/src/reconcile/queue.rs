@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::task::Phase;
+use super::{Reconciler, RecoveryTimer};
 use crate::api::KeyState;
 use crate::invariant::{InvariantResult, require_at_most, require_equal};
 use crate::schedule::RateLimiter;
-use crate::{Instant, KeyId, Limits, Node, NodeId};
+use crate::{Context, Instant, KeyId, Limits, NodeId};
 
 /// The time between two slices that start tasks.
 const SLICE_INTERVAL: Duration = Duration::from_millis(1);
@@ -25,7 +26,7 @@ pub(super) enum Source {
 /// The fewest live holders first, then the keys that requests are waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct QueuePosition {
-    /// Set for a task that [`Node::defer_task`] queued. Those go last, oldest first.
+    /// Set for a task that [`Reconciler::defer_task`] queued. Those go last, oldest first.
     deferred_at: Option<Instant>,
     live_holder_count: usize,
     is_unrequested: bool,
@@ -120,36 +121,43 @@ impl TaskQueue {
     }
 }
 
-impl Node {
-    pub(super) fn enqueue_task(&mut self, key_id: KeyId, is_requested: bool) {
-        self.insert_task(key_id, is_requested, None);
+impl Reconciler {
+    pub(super) fn enqueue_task(
+        &mut self,
+        context: &mut Context,
+        key_id: KeyId,
+        is_requested: bool,
+    ) {
+        self.insert_task(context, key_id, is_requested, None);
     }
 
     /// P6: queues a task that a peer can cause without end, so that it starves no other task.
-    pub(super) fn defer_task(&mut self, key_id: KeyId) {
-        self.insert_task(key_id, false, Some(self.get_now()));
+    pub(super) fn defer_task(&mut self, context: &mut Context, key_id: KeyId) {
+        self.insert_task(context, key_id, false, Some(context.get_now()));
     }
 
     /// Queues a task whose backoff has ended. That of a blocked key is deferred.
-    pub(super) fn retry_task(&mut self, key_id: KeyId) {
-        match self.reconciler.tasks.get(&key_id).map(|task| task.state) {
-            Some(KeyState::Blocked(_)) => self.defer_task(key_id),
-            _ => self.enqueue_task(key_id, false),
+    pub(super) fn retry_task(&mut self, context: &mut Context, key_id: KeyId) {
+        match self.tasks.get(&key_id).map(|task| task.state) {
+            Some(KeyState::Blocked(_)) => self.defer_task(context, key_id),
+            _ => self.enqueue_task(context, key_id, false),
         }
     }
 
-    fn insert_task(&mut self, key_id: KeyId, is_requested: bool, deferred_at: Option<Instant>) {
-        let holders = self
+    fn insert_task(
+        &mut self,
+        context: &mut Context,
+        key_id: KeyId,
+        is_requested: bool,
+        deferred_at: Option<Instant>,
+    ) {
+        let holders = context
             .cluster
             .get_newest_layout()
             .map(|placement| placement.select_holders(key_id.get_seed()));
         let is_live = |holder: &NodeId| {
-            self.is_responsive(*holder)
-                && !self
-                    .reconciler
-                    .inventories
-                    .get(holder)
-                    .is_some_and(|inventory| inventory.may_lack_keys)
+            context.is_responsive(*holder)
+                && !self.inventories.get(holder).is_some_and(|inventory| inventory.may_lack_keys)
         };
         let position = QueuePosition {
             deferred_at,
@@ -157,39 +165,33 @@ impl Node {
             is_unrequested: !is_requested,
             key_id,
         };
-        self.set_task_phase(key_id, Phase::Queued(position));
-        self.schedule_task_slice();
+        self.set_task_phase(context, key_id, Phase::Queued(position));
+        self.schedule_task_slice(context);
     }
 
-    pub(super) fn schedule_task_slice(&mut self) {
-        if !std::mem::replace(&mut self.reconciler.queue.is_slice_scheduled, true) {
-            self.schedule(SLICE_INTERVAL, Self::start_task_slice);
+    pub(super) fn schedule_task_slice(&mut self, context: &mut Context) {
+        if !std::mem::replace(&mut self.queue.is_slice_scheduled, true) {
+            context.start_timer(SLICE_INTERVAL, RecoveryTimer::TaskSlice);
         }
     }
 
-    fn start_task_slice(&mut self) {
-        self.promote_listed_tasks();
-        for _ in 0..self.limits.started_tasks_per_slice {
-            let Some(key_id) = self.reconciler.queue.find_next_key(self.limits.recovery_window)
-            else {
+    pub(super) fn start_task_slice(&mut self, context: &mut Context) {
+        self.promote_listed_tasks(context);
+        for _ in 0..context.limits.started_tasks_per_slice {
+            let Some(key_id) = self.queue.find_next_key(context.limits.recovery_window) else {
                 break;
             };
-            if let Some(rate) = self.reconciler.max_repair_rate
-                && self.get_key_state(&key_id) == KeyState::Pending
-                && self
-                    .reconciler
-                    .queue
-                    .rate_limiter
-                    .try_acquire(self.time.monotonic, rate)
-                    .is_err()
+            if let Some(rate) = self.max_repair_rate
+                && self.get_key_state(context, &key_id) == KeyState::Pending
+                && self.queue.rate_limiter.try_acquire(context.time.monotonic, rate).is_err()
             {
                 break;
             }
-            self.start_task_round(key_id);
+            self.start_task_round(context, key_id);
         }
-        self.reconciler.queue.is_slice_scheduled = false;
-        if self.reconciler.queue.has_queued_tasks() || !self.reconciler.listed.is_empty() {
-            self.schedule_task_slice();
+        self.queue.is_slice_scheduled = false;
+        if self.queue.has_queued_tasks() || !self.listed.is_empty() {
+            self.schedule_task_slice(context);
         }
     }
 }

@@ -8,15 +8,16 @@
 
 use std::collections::BTreeMap;
 
+use super::Reconciler;
 use super::listing::Listing;
 use super::queue::{QueuePosition, Source};
 use super::view::{Query, View};
 use crate::api::{BlockReason, KeyState};
 use crate::key::{CertifiedRecord, HeldVersion, VersionId};
 use crate::schedule::TimerId;
-use crate::{Instant, KeyId, Node, NodeId};
+use crate::{Context, Instant, KeyId, NodeId};
 
-/// [`Node::update_task`] must follow a change to a field that [`Task::get_category`] reads.
+/// [`Reconciler::update_task`] must follow a change to a field that [`Task::get_category`] reads.
 pub(super) struct Task {
     pub(super) state: KeyState,
     /// Whether any holder has shown a settled version.
@@ -27,7 +28,7 @@ pub(super) struct Task {
     counted_category: (KeyState, bool),
     /// R6: whether the key has been `recovered` at some time since this node started.
     pub(super) was_recovered: bool,
-    /// Only [`Node::set_task_phase`] replaces it.
+    /// Only [`Reconciler::set_task_phase`] replaces it.
     pub(super) phase: Phase,
     pub(super) source: Source,
     pub(super) opened_at: Instant,
@@ -76,81 +77,85 @@ impl Task {
     }
 }
 
-impl Node {
+impl Reconciler {
     /// Compares `key_id` with its holders soon, because this node suspects that they differ.
-    pub(crate) fn check_key(&mut self, key_id: KeyId) {
-        self.check_key_for(self.id, key_id);
+    pub(crate) fn check_key(&mut self, context: &mut Context, key_id: KeyId) {
+        self.check_key_for(context, context.id, key_id);
     }
 
     /// Like [`Self::check_key`], because of a message from `sender`.
-    pub(crate) fn check_key_for(&mut self, sender: NodeId, key_id: KeyId) {
-        let is_stored = self.keys.get_latest(&key_id).is_some();
-        let source = if sender == self.id || is_stored {
+    pub(crate) fn check_key_for(&mut self, context: &mut Context, sender: NodeId, key_id: KeyId) {
+        let is_stored = context.keys.get_latest(&key_id).is_some();
+        let source = if sender == context.id || is_stored {
             Source::Local
-        } else if self.links.get_cell_peers().contains(&sender) {
+        } else if context.links.get_cell_peers().contains(&sender) {
             Source::CellPeer(sender)
         } else {
             Source::OtherCells
         };
         let max_task_count = if source == Source::Local {
-            self.limits.local_tasks
+            context.limits.local_tasks
         } else {
-            self.limits.suggested_tasks_per_peer
+            context.limits.suggested_tasks_per_peer
         };
         // P6: the stored keys bound their own tasks, and those that cannot finish must not block others.
-        if (is_stored || self.reconciler.queue.count_tasks(source) < max_task_count)
-            && self.can_hold_key(&key_id)
-            && self.open_task(key_id, source)
+        if (is_stored || self.queue.count_tasks(source) < max_task_count)
+            && self.can_hold_key(context, &key_id)
+            && self.open_task(context, key_id, source)
         {
-            if is_stored && sender != self.id {
-                self.defer_task(key_id);
+            if is_stored && sender != context.id {
+                self.defer_task(context, key_id);
             } else {
-                self.enqueue_task(key_id, false);
+                self.enqueue_task(context, key_id, false);
             }
         }
     }
 
     /// S6: a task for any other key would store a forwarding record of it.
-    fn can_hold_key(&self, key_id: &KeyId) -> bool {
-        self.keys.get_latest(key_id).is_some() || self.is_placed_here(key_id)
+    fn can_hold_key(&self, context: &Context, key_id: &KeyId) -> bool {
+        context.keys.get_latest(key_id).is_some() || context.is_placed_here(key_id)
     }
 
     /// Like [`Self::check_key_for`], for a key that a request from `sender` is waiting for.
-    pub(crate) fn prioritize_key(&mut self, sender: NodeId, key_id: KeyId) {
-        self.check_key_for(sender, key_id);
-        if self.reconciler.tasks.get(&key_id).is_some_and(
+    pub(crate) fn prioritize_key(&mut self, context: &mut Context, sender: NodeId, key_id: KeyId) {
+        self.check_key_for(context, sender, key_id);
+        if self.tasks.get(&key_id).is_some_and(
             |task| matches!(task.phase, Phase::Queued(position) if position.can_be_prioritized()),
         ) {
-            self.enqueue_task(key_id, true);
+            self.enqueue_task(context, key_id, true);
         }
     }
 
     /// P6: resumes the blocked tasks at once when `peer` connects.
-    pub(crate) fn resume_blocked_tasks(&mut self, peer: NodeId) {
+    pub(crate) fn resume_blocked_tasks(&mut self, context: &mut Context, peer: NodeId) {
         let is_waiting = |task: &Task| {
             matches!(task.phase, Phase::Backoff(_))
                 && task.state != KeyState::Recovered
                 && task.records.values().any(|known| known.record.holders.contains(&peer))
         };
         for key_id in self
-            .reconciler
             .tasks
             .iter()
             .filter(|(_, task)| is_waiting(task))
             .map(|(key_id, _)| *key_id)
             .collect::<Vec<_>>()
         {
-            self.retry_task(key_id);
+            self.retry_task(context, key_id);
         }
     }
 
     /// Returns false if the key already has a task, or needs none.
-    pub(super) fn open_task(&mut self, key_id: KeyId, source: Source) -> bool {
-        if self.reconciler.has_task(&key_id) || self.is_key_destroyed(&key_id) {
+    pub(super) fn open_task(
+        &mut self,
+        context: &mut Context,
+        key_id: KeyId,
+        source: Source,
+    ) -> bool {
+        if self.has_task(&key_id) || context.is_key_destroyed(&key_id) {
             return false;
         }
-        let was_recovered = self.has_heard_holders(&key_id);
-        let state = if was_recovered && self.keys.get_entry(&key_id).is_some() {
+        let was_recovered = self.has_heard_holders(context, &key_id);
+        let state = if was_recovered && context.keys.get_entry(&key_id).is_some() {
             KeyState::Recovered
         } else {
             KeyState::Pending
@@ -162,7 +167,7 @@ impl Node {
             counted_category: (state, false),
             was_recovered,
             phase: Phase::Listed,
-            opened_at: self.get_now(),
+            opened_at: context.get_now(),
             round_count: 0,
             source,
             is_outdated: false,
@@ -175,47 +180,47 @@ impl Node {
             repairs: Vec::new(),
             has_unreported_repair: false,
         };
-        self.reconciler.queue.add_task(source, &task.phase);
-        *self.reconciler.task_counts.entry(task.counted_category).or_default() += 1;
-        self.reconciler.tasks.insert(key_id, Box::new(task));
+        self.queue.add_task(source, &task.phase);
+        *self.task_counts.entry(task.counted_category).or_default() += 1;
+        self.tasks.insert(key_id, Box::new(task));
         true
     }
 
     /// Applies `change` to the task, and keeps the counts by category current.
     pub(super) fn update_task(&mut self, key_id: KeyId, change: impl FnOnce(&mut Task)) {
-        let Some(task) = self.reconciler.tasks.get_mut(&key_id) else { return };
+        let Some(task) = self.tasks.get_mut(&key_id) else { return };
         change(task);
-        let counts = &mut self.reconciler.task_counts;
+        let counts = &mut self.task_counts;
         counts.entry(task.counted_category).and_modify(|count| *count -= 1);
         task.counted_category = task.get_category();
         *counts.entry(task.counted_category).or_default() += 1;
     }
 
     /// Sets the task's phase, and cancels the timer of the previous one.
-    pub(super) fn set_task_phase(&mut self, key_id: KeyId, phase: Phase) {
-        let Some(task) = self.reconciler.tasks.get_mut(&key_id) else { return };
-        self.reconciler.queue.remove_task(task.source, &task.phase);
-        self.reconciler.queue.add_task(task.source, &phase);
+    pub(super) fn set_task_phase(&mut self, context: &mut Context, key_id: KeyId, phase: Phase) {
+        let Some(task) = self.tasks.get_mut(&key_id) else { return };
+        self.queue.remove_task(task.source, &task.phase);
+        self.queue.add_task(task.source, &phase);
         if let Phase::Backoff(timer) | Phase::Querying(Query { timer, .. }) =
             std::mem::replace(&mut task.phase, phase)
         {
-            self.cancel_timer(timer);
+            context.cancel_timer(timer);
         }
     }
 
     /// S6: stops counting a task against a peer. Two corrupt peers must not suffice for that.
     pub(super) fn confirm_task(&mut self, key_id: KeyId) {
-        let Some(task) = self.reconciler.tasks.get_mut(&key_id) else { return };
+        let Some(task) = self.tasks.get_mut(&key_id) else { return };
         if task.source != Source::Local {
-            self.reconciler.queue.remove_task(task.source, &task.phase);
+            self.queue.remove_task(task.source, &task.phase);
             task.source = Source::Local;
-            self.reconciler.queue.add_task(task.source, &task.phase);
+            self.queue.add_task(task.source, &task.phase);
         }
     }
 
     pub(super) fn close_task(&mut self, key_id: KeyId) {
-        let Some(task) = self.reconciler.tasks.remove(&key_id) else { return };
-        self.reconciler.queue.remove_task(task.source, &task.phase);
-        self.reconciler.task_counts.entry(task.counted_category).and_modify(|count| *count -= 1);
+        let Some(task) = self.tasks.remove(&key_id) else { return };
+        self.queue.remove_task(task.source, &task.phase);
+        self.task_counts.entry(task.counted_category).and_modify(|count| *count -= 1);
     }
 }

@@ -8,9 +8,13 @@ use serde::{Deserialize, Serialize};
 
 use super::task::{Phase, Task};
 use super::{ReconcileMessage, VersionList};
-use crate::key::{CertificateCheck, CertifiedRecord, HeldVersion, KeyEntry, Stage, VersionId};
+use super::{Reconciler, RecoveryResult, RecoveryTimer};
+use crate::event::Event;
+use crate::key::{
+    CertificateCheck, CertifiedRecord, HeldVersion, KeyEntry, RecordError, Stage, VersionId,
+};
 use crate::schedule::TimerId;
-use crate::{KeyId, Node, NodeId};
+use crate::{Context, KeyId, NodeId};
 
 const QUERY_TIMEOUT: Duration = Duration::from_millis(800);
 /// R8: once 3 holders have answered, a silent one delays the round by this much and a round trip.
@@ -61,6 +65,16 @@ impl View {
     }
 }
 
+/// A [`KeyView`] whose new `records` have had their certificates checked.
+pub(crate) struct CheckedView {
+    holder: NodeId,
+    view: KeyView,
+    records: Vec<CertifiedRecord>,
+    /// T6: whether a failed check accuses nobody.
+    is_unverifiable: bool,
+    result: Result<(), RecordError>,
+}
+
 pub(super) struct Query {
     round: u64,
     awaited: BTreeSet<NodeId>,
@@ -85,55 +99,59 @@ impl Task {
     }
 }
 
-impl Node {
+impl Reconciler {
     /// Returns the other holders of `key_id` in every active layout and in every known version.
-    pub(super) fn list_possible_holders(&self, key_id: &KeyId) -> BTreeSet<NodeId> {
-        let placed = self
+    pub(super) fn list_possible_holders(
+        &self,
+        context: &Context,
+        key_id: &KeyId,
+    ) -> BTreeSet<NodeId> {
+        let placed = context
             .cluster
             .get_active_layouts()
             .map(|placement| placement.select_holders(key_id.get_seed()));
         let known = self
-            .reconciler
             .tasks
             .get(key_id)
             .into_iter()
             .flat_map(|task| task.records.values().map(|known| known.record.holders));
-        placed.chain(known).flatten().filter(|holder| *holder != self.id).collect()
+        placed.chain(known).flatten().filter(|holder| *holder != context.id).collect()
     }
 
-    pub(super) fn query_holders(&mut self, key_id: KeyId) {
-        let Some(task) = self.reconciler.tasks.get_mut(&key_id) else { return };
-        self.context.keys.get_latest(&key_id).into_iter().for_each(|entry| task.learn_entry(entry));
+    pub(super) fn query_holders(&mut self, context: &mut Context, key_id: KeyId) {
+        let Some(task) = self.tasks.get_mut(&key_id) else { return };
+        context.keys.get_latest(&key_id).into_iter().for_each(|entry| task.learn_entry(entry));
         task.views.values_mut().for_each(|view| view.is_fresh = false);
-        (task.has_new_record, task.queried_state_tag) = (false, self.context.gossip.get_tag());
+        (task.has_new_record, task.queried_state_tag) = (false, context.gossip.get_tag());
         let known: VersionList = task
             .records
             .iter()
             .map(|(version, known)| (*version, known.certificate.get_stage()))
             .collect();
-        self.reconciler.round_count += 1;
-        let round = self.reconciler.round_count;
+        self.round_count += 1;
+        let round = self.round_count;
         let awaited: BTreeSet<_> = self
-            .list_possible_holders(&key_id)
+            .list_possible_holders(context, &key_id)
             .into_iter()
-            .filter(|holder| self.is_reachable(*holder))
+            .filter(|holder| context.is_reachable(*holder))
             .collect();
         for holder in &awaited {
-            self.send(*holder, ReconcileMessage::Query { key_id, round, known: known.clone() });
+            context.send(*holder, ReconcileMessage::Query { key_id, round, known: known.clone() });
         }
         let timeout = if awaited.is_empty() { Duration::ZERO } else { QUERY_TIMEOUT };
-        let timer = self.schedule(timeout, move |node| node.end_query(key_id));
-        self.set_task_phase(key_id, Phase::Querying(Query { round, awaited, timer }));
+        let timer = context.start_timer(timeout, RecoveryTimer::EndQuery(key_id));
+        self.set_task_phase(context, key_id, Phase::Querying(Query { round, awaited, timer }));
     }
 
     pub(super) fn answer_query(
         &mut self,
+        context: &mut Context,
         sender: NodeId,
         key_id: KeyId,
         round: u64,
         known: &VersionList,
     ) {
-        let entry = self.keys.get_entry(&key_id).cloned().unwrap_or_default();
+        let entry = context.keys.get_entry(&key_id).cloned().unwrap_or_default();
         let is_known = |certified: &CertifiedRecord| {
             let version = certified.record.compute_version_id();
             known.iter().any(|(other, stage)| {
@@ -142,12 +160,11 @@ impl Node {
         };
         // R6: only a holder that has itself recovered the key since it started can deny a version.
         let has_recovered = self
-            .reconciler
             .tasks
             .get(&key_id)
-            .map_or_else(|| self.has_heard_holders(&key_id), |task| task.was_recovered);
+            .map_or_else(|| self.has_heard_holders(context, &key_id), |task| task.was_recovered);
         let is_lacking = |version: &VersionId| {
-            [Some(&entry), self.keys.get_latest(&key_id)]
+            [Some(&entry), context.keys.get_latest(&key_id)]
                 .into_iter()
                 .flatten()
                 .all(|entry| entry.find_version(&version.digest).is_none())
@@ -171,16 +188,16 @@ impl Node {
                 .filter(|version| has_recovered && is_lacking(version))
                 .collect(),
         };
-        self.send(sender, ReconcileMessage::View(view));
+        context.send(sender, ReconcileMessage::View(view));
     }
 
-    pub(super) fn handle_view(&mut self, holder: NodeId, mut view: KeyView) {
+    pub(super) fn handle_view(&mut self, context: &mut Context, holder: NodeId, mut view: KeyView) {
         let key_id = view.key_id;
         let longest = view.versions.len().max(view.records.len()).max(view.denied.len());
         let is_awaited =
             |query: &Query| query.round == view.round && query.awaited.contains(&holder);
         if longest > MAX_VIEW_VERSIONS
-            || !self.reconciler.tasks.get(&key_id).is_some_and(
+            || !self.tasks.get(&key_id).is_some_and(
                 |task| matches!(&task.phase, Phase::Querying(query) if is_awaited(query)),
             )
         {
@@ -189,11 +206,10 @@ impl Node {
         let mut records = std::mem::take(&mut view.records);
         records.retain(|certified| certified.record.key_id == key_id);
         if records.is_empty() {
-            return self.accept_view(holder, view, records);
+            return self.accept_view(context, holder, view, records);
         }
         // Holders normally send the same certificate, and the first answer has already proved it.
         let known: Vec<_> = self
-            .reconciler
             .tasks
             .get(&key_id)
             .into_iter()
@@ -201,24 +217,34 @@ impl Node {
             .collect();
         records.retain(|certified| !known.contains(certified));
         let is_unverifiable =
-            records.iter().any(|certified| certified.may_name_omitted_change(&self.cluster));
+            records.iter().any(|certified| certified.may_name_omitted_change(&context.cluster));
         let checks: Vec<_> =
-            records.iter().map(|certified| self.prepare_certificate_check(certified)).collect();
-        let verify = move || {
-            checks
-                .into_iter()
-                .try_for_each(|check| check.and_then(CertificateCheck::verify_signatures))
-        };
-        self.compute_for_peer(holder, verify, move |node, result| match result {
-            Ok(()) => node.accept_view(holder, view, records),
-            Err(_) if is_unverifiable => {}
-            Err(error) => node.report_misbehavior(holder, error),
+            records.iter().map(|certified| context.prepare_certificate_check(certified)).collect();
+        context.start_peer_job(holder, move || {
+            let result = (checks.into_iter())
+                .try_for_each(|check| check.and_then(CertificateCheck::verify_signatures));
+            RecoveryResult::View(CheckedView { holder, view, records, is_unverifiable, result })
         });
     }
 
-    fn accept_view(&mut self, holder: NodeId, view: KeyView, records: Vec<CertifiedRecord>) {
+    pub(super) fn handle_checked_view(&mut self, context: &mut Context, checked: CheckedView) {
+        let CheckedView { holder, view, records, is_unverifiable, result } = checked;
+        match result {
+            Ok(()) => self.accept_view(context, holder, view, records),
+            Err(_) if is_unverifiable => {}
+            Err(error) => context.report_misbehavior(holder, error),
+        }
+    }
+
+    fn accept_view(
+        &mut self,
+        context: &mut Context,
+        holder: NodeId,
+        view: KeyView,
+        records: Vec<CertifiedRecord>,
+    ) {
         let KeyView { key_id, round, mut versions, successor, denied, .. } = view;
-        let Some(task) = self.reconciler.tasks.get_mut(&key_id) else { return };
+        let Some(task) = self.tasks.get_mut(&key_id) else { return };
         let Phase::Querying(query) = &mut task.phase else { return };
         if query.round != round || !query.awaited.remove(&holder) {
             return;
@@ -236,34 +262,34 @@ impl Node {
             self.confirm_task(key_id);
         }
         if awaited.is_empty() {
-            self.end_query(key_id);
+            self.end_query(context, key_id);
         } else if fresh_count >= THRESHOLD && awaited.len() == 1 {
-            self.cancel_timer(timer);
+            context.cancel_timer(timer);
             let round_trip = awaited
                 .iter()
-                .filter_map(|holder| self.links.get_round_trip(*holder))
+                .filter_map(|holder| context.links.get_round_trip(*holder))
                 .max()
                 .unwrap_or(QUERY_TIMEOUT / 4);
             // A round that is repeated needs the last holder's answer, so it waits longer.
-            let round_count = self.reconciler.tasks.get(&key_id).map_or(1, |task| task.round_count);
-            let timer = self.schedule(
+            let round_count = self.tasks.get(&key_id).map_or(1, |task| task.round_count);
+            let timer = context.start_timer(
                 ((LAST_ANSWER_TIMEOUT + round_trip) * round_count).min(QUERY_TIMEOUT),
-                move |node| node.end_query(key_id),
+                RecoveryTimer::EndQuery(key_id),
             );
             if let Some(Task { phase: Phase::Querying(query), .. }) =
-                self.reconciler.tasks.get_mut(&key_id).map(Box::as_mut)
+                self.tasks.get_mut(&key_id).map(Box::as_mut)
             {
                 query.timer = timer;
             }
         }
     }
 
-    fn end_query(&mut self, key_id: KeyId) {
-        self.set_task_phase(key_id, Phase::Working);
-        self.refute_listings(key_id);
+    pub(super) fn end_query(&mut self, context: &mut Context, key_id: KeyId) {
+        self.set_task_phase(context, key_id, Phase::Working);
+        self.refute_listings(context, key_id);
         // A version that the query has shown to be superseded stops counting before it is erased.
-        self.count_holders(key_id);
-        self.advance_task(key_id);
+        context.emit_event(Event::KeyStateChanged(key_id));
+        self.advance_task(context, key_id);
     }
 }
 

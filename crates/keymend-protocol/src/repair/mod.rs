@@ -17,8 +17,9 @@ pub(crate) use requester::RepairOrder;
 
 use crate::invariant::{InvariantResult, require_equal};
 use crate::key::CertifiedRecord;
+use crate::reconcile::Reconciler;
 use crate::schedule::{AdaptiveTimeout, RateLimiter};
-use crate::{Instant, KeyId, Limits, Node, NodeId, RecordDigest};
+use crate::{Context, Instant, KeyId, Limits, NodeId, RecordDigest};
 
 /// A message of a repair.
 #[derive(Debug, Serialize, Deserialize)]
@@ -102,18 +103,20 @@ impl Repairs {
     }
 }
 
-impl Node {
-    pub(crate) fn handle_repair_message(&mut self, sender: NodeId, message: RepairMessage) {
+impl Reconciler {
+    pub(crate) fn handle_repair_message(
+        &mut self,
+        context: &mut Context,
+        sender: NodeId,
+        message: RepairMessage,
+    ) {
         match message {
-            RepairMessage::Request { target, needs_record } => {
-                self.admit_repair_request(queue::QueuedRequest {
-                    requester: sender,
-                    target,
-                    needs_record,
-                })
-            }
+            RepairMessage::Request { target, needs_record } => self.admit_repair_request(
+                context,
+                queue::QueuedRequest { requester: sender, target, needs_record },
+            ),
             RepairMessage::Response { target, contribution } => {
-                self.receive_contribution(sender, target, contribution)
+                self.receive_contribution(context, sender, target, contribution)
             }
         }
     }

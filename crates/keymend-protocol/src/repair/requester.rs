@@ -9,8 +9,9 @@ use super::{Contribution, RepairMessage, RepairTarget};
 use crate::api::BlockReason;
 use crate::cluster::Holders;
 use crate::key::{CertifiedRecord, HeldVersion, VersionId};
+use crate::reconcile::{Reconciler, RecoveryTimer};
 use crate::schedule::TimerId;
-use crate::{Alarm, Instant, KeyId, Node, NodeId};
+use crate::{Alarm, Context, Instant, KeyId, NodeId};
 
 /// How long a silent or wrong helper is chosen last. It is never excluded.
 const SUSPECT_DURATION: Duration = Duration::from_secs(3);
@@ -59,9 +60,14 @@ impl RepairOrder {
     }
 }
 
-impl Node {
+impl Reconciler {
     /// Repairs one version of `key_id`, then calls [`Self::handle_repair_result`].
-    pub(crate) fn start_repair(&mut self, key_id: KeyId, order: RepairOrder) {
+    pub(crate) fn start_repair(
+        &mut self,
+        context: &mut Context,
+        key_id: KeyId,
+        order: RepairOrder,
+    ) {
         let repair = Repair {
             order,
             attempts: Vec::with_capacity(1),
@@ -70,19 +76,19 @@ impl Node {
             suspicion: None,
         };
         self.repairs.running.insert(key_id, Box::new(repair));
-        self.try_next_helpers(key_id);
+        self.try_next_helpers(context, key_id);
     }
 
     /// R5: each helper set is tried once, the healthiest first.
-    fn try_next_helpers(&mut self, key_id: KeyId) {
-        let now = self.get_now();
+    fn try_next_helpers(&mut self, context: &mut Context, key_id: KeyId) {
+        let now = context.get_now();
         let Some(repair) = self.repairs.running.get(&key_id) else { return };
         let order = &repair.order;
         let is_untried =
             |helpers: &Quorum| repair.attempts.iter().all(|attempt| attempt.helpers != *helpers);
         let can_help = order
             .holders
-            .map(|holder| order.candidates.contains(&holder) && self.is_responsive(holder));
+            .map(|holder| order.candidates.contains(&holder) && context.is_responsive(holder));
         let is_available = |helpers: &Quorum| {
             helpers.get_indexes().iter().all(|index| can_help[index.to_offset()])
         };
@@ -112,26 +118,26 @@ impl Node {
                     && now - attempt.started_at < self.repairs.timeout.get_max()
             };
             if repair.attempts.iter().any(is_awaited) {
-                return self.restart_repair_timer(key_id, Duration::ZERO);
+                return self.restart_repair_timer(context, key_id, Duration::ZERO);
             }
             let unreachable = order
                 .candidates
                 .iter()
-                .find(|helper| !self.is_responsive(**helper))
+                .find(|helper| !context.is_responsive(**helper))
                 .filter(|_| repair.attempts.is_empty());
             let failure = unreachable
                 .map_or(repair.failure, |helper| BlockReason::HolderUnreachable(*helper));
-            return self.finish_repair(key_id, Err(failure));
+            return self.finish_repair(context, key_id, Err(failure));
         };
         let (members, needs_record) = (order.get_members(helpers), order.certified.is_none());
         let target = RepairTarget { key_id, digest: order.version.digest, helpers };
         let round_trip = members
             .iter()
-            .filter_map(|helper| self.links.get_round_trip(*helper))
+            .filter_map(|helper| context.links.get_round_trip(*helper))
             .max()
             .unwrap_or_default();
         for (position, helper) in members.into_iter().enumerate() {
-            self.send(
+            context.send(
                 helper,
                 RepairMessage::Request { target, needs_record: needs_record && position == 0 },
             );
@@ -143,20 +149,21 @@ impl Node {
             contributions: Default::default(),
             is_closed: false,
         });
-        self.restart_repair_timer(key_id, round_trip);
+        self.restart_repair_timer(context, key_id, round_trip);
     }
 
-    fn restart_repair_timer(&mut self, key_id: KeyId, round_trip: Duration) {
-        let timer = self.schedule(self.repairs.timeout.get() + round_trip, move |node| {
-            node.handle_repair_timeout(key_id)
-        });
+    fn restart_repair_timer(&mut self, context: &mut Context, key_id: KeyId, round_trip: Duration) {
+        let timer = context.start_timer(
+            self.repairs.timeout.get() + round_trip,
+            RecoveryTimer::RepairTimeout(key_id),
+        );
         let Some(repair) = self.repairs.running.get_mut(&key_id) else { return };
         if let Some(previous) = repair.timer.replace(timer) {
-            self.cancel_timer(previous);
+            context.cancel_timer(previous);
         }
     }
 
-    fn handle_repair_timeout(&mut self, key_id: KeyId) {
+    pub(crate) fn handle_repair_timeout(&mut self, context: &mut Context, key_id: KeyId) {
         let Some(repair) = self.repairs.running.get_mut(&key_id) else { return };
         let Some(attempt) = repair.attempts.last() else { return };
         let members = repair.order.get_members(attempt.helpers);
@@ -165,14 +172,15 @@ impl Node {
             .zip(&attempt.contributions)
             .filter(|(_, contribution)| contribution.is_none())
         {
-            self.repairs.suspects.insert(helper, self.context.time.monotonic + SUSPECT_DURATION);
+            self.repairs.suspects.insert(helper, context.time.monotonic + SUSPECT_DURATION);
             repair.failure = BlockReason::HolderUnreachable(helper);
         }
-        self.try_next_helpers(key_id);
+        self.try_next_helpers(context, key_id);
     }
 
     pub(super) fn receive_contribution(
         &mut self,
+        context: &mut Context,
         helper: NodeId,
         target: RepairTarget,
         contribution: Option<Contribution>,
@@ -199,13 +207,13 @@ impl Node {
         attempt.is_closed = contribution.is_none();
         attempt.contributions[position] = contribution;
         if attempt.is_closed {
-            return self.fail_helper_set(target, BlockReason::HelperRefused(helper));
+            return self.fail_helper_set(context, target, BlockReason::HelperRefused(helper));
         }
         if attempt.contributions.iter().any(Option::is_none) {
             return;
         }
         attempt.is_closed = true;
-        self.repairs.timeout.record_sample(self.context.time.monotonic - attempt.started_at);
+        self.repairs.timeout.record_sample(context.time.monotonic - attempt.started_at);
         let [Some(first), Some(second), Some(third)] = std::mem::take(&mut attempt.contributions)
         else {
             return;
@@ -214,21 +222,26 @@ impl Node {
         if first.seed_ids != [second.seed_ids[0], third.seed_ids[0]]
             || second.seed_ids[1] != third.seed_ids[1]
         {
-            return self.fail_helper_set(target, BlockReason::HelperRefused(helper));
+            return self.fail_helper_set(context, target, BlockReason::HelperRefused(helper));
         }
         // Helpers keep no session, so this can be a late answer to a request that needed no record.
         let is_usable =
-            |certified: &CertifiedRecord| !certified.may_name_omitted_change(&self.context.cluster);
+            |certified: &CertifiedRecord| !certified.may_name_omitted_change(&context.cluster);
         if repair.order.certified.is_none() && !first.certified.as_ref().is_some_and(is_usable) {
-            return self.fail_helper_set(target, BlockReason::HelperRefused(members[0]));
+            return self.fail_helper_set(context, target, BlockReason::HelperRefused(members[0]));
         }
         if let Some(timer) = repair.timer.take() {
-            self.cancel_timer(timer);
+            context.cancel_timer(timer);
         }
-        self.verify_contributions(target, [first, second, third]);
+        self.verify_contributions(context, target, [first, second, third]);
     }
 
-    pub(super) fn fail_helper_set(&mut self, target: RepairTarget, reason: BlockReason) {
+    pub(super) fn fail_helper_set(
+        &mut self,
+        context: &mut Context,
+        target: RepairTarget,
+        reason: BlockReason,
+    ) {
         let Some(repair) = self.repairs.running.get_mut(&target.key_id) else { return };
         if reason == BlockReason::CommitmentCheckFailed {
             let members = repair.order.get_members(target.helpers);
@@ -244,25 +257,26 @@ impl Node {
         if repair.timer.is_none()
             || repair.attempts.last().is_some_and(|attempt| attempt.helpers == target.helpers)
         {
-            self.try_next_helpers(target.key_id);
+            self.try_next_helpers(context, target.key_id);
         }
     }
 
     pub(super) fn finish_repair(
         &mut self,
+        context: &mut Context,
         key_id: KeyId,
         result: Result<HeldVersion, BlockReason>,
     ) {
         let Some(repair) = self.repairs.running.remove(&key_id) else { return };
         let Repair { order, timer, suspicion, .. } = *repair;
         if let Some(timer) = timer {
-            self.cancel_timer(timer);
+            context.cancel_timer(timer);
         }
         if let Some(Suspicion { suspects, likeliest }) = suspicion {
-            let until = self.get_now() + SUSPECT_DURATION;
+            let until = context.get_now() + SUSPECT_DURATION;
             self.repairs.suspects.extend(likeliest.iter().map(|suspect| (*suspect, until)));
-            self.raise_alarm(Alarm::CommitmentCheckFailed { key_id, suspects, likeliest });
+            context.raise_alarm(Alarm::CommitmentCheckFailed { key_id, suspects, likeliest });
         }
-        self.handle_repair_result(key_id, order.version, result);
+        self.handle_repair_result(context, key_id, order.version, result);
     }
 }

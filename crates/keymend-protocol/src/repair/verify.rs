@@ -5,19 +5,22 @@ use keymend_crypto::repair::combine_contributions;
 
 use super::{Contribution, RepairOrder, RepairTarget};
 use crate::api::BlockReason;
-use crate::key::{CertificateCheck, CertifiedRecord, HeldVersion};
-use crate::{KeyId, Node, Priority};
+use crate::key::{CertificateCheck, CertifiedRecord, HeldVersion, VersionId};
+use crate::reconcile::{Reconciler, RecoveryResult};
+use crate::{Context, KeyId, Priority};
 
-impl Node {
+impl Reconciler {
     /// Adds the contributions and checks the sum in a job, then ends the repair or the attempt.
     pub(super) fn verify_contributions(
         &mut self,
+        context: &mut Context,
         target: RepairTarget,
         contributions: [Contribution; THRESHOLD],
     ) {
-        let Some((certified, check)) = self.authenticate_record(target.key_id, &contributions)
+        let Some((certified, check)) =
+            self.authenticate_record(context, target.key_id, &contributions)
         else {
-            return self.fail_helper_set(target, BlockReason::CommitmentCheckFailed);
+            return self.fail_helper_set(context, target, BlockReason::CommitmentCheckFailed);
         };
         let Some(repair) = self.repairs.running.get(&target.key_id) else { return };
         let RepairOrder { version: id, index, .. } = repair.order;
@@ -34,24 +37,34 @@ impl Node {
             .ok()?;
             Some(HeldVersion { id, record, certificate: Some(certificate), share: share.into() })
         };
-        self.compute(Priority::Background, verify, move |node, version| {
-            let Some(repair) = node
-                .repairs
-                .running
-                .get_mut(&target.key_id)
-                .filter(|repair| repair.order.version == id)
-            else {
-                return;
-            };
-            let Some(version) = version else {
-                return node.fail_helper_set(target, BlockReason::CommitmentCheckFailed);
-            };
-            let correct_helpers = repair.order.get_members(target.helpers);
-            if let Some(suspicion) = &mut repair.suspicion {
-                suspicion.likeliest.retain(|suspect| !correct_helpers.contains(suspect));
-            }
-            node.finish_repair(target.key_id, Ok(version));
-        });
+        context
+            .start_job(Priority::Background, move || RecoveryResult::Share(target, id, verify()));
+    }
+
+    /// `version` is `None` if a check failed.
+    pub(crate) fn handle_checked_share(
+        &mut self,
+        context: &mut Context,
+        target: RepairTarget,
+        id: VersionId,
+        version: Option<HeldVersion>,
+    ) {
+        let Some(repair) = self
+            .repairs
+            .running
+            .get_mut(&target.key_id)
+            .filter(|repair| repair.order.version == id)
+        else {
+            return;
+        };
+        let Some(version) = version else {
+            return self.fail_helper_set(context, target, BlockReason::CommitmentCheckFailed);
+        };
+        let correct_helpers = repair.order.get_members(target.helpers);
+        if let Some(suspicion) = &mut repair.suspicion {
+            suspicion.likeliest.retain(|suspect| !correct_helpers.contains(suspect));
+        }
+        self.finish_repair(context, target.key_id, Ok(version));
     }
 
     /// R5: returns the record whose digest all 3 helpers hold, if it satisfies L3 and the key ID.
@@ -60,6 +73,7 @@ impl Node {
     /// have been in another layout, whose holders could then include 3 corrupt nodes (V1).
     fn authenticate_record(
         &mut self,
+        context: &mut Context,
         key_id: KeyId,
         contributions: &[Contribution; THRESHOLD],
     ) -> Option<(CertifiedRecord, Option<CertificateCheck>)> {
@@ -73,7 +87,7 @@ impl Node {
         {
             return None;
         }
-        certified.record.validate(&self.cluster).ok()?;
+        certified.record.validate(&context.cluster).ok()?;
         let hash = certified.certificate.compute_hash();
         let is_unanimous =
             contributions.iter().all(|contribution| contribution.certificate_hash == hash);
@@ -81,7 +95,7 @@ impl Node {
         let check = if is_unanimous && record.layout == record.descriptor.creation_layout {
             None
         } else {
-            Some(self.prepare_certificate_check(&certified).ok()?)
+            Some(context.prepare_certificate_check(&certified).ok()?)
         };
         Some((certified, check))
     }

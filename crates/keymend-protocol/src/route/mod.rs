@@ -236,7 +236,8 @@ impl Node {
             Answer::Unable
         };
         if let Some(key_id) = key_id.filter(|key_id| self.reconciler.has_task(key_id)) {
-            self.prioritize_key(self.id, *key_id);
+            let own_id = self.id;
+            self.reconciler.prioritize_key(&mut self.context, own_id, *key_id);
         }
         match requester {
             Requester::Client(handle) => self.forward_request(handle, request, &answer),
@@ -250,7 +251,7 @@ impl Node {
     pub(crate) fn is_certainly_absent(&self, key_id: &KeyId) -> bool {
         self.keys.get_latest(key_id).is_none()
             && !self.reconciler.has_task(key_id)
-            && self.has_heard_holders(key_id)
+            && self.reconciler.has_heard_holders(&self.context, key_id)
             && !self.cluster.has_omitted_layout()
     }
 }

@@ -156,8 +156,8 @@ impl Node {
                 let mut code =
                     if error.code.is_retryable() { error.code } else { ErrorCode::Unavailable };
                 // After a restored backup, this node may not know yet that the creation has settled.
-                if version.number == 1 && self.is_recovery_complete() {
-                    if self.is_abandoned(&key_id) {
+                if version.number == 1 && self.reconciler.is_recovery_complete(&self.context) {
+                    if self.reconciler.is_abandoned(&self.context, &key_id) {
                         code = ErrorCode::CreationConflict;
                     } else if is_unprepared {
                         // L2: prepared shares do not last, so they justify no final error. Dropping
@@ -165,7 +165,7 @@ impl Node {
                         self.update_key(key_id, |entry| entry.drop_prepared_versions(0), |_, _| {});
                         code = ErrorCode::Unavailable;
                     }
-                } else if is_unprepared && self.is_recovery_complete() {
+                } else if is_unprepared && self.reconciler.is_recovery_complete(&self.context) {
                     self.drop_misplaced_prepared_versions(key_id);
                 }
                 self.finish_settlement(id, Err(RequestError::new(code, error.message)));

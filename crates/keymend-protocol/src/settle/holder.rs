@@ -211,7 +211,7 @@ impl Node {
         if self.keys.get_latest(&reply_to.key_id).and_then(|entry| entry.get_floor())
             < Some(reply_to.version)
         {
-            self.check_key_for(driver, key_id);
+            self.reconciler.check_key_for(&mut self.context, driver, key_id);
         }
         self.refuse_step(reply_to, ErrorCode::VersionConflict, "does not hold");
     }

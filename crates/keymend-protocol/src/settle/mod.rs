@@ -5,6 +5,7 @@
 
 mod driver;
 mod holder;
+mod stall;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -346,7 +346,8 @@ impl Node {
             Outcome::Signed(output) => self.respond(requester, Ok(Response::Signature(output))),
             Outcome::Failed(error) => self.refuse_request(requester, &request, error),
             Outcome::Stale => {
-                self.prioritize_key(self.id, key_id);
+                let own_id = self.id;
+                self.reconciler.prioritize_key(&mut self.context, own_id, key_id);
                 self.reroute_request(requester, Arc::unwrap_or_clone(request));
             }
         }

@@ -160,7 +160,7 @@ impl Node {
         let is_set_up =
             |peer_id: &NodeId| self.can_sign_with(*peer_id) || !self.is_responsive(*peer_id);
         self.signing.has_warmed_up = self.signing.has_warmed_up
-            || (self.is_recovery_complete()
+            || (self.reconciler.is_recovery_complete(&self.context)
                 && !self.has_startup_backlog()
                 && self.links.get_cell_peers().iter().all(is_set_up));
     }
@@ -202,7 +202,8 @@ impl Node {
     pub(super) fn answer_probe(&mut self, peer_id: NodeId) {
         if self.state == NodeState::Serving {
             self.update_warm_up();
-            let is_recovered = !self.is_warming_up() && self.is_recovery_complete();
+            let is_recovered =
+                !self.is_warming_up() && self.reconciler.is_recovery_complete(&self.context);
             self.send(peer_id, SignMessage::ProbeAck { is_recovered });
         }
     }

@@ -95,7 +95,7 @@ impl Node {
         else {
             let committed = entry.into_iter().flat_map(|entry| entry.get_committed());
             let digests = committed.map(|version| version.id.digest).collect();
-            self.prioritize_key(coordinator, key_id);
+            self.reconciler.prioritize_key(&mut self.context, coordinator, key_id);
             return Err(Refusal::VersionMissing(digests));
         };
         let KeyDescriptor { scheme, namespace, .. } = version.record.descriptor;

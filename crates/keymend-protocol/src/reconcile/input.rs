@@ -1,0 +1,93 @@
+//! The reconciler's timers, job results and writes.
+
+use super::Reconciler;
+use super::round::RoundKind;
+use super::view::CheckedView;
+use crate::key::{HeldVersion, VersionId};
+use crate::keyring::WriteOwner;
+use crate::repair::RepairTarget;
+use crate::schedule::{JobResult, Timer};
+use crate::{BootId, Context, KeyId, NodeId};
+
+pub(crate) enum RecoveryTimer {
+    RepeatPull(NodeId),
+    TaskSlice,
+    RetryTask(KeyId),
+    EndQuery(KeyId),
+    RepairTimeout(KeyId),
+    /// The helper's budget admits the next request.
+    AnswerRequests,
+}
+
+pub(crate) enum RecoveryResult {
+    View(CheckedView),
+    Share(RepairTarget, VersionId, Option<HeldVersion>),
+}
+
+pub(crate) enum RecoveryWrite {
+    Round(KeyId, RoundKind),
+}
+
+impl From<RecoveryTimer> for Timer {
+    fn from(timer: RecoveryTimer) -> Self {
+        Self::Recovery(timer)
+    }
+}
+
+impl From<RecoveryResult> for JobResult {
+    fn from(result: RecoveryResult) -> Self {
+        Self::Recovery(Box::new(result))
+    }
+}
+
+impl From<RecoveryWrite> for WriteOwner {
+    fn from(write: RecoveryWrite) -> Self {
+        Self::Recovery(write)
+    }
+}
+
+impl Reconciler {
+    pub(crate) fn handle_timer(&mut self, context: &mut Context, timer: RecoveryTimer) {
+        match timer {
+            RecoveryTimer::RepeatPull(peer) => self.start_pull(context, peer),
+            RecoveryTimer::TaskSlice => self.start_task_slice(context),
+            RecoveryTimer::RetryTask(key_id) => self.retry_task(context, key_id),
+            RecoveryTimer::EndQuery(key_id) => self.end_query(context, key_id),
+            RecoveryTimer::RepairTimeout(key_id) => self.handle_repair_timeout(context, key_id),
+            RecoveryTimer::AnswerRequests => self.answer_repair_requests(context),
+        }
+    }
+
+    pub(crate) fn handle_result(&mut self, context: &mut Context, result: RecoveryResult) {
+        match result {
+            RecoveryResult::View(checked) => self.handle_checked_view(context, checked),
+            RecoveryResult::Share(target, id, version) => {
+                self.handle_checked_share(context, target, id, version)
+            }
+        }
+    }
+
+    pub(crate) fn handle_write(
+        &mut self,
+        context: &mut Context,
+        write: RecoveryWrite,
+        is_durable: bool,
+    ) {
+        match write {
+            RecoveryWrite::Round(key_id, kind) => {
+                self.handle_stored_round(context, key_id, kind, is_durable)
+            }
+        }
+    }
+
+    pub(crate) fn handle_peer_connected(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        boot_id: BootId,
+    ) {
+        self.note_peer_boot(context, peer, boot_id);
+        self.start_pull(context, peer);
+        self.resume_blocked_tasks(context, peer);
+    }
+}
