@@ -11,6 +11,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
+use crate::derivation::DerivationPath;
 use crate::scenario::Operation;
 
 /// Every confirmed key and every request of a run.
@@ -36,12 +37,16 @@ pub struct Key {
     pub holders: Holders,
     pub commitments: Commitments,
     pub public_key: PointBytes,
+    #[serde(with = "hex_array")]
+    pub chain_code: [u8; 32],
 }
 
 /// One request of a stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
     pub operation: Operation,
+    /// Whether the request may fail or be late.
+    pub is_best_effort: bool,
     /// From the scheduled send time to the last item's result.
     pub interval: Interval,
     pub items: Vec<Item>,
@@ -55,6 +60,7 @@ pub struct Item {
     pub scheme: Scheme,
     /// Empty unless the operation is `sign`.
     pub message: Message,
+    pub path: Option<DerivationPath>,
     pub outcome: Outcome,
 }
 
@@ -117,7 +123,15 @@ impl From<&KeyRecord> for Key {
             holders: record.holders,
             commitments: record.commitments,
             public_key: record.descriptor.public_key,
+            chain_code: record.descriptor.chain_code,
         }
+    }
+}
+
+impl Item {
+    /// Returns the public key under which the signature of this item on `key` must verify.
+    pub fn derive_public_key(&self, key: &Key) -> Option<PointBytes> {
+        self.path.map_or(Some(key.public_key), |path| path.derive_public_key(key))
     }
 }
 

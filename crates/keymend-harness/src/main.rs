@@ -7,6 +7,8 @@ mod alarm_log;
 mod algebra;
 mod check;
 mod clock;
+mod counters;
+mod derivation;
 mod events;
 mod history;
 mod image;
@@ -18,6 +20,7 @@ mod remote;
 mod run;
 mod scan;
 mod scenario;
+mod traffic;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -96,6 +99,7 @@ fn execute_command(command: Command) -> Result<bool> {
 fn run_locally(options: &RunOptions) -> Result<bool> {
     let mut scenario = Scenario::read_file(&options.scenario)?;
     options.node_overrides.update_scenario(&mut scenario);
+    options.rate_override.update_scenario(&mut scenario)?;
     let report_path = options.output_dir.join("report.json");
     std::fs::create_dir_all(&options.output_dir)
         .with_context(|| format!("--output-dir {}", options.output_dir.display()))?;

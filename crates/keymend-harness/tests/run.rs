@@ -54,6 +54,39 @@ fn passes_a_small_scenario_with_every_operation_and_fault() {
     );
 }
 
+#[test]
+fn signs_with_derived_keys_for_two_clients_over_limited_links() {
+    let directory = tempfile::tempdir().unwrap();
+    let scenario = "
+        seed = 1
+        duration_s = 1
+        cluster = { node_count = 5, zone_count = 3, node_mbit_s = 100 }
+        keys = { count = 30, schemes = { ed25519 = 1, bip340 = 1, ecdsa-secp256k1 = 1 } }
+        load = [
+            { operation = 'sign', rate = 50, client = 'first', derivation = true },
+            { operation = 'sign', rate = 20, client = 'second', best_effort = true },
+        ]
+        expect = { min_best_effort_rate = 1000 }";
+    let options = ["--node-setting", "log_format=json"];
+    let (code, output) = run_scenario(scenario, directory.path(), &options);
+    let report = read_report(directory.path());
+    assert_eq!(code, Some(1), "{output}");
+    assert_eq!(report["violation_counts"], serde_json::json!({ "best_effort_too_slow": 1 }));
+    let read_file = |name| fs::read_to_string(directory.path().join(name)).unwrap();
+    assert!(read_file("logs/node-1.log").starts_with('{'));
+    let mut best_effort_count = 0;
+    for line in read_file("history.jsonl").lines() {
+        let item: Value = serde_json::from_str(line).unwrap();
+        best_effort_count += u64::from(item["best_effort"] == true);
+        let is_derived = item["best_effort"].is_null() && item["scheme"] != "ed25519";
+        assert_eq!(item["derivation_path"].is_array(), is_derived, "{line}");
+    }
+    assert!(best_effort_count > 0 && report["sign_best_effort"]["requested"] == best_effort_count);
+    let frame_bytes = report["node_counters"]["peer_received_bytes"].as_f64().unwrap();
+    let ratio = report["peer_bytes"].as_f64().unwrap() / frame_bytes;
+    assert!((0.5..2.0).contains(&ratio), "{ratio}");
+}
+
 /// R4, R5 and R7, on real processes and files. The harness builds the executable with the tap.
 #[test]
 fn survives_power_loss_without_a_leak_or_an_alarm() {

@@ -71,6 +71,7 @@ pub fn build_key(index: KeyIndex, number: u64) -> Key {
         holders: HOLDERS[index].map(NodeId),
         commitments,
         public_key: commitments.get_public_key(),
+        chain_code: [7; 32],
     }
 }
 
@@ -120,11 +121,16 @@ impl RunRecord {
     ) -> &mut Item {
         let message = Message { seed: self.history.requests.len() as u64, length: 40 };
         let key = (operation != Operation::CreateKey).then_some(0);
-        let items = vec![Item { key, scheme: Scheme::Bip340, message, outcome }];
+        let items = vec![Item { key, scheme: Scheme::Bip340, message, path: None, outcome }];
         &mut self
             .history
             .requests
-            .push_mut(Request { operation, interval: Interval { start_ms, end_ms }, items })
+            .push_mut(Request {
+                operation,
+                is_best_effort: false,
+                interval: Interval { start_ms, end_ms },
+                items,
+            })
             .items[0]
     }
 

@@ -23,7 +23,7 @@ pub use alarms::check_alarms;
 pub use availability::{Availability, list_outages};
 pub use convergence::{FinalState, NodeFinalState, check_convergence};
 pub use recovery::Recovery;
-pub use requests::{DEFAULT_DEADLINE_MS, ItemVerdict, check_requests};
+pub use requests::{DEFAULT_DEADLINE_MS, ItemVerdict, check_best_effort_rate, check_requests};
 pub use signatures::check_signatures;
 pub use versions::check_versions;
 pub use violations::{Rule, Violations};
@@ -54,6 +54,7 @@ pub struct Analysis {
     pub recoveries: Vec<Recovery>,
     /// The confirmed keys that a node reports as `unrecoverable`.
     pub lost_keys: HashSet<KeyId>,
+    pub best_effort_rate: f64,
 }
 
 /// Runs every check except the leak scan.
@@ -71,7 +72,13 @@ pub fn check_run(run: &RunRecord) -> Analysis {
     let availability = Availability::new(run, &recoveries);
     let mut verdicts = check_requests(run, &availability, &mut violations);
     check_signatures(&run.history, &mut verdicts, &mut violations);
-    Analysis { violations, verdicts, recoveries, lost_keys }
+    let best_effort = run.history.requests.iter().filter(|request| request.is_best_effort);
+    let successes = best_effort
+        .flat_map(|request| &request.items)
+        .filter(|item| item.outcome.get_error().is_none());
+    let best_effort_rate =
+        check_best_effort_rate(&run.scenario, successes.count(), &mut violations);
+    Analysis { violations, verdicts, recoveries, lost_keys, best_effort_rate }
 }
 
 impl RunRecord {

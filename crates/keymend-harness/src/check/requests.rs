@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use super::availability::Availability;
 use super::{Rule, RunRecord, Violations};
 use crate::history::{Interval, Item, KeyIndex, Outcome, Request};
-use crate::scenario::Operation;
+use crate::scenario::{Operation, Scenario};
 
 /// The deadline that `over_deadline` counts against when the scenario sets none.
 pub const DEFAULT_DEADLINE_MS: f64 = 300.0;
@@ -51,7 +51,7 @@ pub fn check_requests(
     let check_request = |request: &Request| {
         let mut verdicts: Vec<_> = (request.items.iter())
             .map(|item| ItemVerdict {
-                must_succeed: must_succeed(request, item),
+                must_succeed: !request.is_best_effort && must_succeed(request, item),
                 ..ItemVerdict::default()
             })
             .collect();
@@ -72,6 +72,23 @@ pub fn check_requests(
         verdicts
     };
     run.history.requests.iter().map(check_request).collect()
+}
+
+/// Checks `min_best_effort_rate`, and returns the rate of `success_count` best-effort items.
+pub fn check_best_effort_rate(
+    scenario: &Scenario,
+    success_count: usize,
+    violations: &mut Violations,
+) -> f64 {
+    let rate = success_count as f64 / scenario.measure_best_effort_s().max(f64::MIN_POSITIVE);
+    if let Some(min_rate) = scenario.expect.min_best_effort_rate.filter(|min_rate| rate < *min_rate)
+    {
+        violations.add_violation(
+            Rule::BestEffortTooSlow,
+            format_args!("{rate:.1} items/s succeeded; min_best_effort_rate is {min_rate}"),
+        );
+    }
+    rate
 }
 
 fn must_creation_succeed(

@@ -7,7 +7,7 @@ use crate::algebra::is_valid_signature;
 use crate::history::{History, Message, Outcome};
 use crate::scenario::Operation;
 
-/// Verifies every signature under the public key from its key's creation.
+/// Verifies every signature under the public key from its key's creation, or one derived from it.
 pub fn check_signatures(
     history: &History,
     verdicts: &mut [Vec<ItemVerdict>],
@@ -17,8 +17,9 @@ pub fn check_signatures(
         for (item, verdict) in request.items.iter().zip(verdicts) {
             if let (Outcome::Signature(signature), Some(index)) = (&item.outcome, item.key) {
                 let (key, message) = (&history.keys[index], item.message.generate_bytes());
-                verdict.is_invalid =
-                    !is_valid_signature(key.scheme, &key.public_key, &message, signature);
+                verdict.is_invalid = !item.derive_public_key(key).is_some_and(|public_key| {
+                    is_valid_signature(key.scheme, &public_key, &message, signature)
+                });
             }
         }
     });

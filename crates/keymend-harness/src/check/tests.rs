@@ -9,6 +9,7 @@ use super::Rule::*;
 use super::check_run;
 use super::fixture::{build_image, build_key, build_run, commit_polynomial, sign_with_ed25519};
 use crate::algebra::is_valid_signature;
+use crate::derivation::DerivationPath;
 use crate::events::{EventKind, ExecutedFault, LoggedAlarm};
 use crate::history::{Item, Message, Outcome};
 use crate::scenario::Operation::{CreateKey, GetKey, RefreshKey, Sign};
@@ -35,6 +36,33 @@ fn rejects_invalid_signatures_and_reused_nonces() {
         &signature
     ));
     assert!(!is_valid_signature(Scheme::Ed25519, &public_key, b"other", &signature));
+}
+
+#[test]
+fn rejects_a_signature_that_ignores_the_derivation_path() {
+    let mut run = build_run();
+    run.add_signature([0.0, 1.0]).path = Some(DerivationPath([1, 2]));
+    assert_eq!(run.list_violated_rules(), [InvalidSignature]);
+}
+
+#[test]
+fn excuses_only_errors_and_latency_of_best_effort_requests_and_checks_their_rate() {
+    let mut run = build_run();
+    for (start_s, end_s) in [(6, 7), (1, 4), (2, 3)] {
+        let text =
+            format!("operation='sign'\nrate=1\nbest_effort=true\nstart_s={start_s}\nend_s={end_s}");
+        run.scenario.streams.push(toml::from_str(&text).unwrap());
+    }
+    run.add_signature([1000.0, 1001.0]);
+    run.add_signature([1000.0, 3000.0]);
+    run.add_failure(Sign, 2000.0);
+    run.history.requests[1..].iter_mut().for_each(|request| request.is_best_effort = true);
+    run.scenario.expect.min_best_effort_rate = Some(0.25);
+    assert_eq!(run.list_violated_rules(), []);
+    run.scenario.expect.min_best_effort_rate = Some(0.26);
+    run.history.requests[1].items[0].key = Some(1);
+    run.history.requests[2].items[0].outcome = Outcome::Hung;
+    assert_eq!(run.list_violated_rules(), [InvalidSignature, RequestHung, BestEffortTooSlow]);
 }
 
 #[test]

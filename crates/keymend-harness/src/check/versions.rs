@@ -20,13 +20,13 @@ pub fn check_versions(history: &History, violations: &mut Violations) {
         for item in &request.items {
             let (Outcome::Key(returned), Some(index)) = (&item.outcome, item.key) else { continue };
             let key = &keys[index];
-            if (returned.id, returned.scheme, returned.public_key)
-                != (key.id, item.scheme, key.public_key)
+            if (returned.id, returned.scheme, returned.public_key, returned.chain_code)
+                != (key.id, item.scheme, key.public_key, key.chain_code)
             {
                 violations.add_violation(
                     Rule::WrongKey,
                     format_args!(
-                        "{} of key {} returned another ID, scheme or public key",
+                        "{} of key {} returned another ID, scheme, public key or chain code",
                         request.operation, key.id
                     ),
                 );

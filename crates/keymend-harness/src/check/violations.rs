@@ -42,6 +42,7 @@ pub enum Rule {
     RequestHung,
     RequestFailed,
     LatencyExceeded,
+    BestEffortTooSlow,
     RecoveryTooSlow,
     TriggerMissed,
 }

@@ -10,6 +10,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::algebra::encode_public_key;
+use crate::derivation::DerivationPath;
 use crate::history::{History, Item, Outcome, Request};
 use crate::scenario::Operation;
 
@@ -27,6 +28,10 @@ struct Line<'a> {
     /// The version number that `create_key`, `refresh_key` or `get_key` returned.
     #[serde(skip_serializing_if = "Option::is_none")]
     version: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    derivation_path: Option<DerivationPath>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    best_effort: bool,
     error: Option<&'a str>,
     scheduled_ms: f64,
     finished_ms: f64,
@@ -54,12 +59,15 @@ fn encode_line(history: &History, request: &Request, item: &Item) -> String {
         operation: request.operation,
         scheme: item.scheme,
         key_id: key.map(|key| key.id),
-        public_key: key
-            .map(|key| const_hex::encode(encode_public_key(key.scheme, &key.public_key))),
+        public_key: key.and_then(|key| {
+            Some(const_hex::encode(encode_public_key(key.scheme, &item.derive_public_key(key)?)))
+        }),
         message: (request.operation == Operation::Sign)
             .then(|| const_hex::encode(item.message.generate_bytes())),
         signature,
         version,
+        derivation_path: item.path,
+        best_effort: request.is_best_effort,
         error: item.outcome.get_error(),
         scheduled_ms: request.interval.start_ms,
         finished_ms: request.interval.end_ms,

@@ -9,6 +9,7 @@ use keymend_testbed::load::LatencySummary;
 use serde::Serialize;
 
 use crate::check::{Analysis, Recovery, Rule, RunRecord, Violations};
+use crate::counters::Counters;
 use crate::events::ExecutedFault;
 use crate::history::{Interval, Item, Request};
 use crate::scan::ScanSummary;
@@ -31,6 +32,11 @@ pub struct Report {
     /// The requests that are in neither of the above.
     pub sign_outside_recovery: ItemSummary,
     pub sign_by_scheme: BTreeMap<Scheme, ItemSummary>,
+    /// The part of `sign` that is not best-effort.
+    pub sign_guaranteed: ItemSummary,
+    pub sign_best_effort: ItemSummary,
+    /// Best-effort items that succeeded, per second in which a best-effort stream ran.
+    pub best_effort_rate: f64,
     pub create_key: ItemSummary,
     pub refresh_key: ItemSummary,
     pub get_key: ItemSummary,
@@ -54,6 +60,14 @@ pub struct Measurements {
     pub harness_cpu_s: f64,
     /// Other programs on the machine, while the load runs. They can cause latency violations.
     pub other_cpu_s: f64,
+    /// The TCP payload between nodes, as the kernel counts it, while the load runs. `None` if it does not.
+    pub peer_bytes: Option<u64>,
+    /// The TCP segments that carried `peer_bytes`.
+    pub peer_segment_count: Option<u64>,
+    /// The signing attempts that the nodes started, while the load runs.
+    pub attempt_count: u64,
+    /// The increase of each counter of `/metrics`, summed over the nodes, while the load runs.
+    pub node_counters: Counters,
     pub node_peak_rss_bytes: u64,
     /// The alarms that all processes logged.
     pub alarm_count: usize,
@@ -67,6 +81,12 @@ pub struct CpuSample {
 }
 
 impl Measurements {
+    /// Sets `node_counters`, and the `attempt_count` that they contain.
+    pub fn set_node_counters(&mut self, counters: Counters) {
+        self.attempt_count = counters.sum_series("sign_attempts") as u64;
+        self.node_counters = counters;
+    }
+
     /// Returns measurements with only the CPU times between the first and the last of `samples`.
     pub fn from_cpu_samples(samples: &[CpuSample]) -> Self {
         let [node_cpu_s, harness_cpu_s, other_cpu_s] = std::array::from_fn(|index| {
@@ -80,7 +100,7 @@ impl Measurements {
     }
 }
 
-/// Counts of items. For `create_key` and `refresh_key`, "with quorum" means not allowed to fail.
+/// Counts of items. "With quorum" means not allowed to fail, which a best-effort item never is.
 #[derive(Default, Serialize)]
 pub struct ItemSummary {
     pub requested: usize,
@@ -153,6 +173,9 @@ impl Report {
                 .map(summarize_scheme)
                 .filter(|(_, summary)| summary.requested > 0)
                 .collect(),
+            sign_guaranteed: summarize(Operation::Sign, &|request, _| !request.is_best_effort),
+            sign_best_effort: summarize(Operation::Sign, &|request, _| request.is_best_effort),
+            best_effort_rate: analysis.best_effort_rate,
             create_key: summarize(Operation::CreateKey, &|_, _| true),
             refresh_key: summarize(Operation::RefreshKey, &|_, _| true),
             get_key: summarize(Operation::GetKey, &|_, _| true),

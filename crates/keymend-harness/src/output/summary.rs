@@ -41,6 +41,10 @@ impl ItemSummary {
 impl Display for Report {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         let mut rows = vec![("sign".to_owned(), &self.sign)];
+        if self.sign_best_effort.requested > 0 {
+            rows.push(("  guaranteed".into(), &self.sign_guaranteed));
+            rows.push(("  best effort".into(), &self.sign_best_effort));
+        }
         if self.sign_outside_recovery.requested < self.sign.requested {
             rows.push(("  outside recovery".into(), &self.sign_outside_recovery));
             rows.push(("  from loss to rebuilt".into(), &self.sign_during_recovery));
@@ -60,6 +64,9 @@ impl Display for Report {
             .map(|(name, row)| (name.into(), row)),
         );
         ItemSummary::write_table(formatter, &rows)?;
+        if self.best_effort_rate > 0.0 {
+            writeln!(formatter, "best effort: {:.0} items/s succeeded", self.best_effort_rate)?;
+        }
         for recovery in &self.recoveries {
             let ready = recovery
                 .ready_s
@@ -84,6 +91,16 @@ impl Display for Report {
             measured.node_peak_rss_bytes as f64 / 1e6,
             measured.alarm_count,
             self.lost_key_count
+        )?;
+        let [bytes, segments, attempts] =
+            [measured.peer_bytes, measured.peer_segment_count, Some(measured.attempt_count)].map(
+                |total| {
+                    total.map_or(f64::NAN, |total| total as f64) / self.sign.succeeded.max(1) as f64
+                },
+            );
+        writeln!(
+            formatter,
+            "per signature: {bytes:.0} peer bytes in {segments:.1} segments, {attempts:.2} attempts"
         )?;
         if measured.harness_cpu_s > 0.0 {
             writeln!(

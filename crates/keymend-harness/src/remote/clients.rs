@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use keymend_client::Client;
 
+use super::approve::list_changes;
 use super::directory::TestDirectory;
 use super::part::{BIN_WIDTH_MS, Bin, KeysPart, LoadPart, Part, Slice};
 use super::read_unix_ms;
@@ -18,8 +19,8 @@ use crate::check::{
 };
 use crate::clock::Clock;
 use crate::history::{History, Interval, Key};
-use crate::load::{Load, build_sign_arguments, create_missing_keys};
-use crate::scenario::{Operation, Scenario};
+use crate::load::{Clients, Load, build_sign_arguments, create_missing_keys};
+use crate::scenario::{Operation, RateOverride, Scenario};
 
 /// How often the creation resumes after failures, which outside faults can cause.
 const MAX_CREATION_ATTEMPT_COUNT: usize = 10;
@@ -55,15 +56,17 @@ pub struct LoadOptions {
     /// Use the load and the expectations of this file instead of the prepared ones.
     #[arg(long)]
     scenario: Option<PathBuf>,
+    #[command(flatten)]
+    rate_override: RateOverride,
 }
 
 impl SliceOptions {
-    async fn open_directory(&self) -> Result<(Scenario, Client)> {
+    async fn open_directory(&self) -> Result<(TestDirectory, Client)> {
         let test = TestDirectory::read_directory(&self.directory)?;
         fs::create_dir_all(&self.data_dir)?;
         fs::create_dir_all(&self.output_dir)?;
         let client = test.connect_client().await?;
-        Ok((test.scenario, client))
+        Ok((test, client))
     }
 
     fn get_key_path(&self) -> PathBuf {
@@ -101,7 +104,7 @@ impl SliceOptions {
 
 /// Creates the slice's keys, and keeps every confirmed one even if the creation fails.
 pub async fn create_keys(options: &SliceOptions) -> Result<bool> {
-    let (scenario, client) = options.open_directory().await?;
+    let (TestDirectory { scenario, .. }, client) = options.open_directory().await?;
     let Slice { index, count } = options.slice;
     let key_count = (scenario.keys.count + index) / count;
     let (started_ms, mut keys, mut result) = (read_unix_ms(), Vec::new(), Ok(()));
@@ -121,11 +124,17 @@ pub async fn create_keys(options: &SliceOptions) -> Result<bool> {
 /// Runs the slice's share of every stream. `merge` judges the items that failed or were late.
 pub async fn run_load(options: &LoadOptions) -> Result<bool> {
     let (keys, slice) = (options.slice.read_keys()?, options.slice.slice);
-    let (prepared, client) = options.slice.open_directory().await?;
+    let (TestDirectory { scenario: prepared, mut operators, .. }, client) =
+        options.slice.open_directory().await?;
     let mut scenario = options.scenario.as_deref().map_or(Ok(prepared), Scenario::read_file)?;
+    options.rate_override.update_scenario(&mut scenario)?;
     scenario.seed = scenario.seed.wrapping_mul(65_537).wrapping_add(slice.index as u64);
     scenario.streams.iter_mut().for_each(|stream| stream.rate /= slice.count as f64);
-    let load = Load::new(&scenario, client, keys)?;
+    operators.merge_changes(&list_changes(&client));
+    let client_key = operators.get_client_key().clone();
+    let sign_records = async |records| Ok(operators.sign_records(records)?);
+    let clients = Clients::connect(&scenario, client, &client_key, sign_records).await?;
+    let load = Load::new(&scenario, clients, keys)?;
     let now_ms = read_unix_ms();
     let start_ms = options.start_at.map_or(now_ms, |start_s| start_s * 1e3);
     let delay_s = (start_ms - now_ms) / 1e3;
@@ -217,7 +226,7 @@ fn summarize_load(scenario: &Scenario, history: &History, slice: Slice, start_ms
 /// Checks that every confirmed key of the slice still signs under its public key (P7).
 pub async fn check_keys(options: &SliceOptions) -> Result<bool> {
     let keys = options.read_keys()?;
-    let (scenario, client) = options.open_directory().await?;
+    let (TestDirectory { scenario, .. }, client) = options.open_directory().await?;
     let started_ms = read_unix_ms();
     let concurrency = (scenario.cluster.node_count as usize * CHECKS_PER_NODE)
         .div_ceil(options.slice.count * CHECK_BATCH_SIZE);

@@ -26,15 +26,15 @@ pub use context::RunContext;
 
 use self::power_loss::DurableStates;
 use self::stores::{copy_stores, read_images};
-use self::usage::{read_cpu_times, read_node_usage, sample_cpu_during};
+use self::usage::{UsageMeter, read_cpu_times, read_node_usage};
 use crate::alarm_log::read_alarms;
 use crate::check::{FinalState, RunRecord, check_run};
 use crate::clock::Clock;
-use crate::load::{Load, create_missing_keys, get_client_options};
+use crate::load::{Clients, Load, create_missing_keys, get_client_options};
 use crate::output::{Measurements, Report, write_outputs};
 use crate::proxy::Proxy;
 use crate::scan::Scan;
-use crate::scenario::{Action, NodeOverrides, Scenario};
+use crate::scenario::{Action, NodeOverrides, RateOverride, Scenario};
 
 const READY_TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -58,6 +58,8 @@ pub struct RunOptions {
     pub worker_threads: Option<usize>,
     #[command(flatten)]
     pub node_overrides: NodeOverrides,
+    #[command(flatten)]
+    pub rate_override: RateOverride,
     /// Delay each fdatasync of the nodes that lose power, so that a power loss precedes a late one.
     #[arg(long, default_value_t = 0)]
     pub sync_delay_ms: u64,
@@ -136,14 +138,17 @@ pub async fn run_scenario(
 
     let context =
         RunContext::new(&scenario, cluster, proxy, &keys, image_directory, durable_states)?;
-    let load = Load::new(&scenario, client.clone(), keys)?;
-    let cpu_before = read_cpu_times(&context.cluster)?;
+    let sign_records = async |records| Ok(context.cluster.sign_records(records).await?);
+    let client_key = context.cluster.get_client_key();
+    let clients = Clients::connect(&scenario, client.clone(), &client_key, sign_records).await?;
+    let load = Load::new(&scenario, clients, keys)?;
+    let meter = UsageMeter::start(&context.cluster).await?;
     let context =
         Arc::new(context.start_clock(Clock { start: Instant::now() + Duration::from_millis(20) }));
     context.proxy.start_rate_limit();
     eprintln!("running the load for {} s", scenario.duration_s);
     let injector = faults::Injector::start(&context, &scenario);
-    let run_load = sample_cpu_during(&context, cpu_before, async {
+    let run_load = meter.measure_during(&context, async {
         tokio::join!(
             load.run_streams(context.clock),
             context.clock.sleep_until(scenario.duration_s)
@@ -156,7 +161,8 @@ pub async fn run_scenario(
             None => Ok(()),
         }
     };
-    let ((history, cpu_samples), ()) = tokio::try_join!(run_load, sample_memory)?;
+    let ((history, load_measurements, cpu_samples), ()) =
+        tokio::try_join!(run_load, sample_memory)?;
     injector.wait_until_finished().await;
     if let Some(scan) = &scan {
         scan.take_client_image().await?;
@@ -180,7 +186,7 @@ pub async fn run_scenario(
         key_creation_s,
         key_creation_cpu_us,
         node_peak_rss_bytes: read_node_usage(&context.cluster).peak_rss_bytes,
-        ..Measurements::from_cpu_samples(&cpu_samples)
+        ..load_measurements
     };
     if let Some(scan) = &scan {
         scan.plant_secrets(&context, &run).await?;

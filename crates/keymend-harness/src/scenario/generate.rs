@@ -51,12 +51,13 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         seed,
         duration_s: 0.0,
         cluster,
-        keys: KeySettings { count: key_count, schemes },
+        keys: KeySettings { count: key_count, schemes, hottest: None },
         streams: Vec::new(),
         faults: Vec::new(),
         expect: Expectations {
             max_latency_ms: Some(300.0),
             max_recovery_s: Some(10.0),
+            min_best_effort_rate: None,
             lost_keys_held_by: None,
         },
     };
@@ -71,6 +72,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     }
     generator.scenario.duration_s = generator.now_s.ceil();
     generator.add_streams();
+    generator.add_contention();
     generator.scenario
 }
 
@@ -238,6 +240,64 @@ impl Generator {
         }
     }
 
+    /// Adds bursts that start with a fault, an overloading client, derivation and limited links.
+    fn add_contention(&mut self) {
+        use KeyDistribution::*;
+        for _ in 0..self.rng.random_range(0..=2) {
+            self.add_stream_at_fault(300..900, &[Zipf, HeldBy], 1.0);
+        }
+        for stream in &mut self.scenario.streams {
+            stream.derivation = stream.operation == Operation::Sign && self.rng.random_bool(0.3);
+            stream.client = self.rng.random_bool(0.2).then(|| "second".into());
+        }
+        if self.rng.random_bool(0.3) {
+            let batch_size = self.rng.random_range(50..=250);
+            let stream = self.add_stream_at_fault(20..100, &[Uniform, Zipf], 3.0);
+            (stream.batch_size, stream.best_effort) = (batch_size, true);
+            stream.client = Some("bulk".into());
+        }
+        if self.rng.random_bool(0.3) {
+            // 2,000 ECDSA signatures per second of 120 KB per signer are 1,920 Mbit/s.
+            self.scenario.cluster.node_mbit_s = Some(self.rng.random_range(2000..5000).into());
+        }
+        if self.rng.random_bool(0.3) {
+            self.add_best_effort_floor();
+        }
+    }
+
+    /// Expects a small best-effort rate, which one stream reaches alone in the last quiet period.
+    fn add_best_effort_floor(&mut self) {
+        let start_s = self.scenario.duration_s - 1.0;
+        let stream = self.add_stream(Operation::Sign, 100..200, &[KeyDistribution::Uniform]);
+        (stream.start_s, stream.best_effort, stream.client) =
+            (start_s, true, Some("background".into()));
+        let expect = &mut self.scenario.expect;
+        expect.min_best_effort_rate = expect.lost_keys_held_by.is_none().then_some(10.0);
+    }
+
+    /// Adds a signing stream that starts with a random fault. `held_by` means that fault's nodes.
+    fn add_stream_at_fault(
+        &mut self,
+        rates: std::ops::Range<u32>,
+        distributions: &[KeyDistribution],
+        duration_s: f64,
+    ) -> &mut Stream {
+        let faults = self
+            .scenario
+            .faults
+            .iter()
+            .filter_map(|fault| Some((fault.at_s?, fault.nodes.clone())));
+        let (start_s, nodes) =
+            faults.choose(&mut self.rng).expect("each episode has a timed fault");
+        let stream = self.add_stream(Operation::Sign, rates, distributions);
+        (stream.start_s, stream.end_s) = (start_s, Some(start_s + duration_s));
+        stream.message_bytes = [32, 1200];
+        if stream.key_distribution == KeyDistribution::HeldBy {
+            stream.nodes = nodes;
+        }
+        stream
+    }
+
     fn add_stream(
         &mut self,
         operation: Operation,
@@ -268,6 +328,10 @@ impl Generator {
                 .choose(&mut self.rng)
                 .filter(|_| has_scheme),
             batch_size: 1,
+            end_rate: None,
+            client: None,
+            best_effort: false,
+            derivation: false,
             message_bytes: *[[32, 1200], [0, 64], [32, 32], [1000, 65_536]]
                 .choose(&mut self.rng)
                 .expect("the list is not empty"),
@@ -293,5 +357,20 @@ mod tests {
             actions.extend(scenario.faults.iter().map(|fault| fault.action.to_string()));
         }
         assert_eq!(actions.len(), 12, "{actions:?}");
+    }
+
+    #[test]
+    fn generates_each_kind_of_contention() {
+        let scenarios: Vec<_> = (0..20).map(generate_scenario).collect();
+        let text: String =
+            scenarios.iter().map(|scenario| toml::to_string(scenario).unwrap()).collect();
+        for field in ["node_mbit_s", "client", "best_effort", "min_best_effort_rate", "derivation"]
+        {
+            assert!(text.contains(&format!("\n{field} = ")), "{field}");
+        }
+        assert!(scenarios.iter().any(|Scenario { streams, faults, .. }| {
+            let mut bursts = streams.iter().filter(|stream| stream.rate >= 300.0);
+            bursts.any(|burst| faults.iter().any(|fault| fault.at_s == Some(burst.start_s)))
+        }));
     }
 }

@@ -6,6 +6,7 @@ mod validate;
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Not;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -17,7 +18,7 @@ use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
 pub use generate::generate_scenario;
-pub use overrides::NodeOverrides;
+pub use overrides::{NodeOverrides, RateOverride};
 
 /// A cluster, its keys, a load, faults and expectations.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -61,6 +62,17 @@ pub struct KeySettings {
     pub count: usize,
     /// Relative weights. They also apply to `create_key` streams.
     pub schemes: BTreeMap<Scheme, f64>,
+    pub hottest: Option<HottestKey>,
+}
+
+/// Selects the key that has rank 1 in Zipf streams.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HottestKey {
+    pub scheme: Scheme,
+    /// The key's holders include all of these.
+    #[serde(default)]
+    pub holders: Vec<NodeId>,
 }
 
 /// An open-loop Poisson stream of requests.
@@ -74,6 +86,8 @@ pub struct Stream {
     pub end_s: Option<f64>,
     /// Requests per second.
     pub rate: f64,
+    /// The rate at `end_s`, to which `rate` changes linearly.
+    pub end_rate: Option<f64>,
     #[serde(default)]
     pub key_distribution: KeyDistribution,
     pub zipf_exponent: Option<f64>,
@@ -86,6 +100,14 @@ pub struct Stream {
     /// The inclusive range of message lengths.
     #[serde(default = "get_default_message_bytes")]
     pub message_bytes: [usize; 2],
+    /// Streams with different names use different credentials, SDK instances and runtimes.
+    pub client: Option<String>,
+    /// Whether the requests may fail or be late.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub best_effort: bool,
+    /// Whether secp256k1 keys sign with a random path of 2 indexes, and BIP-340 with the Taproot tweak.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub derivation: bool,
 }
 
 fn get_default_batch_size() -> usize {
@@ -118,6 +140,8 @@ pub enum KeyDistribution {
     Recent,
     /// Uniform among the keys that any of the stream's `nodes` holds.
     HeldBy,
+    /// Only the key that `keys.hottest` selects.
+    Hottest,
 }
 
 /// An action on nodes, with exactly one of `at_s` and `when_recovered`.
@@ -170,6 +194,8 @@ pub enum Action {
 pub struct Expectations {
     pub max_latency_ms: Option<f64>,
     pub max_recovery_s: Option<f64>,
+    /// Best-effort items that succeed, per second in which a best-effort stream runs.
+    pub min_best_effort_rate: Option<f64>,
     pub lost_keys_held_by: Option<Vec<NodeId>>,
 }
 
@@ -186,6 +212,19 @@ impl Scenario {
         let scenario = toml::from_str(text)?;
         validate::validate_scenario(&scenario)?;
         Ok(scenario)
+    }
+
+    /// Returns the time during which at least one best-effort stream runs.
+    pub fn measure_best_effort_s(&self) -> f64 {
+        let mut streams: Vec<_> = self.streams.iter().filter(|stream| stream.best_effort).collect();
+        streams.sort_by(|left, right| left.start_s.total_cmp(&right.start_s));
+        let (mut total_s, mut covered_until_s) = (0.0, 0.0);
+        for stream in streams {
+            let end_s = stream.end_s.unwrap_or(self.duration_s).max(covered_until_s);
+            total_s += end_s - stream.start_s.max(covered_until_s);
+            covered_until_s = end_s;
+        }
+        total_s
     }
 
     /// Returns the nodes that any fault with `action` names.

@@ -27,6 +27,13 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<()> {
     ensure!(keys.schemes.values().sum::<f64>() > 0.0, "keys.schemes has no positive weight");
     check_range("expect.max_latency_ms", expect.max_latency_ms.unwrap_or(0.0), 0.0, 1e9)?;
     check_range("expect.max_recovery_s", expect.max_recovery_s.unwrap_or(0.0), 0.0, 1e9)?;
+    if let Some(rate) = expect.min_best_effort_rate {
+        check_range("expect.min_best_effort_rate", rate, 0.0, 1e9)?;
+        ensure!(
+            scenario.measure_best_effort_s() > 0.0,
+            "expect.min_best_effort_rate is set, but no load has best_effort"
+        );
+    }
 
     let mut nodes: BTreeSet<NodeId> = cluster.list_nodes().collect();
     for node in scenario.find_targets(Action::AddNodes) {
@@ -49,6 +56,7 @@ fn validate_stream(scenario: &Scenario, nodes: &BTreeSet<NodeId>, stream: &Strea
     check_range("end_s", end_s, 0.0, MAX_TIME_S)?;
     check_range("start_s", stream.start_s, 0.0, end_s)?;
     check_range("rate", stream.rate, 0.0, 1e7)?;
+    check_range("end_rate", stream.end_rate.unwrap_or(0.0), 0.0, 1e7)?;
     check_range("zipf_exponent", stream.zipf_exponent.unwrap_or(1.0), 0.0, 100.0)?;
     check_range("batch_size", stream.batch_size, 1, MAX_BATCH_SIZE)?;
     check_range("message_bytes[1]", stream.message_bytes[1], 0, MAX_MESSAGE_BYTES)?;
@@ -60,6 +68,10 @@ fn validate_stream(scenario: &Scenario, nodes: &BTreeSet<NodeId>, stream: &Strea
     ensure!(
         stream.key_distribution != KeyDistribution::HeldBy || !stream.nodes.is_empty(),
         "key_distribution is held_by, but nodes is empty"
+    );
+    ensure!(
+        stream.key_distribution != KeyDistribution::Hottest || scenario.keys.hottest.is_some(),
+        "key_distribution is hottest, but keys.hottest is missing"
     );
     let is_selected =
         |(scheme, count)| count > 0 && stream.scheme.is_none_or(|selected| selected == scheme);
@@ -142,6 +154,8 @@ mod tests {
             ("rate = 4000", "rat = 4000", "unknown field `rat`"),
             ("[32, 1200]", "[32, 8]", "message_bytes[0] is 32"),
             ("\"zipf\"", "\"held_by\"", "nodes is empty"),
+            ("\"zipf\"", "\"hottest\"", "keys.hottest is missing"),
+            ("max_latency_ms", "min_best_effort_rate", "no load has best_effort"),
             ("nodes = [7]", "nodes = [49]", "fault 1: node 49"),
             ("at_s = 8.0", "", "exactly one of at_s and when_recovered"),
             ("\"replace\"", "\"restore_disk\"", "no snapshot_disk"),

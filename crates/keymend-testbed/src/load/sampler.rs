@@ -34,6 +34,15 @@ impl KeySampler {
         Self(Distribution::Zipf { ranks, indexes_by_rank })
     }
 
+    /// Gives rank 1 of a Zipf distribution to `index`.
+    pub fn set_hottest_index(&mut self, index: usize) {
+        if let Distribution::Zipf { indexes_by_rank, .. } = &mut self.0
+            && let Some(rank) = indexes_by_rank.iter().position(|other| *other as usize == index)
+        {
+            indexes_by_rank.swap(0, rank);
+        }
+    }
+
     /// Draws an index below the key count.
     pub fn sample_index(&self, rng: &mut impl Rng) -> usize {
         match &self.0 {
