@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, thread};
 
-use keymend_protocol::NodeId;
+use keymend_protocol::{EcdsaMode, NodeId};
 use keymend_store::audit::{AUDIT_DIRECTORY_NAME, AuditOptions};
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,9 @@ pub struct Config {
     /// The implementation of the curves.
     #[serde(default)]
     pub arithmetic: Arithmetic,
+    /// The ECDSA protocols that the node takes part in.
+    #[serde(default)]
+    pub ecdsa_mode: EcdsaMode,
     /// The most shares per second that this node repairs for itself. Unlimited by default.
     pub max_repair_rate: Option<NonZeroU32>,
     /// The seconds between two passes of the scrubber over the share file.
@@ -166,6 +169,7 @@ impl Config {
             metrics_listen: None,
             worker_threads: None,
             arithmetic: Arithmetic::default(),
+            ecdsa_mode: EcdsaMode::default(),
             max_repair_rate: None,
             scrub_interval_s: None,
             tls_certificate: None,

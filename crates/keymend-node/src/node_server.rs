@@ -98,6 +98,7 @@ impl NodeServer {
             node_id,
             max_repair_rate: config.max_repair_rate.map(u32::from),
             limits: Limits::default(),
+            ecdsa_mode: config.ecdsa_mode,
         };
         let time = clock.get_time(Instant::now());
         let entropy = EntropySource::new(|bytes| UnwrapErr(SysRng).fill_bytes(bytes));

@@ -34,6 +34,8 @@ pub struct Context {
     pub(crate) state: NodeState,
     pub(crate) cluster: ClusterState,
     pub(crate) limits: Limits,
+    /// The ECDSA protocols that this node takes part in.
+    pub ecdsa_mode: crate::EcdsaMode,
     pub(crate) time: Time,
     pub(crate) started_at: Instant,
     /// The offset from the peers' clocks, as of the last tick.
@@ -78,6 +80,7 @@ impl Context {
             incarnation: None,
             state: NodeState::AwaitingApproval,
             limits: config.limits,
+            ecdsa_mode: config.ecdsa_mode,
             time,
             started_at: time.monotonic,
             is_audit_available: true,

@@ -13,6 +13,7 @@ mod callback;
 pub mod cluster;
 mod context;
 pub mod deal;
+mod ecdsa_mode;
 pub mod encoding;
 mod entropy;
 mod event;
@@ -40,6 +41,7 @@ pub use action::{
     Action, Alarm, AuditEvent, Completion, Job, LinkId, Priority, RequestHandle, WriteId,
 };
 pub(crate) use context::Context;
+pub use ecdsa_mode::EcdsaMode;
 pub use entropy::EntropySource;
 pub use id::{
     BootId, ChangeDigest, ClusterId, DealingId, IncarnationDigest, KeyId, LayoutDigest, Namespace,

@@ -34,6 +34,8 @@ pub struct NodeConfig {
     pub max_repair_rate: Option<u32>,
     /// The capacities of its queues.
     pub limits: Limits,
+    /// The ECDSA protocols that the node takes part in.
+    pub ecdsa_mode: crate::EcdsaMode,
 }
 
 /// The whole logic of one node.

@@ -118,6 +118,10 @@ impl Cluster {
                 node_id: machine.node_id,
                 max_repair_rate: self.options.max_repair_rate,
                 limits: self.options.limits,
+                ecdsa_mode: *self
+                    .ecdsa_modes
+                    .get(&machine.node_id)
+                    .unwrap_or(&self.options.ecdsa_mode),
             },
             machine.disk.identity.clone(),
             machine.disk.load_cluster_state(self.operators.state.get_cluster_id()),

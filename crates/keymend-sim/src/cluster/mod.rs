@@ -18,7 +18,7 @@ use std::time::Duration;
 use keymend_crypto::identity::SigningKey;
 use keymend_protocol::cluster::{ClusterState, Holders};
 use keymend_protocol::key::KeyEntry;
-use keymend_protocol::{Alarm, AuditEvent, KeyId, Limits, Node, NodeId};
+use keymend_protocol::{Alarm, AuditEvent, EcdsaMode, KeyId, Limits, Node, NodeId};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -57,6 +57,8 @@ pub struct ClusterOptions {
     pub max_repair_rate: Option<u32>,
     /// The limits of every node.
     pub limits: Limits,
+    /// The mode of every node, unless [`Cluster::set_ecdsa_mode`] overrides it.
+    pub ecdsa_mode: EcdsaMode,
 }
 
 impl Default for ClusterOptions {
@@ -72,6 +74,7 @@ impl Default for ClusterOptions {
             worker_count: 2,
             max_repair_rate: None,
             limits: Limits::default(),
+            ecdsa_mode: EcdsaMode::default(),
         }
     }
 }
@@ -89,6 +92,7 @@ pub struct Cluster {
     addresses: BTreeMap<NodeId, MachineId>,
     /// Every process that was ever started; `None` once it has ended.
     processes: Vec<Option<Box<Process>>>,
+    ecdsa_modes: BTreeMap<NodeId, EcdsaMode>,
     network: network::Network,
     clients: client::Clients,
     operators: operator::Operators,
@@ -104,6 +108,7 @@ impl Cluster {
             machines: Vec::new(),
             addresses: BTreeMap::new(),
             processes: Vec::new(),
+            ecdsa_modes: BTreeMap::new(),
             network: network::Network::default(),
             clients: client::Clients::new(&mut rng),
             operators: operator::Operators::new(&mut rng),
@@ -119,6 +124,11 @@ impl Cluster {
     /// Starts one cell of `node_count` nodes with the default options.
     pub fn with_node_count(node_count: u32) -> Self {
         Self::start(ClusterOptions { node_count, ..ClusterOptions::default() })
+    }
+
+    /// Sets the mode of the processes of `node_id` that start from now on.
+    pub fn set_ecdsa_mode(&mut self, node_id: NodeId, mode: EcdsaMode) {
+        self.ecdsa_modes.insert(node_id, mode);
     }
 
     /// Returns the virtual time since the bootstrap.

@@ -356,8 +356,12 @@ fn unapproved_link_holds_a_bounded_number_of_bytes() {
     arguments.payload = Payload::Message(vec![0; 15_000].into());
     let purpose = Purpose::Create(cluster.create_request(Operation::Sign(arguments)).into());
     let plan = Arc::new(Plan { attempt: [0; 16], layout: key.record.layout, purpose });
-    let config =
-        NodeConfig { node_id: NodeId(1), max_repair_rate: None, limits: Limits::default() };
+    let config = NodeConfig {
+        node_id: NodeId(1),
+        max_repair_rate: None,
+        limits: Limits::default(),
+        ecdsa_mode: Default::default(),
+    };
     let (identity, state) =
         (cluster.get_incarnation_key(NodeId(1)).clone(), cluster.get_cluster_state().clone());
     let mut node = Node::new(

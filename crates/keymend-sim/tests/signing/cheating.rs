@@ -229,7 +229,12 @@ fn substitute_share(fixture: &mut Fixture, node_id: NodeId, other: HeldVersion) 
     // With the matching record, the node's scrubber does not notice and repair the share.
     (entry.versions[0].share, entry.versions[0].record) = (other.share, other.record);
     let node = Node::new(
-        NodeConfig { node_id, max_repair_rate: None, limits: Limits::default() },
+        NodeConfig {
+            node_id,
+            max_repair_rate: None,
+            limits: Limits::default(),
+            ecdsa_mode: Default::default(),
+        },
         cluster.get_incarnation_key(node_id).clone(),
         cluster.get_cluster_state().clone(),
         [(key_id, entry)],
