@@ -129,7 +129,7 @@ pub enum AuditEvent {
         version: u64,
         #[serde(with = "hex_array")]
         item_hash: [u8; 32],
-        signers: [NodeId; 3],
+        signers: Vec<NodeId>,
     },
     /// This node refused a request with a final error.
     Refused {

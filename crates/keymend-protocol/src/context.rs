@@ -15,6 +15,7 @@ use crate::event::Event;
 use crate::keyring::Keyring;
 use crate::link::{Gossip, Links, ProcessKey};
 use crate::message::Message;
+use crate::peer_health::PeerHealth;
 use crate::schedule::Timers;
 use crate::{
     Action, Alarm, AuditEvent, BootId, IncarnationDigest, Instant, Limits, NodeConfig, NodeId, Time,
@@ -56,6 +57,7 @@ pub struct Context {
     /// The unfinished jobs of [`Self::start_peer_job`].
     pub(crate) peer_job_counts: BTreeMap<NodeId, usize>,
     pub(crate) links: Links,
+    pub(crate) peer_health: BTreeMap<NodeId, PeerHealth>,
     pub(crate) gossip: Gossip,
     pub(crate) keys: Keyring,
     pub(crate) verifiers: Verifiers,
@@ -92,6 +94,7 @@ impl Context {
             timers: Timers::default(),
             peer_job_counts: BTreeMap::new(),
             links: Links::default(),
+            peer_health: BTreeMap::new(),
             gossip: Gossip::new(&cluster),
             keys: Keyring::default(),
             verifiers: Verifiers::default(),

@@ -3,13 +3,19 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use crate::api::Request;
 use crate::key::{CertifiedRecord, KeyEntry, KeyRecord};
+use crate::route::Requester;
 use crate::{KeyId, NodeId};
 
 /// Something that a subsystem has done or found. `Node::dispatch_events` lists the receivers.
 pub(crate) enum Event {
     /// The node holds its first key of a scheme.
     SchemeAdded,
+    /// A request from `sender`, which can be this node, needs a version that this node lacks.
+    KeyRequested { sender: NodeId, key_id: KeyId },
+    /// This node's versions cannot serve `request`, but those of another holder may.
+    RequestUnserved { requester: Requester, request: Box<Request> },
     /// The settle certificate of a version that the node held has become durable.
     VersionSettled(Arc<KeyRecord>),
     /// The reconciler has learned something about a key.

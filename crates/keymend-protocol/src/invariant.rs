@@ -43,7 +43,7 @@ impl Node {
         if !has_jobs {
             require_equal("the peers' job count", self.peer_job_counts.values().sum(), 0usize)?;
         }
-        self.signing.check_invariants(&self.limits, has_jobs)?;
+        self.signing.check_invariants(&self.context, has_jobs)?;
         self.routes.check_invariants(&self.limits, has_jobs)?;
         self.dealings.check_invariants(&self.limits, has_jobs)?;
         self.sweep.backlog.check_invariants(self.keys.get_entries())?;

@@ -27,6 +27,7 @@ pub mod link;
 pub mod list;
 pub mod message;
 mod node;
+mod peer_health;
 pub mod reconcile;
 pub mod repair;
 mod report;

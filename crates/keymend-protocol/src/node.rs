@@ -19,7 +19,7 @@ use crate::reconcile::Reconciler;
 use crate::route::Routes;
 use crate::schedule::{JobResult, Timer};
 use crate::settle::Settlements;
-use crate::sign::Signing;
+use crate::sign::Planner;
 use crate::sweep::Sweep;
 use crate::{
     Action, Alarm, BootId, Completion, Context, Instant, KeyId, Limits, NodeId, Time, WriteId,
@@ -44,7 +44,7 @@ pub struct NodeConfig {
 /// it returns `None`. It calls [`Self::handle_timeout`] once [`Self::get_next_timeout`] has passed.
 pub struct Node {
     pub(crate) context: Context,
-    pub(crate) signing: Signing,
+    pub(crate) signing: Planner,
     pub(crate) listings: Listings,
     pub(crate) routes: Routes,
     pub(crate) dealings: Dealings,
@@ -66,7 +66,7 @@ impl Node {
     ) -> Self {
         let context = Context::new(&config, identity, cluster, entropy, time);
         let mut node = Self {
-            signing: Signing::default(),
+            signing: Planner::default(),
             listings: Listings::default(),
             routes: Routes::default(),
             dealings: Dealings::default(),
@@ -90,7 +90,7 @@ impl Node {
     pub fn set_time(&mut self, time: Time) {
         if time.has_jumped_since(std::mem::replace(&mut self.time, time)) {
             // S9: another run of this process may have used them.
-            self.erase_signing_secrets();
+            self.signing.erase_secrets(&mut self.context);
             self.close_participations(|_| true);
             self.revoke_acknowledgements();
         }
@@ -107,6 +107,7 @@ impl Node {
         while let Some(timer) = self.context.timers.pop_due_timer(now) {
             match timer {
                 Timer::Recovery(timer) => self.reconciler.handle_timer(&mut self.context, timer),
+                Timer::Signing(timer) => self.signing.handle_timer(&mut self.context, timer),
                 Timer::Callback(callback) => callback(self),
             }
             self.dispatch_events();
@@ -121,6 +122,9 @@ impl Node {
         match *result {
             JobResult::Recovery(result) => {
                 self.reconciler.handle_result(&mut self.context, *result)
+            }
+            JobResult::Signing(cost, result) => {
+                self.signing.handle_result(&mut self.context, cost, result)
             }
             JobResult::Callback(callback) => callback(self),
         }
@@ -158,6 +162,12 @@ impl Node {
             match event {
                 Event::SchemeAdded => {
                     self.schedule(Duration::ZERO, Self::maintain_signing);
+                }
+                Event::KeyRequested { sender, key_id } => {
+                    self.reconciler.prioritize_key(&mut self.context, sender, key_id)
+                }
+                Event::RequestUnserved { requester, request } => {
+                    self.reroute_request(requester, *request)
                 }
                 Event::VersionSettled(record) => self.remember_origin(&record),
                 Event::KeyStateChanged(key_id) => self.count_holders(key_id),
@@ -225,13 +235,13 @@ impl Node {
 
     /// Called for each new authenticated link, unless it only renews a responsive one.
     pub(crate) fn handle_peer_connected(&mut self, peer: NodeId, boot_id: BootId) {
-        self.handle_signer_connected(peer, boot_id);
+        self.signing.handle_peer_connected(&mut self.context, peer, boot_id);
         self.reconciler.handle_peer_connected(&mut self.context, peer, boot_id);
     }
 
     /// Called when `peer` has no link any more, or an attempt to connect to it failed.
     pub(crate) fn handle_peer_disconnected(&mut self, peer: NodeId) {
-        self.handle_signer_disconnected(peer);
+        self.signing.handle_peer_disconnected(&mut self.context, peer);
         self.reroute_from_peer(peer);
         self.expire_dealings();
         self.expire_settlements();

@@ -5,17 +5,22 @@ use std::time::Duration;
 
 use crate::callback::Callback;
 use crate::reconcile::{RecoveryResult, RecoveryTimer};
+use crate::sign::{SigningResult, SigningTimer};
 use crate::{Action, Completion, Context, Instant, Job, NodeId, Priority};
 
 /// What a timer means, by the subsystem that started it.
 pub(crate) enum Timer {
     Recovery(RecoveryTimer),
+    Signing(SigningTimer),
     Callback(Callback),
 }
 
 /// The output of a job, by the subsystem that started it.
+#[allow(clippy::large_enum_variant, reason = "a completion boxes it")]
 pub(crate) enum JobResult {
     Recovery(Box<RecoveryResult>),
+    /// With the CPU time that the job counted as in the signing backlog.
+    Signing(Duration, SigningResult),
     Callback(Callback),
 }
 

@@ -127,7 +127,7 @@ impl Node {
                 self.reroute_request(requester, request)
             }
             (Operation::Sign(arguments), _) if self.find_signable(&arguments.key_id).is_some() => {
-                self.coordinate_signature(requester, request)
+                self.signing.coordinate_signature(&mut self.context, requester, request)
             }
             (Operation::RefreshKey(_), Some(_)) => self.coordinate_dealing(requester, request),
             (Operation::CreateKey { .. }, _) if self.can_coordinate_creation(&request) => {

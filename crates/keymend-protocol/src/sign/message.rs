@@ -80,7 +80,7 @@ pub struct SessionId {
 
 /// What a coordinator asks signers to sign. They trust none of it (T4).
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Proposal {
+pub struct Proposal<Signers = Quorum> {
     /// The attempt.
     pub attempt_id: AttemptId,
     /// The client's request.
@@ -88,7 +88,9 @@ pub struct Proposal {
     /// The key version whose shares sign.
     pub version: RecordDigest,
     /// The signers.
-    pub quorum: Quorum,
+    pub quorum: Signers,
+    /// A hint: the time after which the coordinator no longer needs the result (S6).
+    pub remaining_ms: u32,
 }
 
 /// The only request of a FROST attempt.

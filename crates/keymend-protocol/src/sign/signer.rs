@@ -2,18 +2,18 @@
 
 use std::time::Duration;
 
+use keymend_crypto::Scheme;
 use keymend_crypto::derivation::{SigningTarget, derive_target};
-use keymend_crypto::{Quorum, Scheme};
 
-use super::{AttemptId, Proposal, Protocol, Refusal, SignMessage};
+use super::interface::SignerSet;
+use super::scheme::Method;
+use super::{AttemptId, Proposal, Refusal, SignMessage};
 use crate::api::{ErrorCode, Operation, Payload, Request, RequestError, SignArguments};
 use crate::audit_budget::Cause;
 use crate::authorize::SignatureCheck;
+use crate::event::Event;
 use crate::key::{HeldVersion, KeyDescriptor, KeyRecord};
-use crate::{AuditEvent, Node, NodeId};
-
-/// A signer refuses new attempts while its jobs need this much CPU time (S6).
-const MAX_SIGNER_BACKLOG: Duration = Duration::from_millis(60);
+use crate::{AuditEvent, Context, NodeId};
 
 /// Returns the arguments of a signing request.
 pub(super) fn get_arguments(request: &Request) -> Result<&SignArguments, RequestError> {
@@ -64,7 +64,7 @@ pub(super) fn verify_request(
 pub(super) fn build_signed_event(
     request: &Request,
     record: &KeyRecord,
-    quorum: Quorum,
+    signers: impl SignerSet,
 ) -> AuditEvent {
     AuditEvent::Signed {
         client: request.authorization.client,
@@ -72,21 +72,18 @@ pub(super) fn build_signed_event(
         key_id: record.key_id,
         version: record.number,
         item_hash: request.item.compute_hash(),
-        signers: record.get_members(quorum),
+        signers: signers.list_members(record),
     }
 }
 
-impl Node {
+impl Context {
     /// Makes every check on `proposal` except [`verify_request`], which the caller runs in a job.
     pub(super) fn admit_proposal(
         &mut self,
         coordinator: NodeId,
-        proposal: &Proposal,
-        protocol: Protocol,
+        proposal: &Proposal<impl SignerSet>,
+        method: Method,
     ) -> Result<(HeldVersion, SignatureCheck), Refusal> {
-        if self.signing.backlog >= MAX_SIGNER_BACKLOG {
-            return Err(Refusal::Busy);
-        }
         let key_id = get_arguments(&proposal.request).map_err(Refusal::Rejected)?.key_id;
         let entry = self.keys.get_entry(&key_id);
         // R7: only a durable, committed version signs.
@@ -95,17 +92,17 @@ impl Node {
         else {
             let committed = entry.into_iter().flat_map(|entry| entry.get_committed());
             let digests = committed.map(|version| version.id.digest).collect();
-            self.reconciler.prioritize_key(&mut self.context, coordinator, key_id);
+            self.emit_event(Event::KeyRequested { sender: coordinator, key_id });
             return Err(Refusal::VersionMissing(digests));
         };
         let KeyDescriptor { scheme, namespace, .. } = version.record.descriptor;
-        let members = version.record.get_members(proposal.quorum);
-        if Protocol::from(scheme) != protocol
+        let members = proposal.quorum.list_members(&version.record);
+        if !method.supports_scheme(scheme)
             || !members.contains(&self.id)
             || !members.contains(&coordinator)
         {
             let message = format!(
-                "node_id {coordinator} cannot propose {protocol:?} with signers {members:?} to node_id {} for key_id {key_id} of scheme {scheme}",
+                "node_id {coordinator} cannot propose {method:?} with signers {members:?} to node_id {} for key_id {key_id} of scheme {scheme}",
                 self.id
             );
             return Err(Refusal::Rejected(RequestError::new(ErrorCode::InvalidRequest, message)));

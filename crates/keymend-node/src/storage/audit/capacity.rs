@@ -142,7 +142,7 @@ mod tests {
                 key_id: KeyId(rng.random()),
                 version: 1,
                 item_hash: rng.random(),
-                signers: [(); 3].map(|()| NodeId(rng.random_range(1..49))),
+                signers: [(); 3].map(|()| NodeId(rng.random_range(1..49))).into(),
             };
             let time_ms = 1_800_000_000_000 + 4 * index;
             encode_event(&TimedEvent { queued_at: Instant::now(), time_ms, event })

@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keymend_crypto::derivation::SigningTarget;
-use keymend_crypto::{Quorum, Scheme, ShareIndex};
+use keymend_crypto::{Quorum, ShareIndex};
 use rand::RngExt;
 
-use super::Protocol;
-use super::peer::Peer;
+use super::{Planner, Protocol};
 use crate::cluster::Holders;
 use crate::key::{HeldVersion, VersionId};
-use crate::{Instant, KeyId, Node, NodeId, RecordDigest, RequestId};
+use crate::sign::scheme::Method;
+use crate::{Context, Instant, KeyId, NodeId, RecordDigest, RequestId};
 
 /// Holders whose expected latencies differ by less than this share a hot key's load.
 const LATENCY_JITTER_US: u64 = 2000;
@@ -101,6 +101,7 @@ pub(super) enum Selection {
 }
 
 pub(super) struct Choice {
+    pub(super) method: Method,
     pub(super) version: HeldVersion,
     pub(super) quorum: Quorum,
     /// The members of `quorum` other than this node, in its order.
@@ -136,19 +137,20 @@ impl Candidate {
     }
 }
 
-impl Node {
+impl Planner {
     /// Ranks the pairs of other holders of each committed version by their conduct, then by latency.
     ///
     /// With `is_untried_required`, only a pair without an earlier attempt is chosen.
     pub(super) fn select_signers(
         &mut self,
+        context: &mut Context,
         key_id: &KeyId,
         target: &SigningTarget,
         history: &History,
         is_untried_required: bool,
     ) -> Selection {
-        let now = self.get_now();
-        let Some(entry) = self.keys.get_entries().get(key_id).cloned() else {
+        let now = context.get_now();
+        let Some(entry) = context.keys.get_entries().get(key_id).cloned() else {
             return Selection::Impossible;
         };
         // All holders had the settled version. A refusal suggests that a higher one is replacing it.
@@ -157,7 +159,8 @@ impl Node {
         let mut best: Option<(Rank, _, _, _)> = None;
         let mut fallback = Selection::Impossible;
         for version in entry.get_committed() {
-            let (candidates, silent_count) = self.list_candidates(version, target, history);
+            let (candidates, silent_count) =
+                self.list_candidates(context, version, target, history);
             if candidates.len() >= 2 {
                 fallback = Selection::Delayed;
             } else if candidates.len() + silent_count >= 2
@@ -188,7 +191,12 @@ impl Node {
         best.map_or(fallback, |(_, version, peers, [first, second])| {
             let quorum = Quorum::new([version.share.get_index(), first, second])
                 .expect("candidates have distinct indexes");
-            Selection::Chosen(Choice { version: version.clone(), quorum, peers })
+            Selection::Chosen(Choice {
+                method: self.schemes.list_methods(version)[0],
+                version: version.clone(),
+                quorum,
+                peers,
+            })
         })
     }
 
@@ -196,23 +204,33 @@ impl Node {
     ///
     /// S5: a request that another holder has coordinated comes again because that holder fell silent,
     /// perhaps with its whole zone. Learning that from a timeout would use up the request's 300 ms.
-    pub(super) fn infer_history(&self, key_id: &KeyId, request_id: RequestId) -> History {
+    pub(super) fn infer_history(
+        &self,
+        context: &Context,
+        key_id: &KeyId,
+        request_id: RequestId,
+    ) -> History {
         let mut history = History::default();
-        let Some(version) = self.find_settled(key_id) else { return history };
-        let (now, holders) = (self.get_now(), version.record.holders);
+        let Some(version) = context.find_settled(key_id) else { return history };
+        let holders = version.record.holders;
         for coordinator in holders {
-            let peer = self.signing.peers.get(&coordinator);
-            let age = peer.and_then(|peer| peer.find_request_age(now, request_id));
+            let age = self.find_request_age(context, coordinator, request_id);
             let Some(age) = age.filter(|age| *age >= MIN_PRIOR_AGE) else { continue };
             history.prior_age = history.prior_age.max(age);
-            self.suspect_zone(&mut history, holders, coordinator);
+            self.suspect_zone(context, &mut history, holders, coordinator);
         }
         history
     }
 
     /// Ranks `suspect` last, and the other `holders` in its zone just before it.
-    pub(super) fn suspect_zone(&self, history: &mut History, holders: Holders, suspect: NodeId) {
-        let get_zone = |node_id| self.cluster.get_nodes().get(&node_id).map(|node| &node.zone);
+    pub(super) fn suspect_zone(
+        &self,
+        context: &Context,
+        history: &mut History,
+        holders: Holders,
+        suspect: NodeId,
+    ) {
+        let get_zone = |node_id| context.cluster.get_nodes().get(&node_id).map(|node| &node.zone);
         for holder in holders.into_iter().filter(|holder| get_zone(*holder) == get_zone(suspect)) {
             history.get_holder(holder).strike_count += if holder == suspect { 4 } else { 2 };
         }
@@ -221,13 +239,14 @@ impl Node {
     /// Returns why `holder` cannot sign for this request, whatever the version.
     pub(super) fn find_exclusion_reason<'a>(
         &self,
+        context: &Context,
         holder: NodeId,
         protocol: Protocol,
         history: &'a History,
     ) -> Option<&'a str> {
-        if !self.has_link(holder) {
+        if !context.has_link(holder) {
             Some("is not connected")
-        } else if protocol == Protocol::Ecdsa && self.is_quarantined(holder) {
+        } else if protocol == Protocol::Ecdsa && self.schemes.is_quarantined(context, holder) {
             Some("is quarantined")
         } else {
             history.holders.get(&holder)?.exclusion.as_deref()
@@ -237,11 +256,12 @@ impl Node {
     /// Returns the other holders that can sign with `version`, and counts and probes the silent ones.
     fn list_candidates(
         &mut self,
+        context: &mut Context,
         version: &HeldVersion,
         target: &SigningTarget,
         history: &History,
     ) -> (Vec<Candidate>, usize) {
-        let (now, scheme) = (self.get_now(), target.get_scheme());
+        let (now, scheme) = (context.get_now(), target.get_scheme());
         let (mut candidates, mut silent_count) = (Vec::with_capacity(4), 0);
         for index in ShareIndex::ALL {
             let node_id = version.record.get_holder(index);
@@ -249,18 +269,23 @@ impl Node {
             let versions = holder.and_then(|holder| holder.versions.as_ref());
             if index == version.share.get_index()
                 || versions.is_some_and(|versions| !versions.contains(&version.id.digest))
-                || self.find_exclusion_reason(node_id, scheme.into(), history).is_some()
+                || self.find_exclusion_reason(context, node_id, scheme.into(), history).is_some()
             {
                 continue;
             }
-            if self.is_silent(node_id) {
+            if context.is_silent(node_id) {
                 silent_count += 1;
-                self.probe_peer(node_id);
+                context.probe_peer(node_id);
                 continue;
             }
-            let is_prepared = self.is_prepared(node_id, scheme);
-            let jitter = Duration::from_micros(self.rng.random_range(0..LATENCY_JITTER_US));
-            let Peer { health, process, .. } = self.get_peer(node_id);
+            let is_prepared = self.schemes.is_prepared(
+                context,
+                self.schemes.list_methods(version)[0],
+                scheme,
+                node_id,
+            );
+            let jitter = Duration::from_micros(context.rng.random_range(0..LATENCY_JITTER_US));
+            let health = context.get_health(node_id);
             let preparation = match Protocol::from(scheme) {
                 _ if is_prepared => Duration::ZERO,
                 Protocol::Frost => health.get_round_trip() + health.estimate_delay(now) + jitter,
@@ -272,25 +297,11 @@ impl Node {
                 index,
                 penalty: strike_count * STRIKE_PENALTY
                     + health.get_penalty(now)
-                    + u32::from(!process.is_recovered),
+                    + u32::from(!health.is_recovered),
                 round_trip: health.get_round_trip(),
                 delay: health.estimate_delay(now) + preparation + jitter,
             });
         }
         (candidates, silent_count)
-    }
-
-    pub(super) fn is_silent(&self, peer_id: NodeId) -> bool {
-        let now = self.get_now();
-        !self.is_responsive(peer_id)
-            || self.signing.peers.get(&peer_id).is_some_and(|peer| peer.health.is_silent(now))
-    }
-
-    /// Returns whether the nonce commitment or the setup that `signer` needs is available.
-    pub(super) fn is_prepared(&mut self, signer: NodeId, scheme: Scheme) -> bool {
-        match Protocol::from(scheme) {
-            Protocol::Frost => !self.get_commitment_pool(signer, scheme.get_curve()).is_empty(),
-            Protocol::Ecdsa => signer == self.id || self.find_setup(signer).is_some(),
-        }
     }
 }

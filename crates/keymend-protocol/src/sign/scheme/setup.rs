@@ -17,10 +17,11 @@ use keymend_crypto::ecdsa::{
 
 use rand::RngExt;
 
-use super::{SetupStep, SignMessage};
+use super::{SchemeResult, Schemes};
 use crate::encoding::hash_parts;
 use crate::entropy::Purpose;
-use crate::{Instant, Node, NodeId, Priority};
+use crate::sign::{SetupStep, SignMessage};
+use crate::{Context, Instant, NodeId, Priority};
 
 /// A job takes several milliseconds, and others must not queue behind dozens of them (R9).
 const MAX_BACKGROUND_JOB_COUNT: usize = 2;
@@ -131,10 +132,18 @@ pub(super) struct Scheduler {
     pub(super) background_job_count: usize,
 }
 
-impl Node {
+/// The output of the job with `serial`.
+pub(crate) struct SetupResult {
+    peer_id: NodeId,
+    serial: u64,
+    is_urgent: bool,
+    result: Result<Stage, SetupError>,
+}
+
+impl Schemes {
     /// Returns the setup with `peer_id`, unless it is unfinished or destroyed.
     pub(super) fn find_setup(&self, peer_id: NodeId) -> Option<&Arc<PairSetup>> {
-        let pairing = &self.signing.peers.get(&peer_id)?.process.pairing;
+        let pairing = &self.peers.get(&peer_id)?.process.pairing;
         let setup = match &pairing.stage {
             Stage::Ready(setup, _) => setup,
             _ => pairing.replaced.as_ref()?,
@@ -143,14 +152,14 @@ impl Node {
     }
 
     /// S9: queues the replacements that are due, and destroys the setups that have expired.
-    pub(super) fn renew_setups(&mut self) {
-        let now = self.get_now();
-        for (peer_id, peer) in &mut self.signing.peers {
+    pub(super) fn renew_setups(&mut self, context: &mut Context) {
+        let now = context.get_now();
+        for (peer_id, peer) in &mut self.peers {
             let pairing = &mut peer.process.pairing;
             if now >= pairing.expires_at {
                 pairing.destroy_setup();
             } else if now >= pairing.renews_at
-                && self.context.id < *peer_id
+                && context.id < *peer_id
                 && matches!(pairing.stage, Stage::Ready(..))
             {
                 pairing.start_renewal(Work::Offer);
@@ -158,16 +167,18 @@ impl Node {
         }
     }
 
-    pub(super) fn is_quarantined(&self, peer_id: NodeId) -> bool {
-        self.signing
-            .peers
-            .get(&peer_id)
-            .is_some_and(|peer| self.get_now() < peer.quarantine.ends_at)
+    pub(crate) fn is_quarantined(&self, context: &Context, peer_id: NodeId) -> bool {
+        self.peers.get(&peer_id).is_some_and(|peer| context.get_now() < peer.quarantine.ends_at)
     }
 
     /// S3: destroys the setup with a peer that failed a check, and aborts every session with it.
-    pub(super) fn quarantine_peer(&mut self, peer_id: NodeId, problem: String) {
-        let now = self.get_now();
+    pub(super) fn quarantine_peer(
+        &mut self,
+        context: &mut Context,
+        peer_id: NodeId,
+        problem: String,
+    ) {
+        let now = context.get_now();
         let peer = self.get_peer(peer_id);
         peer.process.pairing.destroy_setup();
         peer.process.pairing.set_stage(Stage::Missing);
@@ -176,32 +187,35 @@ impl Node {
                 now + QUARANTINE_DURATION * (1 << peer.quarantine.offense_count.min(6));
             peer.quarantine.offense_count += 1;
         }
-        self.penalize_peer(peer_id, problem);
-        self.abort_sessions_with(peer_id);
+        context.penalize_peer(peer_id, problem);
+        self.abort_sessions_with(context, peer_id);
     }
 
     /// Moves the setup with `peer_id` ahead of background work, because a request needs it.
-    pub(super) fn expedite_setup(&mut self, peer_id: NodeId) {
+    pub(super) fn expedite_setup(&mut self, context: &mut Context, peer_id: NodeId) {
         self.get_pairing(peer_id).mark_urgent();
-        self.advance_setup(peer_id);
+        self.advance_setup(context, peer_id);
     }
 
     /// Starts the job, or sends the message, that the setup with `peer_id` needs next.
-    pub(super) fn advance_setup(&mut self, peer_id: NodeId) {
-        if !self.has_link(peer_id) || self.is_quarantined(peer_id) {
+    pub(super) fn advance_setup(&mut self, context: &mut Context, peer_id: NodeId) {
+        if !context.has_link(peer_id) || self.is_quarantined(context, peer_id) {
             return;
         }
-        let (now, is_initiator, has_ecdsa_key) =
-            (self.get_now(), self.id < peer_id, self.keys.has_scheme(Scheme::EcdsaSecp256k1));
+        let (now, is_initiator, has_ecdsa_key) = (
+            context.get_now(),
+            context.id < peer_id,
+            context.keys.has_scheme(Scheme::EcdsaSecp256k1),
+        );
         let peer = self.get_peer(peer_id);
         let pairing = &mut peer.process.pairing;
         let step = match &pairing.stage {
             Stage::Missing if !has_ecdsa_key => return,
             Stage::Missing if is_initiator => {
                 pairing.set_stage(Stage::Queued(Box::new(Work::Offer)));
-                return self.start_setup_job(peer_id);
+                return self.start_setup_job(context, peer_id);
             }
-            Stage::Queued(_) => return self.start_setup_job(peer_id),
+            Stage::Queued(_) => return self.start_setup_job(context, peer_id),
             Stage::Computing(_) | Stage::Ready(..) => return,
             _ if now < pairing.next_send_at => return,
             Stage::Missing => SetupStep::Request,
@@ -210,15 +224,16 @@ impl Node {
         };
         pairing.next_send_at = now
             + if pairing.is_urgent {
-                2 * peer.health.get_timeout(now)
+                2 * context.get_health(peer_id).get_timeout(now)
             } else {
                 BACKGROUND_RESEND_INTERVAL
             };
-        self.send_setup_step(peer_id, step);
+        self.send_setup_step(context, peer_id, step);
     }
 
     pub(super) fn accept_setup_step(
         &mut self,
+        context: &mut Context,
         peer_id: NodeId,
         generation: u64,
         is_urgent: bool,
@@ -226,8 +241,8 @@ impl Node {
     ) {
         let is_oversized = postcard::serialized_size(&step).is_ok_and(|size| size > MAX_STEP_BYTES);
         let is_from_responder = matches!(step, SetupStep::Request | SetupStep::Reply(_));
-        if is_oversized || is_from_responder != (self.id < peer_id) {
-            return self.penalize_peer(peer_id, format!("the setup step of generation {generation} is oversized or has the wrong direction"));
+        if is_oversized || is_from_responder != (context.id < peer_id) {
+            return context.penalize_peer(peer_id, format!("the setup step of generation {generation} is oversized or has the wrong direction"));
         }
         let pairing = self.get_pairing(peer_id);
         let is_current = generation == pairing.generation;
@@ -242,7 +257,7 @@ impl Node {
             }
             (SetupStep::Request | SetupStep::Reply(_), Stage::Ready(_, Some(confirmation))) => {
                 let step = SetupStep::Confirmation((**confirmation).clone());
-                return self.send_setup_step(peer_id, step);
+                return self.send_setup_step(context, peer_id, step);
             }
             (SetupStep::Offer(offer), _) if is_newer => {
                 pairing.generation = generation;
@@ -259,7 +274,7 @@ impl Node {
                         .0
                         .finish(&confirmation)
                         .map(|setup| Stage::Ready(Arc::new(setup), None));
-                    return self.finish_setup_step(peer_id, result);
+                    return self.finish_setup_step(context, peer_id, result);
                 }
             }
             // The initiator finished an exchange that this node has forgotten. The next request names it.
@@ -272,13 +287,13 @@ impl Node {
         if is_urgent {
             pairing.mark_urgent();
         }
-        self.advance_setup(peer_id);
+        self.advance_setup(context, peer_id);
     }
 
-    fn start_setup_job(&mut self, peer_id: NodeId) {
-        let (now, serial) = (self.get_now(), self.signing.allocate_serial());
-        let has_slot = self.signing.setups.background_job_count < MAX_BACKGROUND_JOB_COUNT;
-        let Some(context) = self.derive_pair_context(peer_id) else { return };
+    fn start_setup_job(&mut self, context: &mut Context, peer_id: NodeId) {
+        let (now, serial) = (context.get_now(), self.allocate_serial());
+        let has_slot = self.setups.background_job_count < MAX_BACKGROUND_JOB_COUNT;
+        let Some(pair_context) = self.derive_pair_context(context, peer_id) else { return };
         let pairing = self.get_pairing(peer_id);
         let Stage::Queued(work) = &pairing.stage else { return };
         let (is_urgent, is_new_exchange) =
@@ -296,68 +311,79 @@ impl Node {
         if matches!(*work, Work::Offer) {
             pairing.generation = serial.max(pairing.generation.saturating_add(1));
         }
-        self.signing.setups.background_job_count += usize::from(!is_urgent);
+        self.setups.background_job_count += usize::from(!is_urgent);
         let priority = if is_urgent { Priority::Signing } else { Priority::Background };
-        let entropy = self.entropy.clone();
-        let run_step =
-            move || work.run(&context, &mut entropy.create_generator(Purpose::EcdsaSetup));
-        self.compute(priority, run_step, move |node, result| {
-            node.signing.setups.background_job_count -= usize::from(!is_urgent);
-            if matches!(node.get_pairing(peer_id).stage, Stage::Computing(running) if running == serial) {
-                node.finish_setup_step(peer_id, result);
-            }
-            node.start_queued_setup_jobs();
+        let entropy = context.entropy.clone();
+        context.start_job(priority, move || {
+            let result =
+                work.run(&pair_context, &mut entropy.create_generator(Purpose::EcdsaSetup));
+            SchemeResult::Setup(SetupResult { peer_id, serial, is_urgent, result })
         });
     }
 
-    fn start_queued_setup_jobs(&mut self) {
+    pub(super) fn finish_setup_job(&mut self, context: &mut Context, job: SetupResult) {
+        let SetupResult { peer_id, serial, is_urgent, result } = job;
+        self.setups.background_job_count -= usize::from(!is_urgent);
+        if matches!(self.get_pairing(peer_id).stage, Stage::Computing(running) if running == serial)
+        {
+            self.finish_setup_step(context, peer_id, result);
+        }
+        self.start_queued_setup_jobs(context);
+    }
+
+    fn start_queued_setup_jobs(&mut self, context: &mut Context) {
         let queued = self
-            .signing
             .peers
             .iter()
             .filter(|(_, peer)| matches!(peer.process.pairing.stage, Stage::Queued(_)));
         for peer_id in queued.map(|(peer_id, _)| *peer_id).collect::<Vec<_>>() {
-            if self.signing.setups.background_job_count < MAX_BACKGROUND_JOB_COUNT {
-                self.advance_setup(peer_id);
+            if self.setups.background_job_count < MAX_BACKGROUND_JOB_COUNT {
+                self.advance_setup(context, peer_id);
             }
         }
     }
 
-    fn finish_setup_step(&mut self, peer_id: NodeId, result: Result<Stage, SetupError>) {
+    fn finish_setup_step(
+        &mut self,
+        context: &mut Context,
+        peer_id: NodeId,
+        result: Result<Stage, SetupError>,
+    ) {
         let stage = match result {
             Ok(stage) => stage,
             Err(SetupError::TranscriptMismatch) => Stage::Missing,
-            Err(error) => return self.quarantine_peer(peer_id, error.to_string()),
+            Err(error) => return self.quarantine_peer(context, peer_id, error.to_string()),
         };
-        let (now, lifetime) = (self.get_now(), self.limits.ecdsa_setup_lifetime);
+        let (now, lifetime) = (context.get_now(), context.limits.ecdsa_setup_lifetime);
         // The random delay keeps the setups of a node that has started from being replaced together.
-        let renewal_delay = self.rng.random_range(lifetime / 2..=lifetime * 3 / 4);
+        let renewal_delay = context.rng.random_range(lifetime / 2..=lifetime * 3 / 4);
         let pairing = self.get_pairing(peer_id);
         pairing.set_stage(stage);
         let Stage::Ready(_, confirmation) = &pairing.stage else {
-            return self.advance_setup(peer_id);
+            return self.advance_setup(context, peer_id);
         };
         pairing.is_urgent = false;
         // Open sessions finish with the old setup. It is erased with the last of them.
         pairing.replaced = None;
         (pairing.renews_at, pairing.expires_at) = (now + renewal_delay, now + lifetime);
         if let Some(confirmation) = confirmation.clone() {
-            self.send_setup_step(peer_id, SetupStep::Confirmation(*confirmation));
+            self.send_setup_step(context, peer_id, SetupStep::Confirmation(*confirmation));
         }
     }
 
-    fn send_setup_step(&mut self, peer_id: NodeId, step: SetupStep) {
+    fn send_setup_step(&mut self, context: &mut Context, peer_id: NodeId, step: SetupStep) {
         let Pairing { generation, is_urgent, .. } = *self.get_pairing(peer_id);
-        self.send(peer_id, SignMessage::Setup { generation, is_urgent, step: Box::new(step) });
+        context.send(peer_id, SignMessage::Setup { generation, is_urgent, step: Box::new(step) });
     }
 
     /// S1: binds a setup to both nodes and both processes.
-    fn derive_pair_context(&self, peer_id: NodeId) -> Option<[u8; 32]> {
-        let mut ends = [(self.id, self.boot_id), (peer_id, self.links.get_boot_id(peer_id)?)];
+    fn derive_pair_context(&self, context: &Context, peer_id: NodeId) -> Option<[u8; 32]> {
+        let mut ends =
+            [(context.id, context.boot_id), (peer_id, context.links.get_boot_id(peer_id)?)];
         ends.sort_unstable();
         let [(low_id, low_boot), (high_id, high_boot)] = ends;
         let parts: [&[u8]; 5] = [
-            &self.cluster.get_cluster_id().0,
+            &context.cluster.get_cluster_id().0,
             &low_id.0.to_be_bytes(),
             &low_boot.0,
             &high_id.0.to_be_bytes(),

@@ -3,7 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::Instant;
+use crate::sign::SignMessage;
+use crate::{Context, Instant, NodeId};
+
+/// How long a peer that sent an invalid message ranks behind the others.
+const MISBEHAVIOR_PENALTY: Duration = Duration::from_secs(30);
 
 /// The least time by which a response may exceed the link's round trip before it is overdue.
 const MIN_HEDGE_MARGIN: Duration = Duration::from_millis(20);
@@ -28,7 +32,7 @@ const MAX_REQUEST_TIME_COUNT: usize = 32;
 
 /// The signing history of one peer.
 #[derive(Default)]
-pub(super) struct PeerHealth {
+pub(crate) struct PeerHealth {
     /// The latest round trip of the link's heartbeats, which are rare and can be outdated.
     link_round_trip: Option<Duration>,
     /// Follows faster responses at once, and slower ones gradually.
@@ -39,12 +43,14 @@ pub(super) struct PeerHealth {
     next_probe_at: Instant,
     avoided_until: Instant,
     suspected_until: Instant,
-    pub(super) open_attempt_count: u32,
+    pub(crate) open_attempt_count: u32,
+    /// Whether the peer has reported a complete recovery, and has lacked no key since.
+    pub(crate) is_recovered: bool,
 }
 
 impl PeerHealth {
     /// Notes that a message was sent which the peer must answer.
-    pub(super) fn record_request(&mut self, now: Instant) {
+    pub(crate) fn record_request(&mut self, now: Instant) {
         let is_distinct =
             self.unanswered.back().is_none_or(|last| now - *last >= REQUEST_TIME_RESOLUTION);
         if is_distinct && self.unanswered.len() < MAX_REQUEST_TIME_COUNT {
@@ -54,7 +60,7 @@ impl PeerHealth {
 
     /// Notes that any signing message arrived. It left the peer before the latest requests reached
     /// it, so those stay unanswered.
-    pub(super) fn record_message(&mut self, now: Instant) {
+    pub(crate) fn record_message(&mut self, now: Instant) {
         if self.get_silence(now) >= MIN_OUTAGE {
             self.record_return(now);
         }
@@ -63,16 +69,16 @@ impl PeerHealth {
     }
 
     /// Notes that the peer is back after a pause, a partition or a restart.
-    pub(super) fn record_return(&mut self, now: Instant) {
+    pub(crate) fn record_return(&mut self, now: Instant) {
         self.suspect_until(now + RETURN_SUSPICION);
     }
 
-    pub(super) fn set_link_round_trip(&mut self, round_trip: Option<Duration>) {
+    pub(crate) fn set_link_round_trip(&mut self, round_trip: Option<Duration>) {
         self.link_round_trip = round_trip;
     }
 
     /// Notes that the first response of an attempt arrived after `elapsed`.
-    pub(super) fn record_response(&mut self, now: Instant, elapsed: Duration) {
+    pub(crate) fn record_response(&mut self, now: Instant, elapsed: Duration) {
         let raised = self
             .response_floor
             .map(|floor| floor + elapsed.saturating_sub(floor).min(MAX_DELAY_SAMPLE) / 16);
@@ -81,7 +87,7 @@ impl PeerHealth {
     }
 
     /// Returns whether a probe may be sent now, and if so assumes that it is.
-    pub(super) fn acquire_probe(&mut self, now: Instant) -> bool {
+    pub(crate) fn acquire_probe(&mut self, now: Instant) -> bool {
         let is_due = now >= self.next_probe_at;
         if is_due {
             self.next_probe_at =
@@ -91,47 +97,47 @@ impl PeerHealth {
     }
 
     /// Ranks the peer behind the others until `deadline`, for something that it did.
-    pub(super) fn avoid_until(&mut self, deadline: Instant) {
+    pub(crate) fn avoid_until(&mut self, deadline: Instant) {
         self.avoided_until = self.avoided_until.max(deadline);
     }
 
     /// Ranks the peer behind the others until `deadline`, for a failure that identified nobody.
-    pub(super) fn suspect_until(&mut self, deadline: Instant) {
+    pub(crate) fn suspect_until(&mut self, deadline: Instant) {
         self.suspected_until = self.suspected_until.max(deadline);
     }
 
     /// Notes that the peer contributed to a valid signature.
-    pub(super) fn clear_suspicion(&mut self) {
+    pub(crate) fn clear_suspicion(&mut self) {
         self.suspected_until = Instant::default();
     }
 
     /// Returns 0 for a peer in good standing. An identified fault outweighs two suspicions.
-    pub(super) fn get_penalty(&self, now: Instant) -> u32 {
+    pub(crate) fn get_penalty(&self, now: Instant) -> u32 {
         3 * u32::from(now < self.avoided_until) + u32::from(now < self.suspected_until)
     }
 
     /// Returns how long beyond the round trip the peer has sent nothing although it owes an answer.
-    pub(super) fn get_silence(&self, now: Instant) -> Duration {
+    pub(crate) fn get_silence(&self, now: Instant) -> Duration {
         let elapsed = self.unanswered.front().map_or(Duration::ZERO, |since| now - *since);
         elapsed.saturating_sub(self.get_round_trip())
     }
 
-    pub(super) fn is_silent(&self, now: Instant) -> bool {
+    pub(crate) fn is_silent(&self, now: Instant) -> bool {
         self.get_silence(now) >= self.get_hedge_margin(now)
     }
 
     /// Returns the round trip of the network, without queueing.
-    pub(super) fn get_round_trip(&self) -> Duration {
+    pub(crate) fn get_round_trip(&self) -> Duration {
         self.link_round_trip.into_iter().chain(self.response_floor).min().unwrap_or_default()
     }
 
     /// Returns the time after which a response is overdue.
-    pub(super) fn get_timeout(&self, now: Instant) -> Duration {
+    pub(crate) fn get_timeout(&self, now: Instant) -> Duration {
         self.get_round_trip() + self.get_hedge_margin(now)
     }
 
     /// Returns the time by which the next response is expected to exceed the round trip.
-    pub(super) fn estimate_delay(&self, now: Instant) -> Duration {
+    pub(crate) fn estimate_delay(&self, now: Instant) -> Duration {
         let load = OPEN_ATTEMPT_DELAY * self.open_attempt_count;
         self.delay.get_delay(now) + self.get_silence(now) + load
     }
@@ -143,20 +149,20 @@ impl PeerHealth {
 
 /// The smoothed time by which responses exceeded their round trip.
 #[derive(Default)]
-pub(super) struct DelayEstimate {
+pub(crate) struct DelayEstimate {
     delay: Duration,
     updated_at: Instant,
 }
 
 impl DelayEstimate {
-    pub(super) fn record_sample(&mut self, now: Instant, sample: Duration) {
+    pub(crate) fn record_sample(&mut self, now: Instant, sample: Duration) {
         self.delay = (3 * self.get_delay(now) + sample.min(MAX_DELAY_SAMPLE)) / 4;
         self.updated_at = now;
     }
 
     /// S6: returns how much later attempts are hedged, if this is the delay of their faster signers.
     /// When those are late too, no quorum is faster, and each hedge adds to the congestion.
-    pub(super) fn get_grace_period(&self, now: Instant) -> Duration {
+    pub(crate) fn get_grace_period(&self, now: Instant) -> Duration {
         (8 * self.get_delay(now).saturating_sub(MAX_UNCONGESTED_DELAY)).min(MAX_GRACE_PERIOD)
     }
 
@@ -169,7 +175,7 @@ impl DelayEstimate {
 /// A token bucket that limits hedges to a fraction of the requests, so that slowness which
 /// overload causes does not add to the load.
 #[derive(Default)]
-pub(super) struct HedgeBudget {
+pub(crate) struct HedgeBudget {
     /// The requests that must still start before the bucket is full again.
     debt: u32,
 }
@@ -178,18 +184,66 @@ impl HedgeBudget {
     const REQUESTS_PER_HEDGE: u32 = 20;
     const BURST_SIZE: u32 = 64;
 
-    pub(super) fn record_request(&mut self) {
+    pub(crate) fn record_request(&mut self) {
         self.debt = self.debt.saturating_sub(1);
     }
 
-    pub(super) fn has_token(&self) -> bool {
+    pub(crate) fn has_token(&self) -> bool {
         self.debt <= (Self::BURST_SIZE - 1) * Self::REQUESTS_PER_HEDGE
     }
 
-    pub(super) fn record_hedge(&mut self) {
+    pub(crate) fn record_hedge(&mut self) {
         if self.has_token() {
             self.debt += Self::REQUESTS_PER_HEDGE;
         }
+    }
+}
+
+impl Context {
+    pub(crate) fn get_health(&mut self, peer_id: NodeId) -> &mut PeerHealth {
+        self.peer_health.entry(peer_id).or_default()
+    }
+
+    pub(crate) fn is_silent(&self, peer_id: NodeId) -> bool {
+        !self.is_responsive(peer_id)
+            || self.peer_health.get(&peer_id).is_some_and(|health| health.is_silent(self.get_now()))
+    }
+
+    /// Returns whether `peer_id` is known to be silent, recovering or penalized.
+    pub(crate) fn is_degraded(&self, peer_id: NodeId) -> bool {
+        let now = self.get_now();
+        self.peer_health.get(&peer_id).is_some_and(|health| {
+            !health.is_recovered || health.is_silent(now) || health.get_penalty(now) > 0
+        })
+    }
+
+    /// Returns whether `peer_id` is this node or a connected cell peer. No other node signs with it.
+    pub(crate) fn has_link(&self, peer_id: NodeId) -> bool {
+        peer_id == self.id
+            || (self.links.get_cell_peers().contains(&peer_id)
+                && self.links.get_boot_id(peer_id).is_some())
+    }
+
+    /// Sends a message that the peer must answer, so that its silence can be timed.
+    pub(crate) fn send_request(&mut self, peer_id: NodeId, message: SignMessage) {
+        let now = self.get_now();
+        self.get_health(peer_id).record_request(now);
+        self.send(peer_id, message);
+    }
+
+    /// Asks whether `peer_id` is alive, unless that was asked a moment ago.
+    pub(crate) fn probe_peer(&mut self, peer_id: NodeId) {
+        let now = self.get_now();
+        if self.has_link(peer_id) && self.get_health(peer_id).acquire_probe(now) {
+            self.send_request(peer_id, SignMessage::Probe);
+        }
+    }
+
+    /// Raises an alarm, and avoids `peer_id` for a while.
+    pub(crate) fn penalize_peer(&mut self, peer_id: NodeId, problem: impl ToString) {
+        let deadline = self.get_now() + MISBEHAVIOR_PENALTY;
+        self.get_health(peer_id).avoid_until(deadline);
+        self.report_misbehavior(peer_id, problem);
     }
 }
 

@@ -4,15 +4,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::Protocol;
-use super::coordinator::SIGNING_TIMEOUT;
+use keymend_crypto::derivation::SigningTarget;
+
 use super::queue::BatchQueue;
-use super::signer::{get_payload_length, verify_request};
+use super::{Planner, Protocol};
 use crate::api::{ErrorCode, Request, RequestError};
+use crate::event::Event;
 use crate::invariant::{InvariantResult, require_at_most, require_equal};
 use crate::key::KeyRecord;
 use crate::route::Requester;
-use crate::{Instant, Limits, Node, NodeId};
+use crate::sign::input::SigningResult;
+use crate::sign::interface::SIGNING_TIMEOUT;
+use crate::sign::signer::{get_payload_length, verify_request};
+use crate::{Context, Instant, Limits, NodeId};
 
 /// Requests stay queued while the node's jobs need this much CPU time. It is far below the limit
 /// of a signer, so that under overload the attempts in progress finish and new ones wait.
@@ -135,6 +139,14 @@ pub(super) fn count_slots(request: &Request) -> usize {
     1 + get_payload_length(request) / BYTES_PER_SLOT
 }
 
+/// A request whose client signature a job has checked.
+pub(crate) struct VerifiedRequest {
+    protocol: Protocol,
+    requester: Requester,
+    request: Request,
+    result: Result<SigningTarget, RequestError>,
+}
+
 struct QueuedRequest {
     requester: Requester,
     request: Request,
@@ -160,80 +172,94 @@ impl Protocol {
     }
 }
 
-impl Node {
+impl Planner {
     /// Signs as coordinator. The node has a signable version of the key, and has not yet authorized
     /// `request`. Ends with exactly one call of `respond` or `reroute_request`.
-    pub(crate) fn coordinate_signature(&mut self, requester: Requester, request: Request) {
-        let Some(record) = self.find_signable_record(&request) else {
-            return self.reroute_request(requester, request);
+    pub(crate) fn coordinate_signature(
+        &mut self,
+        context: &mut Context,
+        requester: Requester,
+        request: Request,
+    ) {
+        let Some(record) = self.find_signable_record(context, &request) else {
+            return context
+                .emit_event(Event::RequestUnserved { requester, request: Box::new(request) });
         };
-        let now = self.get_now();
-        let lane = &mut self.signing.lanes[Protocol::from(record.descriptor.scheme) as usize];
-        if !lane.push_request(&self.context.limits, now, requester, request) {
+        let now = context.get_now();
+        let lane = &mut self.lanes[Protocol::from(record.descriptor.scheme) as usize];
+        if !lane.push_request(&context.limits, now, requester, request) {
             let message = format!(
                 "node_id {} is overloaded: {} requests are queued ahead",
-                self.context.id,
+                context.id,
                 lane.count_queued()
             );
-            self.respond(requester, Err(RequestError::new(ErrorCode::Overloaded, message)));
+            context.respond(requester, Err(RequestError::new(ErrorCode::Overloaded, message)));
         }
-        self.activate_requests();
+        self.activate_requests(context);
     }
 
     /// Starts queued requests while there is capacity, and serves the older turn of the two lanes first.
-    pub(super) fn activate_requests(&mut self) {
-        while self.signing.backlog < MAX_COORDINATOR_BACKLOG
-            && self.signing.coordinations.len() < self.limits.coordinated_signatures
+    pub(super) fn activate_requests(&mut self, context: &mut Context) {
+        while self.schemes.get_backlog() < MAX_COORDINATOR_BACKLOG
+            && self.coordinations.len() < context.limits.coordinated_signatures
         {
-            let now = self.get_now();
+            let now = context.get_now();
             let find_turn = |protocol: Protocol| {
-                let lane = &self.signing.lanes[protocol as usize];
+                let lane = &self.lanes[protocol as usize];
                 let has_slot = lane.used_slot_count < protocol.get_slot_count(lane.round_trip);
                 Some((lane.queue.get_waiting_since().filter(|_| has_slot)?, protocol))
             };
             let turns = [Protocol::Frost, Protocol::Ecdsa].into_iter().filter_map(find_turn);
             let Some((_, protocol)) = turns.min_by_key(|(since, _)| *since) else { return };
-            let Some(queued) = self.signing.lanes[protocol as usize].pop_request(now) else {
+            let Some(queued) = self.lanes[protocol as usize].pop_request(now) else {
                 return;
             };
-            self.activate_request(protocol, queued);
+            self.activate_request(context, protocol, queued);
         }
     }
 
     /// Authorizes a request after its wait, so that a revocation also stops a queued batch.
     fn activate_request(
         &mut self,
+        context: &mut Context,
         protocol: Protocol,
         QueuedRequest { requester, request }: QueuedRequest,
     ) {
-        let Some(record) = self.find_signable_record(&request) else {
-            return self.reroute_request(requester, request);
+        let Some(record) = self.find_signable_record(context, &request) else {
+            return context
+                .emit_event(Event::RequestUnserved { requester, request: Box::new(request) });
         };
-        if let Some(holder) = self.find_competing_coordinator(protocol, &record, &request) {
+        if let Some(holder) = self.find_competing_coordinator(context, protocol, &record, &request)
+        {
             let message = format!(
                 "node_id {} is overloaded, and node_id {holder} coordinates this request",
-                self.id
+                context.id
             );
-            return self.respond(requester, Err(RequestError::new(ErrorCode::Overloaded, message)));
+            return context
+                .respond(requester, Err(RequestError::new(ErrorCode::Overloaded, message)));
         }
-        let check = match self.authorize_request(&request, Some(record.descriptor.namespace)) {
+        let check = match context.authorize_request(&request, Some(record.descriptor.namespace)) {
             Ok(check) => check,
-            Err(error) => return self.refuse_request(requester, &request, error),
+            Err(error) => return context.refuse_request(requester, &request, error),
         };
-        self.signing.lanes[protocol as usize].used_slot_count += count_slots(&request);
-        self.signing.hedge_budget.record_request();
+        self.lanes[protocol as usize].used_slot_count += count_slots(&request);
+        self.hedge_budget.record_request();
         // The whole cost counts from now, or cheap verifications would admit a burst all at once.
-        self.compute_for_signing(
-            protocol.get_request_cost(),
-            move || (verify_request(&check, &request, &record.descriptor), request),
-            move |node, (result, request)| match result {
-                Ok(target) => node.start_coordination(requester, Arc::new(request), target),
-                Err(error) => {
-                    node.signing.lanes[protocol as usize].release_slots(&request);
-                    node.refuse_request(requester, &request, error);
-                }
-            },
-        );
+        self.schemes.start_signing_job(context, protocol.get_request_cost(), move || {
+            let result = verify_request(&check, &request, &record.descriptor);
+            SigningResult::Verified(VerifiedRequest { protocol, requester, request, result })
+        });
+    }
+
+    pub(super) fn finish_verification(&mut self, context: &mut Context, verified: VerifiedRequest) {
+        let VerifiedRequest { protocol, requester, request, result } = verified;
+        match result {
+            Ok(target) => self.start_coordination(context, requester, Arc::new(request), target),
+            Err(error) => {
+                self.lanes[protocol as usize].release_slots(&request);
+                context.refuse_request(requester, &request, error);
+            }
+        }
     }
 
     /// S6: under load, returns the live holder that is already coordinating `request`.
@@ -241,25 +267,26 @@ impl Node {
     /// Clients hedge when a hot key is slow, and each hedge would load the same 3 signers again.
     fn find_competing_coordinator(
         &self,
+        context: &Context,
         protocol: Protocol,
         record: &KeyRecord,
         request: &Request,
     ) -> Option<NodeId> {
-        let (now, lane) = (self.get_now(), &self.signing.lanes[protocol as usize]);
+        let (now, lane) = (context.get_now(), &self.lanes[protocol as usize]);
         if lane.used_slot_count < protocol.get_slot_count(lane.round_trip) / 8 {
             return None;
         }
         record.holders.into_iter().find(|holder| {
-            let peer = self.signing.peers.get(holder);
-            let age = peer.and_then(|peer| peer.find_request_age(now, request.item.request_id));
-            let received_at = self.links.get_last_received(*holder);
+            let age = self.find_request_age(context, *holder, request.item.request_id);
+            let received_at = context.links.get_last_received(*holder);
             age.is_some_and(|age| age < SIGNING_TIMEOUT)
                 && received_at.is_some_and(|time| now - time < MAX_COMPETITOR_SILENCE)
         })
     }
 
-    fn find_signable_record(&self, request: &Request) -> Option<Arc<KeyRecord>> {
-        self.find_signable(request.item.operation.get_key_id()?)
+    fn find_signable_record(&self, context: &Context, request: &Request) -> Option<Arc<KeyRecord>> {
+        context
+            .find_signable(request.item.operation.get_key_id()?)
             .map(|version| Arc::clone(&version.record))
     }
 }

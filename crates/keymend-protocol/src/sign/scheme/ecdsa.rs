@@ -4,6 +4,7 @@
 //! the proposal, the other signers' round 1, round 2 and the fragments.
 
 use std::collections::VecDeque;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,15 +15,17 @@ use keymend_crypto::ecdsa::{
     SigningError, SigningRequest, aggregate, get_peers, start_signing,
 };
 
-use super::coordinator::SIGNING_TIMEOUT;
-use super::result::{Aggregate, AggregateError};
-use super::signer::{build_signed_event, get_arguments, verify_request};
-use super::{AttemptId, Proposal, Protocol, Refusal, SessionId, SignMessage};
+use super::{Method, SchemeResult, Schemes};
 use crate::api::RequestError;
 use crate::encoding::hash_parts;
 use crate::entropy::Purpose;
 use crate::key::{HeldVersion, KeyRecord};
-use crate::{Instant, Node, NodeId};
+use crate::sign::interface::{
+    Aggregate, AggregateError, AttemptPlan, Progress, Report, SIGNING_TIMEOUT,
+};
+use crate::sign::signer::{build_signed_event, estimate_job_cost, get_arguments, verify_request};
+use crate::sign::{AttemptId, Proposal, Refusal, SessionId, SignMessage};
+use crate::{Context, Instant, NodeId};
 
 /// The estimated CPU time of one round.
 const ROUND_COST: Duration = Duration::from_micros(150);
@@ -30,6 +33,14 @@ const MAX_EARLY_MESSAGE_COUNT: usize = 256;
 /// Exceeds the extension message of round 1, and the VOLE message of round 2.
 const MAX_EXTENSION_BYTES: usize = 32 * 1024;
 const MAX_VOLE_BYTES: usize = 128 * 1024;
+
+/// The coordinator's side of an attempt, besides its own session.
+pub(super) struct EcdsaAttempt {
+    plan: AttemptPlan,
+    proposal: Proposal,
+    /// In the order of the quorum.
+    fragments: [Option<Box<Fragment>>; THRESHOLD],
+}
 
 /// One attempt at one signer.
 pub(super) struct Session {
@@ -74,6 +85,16 @@ impl EarlyMessages {
     }
 }
 
+/// The output of one round's job.
+pub(crate) struct RoundResult(SessionHandle, Result<RoundOutput, RoundError>);
+
+#[allow(clippy::large_enum_variant, reason = "a job's result is boxed as a whole")]
+enum RoundOutput {
+    First((AwaitingRound1, [Round1Message; 2])),
+    Second((AwaitingRound2, [Round2Message; 2])),
+    Third(Fragment),
+}
+
 /// Why a round produced nothing.
 enum RoundError {
     Rejected(RequestError),
@@ -103,7 +124,7 @@ fn build_request(proposal: &Proposal, record: &KeyRecord, target: SigningTarget)
 }
 
 /// Adds `fragments`, and verifies the signature (S4).
-pub(super) fn aggregate_fragments(
+fn aggregate_fragments(
     proposal: &Proposal,
     version: &HeldVersion,
     target: SigningTarget,
@@ -122,132 +143,188 @@ pub(super) fn aggregate_fragments(
     }
 }
 
-impl Node {
+impl Schemes {
     /// Opens the coordinator's own session. It has authorized the request and derived `target`.
-    pub(super) fn coordinate_ecdsa_session(
+    pub(super) fn start_ecdsa_attempt(&mut self, context: &mut Context, plan: AttemptPlan) {
+        let (proposal, target) = (plan.build_proposal(plan.get_quorum()), plan.target);
+        let id = SessionId { coordinator: context.id, attempt_id: proposal.attempt_id };
+        if let Err(reason) =
+            self.open_session(context, id, &proposal, plan.version.clone(), move || Ok(target))
+        {
+            context.refuse_attempt(context.id, id.attempt_id, &proposal.request, reason);
+        }
+        let attempt = EcdsaAttempt { plan, proposal, fragments: Default::default() };
+        self.ecdsa_attempts.insert(id.attempt_id, Box::new(attempt));
+    }
+
+    /// Releases what an unfinished attempt holds here and at its signers.
+    pub(super) fn close_ecdsa_attempt(&mut self, context: &mut Context, attempt_id: AttemptId) {
+        let Some(attempt) = self.ecdsa_attempts.remove(&attempt_id) else { return };
+        self.close_ecdsa_session(SessionId { coordinator: context.id, attempt_id });
+        for peer in attempt.plan.peers {
+            if context.has_link(peer) {
+                context.send(peer, SignMessage::EcdsaCancel { attempt_id });
+            }
+        }
+    }
+
+    /// Returns the signers that have sent the fewest rounds. They have stopped, unless the other
+    /// one withholds messages from them.
+    pub(super) fn list_awaited_ecdsa(
+        &self,
+        context: &Context,
+        attempt_id: AttemptId,
+    ) -> Option<Vec<NodeId>> {
+        let EcdsaAttempt { plan, proposal, fragments } = &**self.ecdsa_attempts.get(&attempt_id)?;
+        let session = self.ecdsa_sessions.get(&SessionId { coordinator: context.id, attempt_id });
+        let members = plan.version.record.get_members(proposal.quorum);
+        let progress = [0, 1].map(|offset| {
+            let mut fragments = members.iter().zip(fragments);
+            (
+                fragments
+                    .any(|(member, fragment)| *member == plan.peers[offset] && fragment.is_some()),
+                session.map(|session| {
+                    (session.round2[offset].is_some(), session.round1[offset].is_some())
+                }),
+            )
+        });
+        let offsets = (0..2).filter(|offset| progress[*offset] <= progress[1 - offset]);
+        Some(offsets.map(|offset| plan.peers[offset]).collect())
+    }
+
+    /// Stores the first fragment of `sender`, and aggregates once all have arrived.
+    pub(super) fn accept_fragment(
         &mut self,
-        proposal: &Proposal,
-        version: &HeldVersion,
-        target: SigningTarget,
+        context: &mut Context,
+        sender: NodeId,
+        attempt_id: AttemptId,
+        fragment: Box<Fragment>,
     ) {
-        let id = SessionId { coordinator: self.id, attempt_id: proposal.attempt_id };
-        if let Err(reason) = self.open_session(id, proposal, version.clone(), move || Ok(target)) {
-            self.refuse_attempt(self.id, id.attempt_id, &proposal.request, reason);
+        let Entry::Occupied(mut entry) = self.ecdsa_attempts.entry(attempt_id) else { return };
+        let EcdsaAttempt { plan, proposal, fragments } = &mut **entry.get_mut();
+        let members = plan.version.record.get_members(proposal.quorum);
+        let Some(position) = members.iter().position(|member| *member == sender) else { return };
+        fragments[position].get_or_insert(fragment);
+        if fragments.iter().all(Option::is_some) {
+            let EcdsaAttempt { plan, proposal, fragments } = *entry.remove();
+            let fragments =
+                fragments.map(|fragment| *fragment.expect("all fragments have arrived"));
+            self.start_aggregation(
+                context,
+                attempt_id,
+                estimate_job_cost(&plan.request),
+                move || aggregate_fragments(&proposal, &plan.version, plan.target, &fragments),
+            );
         }
     }
 
     /// Opens a session for another coordinator, or refuses.
     pub(super) fn join_ecdsa_session(
         &mut self,
+        context: &mut Context,
         coordinator: NodeId,
         proposal: Proposal,
         round1: Box<Round1Message>,
     ) {
         let id = SessionId { coordinator, attempt_id: proposal.attempt_id };
-        if self.signing.ecdsa_sessions.contains_key(&id) {
+        if self.ecdsa_sessions.contains_key(&id) {
             return;
         }
-        let now = self.get_now();
-        self.get_peer(coordinator).record_coordination(now, proposal.request.item.request_id);
+        self.reports.push_back(Report::Proposed(coordinator, proposal.request.item.request_id));
         let is_full = self.get_peer(coordinator).session_count
-            >= self.limits.ecdsa_sessions_per_peer
-            || self.signing.ecdsa_sessions.len() >= self.limits.ecdsa_sessions;
+            >= context.limits.ecdsa_sessions_per_peer
+            || self.ecdsa_sessions.len() >= context.limits.ecdsa_sessions;
         let admitted = match is_full {
             true => Err(Refusal::Busy),
-            false => self.admit_proposal(coordinator, &proposal, Protocol::Ecdsa),
+            false => self.admit_attempt(context, coordinator, &proposal, Method::EcdsaThree),
         };
         let opened = admitted.and_then(|(version, check)| {
             let (request, record) = (proposal.request.clone(), version.record.clone());
-            self.open_session(id, &proposal, version, move || {
+            self.open_session(context, id, &proposal, version, move || {
                 verify_request(&check, &request, &record.descriptor)
             })
         });
         match opened {
-            Ok(()) => self.accept_round1(coordinator, id, round1),
+            Ok(()) => self.accept_round1(context, coordinator, id, round1),
             Err(reason) => {
-                self.refuse_attempt(coordinator, id.attempt_id, &proposal.request, reason)
+                context.refuse_attempt(coordinator, id.attempt_id, &proposal.request, reason)
             }
         }
     }
 
     pub(super) fn accept_round1(
         &mut self,
+        context: &mut Context,
         sender: NodeId,
         id: SessionId,
         message: Box<Round1Message>,
     ) {
         if message.extension.len() > MAX_EXTENSION_BYTES {
-            return self
+            return context
                 .penalize_peer(sender, format!("extension has {} bytes", message.extension.len()));
         }
-        let now = self.get_now();
-        let Some(session) = self.signing.ecdsa_sessions.get_mut(&id) else {
-            if id.coordinator != self.id {
+        let now = context.get_now();
+        let Some(session) = self.ecdsa_sessions.get_mut(&id) else {
+            if id.coordinator != context.id {
                 self.get_peer(sender).process.early_messages.push_message(now, id, message);
             }
             return;
         };
         let Some(offset) = session.peers.iter().position(|peer| *peer == sender) else { return };
         session.round1[offset].get_or_insert(message);
-        self.advance_session(id);
-        if id.coordinator == self.id {
-            self.note_round1_received(sender, id.attempt_id);
+        self.advance_session(context, id);
+        if id.coordinator == context.id {
+            self.report_progress(id.attempt_id, Progress::Responded(sender));
         }
     }
 
     /// Round 2 depends on this node's round 1, so it cannot precede the session.
     pub(super) fn accept_round2(
         &mut self,
+        context: &mut Context,
         sender: NodeId,
         id: SessionId,
         message: Box<Round2Message>,
     ) {
         if message.vole.len() > MAX_VOLE_BYTES {
-            return self.penalize_peer(sender, format!("vole has {} bytes", message.vole.len()));
+            return context.penalize_peer(sender, format!("vole has {} bytes", message.vole.len()));
         }
-        let Some(session) = self.signing.ecdsa_sessions.get_mut(&id) else { return };
+        let Some(session) = self.ecdsa_sessions.get_mut(&id) else { return };
         let Some(offset) = session.peers.iter().position(|peer| *peer == sender) else { return };
         session.round2[offset].get_or_insert(message);
-        self.advance_session(id);
-    }
-
-    /// Returns whether the round 2 of `sender` waits for that of the other signer.
-    pub(super) fn has_unused_round2(&self, id: SessionId, sender: NodeId) -> bool {
-        self.signing.ecdsa_sessions.get(&id).is_some_and(|session| {
-            let mut messages = session.peers.iter().zip(&session.round2);
-            messages.any(|(peer, message)| *peer == sender && message.is_some())
-        })
+        self.advance_session(context, id);
     }
 
     /// Erases a session's secrets, and returns its proposal.
     pub(super) fn close_ecdsa_session(&mut self, id: SessionId) -> Option<Proposal> {
-        let session = self.signing.ecdsa_sessions.remove(&id)?;
+        let session = self.ecdsa_sessions.remove(&id)?;
         self.get_peer(id.coordinator).session_count -= 1;
         Some(session.proposal)
     }
 
-    pub(super) fn abort_ecdsa_sessions_with(&mut self, peer_id: NodeId) {
+    pub(super) fn abort_ecdsa_sessions_with(&mut self, context: &mut Context, peer_id: NodeId) {
         for id in self.list_sessions(|session| session.peers.contains(&peer_id)) {
-            self.abort_session(id, Refusal::PeerUnavailable);
+            self.abort_session(context, id, Refusal::PeerUnavailable);
         }
     }
 
     /// P6: closes the sessions whose coordinator has given up without a message that arrived.
-    pub(super) fn expire_ecdsa_sessions(&mut self) {
-        let now = self.get_now();
+    pub(super) fn expire_ecdsa_sessions(&mut self, context: &mut Context) {
+        let now = context.get_now();
         for id in self.list_sessions(|session| now >= session.expires_at) {
             self.close_ecdsa_session(id);
         }
     }
 
     fn list_sessions(&self, is_selected: impl Fn(&Session) -> bool) -> Vec<SessionId> {
-        let sessions = self.signing.ecdsa_sessions.iter();
+        let sessions = self.ecdsa_sessions.iter();
         sessions.filter(|(_, session)| is_selected(session)).map(|(id, _)| *id).collect()
     }
 
     /// Runs round 1 in a job, once `authorize` has returned the key to sign with.
     fn open_session(
         &mut self,
+        context: &mut Context,
         id: SessionId,
         proposal: &Proposal,
         version: HeldVersion,
@@ -257,24 +334,24 @@ impl Node {
             .expect("the quorum includes this node");
         let peers = indexes.map(|index| version.record.get_holder(index));
         let setups =
-            peers.map(|peer| self.find_setup(peer).filter(|_| self.has_link(peer)).cloned());
+            peers.map(|peer| self.find_setup(peer).filter(|_| context.has_link(peer)).cloned());
         let [Some(first), Some(second)] = setups else {
-            peers.into_iter().for_each(|peer| self.expedite_setup(peer));
+            peers.into_iter().for_each(|peer| self.expedite_setup(context, peer));
             return Err(Refusal::PeerUnavailable);
         };
         let session = Session {
-            serial: self.signing.allocate_serial(),
+            serial: self.allocate_serial(),
             proposal: proposal.clone(),
             record: version.record.clone(),
             peers,
             stage: Stage::Computing,
             round1: peers.map(|peer| self.get_peer(peer).process.early_messages.take_message(id)),
             round2: [None, None],
-            expires_at: self.get_now() + SIGNING_TIMEOUT,
+            expires_at: proposal.get_deadline(context.get_now()),
         };
-        self.signing.ecdsa_sessions.insert(id, Box::new(session));
+        self.ecdsa_sessions.insert(id, Box::new(session));
         self.get_peer(id.coordinator).session_count += 1;
-        let (proposal, entropy) = (proposal.clone(), self.entropy.clone());
+        let (proposal, entropy) = (proposal.clone(), context.entropy.clone());
         let work = move || {
             let request = build_request(
                 &proposal,
@@ -288,13 +365,13 @@ impl Node {
             start_signing(&request, &version.share, [first, second], &mut rng)
                 .map_err(RoundError::Failed)
         };
-        self.run_round(id, work, Self::send_round1);
+        self.run_round(context, id, work, RoundOutput::First);
         Ok(())
     }
 
     /// Starts the next round if both of its messages have arrived.
-    fn advance_session(&mut self, id: SessionId) {
-        let Some(session) = self.signing.ecdsa_sessions.get_mut(&id) else { return };
+    fn advance_session(&mut self, context: &mut Context, id: SessionId) {
+        let Some(session) = self.ecdsa_sessions.get_mut(&id) else { return };
         match (
             std::mem::replace(&mut session.stage, Stage::Computing),
             &mut session.round1,
@@ -302,108 +379,121 @@ impl Node {
         ) {
             (Stage::Round1(signer), messages @ [Some(_), Some(_)], _) => {
                 let [first, second] = take_pair(messages);
-                let entropy = self.entropy.clone();
+                let entropy = context.entropy.clone();
                 let work = move || {
                     let mut rng = entropy.create_generator(Purpose::EcdsaRound2);
                     signer.run_round2([&first, &second], &mut rng).map_err(RoundError::Failed)
                 };
-                self.run_round(id, work, Self::send_round2);
+                self.run_round(context, id, work, RoundOutput::Second);
             }
             (Stage::Round2(signer), _, messages @ [Some(_), Some(_)]) => {
                 let [first, second] = take_pair(messages);
                 let work = move || signer.run_round3([&first, &second]).map_err(RoundError::Failed);
-                self.run_round(id, work, Self::send_fragment);
+                self.run_round(context, id, work, RoundOutput::Third);
             }
             (stage, ..) => session.stage = stage,
         }
     }
 
-    /// Runs `work`, then `continuation` if the session is still open.
     fn run_round<T: Send + 'static>(
         &mut self,
+        context: &mut Context,
         id: SessionId,
         work: impl FnOnce() -> Result<T, RoundError> + Send + 'static,
-        continuation: fn(&mut Self, SessionId, T),
+        wrap_output: fn(T) -> RoundOutput,
     ) {
-        let session = &self.signing.ecdsa_sessions[&id];
+        let session = &self.ecdsa_sessions[&id];
         let handle = SessionHandle { id, serial: session.serial, record: session.record.clone() };
-        self.compute_for_signing(ROUND_COST, work, move |node, result| {
-            let is_open = node
-                .signing
-                .ecdsa_sessions
-                .get(&id)
-                .is_some_and(|session| session.serial == handle.serial);
-            match result {
-                Ok(output) if is_open => continuation(node, id, output),
-                Ok(_) => {}
-                Err(error) => node.handle_round_error(&handle, is_open, error),
-            }
+        self.start_signing_job(context, ROUND_COST, move || {
+            SchemeResult::EcdsaRound(RoundResult(handle, work().map(wrap_output)))
         });
+    }
+
+    /// Sends the messages of a round, if its session is still open.
+    pub(super) fn finish_round(
+        &mut self,
+        context: &mut Context,
+        RoundResult(handle, result): RoundResult,
+    ) {
+        let session = self.ecdsa_sessions.get(&handle.id);
+        let is_open = session.is_some_and(|session| session.serial == handle.serial);
+        match result {
+            Ok(_) if !is_open => {}
+            Ok(RoundOutput::First(output)) => self.send_round1(context, handle.id, output),
+            Ok(RoundOutput::Second(output)) => self.send_round2(context, handle.id, output),
+            Ok(RoundOutput::Third(fragment)) => self.send_fragment(context, handle.id, fragment),
+            Err(error) => self.handle_round_error(context, &handle, is_open, error),
+        }
     }
 
     fn send_round1(
         &mut self,
+        context: &mut Context,
         id: SessionId,
         (signer, messages): (AwaitingRound1, [Round1Message; 2]),
     ) {
         let session = self.set_stage(id, Stage::Round1(signer));
         let proposal = session.proposal.clone();
         for (peer, message) in session.peers.into_iter().zip(messages.map(Box::new)) {
-            if id.coordinator == self.id {
-                self.send_request(
+            if id.coordinator == context.id {
+                context.send_request(
                     peer,
                     SignMessage::EcdsaStart { proposal: proposal.clone(), round1: message },
                 );
             } else {
-                self.send(peer, SignMessage::EcdsaRound1 { session_id: id, message });
+                context.send(peer, SignMessage::EcdsaRound1 { session_id: id, message });
             }
         }
-        self.advance_session(id);
-        if id.coordinator == self.id {
-            self.note_round1_sent(id.attempt_id);
+        self.advance_session(context, id);
+        if id.coordinator == context.id {
+            self.report_progress(id.attempt_id, Progress::Sent);
         }
     }
 
     fn send_round2(
         &mut self,
+        context: &mut Context,
         id: SessionId,
         (signer, messages): (AwaitingRound2, [Round2Message; 2]),
     ) {
         let peers = self.set_stage(id, Stage::Round2(signer)).peers;
         for (peer, message) in peers.into_iter().zip(messages.map(Box::new)) {
-            self.send(peer, SignMessage::EcdsaRound2 { session_id: id, message });
+            context.send(peer, SignMessage::EcdsaRound2 { session_id: id, message });
         }
-        self.advance_session(id);
+        self.advance_session(context, id);
     }
 
-    fn send_fragment(&mut self, id: SessionId, fragment: Fragment) {
-        let Session { proposal, record, .. } = &*self.signing.ecdsa_sessions[&id];
+    fn send_fragment(&mut self, context: &mut Context, id: SessionId, fragment: Fragment) {
+        let Session { proposal, record, .. } = &*self.ecdsa_sessions[&id];
         let (request, event) = (
             proposal.request.clone(),
             build_signed_event(&proposal.request, record, proposal.quorum),
         );
-        if let Err(error) = self.record_release(&request, event) {
-            return self.abort_session(id, Refusal::Rejected(error));
+        if let Err(error) = context.record_release(&request, event) {
+            return self.abort_session(context, id, Refusal::Rejected(error));
         }
         self.close_ecdsa_session(id);
-        self.send(
+        context.send(
             id.coordinator,
             SignMessage::EcdsaFragment { attempt_id: id.attempt_id, fragment: Box::new(fragment) },
         );
     }
 
     fn set_stage(&mut self, id: SessionId, stage: Stage) -> &Session {
-        let session = self
-            .signing
-            .ecdsa_sessions
-            .get_mut(&id)
-            .expect("a continuation runs only for an open session");
+        let session =
+            self.ecdsa_sessions.get_mut(&id).expect("a continuation runs only for an open session");
         session.stage = stage;
         session
     }
 
     /// A culprit is penalized even if its session has closed, or cancelling it would hide a cheat.
-    fn handle_round_error(&mut self, handle: &SessionHandle, is_open: bool, error: RoundError) {
+    fn handle_round_error(
+        &mut self,
+        context: &mut Context,
+        handle: &SessionHandle,
+        is_open: bool,
+        error: RoundError,
+    ) {
         let reason = match error {
             RoundError::Rejected(error) => Refusal::Rejected(error),
             RoundError::Failed(error) => {
@@ -412,28 +502,32 @@ impl Node {
                     FailureClass::Retry => Refusal::PeerUnavailable,
                     FailureClass::Unattributed => Refusal::CheckFailed,
                     FailureClass::InvalidMessage(index) => {
-                        self.penalize_peer(handle.record.get_holder(index), problem);
+                        context.penalize_peer(handle.record.get_holder(index), problem);
                         Refusal::CheckFailed
                     }
                     FailureClass::Cheating(index) => {
                         if is_open {
-                            self.abort_session(handle.id, Refusal::CheckFailed);
+                            self.abort_session(context, handle.id, Refusal::CheckFailed);
                         }
-                        return self.quarantine_peer(handle.record.get_holder(index), problem);
+                        return self.quarantine_peer(
+                            context,
+                            handle.record.get_holder(index),
+                            problem,
+                        );
                     }
                 }
             }
         };
         if is_open {
-            self.abort_session(handle.id, reason);
+            self.abort_session(context, handle.id, reason);
         }
     }
 
-    fn abort_session(&mut self, id: SessionId, reason: Refusal) {
+    fn abort_session(&mut self, context: &mut Context, id: SessionId, reason: Refusal) {
         if let Some(proposal) =
-            self.close_ecdsa_session(id).filter(|_| self.has_link(id.coordinator))
+            self.close_ecdsa_session(id).filter(|_| context.has_link(id.coordinator))
         {
-            self.refuse_attempt(id.coordinator, id.attempt_id, &proposal.request, reason);
+            context.refuse_attempt(id.coordinator, id.attempt_id, &proposal.request, reason);
         }
     }
 }

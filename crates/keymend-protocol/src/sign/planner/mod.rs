@@ -1,0 +1,265 @@
+//! The coordinator of a request: its queue, its choice of signers, its retries and its hedges.
+//!
+//! A request passes through `admission`, `coordinator` (with `selection`), `attempt` and `result`.
+//! The planner holds no secret.
+
+mod admission;
+mod attempt;
+mod coordinator;
+mod invariant;
+mod queue;
+mod result;
+mod selection;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use keymend_crypto::Scheme;
+
+use self::admission::Lane;
+pub(super) use self::admission::VerifiedRequest;
+use self::coordinator::Coordination;
+use super::SignMessage;
+use super::input::{SigningResult, SigningTimer};
+use super::interface::Report;
+use super::scheme::Schemes;
+use crate::api::NodeState;
+use crate::peer_health::{DelayEstimate, HedgeBudget};
+use crate::{BootId, Context, Instant, NodeId, RequestId};
+
+/// Covers the requests that one coordinator starts within a client's hedge delay.
+const MAX_RECENT_REQUESTS: usize = 128;
+
+/// A node's signing state.
+#[derive(Default)]
+pub(crate) struct Planner {
+    schemes: Schemes,
+    /// By [`Protocol`].
+    lanes: [Lane; 2],
+    coordinations: BTreeMap<u64, Box<Coordination>>,
+    /// The latest ECDSA requests that each peer coordinated for keys of this node, with their arrival times.
+    recent_requests: BTreeMap<NodeId, VecDeque<(RequestId, Instant)>>,
+    hedge_budget: HedgeBudget,
+    /// The delay of each attempt's first response, which one slow peer cannot raise.
+    common_delay: DelayEstimate,
+    has_warmed_up: bool,
+}
+
+/// The protocol that produces a scheme's signatures.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Protocol {
+    Frost,
+    Ecdsa,
+}
+
+impl From<Scheme> for Protocol {
+    fn from(scheme: Scheme) -> Self {
+        match scheme {
+            Scheme::Ed25519 | Scheme::Bip340 => Self::Frost,
+            Scheme::EcdsaSecp256k1 => Self::Ecdsa,
+        }
+    }
+}
+
+impl Planner {
+    /// For a probe, `is_recovered` says whether this node's recovery is complete.
+    pub(crate) fn handle_message(
+        &mut self,
+        context: &mut Context,
+        sender: NodeId,
+        message: SignMessage,
+        is_recovered: bool,
+    ) {
+        if sender != context.id && !context.links.get_cell_peers().contains(&sender) {
+            // A node of another cell probes the holders to which it has forwarded batch items.
+            if matches!(message, SignMessage::Probe) {
+                self.answer_probe(context, sender, is_recovered);
+            }
+            return;
+        }
+        let now = context.get_now();
+        context.get_health(sender).record_message(now);
+        match message {
+            SignMessage::Refusal { attempt_id, reason } => {
+                self.accept_refusal(context, sender, attempt_id, reason)
+            }
+            SignMessage::Probe => self.answer_probe(context, sender, is_recovered),
+            SignMessage::Announce(request_id) => {
+                self.record_coordination(now, sender, request_id);
+                self.answer_probe(context, sender, is_recovered);
+            }
+            SignMessage::ProbeAck { is_recovered } => {
+                context.get_health(sender).is_recovered = is_recovered
+            }
+            message => self.schemes.handle_message(context, sender, message),
+        }
+        self.handle_reports(context);
+    }
+
+    pub(crate) fn handle_timer(&mut self, context: &mut Context, timer: SigningTimer) {
+        match timer {
+            SigningTimer::Coordination(signing_id) => self.resume_coordination(context, signing_id),
+        }
+        self.handle_reports(context);
+    }
+
+    /// Continues after a job that counted as `cost` in the backlog.
+    pub(crate) fn handle_result(
+        &mut self,
+        context: &mut Context,
+        cost: Duration,
+        result: SigningResult,
+    ) {
+        self.schemes.finish_signing_job(cost);
+        match result {
+            SigningResult::Verified(verified) => self.finish_verification(context, verified),
+            SigningResult::Scheme(result) => self.schemes.handle_result(context, result),
+        }
+        self.handle_reports(context);
+    }
+
+    /// Also called when a link is replaced, and before the node is serving.
+    pub(crate) fn handle_peer_connected(
+        &mut self,
+        context: &mut Context,
+        peer_id: NodeId,
+        boot_id: BootId,
+    ) {
+        let (now, has_met_peer) = (context.get_now(), self.schemes.has_met_peer(peer_id));
+        let is_cell_peer = context.links.get_cell_peers().contains(&peer_id);
+        if !is_cell_peer && !has_met_peer {
+            return;
+        }
+        let health = context.get_health(peer_id);
+        health.record_message(now);
+        if has_met_peer {
+            health.record_return(now);
+        }
+        if self.schemes.handle_peer_connected(context, peer_id, boot_id) {
+            context.get_health(peer_id).is_recovered = false;
+        }
+        self.handle_reports(context);
+        if is_cell_peer {
+            self.maintain_peer(context, peer_id);
+        }
+    }
+
+    pub(crate) fn handle_peer_disconnected(&mut self, context: &mut Context, peer_id: NodeId) {
+        self.schemes.handle_peer_disconnected(context, peer_id);
+        self.handle_reports(context);
+    }
+
+    /// S9: erases every nonce and open session.
+    pub(crate) fn erase_secrets(&mut self, context: &mut Context) {
+        self.schemes.erase_secrets(context);
+        self.handle_reports(context);
+    }
+
+    /// Called each second while serving, when serving starts, and when a scheme's first key arrives.
+    pub(crate) fn handle_tick(&mut self, context: &mut Context, is_recovered: bool) {
+        self.schemes.handle_tick(context);
+        self.update_warm_up(context, is_recovered);
+        let peer_ids: Vec<_> = context.links.get_cell_peers().iter().copied().collect();
+        let mut round_trips: Vec<_> = peer_ids
+            .iter()
+            .filter_map(|peer_id| Some(context.peer_health.get(peer_id)?.get_round_trip()))
+            .collect();
+        round_trips.sort_unstable();
+        let median = round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
+        self.lanes.iter_mut().for_each(|lane| lane.round_trip = median);
+        for peer_id in peer_ids.into_iter().chain([context.id]) {
+            self.maintain_peer(context, peer_id);
+        }
+        self.handle_reports(context);
+    }
+
+    /// Counts the unfinished sessions, as coordinator and as signer.
+    pub(crate) fn count_sessions(&self) -> usize {
+        let queued_count: usize = self.lanes.iter().map(Lane::count_queued).sum();
+        queued_count + self.coordinations.len() + self.schemes.count_sessions()
+    }
+
+    /// See [`Schemes::can_sign_with`].
+    pub(crate) fn can_sign_with(&self, context: &Context, peer_id: NodeId) -> bool {
+        self.schemes.can_sign_with(context, peer_id)
+    }
+
+    /// See [`crate::Node::is_warming_up`].
+    pub(crate) fn is_warming_up(&self) -> bool {
+        !self.has_warmed_up
+    }
+
+    /// Ends every input. It must not run while a coordination is out of the map.
+    fn handle_reports(&mut self, context: &mut Context) {
+        while let Some(report) = self.schemes.poll_report() {
+            match report {
+                Report::Progress(attempt_id, progress) => {
+                    self.record_progress(context, attempt_id, progress)
+                }
+                Report::Finished(attempt_id, result) => {
+                    self.accept_aggregate(context, attempt_id, *result)
+                }
+                Report::Prepared(signing_id) => self.resume_coordination(context, signing_id),
+                Report::PeerLost(peer_id) => self.abort_attempts_with(context, peer_id),
+                Report::Proposed(peer_id, request_id) => {
+                    self.record_coordination(context.get_now(), peer_id, request_id)
+                }
+            }
+        }
+        self.activate_requests(context);
+    }
+
+    fn record_coordination(&mut self, now: Instant, peer_id: NodeId, request_id: RequestId) {
+        let requests = self.recent_requests.entry(peer_id).or_default();
+        requests.truncate(MAX_RECENT_REQUESTS - 1);
+        requests.push_front((request_id, now));
+    }
+
+    /// Returns how long ago `peer_id` began to coordinate `request_id`, if it did.
+    fn find_request_age(
+        &self,
+        context: &Context,
+        peer_id: NodeId,
+        request_id: RequestId,
+    ) -> Option<Duration> {
+        let (_, received_at) =
+            self.recent_requests.get(&peer_id)?.iter().rfind(|(id, _)| *id == request_id)?;
+        Some(
+            (context.get_now() - *received_at)
+                + context.peer_health.get(&peer_id)?.get_round_trip() / 2,
+        )
+    }
+
+    fn update_warm_up(&mut self, context: &Context, is_recovered: bool) {
+        let is_set_up = |peer_id: &NodeId| {
+            self.can_sign_with(context, *peer_id) || !context.is_responsive(*peer_id)
+        };
+        self.has_warmed_up = self.has_warmed_up
+            || (is_recovered
+                && !self.has_startup_backlog(context)
+                && context.links.get_cell_peers().iter().all(is_set_up));
+    }
+
+    fn answer_probe(&mut self, context: &mut Context, peer_id: NodeId, is_recovered: bool) {
+        if context.state == NodeState::Serving {
+            self.update_warm_up(context, is_recovered);
+            context.send(
+                peer_id,
+                SignMessage::ProbeAck { is_recovered: self.has_warmed_up && is_recovered },
+            );
+        }
+    }
+
+    fn maintain_peer(&mut self, context: &mut Context, peer_id: NodeId) {
+        let round_trip = context.links.get_round_trip(peer_id);
+        context.get_health(peer_id).set_link_round_trip(round_trip);
+        self.schemes.maintain_peer(context, peer_id);
+        let is_linked = context.state == NodeState::Serving
+            && peer_id != context.id
+            && context.has_link(peer_id);
+        if is_linked && !context.get_health(peer_id).is_recovered {
+            // The answer is not timed, or a node that is still starting would count as silent.
+            context.send(peer_id, SignMessage::Probe);
+        }
+    }
+}
