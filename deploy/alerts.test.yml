@@ -25,6 +25,10 @@ tests:
         values: 600+30x21
       - series: 'keymend_fault{job="keymend", instance="n1", fault="wrong_clock"}'
         values: 0x10 1x10
+      - series: 'keymend_fault{job="keymend", instance="n1", fault="audit_stalled"}'
+        values: 0x10 1x10
+      - series: 'keymend_overdue_link_renewals{job="keymend", instance="n1"}'
+        values: 0x10 4x10
       - series: 'keymend_alarms_total{job="keymend", instance="n1"}'
         values: 0x10 1x10
       - series: 'keymend_request_duration_seconds_bucket{job="keymend", instance="n1", operation="sign", le="0.3"}'
@@ -61,6 +65,20 @@ tests:
           - exp_labels: { job: keymend, severity: warning, instance: n1, fault: wrong_clock }
             exp_annotations:
               summary: "n1 has the fault wrong_clock. Creations avoid it, and its keys' refreshes and moves can wait."
+      - { alertname: KeymendLinkRenewalOverdue, eval_time: 5m, exp_alerts: [] }
+      - alertname: KeymendLinkRenewalOverdue
+        eval_time: 10m30s
+        exp_alerts:
+          - exp_labels: { job: keymend, severity: critical, instance: n1 }
+            exp_annotations:
+              summary: "n1 cannot open new connections with 4 peers. Restart no node until it can."
+      - { alertname: KeymendAuditLogStalled, eval_time: 5m, exp_alerts: [] }
+      - alertname: KeymendAuditLogStalled
+        eval_time: 10m30s
+        exp_alerts:
+          - exp_labels: { job: keymend, severity: critical, instance: n1, fault: audit_stalled }
+            exp_annotations:
+              summary: "n1 keeps its audit events in memory, and stops signing at 32,768. Do not restart it."
       - { alertname: KeymendKeysWithoutSpareHolder, eval_time: 5m, exp_alerts: [] }
       - alertname: KeymendKeysWithoutSpareHolder
         eval_time: 10m30s

@@ -41,11 +41,18 @@ groups:
           summary: "{{ $labels.instance }} is not ready. Its /readyz names the reason."
 
       - alert: KeymendNodeFaulty
-        expr: keymend_fault{fault!="audit_unavailable"} == 1
+        expr: keymend_fault{fault!~"audit_.*"} == 1
         for: 1m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has the fault {{ $labels.fault }}. Creations avoid it, and its keys' refreshes and moves can wait."
+
+      - alert: KeymendLinkRenewalOverdue
+        expr: keymend_overdue_link_renewals > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot open new connections with {{ $value }} peers. Restart no node until it can."
 
       - alert: KeymendKeysWithoutSpareHolder
         expr: sum by (job) (keymend_keys_by_holder_count{holders=~"[0-3]"}) > 0
@@ -120,6 +127,13 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} cannot write its audit log and does not sign."
+
+      - alert: KeymendAuditLogStalled
+        expr: keymend_fault{fault="audit_stalled"} == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} keeps its audit events in memory, and stops signing at 32,768. Do not restart it."
 
       - alert: KeymendAuditVolumeFilling
         expr: keymend_audit_remaining_days < 7

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::{self, Debug};
 use std::hash::Hash;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use keymend_protocol::api::{ErrorCode, NodeFault, NodeState, NodeStatus, Operation};
@@ -27,6 +28,8 @@ pub(crate) struct Metrics {
     pub storage_failures: Counter,
     pub damaged_records: Counter,
     pub audit_available: Gauge,
+    /// For the HTTP server. A scrape has it among the faults.
+    pub is_audit_stalled: AtomicBool,
     pub audit_free_bytes: Gauge,
     pub audit_remaining_days: Gauge,
     pub audit_archive_failures: Counter,
@@ -89,6 +92,7 @@ impl Metrics {
             storage_failures: Counter::default(),
             damaged_records: Counter::default(),
             audit_available: Gauge::default(),
+            is_audit_stalled: AtomicBool::default(),
             audit_free_bytes: Gauge::default(),
             audit_remaining_days: Gauge::default(),
             audit_archive_failures: Counter::default(),
@@ -169,6 +173,7 @@ impl Metrics {
 fn register_status_metrics(registry: &mut Registry, status: &NodeStatus) {
     let NodeStatus { keys, recovery, peers, .. } = status;
     let responsive_count = peers.iter().filter(|peer| peer.is_responsive).count();
+    let overdue_count = peers.iter().filter(|peer| peer.is_renewal_overdue).count();
     for (name, help, value) in [
         ("node_id", "The node's ID", status.node_id.0 as usize),
         ("ready", "1 while /readyz succeeds", status.is_ready.into()),
@@ -181,6 +186,7 @@ fn register_status_metrics(registry: &mut Registry, status: &NodeStatus) {
         ("unheard_peers", "Peers whose inventory is missing", recovery.unheard_peers.len()),
         ("peers", "Cell peers", peers.len()),
         ("responsive_peers", "Cell peers with a live link", responsive_count),
+        ("overdue_link_renewals", "Cell peers whose link cannot be renewed", overdue_count),
     ] {
         registry.register(name, help, ConstGauge::new(value as i64));
     }

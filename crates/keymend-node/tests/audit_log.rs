@@ -83,14 +83,18 @@ async fn retention_does_not_extend_the_forecast_of_a_failing_log() {
 
 /// D3, S6: opening a FIFO blocks, as any operation does on a stalled volume.
 #[tokio::test]
-async fn stalled_log_is_unavailable_and_does_not_hold_the_exit() {
+async fn stalled_log_is_reported_and_stops_neither_signing_nor_the_exit() {
     let mut cluster = TestCluster::start().await;
+    let key_ids = cluster.create_keys(3).await;
     let file = list_log_files(&cluster.configs[&1].get_audit_directory()).unwrap().remove(0);
     let temporary_path = file.get_path().with_added_extension("tmp");
     assert!(std::process::Command::new("mkfifo").arg(temporary_path).status().unwrap().success());
     wait_for_metric(&cluster, 1, "keymend_audit_available 1").await;
     file.remove().unwrap();
-    wait_for_metric(&cluster, 1, "keymend_audit_available 0").await;
+    cluster.wait_for_status(1, |status| !status.faults.is_empty()).await;
+    cluster.sign_with_keys(1, &key_ids).await.unwrap();
+    wait_for_metric(&cluster, 1, r#"keymend_fault{fault="audit_stalled"} 1"#).await;
+    wait_for_metric(&cluster, 1, "keymend_audit_available 1").await;
     assert!(cluster.fetch_path(1, "/livez").await.starts_with("HTTP/1.1 200"));
 
     let node = cluster.remove_node(1);
@@ -188,4 +192,31 @@ async fn node_logs_its_pending_summaries_when_it_stops() {
     cluster.submit_operations(1, vec![operation; 200]).await;
     drop(cluster.remove_node(1));
     assert_eq!(count_events(&cluster.configs[&1].get_audit_directory(), "summary"), 1);
+}
+
+/// D3: a directory at the temporary path fails every rewrite, although the volume has space.
+#[tokio::test]
+async fn failing_log_stops_signing_only_at_the_backlog_limit_and_loses_no_event() {
+    let mut cluster = TestCluster::start().await;
+    let key_ids = cluster.create_keys(1).await.repeat(128);
+    let directory = cluster.configs[&1].get_audit_directory();
+    let open_path = list_log_files(&directory).unwrap()[0].get_path();
+    let blocking_path = open_path.with_added_extension("tmp");
+    fs::create_dir(&blocking_path).unwrap();
+    fs::remove_file(open_path).unwrap();
+    wait_for_metric(&cluster, 1, r#"keymend_fault{fault="audit_stalled"} 1"#).await;
+    let mut signature_count = 0;
+    while !cluster.fetch_path(1, "/metrics").await.contains("keymend_audit_available 0") {
+        signature_count += cluster.sign_with_keys(1, &key_ids).await.map_or(0, |()| key_ids.len());
+        assert!(signature_count <= 32_768 + 2 * key_ids.len());
+    }
+    let error = cluster.sign_with_keys(1, &key_ids).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unavailable);
+
+    fs::remove_dir(blocking_path).unwrap();
+    cluster.wait_for_status(1, |status| status.faults.is_empty()).await;
+    cluster.sign_with_keys(1, &key_ids[..1]).await.unwrap();
+    drop(cluster.remove_node(1));
+    assert!(count_events(&directory, "signed") > signature_count.max(32_700));
+    assert_eq!(count_events(&directory, "events_dropped"), 0);
 }

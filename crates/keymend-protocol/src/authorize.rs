@@ -91,16 +91,18 @@ impl Context {
         }
         check_limits(request)?;
         let (expires_at_ms, now_ms) = (request.authorization.expires_at_ms, self.time.unix_ms);
-        if !(now_ms..=now_ms + MAX_EXPIRY_MS).contains(&expires_at_ms) {
+        let is_invalid_at =
+            |now_ms: u64| !(now_ms..=now_ms.saturating_add(MAX_EXPIRY_MS)).contains(&expires_at_ms);
+        if is_invalid_at(now_ms) {
             let message = format!(
                 "expires_at_ms {expires_at_ms} is not within {MAX_EXPIRY_MS} ms after the time of node_id {}, {now_ms}",
                 self.id
             );
-            // D3: the request may be valid, so another node must get to serve it.
-            let code = if self.has_wrong_clock() {
-                ErrorCode::Unavailable
-            } else {
+            // D3: this node's clock may be the wrong one, and then another node must get to serve it.
+            let code = if self.is_confirmed_by_peer_clocks(is_invalid_at) {
                 ErrorCode::InvalidExpiry
+            } else {
+                ErrorCode::Unavailable
             };
             return Err(RequestError::new(code, message));
         }

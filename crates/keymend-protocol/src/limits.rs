@@ -79,7 +79,7 @@ pub struct Limits {
     pub jobs_per_peer: usize,
     /// Bytes in one page of cluster state between nodes. A larger change has a page of its own.
     pub state_page_bytes: usize,
-    /// No link, and so no TLS session between nodes, lasts longer (S9).
+    /// Each link, and so each TLS session between nodes, is renewed within this time (S9).
     pub link_lifetime: Duration,
     /// No ECDSA setup is used for longer (S9).
     pub ecdsa_setup_lifetime: Duration,

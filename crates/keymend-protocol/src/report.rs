@@ -1,11 +1,13 @@
 //! What a node reports about itself: its status, and its state per key.
 
 use bytes::Bytes;
+use keymend_crypto::identity::PublicKey;
 
 use crate::api::{
     ErrorCode, InspectFilter, InspectionPage, KeyCounts, KeyPresence, KeyReport, KeyState,
     NodeState, NodeStatus, PeerStatus, RecoveryStatus, RequestError, Requirement, VersionReport,
 };
+use crate::cluster::Permission;
 use crate::encoding::hash_parts;
 use crate::key::{HeldVersion, Stage};
 use crate::{KeyId, Node, NodeId, RecordDigest};
@@ -76,6 +78,7 @@ impl Node {
         let count_milliseconds = |time: crate::Instant| (time - self.started_at).as_millis() as u64;
         let mut status = RecoveryStatus {
             is_complete: self.reconciler.is_recovery_complete(&self.context),
+            has_settled_shares: self.has_settled_shares(),
             repaired: self.reconciler.repaired_keys.len(),
             unheard_peers: self.reconciler.list_unheard_peers(&self.context).collect(),
             last_repair_ms: self.reconciler.last_repair_at.map(count_milliseconds),
@@ -115,6 +118,7 @@ impl Node {
                 .links
                 .get_round_trip(node_id)
                 .map(|round_trip| round_trip.as_micros() as u64),
+            is_renewal_overdue: self.get_overdue_renewals().contains(&node_id),
             peer_format: self.links.get_format(node_id),
             can_sign: is_responsive && self.can_sign_with(node_id),
         }
@@ -123,6 +127,7 @@ impl Node {
     /// Returns one page of the node's state per key. The request is already authorized.
     pub(crate) fn inspect_keys(
         &self,
+        client: &PublicKey,
         filter: &InspectFilter,
         cursor: &[u8],
         limit: usize,
@@ -137,7 +142,14 @@ impl Node {
                 ),
             )
         };
-        let report_key = |key_id: &KeyId| self.report_key(*key_id, salt);
+        // T5: a record has the public key and the chain code.
+        let client = self.cluster.get_clients().get(client);
+        let includes_records = matches!(filter, InspectFilter::FewSharesWithout(_))
+            && client.is_some_and(|client| client.has_permission(Permission::Read, None));
+        let report_key = |key_id: &KeyId| {
+            let settled = includes_records.then(|| self.find_settled(key_id)?.to_certified());
+            KeyReport { settled_record: settled.flatten(), ..self.report_key(*key_id, salt) }
+        };
         if *filter == InspectFilter::Repaired {
             let offset = if cursor.is_empty() {
                 0
@@ -225,6 +237,7 @@ impl Node {
             scheme: versions.first().map(|version| version.record.descriptor.scheme),
             state: self.reconciler.get_key_state(&self.context, &key_id),
             versions: versions.iter().map(report_version).collect(),
+            settled_record: None,
         }
     }
 }

@@ -45,6 +45,16 @@ impl Survey {
         }
     }
 
+    /// Returns those of `node_ids` that answered with a status that meets `predicate`.
+    pub fn select_nodes(
+        &self,
+        node_ids: &BTreeSet<NodeId>,
+        predicate: impl Fn(&NodeStatus) -> bool,
+    ) -> BTreeSet<NodeId> {
+        let matches = |node_id: &NodeId| self.statuses.get(node_id).is_some_and(&predicate);
+        node_ids.iter().copied().filter(matches).collect()
+    }
+
     async fn query_nodes(client: &Client) -> Self {
         client.resolve_addresses().await;
         let client = client.with_timeout(STATUS_TIMEOUT);
@@ -115,11 +125,22 @@ pub async fn inspect_keys(
     filter: &InspectFilter,
     salt: Option<[u8; 16]>,
 ) -> Result<Vec<KeyReport>, keymend_client::Error> {
+    inspect_selected_keys(client, node_id, filter, salt, |_| true).await
+}
+
+/// Like [`inspect_keys`], but keeps only the keys for which `is_selected` holds.
+pub async fn inspect_selected_keys(
+    client: &Client,
+    node_id: NodeId,
+    filter: &InspectFilter,
+    salt: Option<[u8; 16]>,
+    is_selected: impl Fn(&KeyReport) -> bool,
+) -> Result<Vec<KeyReport>, keymend_client::Error> {
     let (mut keys, mut cursor) = (Vec::new(), Bytes::new());
     loop {
         let page =
             client.inspect_keys(node_id, filter.clone(), cursor, MAX_PAGE_SIZE, salt).await?;
-        keys.extend(page.keys);
+        keys.extend(page.keys.into_iter().filter(&is_selected));
         if page.is_last {
             return Ok(keys);
         }

@@ -152,6 +152,7 @@ mod tests {
             scheme: None,
             state: KeyState::Recovered,
             versions: vec![version],
+            settled_record: None,
         }]
     }
 

@@ -13,6 +13,7 @@ use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use keymend_protocol::api::{ErrorCode, NodeFault, NodeState, NodeStatus, RequestError};
@@ -56,6 +57,7 @@ pub(crate) struct Driver {
     unix_ms: u64,
     logged_state: Option<NodeState>,
     logged_faults: BTreeSet<NodeFault>,
+    has_logged_overdue_renewal: bool,
     is_stopping: bool,
 }
 
@@ -86,6 +88,7 @@ impl Driver {
             unix_ms: 0,
             logged_state: None,
             logged_faults: BTreeSet::new(),
+            has_logged_overdue_renewal: false,
             is_stopping: false,
         }
     }
@@ -127,6 +130,9 @@ impl Driver {
         );
         let is_audit_available = self.services.audit.is_available();
         self.node.set_audit_available(is_audit_available);
+        let is_audit_stalled = self.services.audit.is_stalled();
+        self.node.set_audit_stalled(is_audit_stalled);
+        self.services.metrics.is_audit_stalled.store(is_audit_stalled, Relaxed);
         self.services.metrics.audit_available.set(is_audit_available.into());
         self.services.metrics.audit_free_bytes.set(self.services.audit.get_free_bytes() as i64);
         for event in events.drain(..) {
@@ -347,6 +353,11 @@ impl Driver {
                 self.services.audit.request_probe();
             }
             self.logged_faults = faults;
+        }
+        let node_ids = self.node.get_overdue_renewals();
+        let is_overdue = !node_ids.is_empty();
+        if !std::mem::replace(&mut self.has_logged_overdue_renewal, is_overdue) && is_overdue {
+            tracing::error!(?node_ids, "cannot renew links, because new connections fail");
         }
         let state = self.node.get_state();
         if self.logged_state.replace(state) != Some(state) {

@@ -7,6 +7,7 @@ mod tls;
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::Router;
@@ -140,7 +141,7 @@ impl HttpServer {
             self.metrics.refused_http_requests.inc();
             HttpError::from(error).into_response()
         });
-        if self.metrics.warmed_up.get() == 0 {
+        if self.metrics.warmed_up.get() == 0 || self.metrics.is_audit_stalled.load(Relaxed) {
             response.headers_mut().insert(WARM_UP_HEADER, HeaderValue::from_static("1"));
         }
         #[cfg(feature = "plaintext-tap")]

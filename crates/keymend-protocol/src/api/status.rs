@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::cluster::Holders;
-use crate::key::{Stage, VersionId};
+use crate::key::{CertifiedRecord, Stage, VersionId};
 use crate::{BootId, ChangeDigest, ClusterId, KeyId, NodeId, RecordDigest, StateDigest};
 
 /// A node's status. It names no key.
@@ -23,7 +23,7 @@ pub struct NodeStatus {
     pub incarnation: Option<u64>,
     /// Whether the node serves requests.
     pub state: NodeState,
-    /// Whether the node serves requests, has completed its start and first recovery, and has no fault.
+    /// Whether the node serves requests, has started with its settled shares, and has no fault.
     /// Its peers' faults do not affect this.
     pub is_ready: bool,
     /// What the node has found wrong with itself (D3). It recovers from each fault by itself.
@@ -104,7 +104,7 @@ impl NodeStatus {
     }
 }
 
-/// A fault that a node has found in itself (D3). Each keeps it from dealing.
+/// A fault that a node has found in itself (D3). With any of them, others prefer another node.
 #[derive(
     Clone,
     Copy,
@@ -126,18 +126,26 @@ pub enum NodeFault {
     /// A write to the data directory has been pending for more than 3 s.
     #[error("writes to the data directory are stalled")]
     StoreStalled,
-    /// The audit log cannot be written, or is too far behind.
+    /// The audit log cannot be opened, or its volume or its backlog in memory is full.
     #[error("the audit log cannot be written")]
     AuditUnavailable,
     /// The clock differs by more than 10 s from those of most cell peers, and of at least 3.
     #[error("the clock differs from the peers' clocks")]
     WrongClock,
+    /// Audit events wait in memory, because writes fail or take over 3 s. The node still signs.
+    #[error("writes to the audit log are stalled")]
+    AuditStalled,
 }
 
 impl NodeFault {
     /// Every fault.
-    pub const ALL: [Self; 4] =
-        [Self::StoreFailing, Self::StoreStalled, Self::AuditUnavailable, Self::WrongClock];
+    pub const ALL: [Self; 5] = [
+        Self::StoreFailing,
+        Self::StoreStalled,
+        Self::AuditUnavailable,
+        Self::WrongClock,
+        Self::AuditStalled,
+    ];
 
     /// Returns whether the node cannot be relied on to sign. Signing reads only memory.
     pub fn prevents_signing(self) -> bool {
@@ -233,6 +241,10 @@ pub struct KeyCounts {
 pub struct RecoveryStatus {
     /// Whether no settled key is pending or blocked, and none could be undiscovered (R8).
     pub is_complete: bool,
+    /// Whether the node has every share that its responsive peers show as settled, except those of
+    /// unrecoverable keys. Unlike `is_complete`, this does not wait for holders that are down.
+    #[serde(default)]
+    pub has_settled_shares: bool,
     /// Keys that were repaired and are `recovered`: their shares are verified and durable.
     pub repaired: usize,
     /// Keys that are `pending`.
@@ -272,6 +284,9 @@ pub struct PeerStatus {
     pub peer_format: Option<u8>,
     /// Whether this node can sign with the peer in every scheme.
     pub can_sign: bool,
+    /// Whether the link works, but new connections have failed to replace it for a minute (S9).
+    #[serde(default)]
+    pub is_renewal_overdue: bool,
 }
 
 /// Whether a key exists, as one of its holders sees it.
@@ -297,6 +312,11 @@ pub struct KeyReport {
     pub state: KeyState,
     /// The durable versions, in ascending order.
     pub versions: Vec<VersionReport>,
+    /// The record and certificate of the settled version, in an internal format. Present only with
+    /// the filter `few_shares_without`, for a client that may read every namespace.
+    #[serde(default)]
+    #[schema(value_type = Option<Object>)]
+    pub settled_record: Option<CertifiedRecord>,
 }
 
 /// A version that a node holds durably.

@@ -1,6 +1,7 @@
 //! Cluster state: operator-signed records that every node and client verifies and merges.
 
 mod change;
+mod key_risk;
 mod layout;
 mod omission;
 mod paging;
@@ -13,6 +14,7 @@ mod submission;
 mod view;
 
 pub use change::{Approval, Change, ChangeError, OperatorSet, SignedChange};
+pub use key_risk::KeyRisk;
 pub use layout::{
     Cell, Holders, Layout, LayoutId, MAX_CELL_SIZE, MAX_HOLDERS_PER_ZONE, Member, Placement,
     count_placeable,

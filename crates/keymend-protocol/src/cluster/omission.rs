@@ -61,6 +61,7 @@ impl Restrictions {
             Record::RetireLayout(_)
             | Record::ConfirmState(_)
             | Record::AcceptKeyLoss(_)
+            | Record::AcceptKeyRisk(_)
             | Record::Adopt(_)
             | Record::Lift(_) => {}
         }

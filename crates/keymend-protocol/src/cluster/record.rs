@@ -5,7 +5,7 @@ use std::sync::Arc;
 use keymend_crypto::identity::PublicKey;
 use serde::{Deserialize, Serialize};
 
-use super::{Layout, LayoutId};
+use super::{KeyRisk, Layout, LayoutId};
 use crate::encoding::{hash_parts, hex_array};
 use crate::{BootId, ChangeDigest, IncarnationDigest, KeyId, Namespace, NodeId, StateDigest};
 
@@ -36,6 +36,8 @@ pub enum Record {
     Adopt(ChangeDigest),
     /// Ends the restrictions of the omitted change with this body, which approvers must see (T6).
     Lift(Arc<str>),
+    /// Like `AcceptKeyLoss`, but only up to these limits (T8).
+    AcceptKeyRisk(KeyRisk),
 }
 
 /// The operators' word that a process has the newest cluster state. It affects no other process.

@@ -47,7 +47,10 @@ impl RecordView {
         let (mut nodes, mut approvals) = (Vec::new(), BTreeMap::new());
         for record in records {
             match record {
-                Record::Layout(_) | Record::ConfirmState(_) | Record::AcceptKeyLoss(_) => {}
+                Record::Layout(_)
+                | Record::ConfirmState(_)
+                | Record::AcceptKeyLoss(_)
+                | Record::AcceptKeyRisk(_) => {}
                 Record::Node(node) => nodes.push(node),
                 Record::Incarnation(incarnation) => {
                     self.apply_incarnation(incarnation);

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use keymend_crypto::THRESHOLD;
 
+use crate::Context;
+
 /// A third of the margin that the SDKs add to the expiry of a request.
 pub(super) const MAX_CLOCK_OFFSET_MS: u64 = 10_000;
 
@@ -23,6 +25,22 @@ pub(super) fn compute_median_offset(mut offsets_ms: Vec<i64>) -> i64 {
     let Some(lower_index) = offsets_ms.len().checked_sub(supporter_count) else { return 0 };
     offsets_ms.sort_unstable();
     0.clamp(offsets_ms[lower_index], offsets_ms[supporter_count - 1])
+}
+
+impl Context {
+    /// D3: returns whether `predicate` holds for the present Unix time in milliseconds of most
+    /// responsive peers, and of at least 2. A step of this node's wall clock has no effect on this.
+    pub(crate) fn is_confirmed_by_peer_clocks(&self, predicate: impl Fn(u64) -> bool) -> bool {
+        let (mut peer_count, mut confirming_count) = (0, 0);
+        for peer in self.links.list_permanent_peers().filter(|peer| self.is_responsive(*peer)) {
+            let Some(report) = self.links.get_report(peer) else { continue };
+            let elapsed_ms = (self.get_now() - report.clock.monotonic).as_millis() as u64;
+            peer_count += 1;
+            confirming_count +=
+                usize::from(predicate(report.clock.unix_ms.saturating_add(elapsed_ms)));
+        }
+        confirming_count >= THRESHOLD - 1 && 2 * confirming_count > peer_count
+    }
 }
 
 #[cfg(test)]

@@ -8,7 +8,8 @@ use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
 use super::clock::{MAX_CLOCK_OFFSET_MS, compute_median_offset};
 use super::{Condition, ShareState};
 use crate::api::{ErrorCode, KeyState, NodeFault, NodeState, RequestError};
-use crate::{Context, Node, NodeId};
+use crate::link::UNRESPONSIVE_AFTER;
+use crate::{Node, NodeId};
 
 /// The store is stalled while a write has been pending for longer than this.
 const MAX_WRITE_AGE: Duration = Duration::from_secs(3);
@@ -32,9 +33,31 @@ impl Node {
             (NodeFault::StoreFailing, self.health.store != StoreState::Working),
             (NodeFault::StoreStalled, is_stalled),
             (NodeFault::AuditUnavailable, !self.is_audit_available),
-            (NodeFault::WrongClock, self.has_wrong_clock()),
+            (NodeFault::WrongClock, self.clock_offset_ms.unsigned_abs() > MAX_CLOCK_OFFSET_MS),
+            (NodeFault::AuditStalled, self.is_audit_available && self.health.is_audit_stalled),
         ];
         checks.into_iter().filter_map(|(fault, is_present)| is_present.then_some(fault)).collect()
+    }
+
+    /// While the audit log is stalled, the node still signs, but its peers prefer other signers.
+    pub fn set_audit_stalled(&mut self, is_stalled: bool) {
+        if std::mem::replace(&mut self.health.is_audit_stalled, is_stalled) != is_stalled {
+            self.announce_condition();
+        }
+    }
+
+    /// Returns whether this node has every share that its responsive peers show as settled. Unlike a
+    /// complete recovery, this does not wait for holders that are down.
+    pub(crate) fn has_settled_shares(&self) -> bool {
+        // Just after the start, an unresponsive peer may only be connecting.
+        self.reconciler.is_recovery_complete(&self.context)
+            || (self.state == NodeState::Serving
+                && self.get_now() - self.started_at > UNRESPONSIVE_AFTER
+                && !self
+                    .reconciler
+                    .list_unheard_peers(&self.context)
+                    .any(|peer| self.is_responsive(peer))
+                && !self.reconciler.may_lack_settled_share(&self.context))
     }
 
     /// Returns whether this node has started and has no fault.
@@ -53,7 +76,7 @@ impl Node {
             |peer: &&NodeId| self.is_responsive(**peer) && !self.can_sign_with(**peer);
         self.health.has_started
             || !self.is_warming_up()
-            || (self.reconciler.is_recovery_complete(&self.context)
+            || (self.has_settled_shares()
                 && self.links.get_cell_peers().iter().filter(lacks_setup).count()
                     <= HOLDER_COUNT - THRESHOLD)
     }
@@ -143,11 +166,5 @@ impl Node {
             }
         }
         Ok(())
-    }
-}
-
-impl Context {
-    pub(crate) fn has_wrong_clock(&self) -> bool {
-        self.clock_offset_ms.unsigned_abs() > MAX_CLOCK_OFFSET_MS
     }
 }

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use clock::measure_clock_offset;
 
+use crate::Time;
 use crate::api::NodeFault;
 
 /// What a node announces about itself.
@@ -52,6 +53,8 @@ pub(crate) struct PeerReport {
     pub(crate) condition: Condition,
     /// The result of [`measure_clock_offset`].
     pub(crate) clock_offset_ms: Option<i64>,
+    /// The peer's wall clock, with this node's monotonic clock at its arrival.
+    pub(crate) clock: Time,
 }
 
 #[derive(Default)]
@@ -59,6 +62,7 @@ pub(crate) struct Health {
     /// The condition that the heartbeats carry.
     announced: Condition,
     store: condition::StoreState,
+    is_audit_stalled: bool,
     /// Whether this process has ever had its shares and enough signing setups.
     has_started: bool,
     counts: counts::HolderCounts,

@@ -116,7 +116,7 @@ pub struct CertifiedRecord {
 impl CertifiedRecord {
     /// Returns whether this names a layout or a signer that `cluster` may lack through no fault of
     /// the sender, because a rotation can have omitted it (T6). A failed check then accuses nobody.
-    pub(crate) fn may_name_omitted_change(&self, cluster: &ClusterState) -> bool {
+    pub fn may_name_omitted_change(&self, cluster: &ClusterState) -> bool {
         let layouts = [self.record.layout, self.record.descriptor.creation_layout];
         let mut signers = self.certificate.endorsements.iter().map(|signed| &signed.incarnation);
         cluster.get_operator_chain().len() > 1

@@ -1,5 +1,6 @@
 //! The life of one link: opening, authentication, heartbeats, replacement and closing.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use keymend_crypto::repair::MaskSeed;
@@ -10,7 +11,7 @@ use super::{Claim, HEARTBEAT_INTERVAL, Heartbeat, Introduction, Link, LinkInfo, 
 use crate::api::NodeState;
 use crate::health::{PeerReport, measure_clock_offset};
 use crate::message::{Frame, Message};
-use crate::{Action, Alarm, Instant, LinkId, Node, NodeId};
+use crate::{Action, Alarm, Instant, LinkId, Node, NodeId, Time};
 
 /// Closes a link that is silent, or neither authenticated nor carrying pages, for this long.
 const LINK_TIMEOUT: Duration = Duration::from_secs(15);
@@ -111,6 +112,7 @@ impl Node {
             node.context.flush_audit_summaries(Some(node.context.get_now()));
             node.dial_permanent_peers();
             node.dial_replacement_links();
+            node.update_overdue_renewals();
             node.context
                 .gossip
                 .staging
@@ -123,6 +125,20 @@ impl Node {
             }
             node.start_heartbeats();
         });
+    }
+
+    /// S9: with the default lifetime, a renewal is overdue after a minute.
+    fn update_overdue_renewals(&mut self) {
+        let is_overdue = |peer: &NodeId| {
+            let link = self.links.find_link(*peer);
+            link.is_some_and(|link| self.get_now() - link.renew_at > self.limits.link_lifetime / 60)
+        };
+        self.links.overdue_peers = self.links.peers.keys().copied().filter(is_overdue).collect();
+    }
+
+    /// Returns the peers whose link works but could not be renewed in time, as of the last tick (S9).
+    pub fn get_overdue_renewals(&self) -> &BTreeSet<NodeId> {
+        &self.links.overdue_peers
     }
 
     pub(super) fn list_links(&self) -> Vec<LinkId> {
@@ -183,7 +199,8 @@ impl Node {
                 now - Instant(echo_us),
             )
         });
-        link.report = PeerReport { condition: heartbeat.condition.clone(), clock_offset_ms };
+        let clock = Time { monotonic: now, unix_ms: heartbeat.unix_ms };
+        link.report = PeerReport { condition: heartbeat.condition.clone(), clock_offset_ms, clock };
         if is_first {
             // The reply gives the other end its first round-trip sample.
             self.send_heartbeat(link_id);
@@ -314,12 +331,10 @@ impl Node {
     fn has_link_expired(&self, link_id: LinkId) -> bool {
         let Some(link) = self.links.links.get(&link_id) else { return false };
         let now = self.get_now();
-        // S9: the next check is one interval away.
-        if now - link.opened_at + HEARTBEAT_INTERVAL > self.limits.link_lifetime {
-            return true;
-        }
+        // S9: an authenticated link stays until its replacement exists, since signing needs it (P4).
         let Some(sender) = link.get_sender() else {
-            return now - link.opened_at.max(link.sync.paged_at) > LINK_TIMEOUT;
+            return now - link.opened_at.max(link.sync.paged_at) > LINK_TIMEOUT
+                || now - link.opened_at + HEARTBEAT_INTERVAL > self.limits.link_lifetime;
         };
         let is_idle = self
             .links

@@ -95,8 +95,7 @@ impl Node {
     }
 
     pub(super) fn dial_permanent_peers(&mut self) {
-        let peers: Vec<_> =
-            self.links.cell_peers.union(&self.links.gossip_peers).copied().collect();
+        let peers: Vec<_> = self.links.list_permanent_peers().collect();
         for node_id in peers {
             self.schedule_dial(node_id);
         }

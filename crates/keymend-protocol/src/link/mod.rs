@@ -33,7 +33,7 @@ use crate::{Action, BootId, Context, Instant, LinkId, NodeId, Priority};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// After this silence a peer is unresponsive, and a second link is dialed beside the first.
-const UNRESPONSIVE_AFTER: Duration = Duration::from_millis(2500);
+pub(crate) const UNRESPONSIVE_AFTER: Duration = Duration::from_millis(2500);
 
 /// What the transport knows about a new link.
 pub struct LinkInfo {
@@ -110,6 +110,8 @@ pub(crate) struct Links {
     cell_peers: BTreeSet<NodeId>,
     /// The nodes outside those cells with which a link is kept for gossip.
     gossip_peers: BTreeSet<NodeId>,
+    /// The peers whose link should have been replaced by now (S9).
+    overdue_peers: BTreeSet<NodeId>,
 }
 
 struct Link {
@@ -160,6 +162,11 @@ impl Links {
     /// Returns the other members of this node's cells in all active layouts.
     pub(crate) fn get_cell_peers(&self) -> &BTreeSet<NodeId> {
         &self.cell_peers
+    }
+
+    /// Returns the cell peers, and the nodes with which a link is kept for gossip.
+    pub(crate) fn list_permanent_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.cell_peers.union(&self.gossip_peers).copied()
     }
 
     /// Returns the boot ID of `peer`, while it has an authenticated link.

@@ -13,6 +13,7 @@ mod inventory;
 mod listing;
 mod queue;
 mod round;
+mod settled_shares;
 mod task;
 mod view;
 

@@ -159,7 +159,13 @@ impl Node {
                         &request.item.operation
                     {
                         let result = node
-                            .inspect_keys(filter, cursor, *limit as usize, *salt)
+                            .inspect_keys(
+                                &request.authorization.client,
+                                filter,
+                                cursor,
+                                *limit as usize,
+                                *salt,
+                            )
                             .map(Response::Inspection);
                         node.respond(requester, result);
                     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keymend_crypto::Scheme;
 use keymend_protocol::NodeId;
-use keymend_protocol::api::{ErrorCode, NodeFault};
+use keymend_protocol::api::{ErrorCode, NodeFault, Operation};
 use keymend_protocol::key::{Stage, VersionId};
 use keymend_protocol::link::LinkMessage;
 use keymend_protocol::message::Message;
@@ -101,6 +101,34 @@ fn wrong_clock_is_announced_and_refuses_no_request_for_good() {
     assert_eq!(list_unready_nodes(&cluster, &cluster.list_nodes()), []);
 }
 
+/// The requests arrive before a heartbeat can show the step. The last 3 holders must all sign.
+#[test]
+fn clock_step_gives_no_final_error_before_the_node_notices_it() {
+    for (skew_ms, skewed_count) in [(600_000, 1), (-600_000, 1), (600_000, 2)] {
+        let (mut cluster, key, key_id, holders) = start_with_key(5);
+        holders[3..].iter().for_each(|holder| cluster.crash_node(*holder));
+        cluster.run_for(3 * SECOND);
+        holders[..skewed_count].iter().for_each(|holder| cluster.set_clock_skew(*holder, skew_ms));
+        let errors = [
+            cluster.get_key(holders[0], key_id).unwrap_err(),
+            cluster.sign_with_key(holders[0], &key).unwrap_err(),
+            cluster.sign_with_key(holders[2], &key).unwrap_err(),
+        ];
+        assert!(errors.iter().all(|error| error.code.is_retryable()), "{errors:?}");
+    }
+}
+
+#[test]
+fn node_that_starts_with_a_wrong_clock_gives_no_final_error() {
+    let (mut cluster, _, key_id, [skewed, ..]) = start_with_key(5);
+    cluster.set_clock_skew(skewed, 600_000);
+    cluster.restart_node(skewed);
+    for _ in 0..300 {
+        assert_eq!(get_error_code(cluster.get_key(skewed, key_id)), Some(ErrorCode::Unavailable));
+        cluster.run_for(SECOND / 100);
+    }
+}
+
 #[test]
 fn two_lying_peers_cannot_make_a_clock_wrong() {
     let (mut cluster, _, _, [first_liar, second_liar, honest, others @ ..]) = start_with_key(5);
@@ -148,6 +176,38 @@ fn peers_that_start_or_join_leave_a_node_ready() {
     added[1..].iter().for_each(|node_id| cluster.crash_node(*node_id));
     cluster.change_layout(&added, &[]);
     assert_continuous_readiness(&mut cluster, others, 10 * SECOND);
+}
+
+/// With 2 holders down, the refresh cannot settle and the node cannot hear 3 holders (R6).
+#[test]
+fn node_that_restarts_during_an_outage_is_ready_if_it_has_its_shares() {
+    for is_share_obsolete in [false, true] {
+        let (mut cluster, _, key_id, [coordinator, restarted, _, stopped @ ..]) = start_with_key(5);
+        let backup = cluster.snapshot_disk(restarted);
+        let key = refresh_and_settle(&mut cluster, key_id);
+        let request = cluster.create_request(Operation::RefreshKey(key_id));
+        drop_messages(&mut cluster, move |_, recipient, message| {
+            recipient == restarted && get_step(message).is_some()
+        });
+        cluster.send_request(coordinator, request);
+        cluster.wait_until("the refresh is committed", |cluster| {
+            list_versions(cluster, coordinator, key_id).contains(&(3, Stage::Committed))
+        });
+        cluster.clear_frame_hook();
+        stopped.into_iter().for_each(|node_id| cluster.crash_node(node_id));
+        if is_share_obsolete {
+            cluster.restore_disk(restarted, &backup);
+        }
+        cluster.restart_node(restarted);
+        cluster.run_for(5 * SECOND);
+        let status = cluster.get_node(restarted).get_status();
+        assert_eq!((status.recovery.is_complete, status.recovery.blocked), (false, 1));
+        assert_eq!(status.is_ready, !is_share_obsolete, "{status:?}");
+        if !is_share_obsolete {
+            cluster.sign_with_key(restarted, &key).unwrap();
+            assert_continuous_readiness(&mut cluster, &[coordinator, restarted], 10 * SECOND);
+        }
+    }
 }
 
 #[test]

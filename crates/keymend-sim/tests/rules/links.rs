@@ -150,20 +150,31 @@ fn links_are_renewed_at_different_times_and_delay_no_signature() {
 
 /// S9
 #[test]
-fn link_that_cannot_be_renewed_closes_at_its_lifetime() {
+fn link_that_cannot_be_renewed_keeps_signing_and_is_reported() {
     let mut cluster = start_with_short_links(5);
+    let keys = [Scheme::Ed25519, Scheme::EcdsaSecp256k1].map(|scheme| cluster.create_key(scheme));
     drop_messages(
         &mut cluster,
         |_, _, message| matches!(message, Message::Link(LinkMessage::Heartbeat(heartbeat)) if heartbeat.introduction.is_some()),
     );
-    let count_links = |cluster: &Cluster| {
+    let count_overdue_links = |cluster: &Cluster| {
         let peers = cluster.get_node(NodeId(1)).get_status().peers;
-        peers.iter().filter(|peer| peer.is_responsive).count()
+        peers.iter().filter(|peer| peer.is_renewal_overdue).count()
     };
-    cluster.run_for(LINK_LIFETIME * 5 / 6 - cluster.get_time());
-    assert_eq!(count_links(&cluster), 4);
-    cluster.run_for(LINK_LIFETIME / 6 + SECOND / 10);
-    assert_eq!(count_links(&cluster), 0);
+    cluster.run_for(LINK_LIFETIME / 2 - cluster.get_time());
+    assert_eq!(count_overdue_links(&cluster), 0);
+    cluster.run_for(LINK_LIFETIME / 2);
+    for _ in 0..60 {
+        assert_eq!(count_overdue_links(&cluster), 4);
+        assert!(cluster.get_node(NodeId(1)).get_status().is_ready);
+        for key in &keys {
+            cluster.sign_with_key(NodeId(1), key).unwrap();
+        }
+        cluster.run_for(SECOND);
+    }
+    cluster.create_key(Scheme::Ed25519);
+    cluster.clear_frame_hook();
+    cluster.wait_until("the links are renewed", |cluster| count_overdue_links(cluster) == 0);
 }
 
 /// R2, S9: a renewal replaces the mask seed, which only makes a repair retry.

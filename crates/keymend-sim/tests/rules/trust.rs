@@ -2,7 +2,7 @@
 
 use keymend_crypto::identity::SigningKey;
 use keymend_crypto::{Quorum, Scheme};
-use keymend_protocol::api::{ErrorCode, NodeState, Operation, Request};
+use keymend_protocol::api::{ErrorCode, InspectFilter, NodeState, Operation, Request, Response};
 use keymend_protocol::cluster::{
     ClientRecord, Grant, KeyStatus, KeyStatusRecord, Permission, Record,
 };
@@ -252,7 +252,9 @@ fn repeated_refresh_request_deals_one_version() {
 fn refuses_an_expired_request_and_an_expiry_beyond_the_cap() {
     let (mut cluster, _, key_id, [node, ..]) = start_with_key(5);
     for skew_ms in [400_000, -400_000] {
-        cluster.set_clock_skew(node, skew_ms);
+        // All nodes agree, so it is the client's clock that is wrong.
+        cluster.list_nodes().into_iter().for_each(|node| cluster.set_clock_skew(node, skew_ms));
+        cluster.run_for(2 * SECOND);
         assert_eq!(get_error_code(cluster.get_key(node, key_id)), Some(ErrorCode::InvalidExpiry));
     }
 }
@@ -342,4 +344,26 @@ fn holders_erase_a_destroyed_key_only_after_its_waiting_period() {
     assert_eq!(count_shares(&cluster), 5);
     cluster.run_for(20 * SECOND);
     assert_eq!(count_shares(&cluster), 0);
+}
+
+/// T5, T8
+#[test]
+fn inspection_has_key_records_only_for_a_client_that_may_read_them() {
+    let (mut cluster, key, _, holders) = start_with_key(5);
+    let inspect_record = |cluster: &mut Cluster| {
+        let (filter, cursor) =
+            (InspectFilter::FewSharesWithout(holders.into()), Default::default());
+        let request =
+            cluster.create_request(Operation::InspectKeys { filter, cursor, limit: 9, salt: None });
+        match cluster.execute_request(holders[0], request).unwrap() {
+            Response::Inspection(mut page) => {
+                page.keys.remove(0).settled_record.map(|key| key.record)
+            }
+            response => panic!("expected an inspection, got {response:?}"),
+        }
+    };
+    assert_eq!(inspect_record(&mut cluster), Some(key.record));
+    let grants = vec![Grant { namespace: None, permission: Permission::Inspect }];
+    cluster.publish_records(vec![create_client_record(cluster.get_client_key(), 2, grants)]);
+    assert_eq!(inspect_record(&mut cluster), None);
 }

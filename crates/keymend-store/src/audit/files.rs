@@ -11,7 +11,7 @@ use crate::file::{list_directory, write_atomically};
 
 const COMPRESSED_EXTENSION: &str = "zst";
 /// Hashes and IDs make up most of a compressed file, so higher levels gain little.
-const COMPRESSION_LEVEL: i32 = 1;
+pub(super) const COMPRESSION_LEVEL: i32 = 1;
 
 /// One file of a log, in either form. It can be compressed or removed at any time.
 #[derive(Clone, Debug)]

@@ -1,5 +1,6 @@
 //! A hash-chained, size-rotated JSON Lines log with signed checkpoints, and its offline verifier.
 
+mod file_copy;
 mod files;
 mod line;
 mod log;

@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind, Read};
 use std::path::Path;
 
 use super::AuditFile;
+use super::file_copy::FileCopy;
 use super::line::{
     CHECKPOINT_KIND, ChainHead, Line, RESTART_KIND, RestartBody, START_KIND, StartBody,
     encode_body, trim_line,
@@ -19,7 +20,7 @@ pub(super) struct OpenFile {
     pub(super) name: AuditFile,
     pub(super) head: ChainHead,
     /// All lines. A failed sync can discard the newest, and another process all of them (D2).
-    content: Vec<u8>,
+    pub(super) content: FileCopy,
     synced_length: usize,
     written_length: usize,
     /// Whether the file may end with bytes of a failed or torn write.
@@ -61,10 +62,10 @@ impl OpenFile {
             content.truncate(length);
             let mut file = Self::open(name, head, content)?;
             file.needs_truncation = true;
-            file.content.extend(lacks_only_terminator.then_some(b'\n'));
+            file.content.tail.extend(lacks_only_terminator.then_some(b'\n'));
             file
         };
-        file.head.append_line(RESTART_KIND, &encode_body(&body), &mut file.content);
+        file.head.append_line(RESTART_KIND, &encode_body(&body), &mut file.content.tail);
         Ok(file)
     }
 
@@ -75,7 +76,7 @@ impl OpenFile {
             head,
             synced_length: content.len(),
             written_length: content.len(),
-            content,
+            content: FileCopy::new(content),
             needs_truncation: false,
         })
     }
@@ -87,15 +88,16 @@ impl OpenFile {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             result => result.add_context("rename", path)?,
         }
-        write_atomically(path, &self.content)?;
+        write_atomically(path, &self.content.restore_content().add_context("restore", path)?)?;
         self.file = open_watched_file(path)?;
-        (self.synced_length, self.written_length) = (self.content.len(), self.content.len());
+        (self.synced_length, self.written_length) =
+            (self.content.get_length(), self.content.get_length());
         self.needs_truncation = false;
         Ok(())
     }
 
     pub(super) fn get_length(&self) -> u64 {
-        self.content.len() as u64
+        self.content.get_length() as u64
     }
 
     /// Appends one line per body, or none after an error.
@@ -104,14 +106,14 @@ impl OpenFile {
         kind: &str,
         bodies: impl IntoIterator<Item = &'a [u8]>,
     ) -> Result<(), StoreError> {
-        let (previous_head, previous_length) = (self.head, self.content.len());
+        let (previous_head, previous_length) = (self.head, self.content.tail.len());
         for body in bodies {
-            self.head.append_line(kind, body, &mut self.content);
+            self.head.append_line(kind, body, &mut self.content.tail);
         }
         let result = self.write_pending_bytes();
         if result.is_err() {
             self.head = previous_head;
-            self.content.truncate(previous_length);
+            self.content.tail.truncate(previous_length);
             self.needs_truncation = self.file.truncate_to(self.written_length as u64).is_err();
         }
         result.add_context("write", &self.name.plain_path)
@@ -122,15 +124,20 @@ impl OpenFile {
             self.file.truncate_to(self.written_length as u64)?;
             self.needs_truncation = false;
         }
-        self.file.write_bytes(self.written_length as u64, &self.content[self.written_length..])?;
-        self.written_length = self.content.len();
+        self.file.write_bytes(
+            self.written_length as u64,
+            self.content.get_bytes_from(self.written_length),
+        )?;
+        self.written_length = self.content.get_length();
         Ok(())
     }
 
     pub(super) fn sync_lines(&mut self) -> Result<(), StoreError> {
         self.written_length = self.synced_length;
         self.file.sync_writes().add_context("sync", &self.name.plain_path)?;
-        (self.synced_length, self.written_length) = (self.content.len(), self.content.len());
+        (self.synced_length, self.written_length) =
+            (self.content.get_length(), self.content.get_length());
+        self.content.compress_tail();
         Ok(())
     }
 }

@@ -339,3 +339,23 @@ fn file_that_changes_under_the_log_is_written_again_and_reported() {
         assert!(matches!(second_log, Err(StoreError::Locked { .. })));
     }
 }
+
+/// D2
+#[test]
+fn synced_lines_are_compressed_in_memory_and_restore_a_truncated_file() {
+    let directory = TempDir::new().unwrap();
+    let mut log = open_log(&directory, u64::MAX);
+    for _ in 0..20 {
+        log.write_checkpoint().unwrap();
+        log.append_events(&[r#"{"event":"signed"}"#; 1000]).unwrap();
+    }
+    let path = AuditFile::new(directory.path(), 0).plain_path;
+    let (expected, copy) = (fs::read(&path).unwrap(), &log.current_file.content);
+    let memory_bytes = copy.tail.capacity() + copy.compressed_chunks.concat().len();
+    assert!(memory_bytes < expected.len() / 2, "{memory_bytes} of {} bytes", expected.len());
+
+    fs::write(&path, "").unwrap();
+    log.write_checkpoint().unwrap();
+    assert!(fs::read(&path).unwrap().starts_with(&expected));
+    assert_eq!(verify_directory(&directory).unwrap().event_count, 20_000);
+}

@@ -118,8 +118,19 @@ fn describe_record(record: &Record, state: &ClusterState) -> Vec<String> {
             )
         }
         Record::AcceptKeyLoss(node_id) => format!(
-            "ACCEPT THE LOSS of any keys that have fewer than 3 shares without the disk of node \
-             {node_id}. They do not sign again unless an old disk is salvaged."
+            "ACCEPT THE LOSS, without a limit, of any keys that have fewer than 3 shares without \
+             the disk of node {node_id}. They do not sign again unless an old disk is salvaged."
+        ),
+        Record::AcceptKeyRisk(risk) => format!(
+            "ACCEPT {}, at most: without the disk of node {}, {}. A waiting key signs again when \
+             those nodes return with their disks, and a lost key only if an old disk is salvaged.",
+            if risk.lost_key_count > 0 || risk.may_overlook_keys {
+                "THE LOSS"
+            } else {
+                "THE OUTAGE"
+            },
+            crate::output::format_list(&risk.node_ids),
+            super::fencing::describe_risk(risk)
         ),
         Record::ConfirmState(confirmation) => format!(
             "Let the process {} of node {} serve with the cluster state {}, without a majority of \

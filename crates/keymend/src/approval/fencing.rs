@@ -2,50 +2,84 @@
 //!
 //! A removal needs no check here: it is refused until L4 shows that the node holds no key.
 
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+
 use anyhow::Result;
 use keymend_protocol::NodeId;
-use keymend_protocol::api::Requirement;
-use keymend_protocol::cluster::{Change, ClusterState, Record};
+use keymend_protocol::cluster::{Change, ClusterState, KeyRisk, Record};
 
 use super::Session;
 use crate::failure::Failure;
 use crate::output::format_list;
-use crate::risk::{Risk, assess_risk};
+use crate::risk::{ShareRisk, assess_share_risk};
+
+/// The result for each set of fenced nodes, so that one command proposes and checks the same limits.
+/// An error is the reason why the risk is unknown.
+pub(super) type Assessments = RefCell<BTreeMap<BTreeSet<NodeId>, Result<ShareRisk, String>>>;
 
 /// Asks the live nodes which keys `change` would leave with fewer than 3 shares. If there are any,
-/// or the answer is unknown, `change` must accept that for each node that it fences.
+/// or the answer is unknown, `change` must accept at least that much.
 pub(super) async fn check_fencing(session: &Session<'_>, change: &Change) -> Result<()> {
     let Change::Records { records, .. } = change else { return Ok(()) };
     let node_ids = list_fenced_nodes(records, &session.get_state());
     if node_ids.is_empty() {
         return Ok(());
     }
-    let node_list = format_list(&node_ids);
-    let consequence = match assess_fencing(session, &node_ids).await? {
-        Risk::Keys(key_ids) if key_ids.is_empty() => return Ok(()),
-        Risk::Keys(key_ids) => format!(
-            "fencing node {node_list} leaves {} keys with fewer than 3 shares on live nodes: {}",
-            key_ids.len(),
-            format_list(&key_ids)
+    let limit = records.iter().find_map(|record| match record {
+        Record::AcceptKeyRisk(limit) => Some(limit),
+        _ => None,
+    });
+    let (is_within_limit, consequence) = match session.assess_fencing(&node_ids).await {
+        Ok(risk) if risk.summary.is_empty() => return Ok(()),
+        Ok(ShareRisk { summary, key_ids }) => (
+            limit.is_some_and(|limit| summary.is_within(limit)),
+            format!(
+                "leaves {} keys with fewer than 3 shares on live nodes ({}): {}",
+                key_ids.len(),
+                format_list(&key_ids),
+                describe_risk(&summary)
+            ),
         ),
-        Risk::Unknown(reason) => {
-            format!("fencing node {node_list} may leave keys with fewer than 3 shares; {reason}")
-        }
+        Err(reason) => (false, format!("may leave keys with fewer than 3 shares; {reason}")),
     };
-    if node_ids.iter().all(|node_id| records.contains(&Record::AcceptKeyLoss(*node_id))) {
+    let consequence = format!("fencing node {} {consequence}", format_list(&node_ids));
+    let has_no_limit = |node_id: &NodeId| records.contains(&Record::AcceptKeyLoss(*node_id));
+    if is_within_limit || node_ids.iter().all(has_no_limit) {
         session.context.output.print_note(format_args!("warning: {consequence}"));
         return Ok(());
     }
+    let accepted =
+        limit.map(|limit| format!("; the approvers accepted only that {}", describe_risk(limit)));
     let message = format!(
-        "{consequence}. First start every node whose disk or backup is readable, and let recoveries \
-         complete. If that is impossible, use `keymend node approve --accept-key-loss`, and keep \
-         the old disks for `keymend node salvage`"
+        "{consequence}{}. First start every node whose disk or backup is readable, and let \
+         recoveries complete. If that is impossible, propose the change with --accept-key-loss, \
+         and keep the old disks for `keymend node salvage`",
+        accepted.unwrap_or_default()
     );
     Err(Failure::Refused(message).into())
 }
 
+/// Returns a clause that states every limit of `risk`.
+pub(super) fn describe_risk(risk: &KeyRisk) -> String {
+    let mut text = format!("{} keys are lost", risk.lost_key_count);
+    if risk.waiting_key_count > 0 {
+        // Approvers must see the whole list.
+        let node_ids: Vec<_> = risk.unreachable_nodes.iter().map(NodeId::to_string).collect();
+        text += &format!(
+            ", and {} keys wait for nodes {}",
+            risk.waiting_key_count,
+            node_ids.join(", ")
+        );
+    }
+    if risk.may_overlook_keys {
+        text += ", and any number of keys that no live node knows may be lost";
+    }
+    text
+}
+
 /// Returns the nodes that can hold keys and whose current incarnation `records` replace.
-fn list_fenced_nodes(records: &[Record], state: &ClusterState) -> Vec<NodeId> {
+fn list_fenced_nodes(records: &[Record], state: &ClusterState) -> BTreeSet<NodeId> {
     let find_fenced_node = |record: &Record| {
         let Record::Incarnation(incarnation) = record else { return None };
         let (current, _) = state.get_current_incarnation(incarnation.node_id)?;
@@ -56,21 +90,40 @@ fn list_fenced_nodes(records: &[Record], state: &ClusterState) -> Vec<NodeId> {
     records.iter().filter_map(find_fenced_node).collect()
 }
 
-async fn assess_fencing(session: &Session<'_>, node_ids: &[NodeId]) -> Result<Risk> {
-    let Some(survey) = &session.survey else {
-        return Ok(Risk::Unknown("--offline cannot ask the nodes".into()));
-    };
-    // The replacement of up to 2 lost nodes needs no inspection, and so no client key.
-    let (context, state) = (session.context, (*session.get_state()).clone());
-    let (key, key_error) = match context.load_client_key() {
-        Ok(key) => (Some(key), None),
-        Err(error) => (None, Some(error)),
-    };
-    let client = context.create_client_with(state, key, context.get_client_options());
-    Ok(match (assess_risk(&client, survey, node_ids, Requirement::Share).await?, key_error) {
-        (Risk::Unknown(_), Some(error)) => Risk::Unknown(format!(
-            "listing them needs a client key with the permission inspect ({error:#})"
-        )),
-        (risk, _) => risk,
-    })
+impl Session<'_> {
+    /// Returns the records of `--accept-key-loss` for the approvals among `records`. They accept the
+    /// present risk and no more, or any risk if that is unknown.
+    pub async fn propose_risk_acceptance(&self, records: &[Record]) -> Vec<Record> {
+        let accept_any_loss = |record: &Record| match record {
+            Record::Incarnation(approval) => Some(Record::AcceptKeyLoss(approval.node_id)),
+            _ => None,
+        };
+        match self.assess_fencing(&list_fenced_nodes(records, &self.get_state())).await {
+            Ok(risk) if risk.summary.is_empty() => Vec::new(),
+            Ok(risk) => vec![Record::AcceptKeyRisk(risk.summary)],
+            Err(_) => records.iter().filter_map(accept_any_loss).collect(),
+        }
+    }
+
+    async fn assess_fencing(&self, node_ids: &BTreeSet<NodeId>) -> Result<ShareRisk, String> {
+        let survey = self.survey.as_ref().ok_or("--offline cannot ask the nodes")?;
+        if let Some(result) = self.assessments.borrow().get(node_ids) {
+            return result.clone();
+        }
+        // The replacement of up to 2 lost nodes needs no inspection, and so no client key.
+        let (context, state) = (self.context, (*self.get_state()).clone());
+        let key = context.load_client_key();
+        let public_key = key.as_ref().ok().map(|key| key.get_public_key());
+        let options = context.get_client_options();
+        let client = context.create_client_with(state, key.as_ref().ok().cloned(), options);
+        let result = assess_share_risk(&client, public_key, survey, node_ids).await;
+        let result = result.map_err(|error| match key {
+            Ok(_) => format!("the nodes' keys cannot be inspected: {error:#}"),
+            Err(error) => {
+                format!("listing them needs a client key with the permission inspect ({error:#})")
+            }
+        });
+        self.assessments.borrow_mut().insert(node_ids.clone(), result.clone());
+        result
+    }
 }

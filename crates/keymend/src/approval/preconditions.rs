@@ -36,7 +36,7 @@ pub fn check_against_state(change: &Change, state: &ClusterState) -> Result<()> 
             find_rotation_problem(previous, carried, state)
         }
         Change::Records { records, .. } => {
-            let is_option = |record: &&Record| matches!(record, Record::AcceptKeyLoss(_));
+            let is_option = |record: &&Record| record.is_risk_acceptance();
             match &records[records.iter().take_while(is_option).count()..] {
                 // The records of an adopted change keep their sequence numbers.
                 [Record::Adopt(digest), adopted @ ..] => {
@@ -125,6 +125,7 @@ fn find_problem(record: &Record, records: &[Record], state: &ClusterState) -> Op
         Record::RetireLayout(_)
         | Record::ConfirmState(_)
         | Record::AcceptKeyLoss(_)
+        | Record::AcceptKeyRisk(_)
         | Record::Lift(_) => return None,
     };
     if expected != *record {

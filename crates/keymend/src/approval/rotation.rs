@@ -76,7 +76,7 @@ fn list_statuses(survey: Option<&Survey>) -> impl Iterator<Item = &NodeStatus> {
 /// Returns whether `change` adopts a change that 3 nodes, and so an honest one, report as omitted.
 pub(super) fn is_reported_adoption(change: &Change, survey: Option<&Survey>) -> bool {
     let Change::Records { records, .. } = change else { return false };
-    let first = records.iter().find(|record| !matches!(record, Record::AcceptKeyLoss(_)));
+    let first = records.iter().find(|record| !record.is_risk_acceptance());
     let Some(Record::Adopt(digest)) = first else { return false };
     let reports = list_statuses(survey).filter(|status| status.omitted_changes.contains(digest));
     reports.count() >= THRESHOLD

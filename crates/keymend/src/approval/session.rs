@@ -13,7 +13,7 @@ use keymend_protocol::cluster::{Change, ClusterState, Record, SignedChange};
 use serde::Serialize;
 
 use super::exposure::Exposure;
-use super::fencing::check_fencing;
+use super::fencing::{Assessments, check_fencing};
 use super::preconditions::{check_against_nodes, check_against_state, check_offline_submission};
 use super::rotation::{check_reported_omissions, is_reported_adoption};
 use super::{ChangeReport, check_omissions};
@@ -33,6 +33,7 @@ pub struct Session<'a> {
     pub allows_omissions: bool,
     /// The merged state at the time of the survey.
     initial_state: Arc<ClusterState>,
+    pub(super) assessments: Assessments,
 }
 
 impl<'a> Session<'a> {
@@ -47,6 +48,7 @@ impl<'a> Session<'a> {
                 client,
                 survey: None,
                 allows_omissions: false,
+                assessments: Assessments::default(),
                 initial_state: state,
             });
         }
@@ -71,6 +73,7 @@ impl<'a> Session<'a> {
             client,
             survey: Some(survey),
             allows_omissions: false,
+            assessments: Assessments::default(),
         })
     }
 

@@ -32,13 +32,11 @@ impl OmissionArguments {
         let session = self.approval.open_session(context).await?;
         let adoption = self.find_change(&session).await?.propose_adoption()?;
         // T8 applies to an adopted approval as to any other.
-        let accept_loss = |record: &Record| match record {
-            Record::Incarnation(approval) if self.accept_key_loss => {
-                Some(Record::AcceptKeyLoss(approval.node_id))
-            }
-            _ => None,
-        };
-        let records = adoption.iter().filter_map(accept_loss).chain(adoption.clone()).collect();
+        let mut records = Vec::new();
+        if self.accept_key_loss {
+            records = session.propose_risk_acceptance(&adoption).await;
+        }
+        records.extend(adoption);
         self.approval.apply_change(&session, session.build_change(records)).await
     }
 

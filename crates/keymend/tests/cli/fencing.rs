@@ -16,7 +16,7 @@ const KEY_COUNT: usize = 20;
 const REFUSAL: &str = "leaves 20 keys with fewer than 3 shares";
 
 /// Returns 5 nodes and the ID of one of their keys.
-async fn start_populated_cluster(workspace: &Workspace) -> (LocalCluster, String) {
+pub async fn start_populated_cluster(workspace: &Workspace) -> (LocalCluster, String) {
     let cluster = workspace.start_cluster(5).await;
     let key_ids =
         workspace.run_command(&format!("key create --scheme ed25519 --count {KEY_COUNT}"));
@@ -32,7 +32,7 @@ fn wait_for_all_holders(workspace: &Workspace) {
 
 /// Stops the node and moves its disk and sealing key to `old-N`. Initializes a blank directory with
 /// a new sealing key, and returns the command that approves it.
-async fn prepare_replacement(
+pub async fn prepare_replacement(
     workspace: &Workspace,
     cluster: &LocalCluster,
     node_id: u32,
@@ -82,8 +82,8 @@ async fn approval_that_leaves_fewer_than_three_shares_needs_a_signed_option() {
     assert_eq!(workspace.read_file("cluster.json"), cluster_file);
 
     workspace.run_command(&format!("{approve} {APPROVAL} --propose late.json --accept-key-loss"));
-    assert!(workspace.run_command("proposal show late.json").contains("ACCEPT THE LOSS"));
-    assert!(!workspace.run_command("proposal show early.json").contains("ACCEPT THE LOSS"));
+    assert!(workspace.run_command("proposal show late.json").contains("ACCEPT THE OUTAGE"));
+    assert!(!workspace.run_command("proposal show early.json").contains("ACCEPT"));
     let (report, warning) = workspace.run_with_code(4, "proposal submit late.json");
     assert!(report.contains("Incarnation 1 is fenced") && warning.contains(REFUSAL), "{warning}");
 }
@@ -170,7 +170,10 @@ async fn live_blank_replacements_do_not_count_and_salvage_restores_their_keys() 
 
 /// Opens the store of a stopped node. Retries while it is locked: a process that another test forks
 /// inherits the lock of an earlier call until its `exec`.
-fn read_entries(cluster: &LocalCluster, node_id: u32) -> (ShareStore, Vec<([u8; 40], KeyEntry)>) {
+pub fn read_entries(
+    cluster: &LocalCluster,
+    node_id: u32,
+) -> (ShareStore, Vec<([u8; 40], KeyEntry)>) {
     let files = cluster.get_node_files(NodeId(node_id)).unwrap();
     let cluster_id = cluster.get_cluster_state().get_cluster_id().0;
     let sealing_key = files.read_sealing_key().unwrap();
@@ -190,7 +193,7 @@ fn read_entries(cluster: &LocalCluster, node_id: u32) -> (ShareStore, Vec<([u8; 
 }
 
 /// Copies the share file of node 1 to `backup`, refreshes `key_id`, and stops node 1.
-async fn back_up_and_refresh_key(workspace: &Workspace, cluster: &LocalCluster, key_id: &str) {
+pub async fn back_up_and_refresh_key(workspace: &Workspace, cluster: &LocalCluster, key_id: &str) {
     fs::copy(workspace.get_path("node-1/data/shares"), workspace.get_path("backup")).unwrap();
     workspace.run_command(&format!("key refresh {key_id}"));
     wait_until("the refresh has settled", || {

@@ -18,5 +18,6 @@ mod layout;
 mod local;
 mod operations;
 mod process;
+mod replacement;
 mod stale_state;
 mod support;

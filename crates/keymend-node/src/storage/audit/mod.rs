@@ -4,12 +4,14 @@
 //! whatever the state of that volume (R10).
 
 mod archive;
+mod backlog;
 mod capacity;
 
+use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -22,6 +24,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 
 use self::archive::Archiver;
+use self::backlog::{BacklogCounts, Reservation};
 pub use self::capacity::{AUDIT_WARNING_DAYS, AuditCapacity};
 use self::capacity::{GrowthRate, MAX_REMAINING_DAYS, compute_remaining_days};
 use super::JoinGuard;
@@ -34,17 +37,12 @@ const BATCH_DELAY: Duration = Duration::from_millis(50);
 /// A checkpoint makes the log durable after this time or [`CHECKPOINT_BYTES`].
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 const CHECKPOINT_BYTES: usize = 2 << 20;
-/// D3: once an event or an operation has been pending this long, the log is unavailable.
+/// D3: once an event or an operation has been pending this long, the log is stalled.
 const MAX_PENDING_AGE: Duration = Duration::from_secs(3);
-/// With this many unwritten events the log is unavailable, which stops signing.
-const MAX_AVAILABLE_BACKLOG: usize = 1 << 15;
-/// With this many unwritten events, further ones are only counted (S6).
-const MAX_BACKLOG: usize = 1 << 16;
 
 /// Sends events to the audit thread. Dropping it waits for a final checkpoint.
 pub(crate) struct AuditWriter {
     sender: Sender<TimedEvent>,
-    was_stalled: AtomicBool,
     _thread: JoinGuard,
     health: HealthGuard,
     _archiver: Archiver,
@@ -52,10 +50,12 @@ pub(crate) struct AuditWriter {
 
 #[derive(Default)]
 struct Health {
-    backlog_count: AtomicUsize,
-    dropped_count: AtomicU64,
+    backlog: BacklogCounts,
     free_bytes: AtomicU64,
+    /// Whether the last write failed.
     is_failing: AtomicBool,
+    /// Whether it failed because the volume is full, or because the log cannot be opened at all.
+    lacks_space: AtomicBool,
     needs_probe: AtomicBool,
     /// The time of the oldest event that the thread is writing, or the start of its operation.
     pending_since: Mutex<Option<Instant>>,
@@ -77,6 +77,11 @@ struct TimedEvent {
     event: AuditEvent,
 }
 
+struct Line {
+    reservation: Reservation,
+    bytes: Vec<u8>,
+}
+
 struct AuditThread {
     directory: PathBuf,
     options: AuditOptions,
@@ -85,7 +90,7 @@ struct AuditThread {
     health: Arc<Health>,
     events: EventSender,
     metrics: Arc<Metrics>,
-    unwritten_lines: Vec<Vec<u8>>,
+    unwritten_lines: Vec<Line>,
     unsynced_byte_count: usize,
     last_checkpoint: Instant,
     growth_rate: GrowthRate,
@@ -122,23 +127,14 @@ impl AuditWriter {
         };
         let (sender, receiver) = mpsc::channel();
         let _thread = JoinGuard::spawn_thread("audit", move || thread.run_loop(&receiver))?;
-        Ok(Self {
-            sender,
-            was_stalled: false.into(),
-            _thread,
-            health: HealthGuard(health),
-            _archiver,
-        })
+        Ok(Self { sender, _thread, health: HealthGuard(health), _archiver })
     }
 
     /// Queues `event`, which happened `time_ms` after the Unix epoch.
     pub fn record_event(&self, time_ms: u64, event: AuditEvent) {
-        let health = &self.health.0;
-        if health.backlog_count.load(Relaxed) >= MAX_BACKLOG {
-            health.dropped_count.fetch_add(1, Relaxed);
+        if !self.health.0.backlog.admit_event(&event) {
             return;
         }
-        health.backlog_count.fetch_add(1, Relaxed);
         let result = self.sender.send(TimedEvent { queued_at: Instant::now(), time_ms, event });
         assert!(result.is_ok(), "the audit thread runs until its sender is dropped");
     }
@@ -153,24 +149,28 @@ impl AuditWriter {
         self.health.0.free_bytes.load(Relaxed)
     }
 
-    /// Returns whether the last write succeeded and the log keeps up with the events.
+    /// D3: returns whether the volume and the backlog have space for the events of signatures.
     pub fn is_available(&self) -> bool {
-        let health = &self.health.0;
-        let pending_since = *health.pending_since.lock();
-        let is_stalled = pending_since.is_some_and(|since| since.elapsed() > MAX_PENDING_AGE);
-        if !self.was_stalled.swap(is_stalled, Relaxed) && is_stalled {
-            tracing::error!(timeout = ?MAX_PENDING_AGE, "the audit log is stalled; signing stops");
-        }
-        !is_stalled
-            && !health.is_failing.load(Relaxed)
-            && health.backlog_count.load(Relaxed) < MAX_AVAILABLE_BACKLOG
+        !self.health.0.lacks_space.load(Relaxed) && !self.health.0.backlog.is_full()
+    }
+
+    /// D3: returns whether events wait in memory, because writes are slow or fail.
+    pub fn is_stalled(&self) -> bool {
+        let pending_since = *self.health.0.pending_since.lock();
+        pending_since.is_some_and(|since| since.elapsed() > MAX_PENDING_AGE)
+            || self.health.0.is_failing.load(Relaxed)
+    }
+}
+
+impl AsRef<[u8]> for Line {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
     }
 }
 
 impl Drop for HealthGuard {
     fn drop(&mut self) {
-        let event_count =
-            self.0.backlog_count.load(Relaxed) as u64 + self.0.dropped_count.load(Relaxed);
+        let event_count = self.0.backlog.count_unwritten_events();
         if event_count > 0 {
             tracing::error!(event_count, "the node exits with audit events that it cannot write");
         }
@@ -188,14 +188,17 @@ impl AuditThread {
             if let Ok(first_event) = first_event {
                 thread::sleep(BATCH_DELAY);
                 let events = [first_event].into_iter().chain(receiver.try_iter());
-                self.unwritten_lines.extend(events.map(|event| encode_event(&event)));
+                self.unwritten_lines.extend(events.map(|timed| Line {
+                    reservation: Reservation::from_event(&timed.event),
+                    bytes: encode_event(&timed),
+                }));
             }
             let result = self.write_lines(is_final || has_failed || self.log.is_none());
             match (&result, has_failed) {
                 (Err(error), false) => {
-                    tracing::error!(%error, "the audit log failed; signing stops")
+                    tracing::error!(%error, "the audit log failed")
                 }
-                (Ok(()), true) => tracing::info!("the audit log works again; signing resumes"),
+                (Ok(()), true) => tracing::info!("the audit log works again"),
                 _ => {}
             }
             has_failed = result.is_err();
@@ -203,6 +206,9 @@ impl AuditThread {
                 self.events.send_event(Event::FileChanged(path));
             }
             self.update_capacity(has_failed);
+            let lacks_space =
+                result.is_err_and(|error| self.log.is_none() || is_volume_full(&error));
+            self.health.lacks_space.store(lacks_space, Relaxed);
             self.health.is_failing.store(has_failed, Relaxed);
             *self.health.pending_since.lock() = None;
             if is_final {
@@ -241,17 +247,17 @@ impl AuditThread {
         // The archive thread frees space also when the next write fails.
         self.health.open_sequence.store(log.get_open_sequence(), Relaxed);
         log.append_events(&self.unwritten_lines)?;
-        self.health.backlog_count.fetch_sub(self.unwritten_lines.len(), Relaxed);
         let written_lines = std::mem::take(&mut self.unwritten_lines);
-        let byte_count = written_lines.iter().map(Vec::len).sum::<usize>();
+        written_lines.iter().for_each(|line| self.health.backlog.release_event(line.reservation));
+        let byte_count = written_lines.iter().map(|line| line.bytes.len()).sum::<usize>();
         self.unsynced_byte_count += byte_count;
         self.growth_rate.add_events(written_lines.len(), byte_count);
 
-        let dropped_count = self.health.dropped_count.load(Relaxed);
+        let dropped_count = self.health.backlog.dropped_count.load(Relaxed);
         if dropped_count > 0 {
             let line = format!(r#"{{"event":"events_dropped","count":{dropped_count}}}"#);
             log.append_events(&[line])?;
-            self.health.dropped_count.fetch_sub(dropped_count, Relaxed);
+            self.health.backlog.dropped_count.fetch_sub(dropped_count, Relaxed);
         }
         if self.health.needs_probe.swap(false, Relaxed) {
             log.write_probe()?;
@@ -264,6 +270,15 @@ impl AuditThread {
             (self.unsynced_byte_count, self.last_checkpoint) = (0, Instant::now());
         }
         log.check_writable()
+    }
+}
+
+fn is_volume_full(error: &StoreError) -> bool {
+    const KINDS: [ErrorKind; 3] =
+        [ErrorKind::StorageFull, ErrorKind::QuotaExceeded, ErrorKind::FileTooLarge];
+    match error {
+        StoreError::Io { cause, .. } => KINDS.contains(&cause.kind()),
+        error => matches!(error, StoreError::AuditVolumeFull { .. }),
     }
 }
 

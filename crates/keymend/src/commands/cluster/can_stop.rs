@@ -2,13 +2,12 @@
 
 use anyhow::{Result, bail, ensure};
 use keymend_protocol::NodeId;
-use keymend_protocol::api::Requirement;
 use serde_json::json;
 
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::format_list;
-use crate::risk::{Risk, assess_risk};
+use crate::risk::{Risk, assess_signing_risk};
 use crate::survey::{Survey, get_live_node};
 
 /// Asks every member of the cells of `node_ids`, those nodes included, for the keys at risk.
@@ -18,7 +17,7 @@ pub async fn check_nodes(context: &Context, node_ids: Vec<NodeId>) -> Result<()>
     for node_id in &node_ids {
         get_live_node(&client.get_cluster_state(), *node_id)?;
     }
-    let at_risk = match assess_risk(&client, &survey, &node_ids, Requirement::Signing).await? {
+    let at_risk = match assess_signing_risk(&client, &survey, &node_ids).await? {
         Risk::Keys(key_ids) => key_ids,
         Risk::Unknown(reason) => bail!(Failure::Unavailable(reason)),
     };

@@ -45,7 +45,7 @@ pub struct Arguments {
 #[derive(Serialize)]
 struct ClusterReport {
     cluster_id: ClusterId,
-    /// Whether `has_converged` holds, and no node has raised an alarm recently.
+    /// Whether `has_converged` holds, and no node has a recent alarm or an overdue link renewal.
     is_healthy: bool,
     /// The condition of `--wait`. Any faulty peer can cause alarms, so they must not hold it up.
     has_converged: bool,
@@ -124,12 +124,13 @@ impl ClusterReport {
             && recoveries.is_empty()
             && statuses().all(is_node_converged)
             && keys_by_holder_count[..HOLDER_COUNT].iter().all(|count| *count == 0);
-        let has_recent_alarm = |status: &NodeStatus| {
+        let has_alert = |status: &NodeStatus| {
             status.alarm_age_ms.is_some_and(|age_ms| age_ms < RECENT_ALARM_MS)
+                || status.peers.iter().any(|peer| peer.is_renewal_overdue)
         };
         Self {
             cluster_id: state.get_cluster_id(),
-            is_healthy: has_converged && !statuses().any(has_recent_alarm),
+            is_healthy: has_converged && !statuses().any(has_alert),
             has_converged,
             node_count,
             ready_count,
@@ -177,6 +178,14 @@ fn find_problems(state: &ClusterState, survey: &Survey) -> BTreeMap<NodeId, Vec<
         let unprepared: Vec<_> = unprepared.map(|peer| peer.node_id).collect();
         if !unprepared.is_empty() {
             add_problem(*node_id, format!("no ECDSA setup with nodes {}", format_list(unprepared)));
+        }
+        let overdue = status.peers.iter().filter(|peer| peer.is_renewal_overdue);
+        let overdue: Vec<_> = overdue.map(|peer| peer.node_id).collect();
+        if !overdue.is_empty() {
+            add_problem(
+                *node_id,
+                format!("cannot renew its links with nodes {}", format_list(overdue)),
+            );
         }
         if status.stored_state_digest != state.get_digest() {
             add_problem(*node_id, "lacks changes of the cluster state".into());

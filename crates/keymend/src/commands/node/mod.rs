@@ -54,7 +54,7 @@ pub enum Command {
         /// Replace the node although its current incarnation still answers
         #[arg(long)]
         fence_running: bool,
-        /// Replace the node although keys may be left with fewer than 3 shares; approvers see this
+        /// Replace the node although keys are left with fewer than 3 shares; approvers sign how many
         #[arg(long)]
         accept_key_loss: bool,
         #[command(flatten)]
@@ -142,7 +142,9 @@ impl Command {
                         public_key,
                         get_unix_time_ms(),
                     ));
-                    records.extend(accept_key_loss.then_some(Record::AcceptKeyLoss(node_id)));
+                    if accept_key_loss {
+                        records.extend(session.propose_risk_acceptance(&records).await);
+                    }
                     let result =
                         approval.apply_change(&session, session.build_change(records)).await;
                     let is_approved = session.get_state().get_digest() != state.get_digest();

@@ -1,0 +1,35 @@
+//! D3, T8: whether a node with an incomplete recovery lacks a share, or only waits for its peers.
+
+use super::Reconciler;
+use super::task::Task;
+use crate::api::KeyState;
+use crate::key::Stage;
+use crate::{Context, KeyId};
+
+impl Reconciler {
+    /// Returns whether the node may lack the highest settled version of a key that it has heard of.
+    ///
+    /// This examines tasks only while none is pending, and stops at the first missing share.
+    pub(crate) fn may_lack_settled_share(&self, context: &Context) -> bool {
+        let is_pending = |(state, can_delay, _)| can_delay && state == KeyState::Pending;
+        self.is_blank
+            || self.get_task_counts().any(is_pending)
+            || self
+                .tasks
+                .iter()
+                .any(|(key_id, task)| task.is_blocked_without_share(context, key_id))
+    }
+}
+
+impl Task {
+    fn is_blocked_without_share(&self, context: &Context, key_id: &KeyId) -> bool {
+        let mut records = self.records.iter().rev();
+        let settled = records.find(|(_, known)| known.certificate.get_stage() == Stage::Settled);
+        let has_no_gap = settled.is_some_and(|(version, known)| {
+            let entry = context.keys.get_entry(key_id);
+            !known.record.holders.contains(&context.id)
+                || entry.is_some_and(|entry| entry.find_committed(&version.digest).is_some())
+        });
+        matches!(self.get_category(), (KeyState::Blocked(_), true)) && !has_no_gap
+    }
+}
