@@ -214,7 +214,7 @@ impl Context {
         let now = self.get_now();
         self.peer_health.get(&peer_id).is_some_and(|health| {
             !health.is_recovered || health.is_silent(now) || health.get_penalty(now) > 0
-        })
+        }) || self.has_announced_fault(peer_id)
     }
 
     /// Returns whether `peer_id` is this node or a connected cell peer. No other node signs with it.

@@ -9,7 +9,7 @@ use super::clock::{MAX_CLOCK_OFFSET_MS, compute_median_offset};
 use super::{Condition, ShareState};
 use crate::api::{ErrorCode, KeyState, NodeFault, NodeState, RequestError};
 use crate::link::UNRESPONSIVE_AFTER;
-use crate::{Node, NodeId};
+use crate::{Context, Node, NodeId};
 
 /// The store is stalled while a write has been pending for longer than this.
 const MAX_WRITE_AGE: Duration = Duration::from_secs(3);
@@ -166,5 +166,12 @@ impl Node {
             }
         }
         Ok(())
+    }
+}
+
+impl Context {
+    /// D3: returns whether `peer` has announced a fault, so that another signer is preferable.
+    pub(crate) fn has_announced_fault(&self, peer: NodeId) -> bool {
+        self.links.get_report(peer).is_some_and(|report| !report.condition.faults.is_empty())
     }
 }

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use keymend_crypto::Scheme;
-use keymend_protocol::NodeId;
 use keymend_protocol::api::{ErrorCode, NodeFault, Operation};
 use keymend_protocol::key::{Stage, VersionId};
 use keymend_protocol::link::LinkMessage;
 use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
+use keymend_protocol::{AuditEvent, NodeId};
 use keymend_sim::{Cluster, Verdict};
 
 use crate::support::*;
@@ -85,6 +85,26 @@ fn stalled_disk_is_announced_until_its_writes_finish() {
     cluster.run_for(100 * SECOND);
     assert_eq!(list_unready_nodes(&cluster, &cluster.list_nodes()), []);
     refresh_and_settle(&mut cluster, key_id);
+}
+
+#[test]
+fn node_with_a_stalled_audit_log_signs_only_when_it_is_needed() {
+    let (mut cluster, key, _, holders @ [coordinator, _, _, stalled @ ..]) = start_with_key(5);
+    let count_signatures = |cluster: &Cluster| {
+        let events = stalled.iter().flat_map(|node_id| cluster.get_audit_events(*node_id));
+        events.filter(|event| matches!(event, AuditEvent::Signed { .. })).count()
+    };
+    cluster.run_for(3 * SECOND);
+    for (node_ids, are_used) in [(&stalled[..], false), (&holders[..], true)] {
+        for node_id in node_ids {
+            cluster.with_node(*node_id, |node| node.set_audit_stalled(true));
+        }
+        cluster.run_for(SECOND / 10);
+        for _ in 0..30 {
+            cluster.sign_with_key(coordinator, &key).unwrap();
+        }
+        assert_eq!(count_signatures(&cluster) > 0, are_used);
+    }
 }
 
 #[test]

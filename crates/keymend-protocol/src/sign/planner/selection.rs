@@ -285,6 +285,7 @@ impl Planner {
                 node_id,
             );
             let jitter = Duration::from_micros(context.rng.random_range(0..LATENCY_JITTER_US));
+            let has_fault = context.has_announced_fault(node_id);
             let health = context.get_health(node_id);
             let preparation = match Protocol::from(scheme) {
                 _ if is_prepared => Duration::ZERO,
@@ -297,7 +298,7 @@ impl Planner {
                 index,
                 penalty: strike_count * STRIKE_PENALTY
                     + health.get_penalty(now)
-                    + u32::from(!health.is_recovered),
+                    + u32::from(!health.is_recovered || has_fault),
                 round_trip: health.get_round_trip(),
                 delay: health.estimate_delay(now) + preparation + jitter,
             });
