@@ -1,6 +1,10 @@
-//! The time base of a run.
+//! The time base of a run, and CPU times.
 
 use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use procfs::{CurrentSI, KernelStats};
+use rustix::time::{ClockId, clock_gettime};
 
 /// Measures milliseconds since the start of the load.
 #[derive(Clone, Copy)]
@@ -25,4 +29,16 @@ impl Clock {
     pub async fn sleep_until(self, offset_s: f64) {
         tokio::time::sleep_until((self.start + Duration::from_secs_f64(offset_s)).into()).await;
     }
+}
+
+/// Returns the CPU time of this process.
+pub fn read_own_cpu_s() -> Result<f64> {
+    Ok(Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))?.as_secs_f64())
+}
+
+/// Returns the CPU time of all programs and the kernel.
+pub fn read_machine_cpu_s() -> Result<f64> {
+    let total = KernelStats::current()?.total;
+    let busy_ticks = total.user + total.nice + total.system + total.softirq.unwrap_or(0);
+    Ok(busy_ticks as f64 / procfs::ticks_per_second() as f64)
 }

@@ -54,6 +54,11 @@ impl Counters {
         Self(increases.filter(|(_, increase)| *increase > 0.0).collect())
     }
 
+    /// Returns the number of signing attempts.
+    pub fn count_attempts(&self) -> f64 {
+        self.sum_series("sign_attempts")
+    }
+
     /// Returns the sum of the counter `name` over all its labels.
     pub fn sum_series(&self, name: &str) -> f64 {
         let series = self.0.iter().filter(|(series, _)| series.split('{').next() == Some(name));

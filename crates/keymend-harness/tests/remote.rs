@@ -18,7 +18,10 @@ const SCENARIO: &str = "
     duration_s = 6
     cluster = { node_count = 5, zone_count = 3 }
     keys = { count = 20, schemes = { ed25519 = 1 } }
-    load = [{ operation = 'sign', rate = 50 }]
+    load = [
+        { operation = 'sign', rate = 50 },
+        { operation = 'sign', rate = 20, client = 'second', best_effort = true },
+    ]
     expect = { max_latency_ms = 300 }";
 const FIRST_PORT: u16 = 17_000;
 const MONITOR_DURATION_S: f64 = 20.0;
@@ -66,9 +69,9 @@ fn fails_a_stall_of_the_whole_cluster_unless_it_is_declared() {
     let [_, high, middle, low] = process::id().to_be_bytes();
     let host = format!("127.{}.{middle}.{low}", 192 + high);
     // Fails if another program has an address, before anything connects to it.
-    (FIRST_PORT..FIRST_PORT + 10).for_each(|port| drop(TcpListener::bind((&*host, port)).unwrap()));
+    (FIRST_PORT..FIRST_PORT + 15).for_each(|port| drop(TcpListener::bind((&*host, port)).unwrap()));
     fs::write(directory.join("scenario.toml"), SCENARIO).unwrap();
-    let machines = ["a", "a", "b", "b", "c"].iter().zip((FIRST_PORT..).step_by(2));
+    let machines = ["a", "a", "b", "b", "c"].iter().zip((FIRST_PORT..).step_by(3));
     let machines: Vec<_> = machines.map(|(zone, port)| format!("{host}:{port},{zone}")).collect();
     let prepare = format!("prepare test --scenario scenario.toml {}", machines.join(" "));
     assert_eq!(run_step(&prepare), Some(0));
@@ -99,6 +102,19 @@ fn fails_a_stall_of_the_whole_cluster_unless_it_is_declared() {
     let counts = &report["violation_counts"];
     assert!(counts["latency_exceeded"].as_u64() > Some(0), "{counts}");
     assert!(counts["undeclared_outage"].as_u64() >= Some(5), "{counts}");
+
+    let intervals = report["intervals"].as_array().unwrap();
+    let missed_counts =
+        intervals.iter().map(|row| row["guaranteed"]["missed_count"].as_u64().unwrap());
+    assert!(Some(missed_counts.sum()) >= counts["latency_exceeded"].as_u64());
+    assert!(intervals[0]["best_effort"]["missed_count"].as_u64() > Some(0));
+    assert_eq!(report["machines"].as_array().unwrap().len(), 5);
+    let segment_rate = &report["machines"][0]["segments_per_s"];
+    for value in
+        [&report["peer_bytes"], segment_rate, &report["node_counters"]["peer_received_bytes"]]
+    {
+        assert!(value.as_f64() > Some(0.0), "{value}");
+    }
 
     // The declaration covers the whole load, so the verdict does not depend on the machine's speed.
     let fault =

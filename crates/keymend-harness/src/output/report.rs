@@ -83,7 +83,7 @@ pub struct CpuSample {
 impl Measurements {
     /// Sets `node_counters`, and the `attempt_count` that they contain.
     pub fn set_node_counters(&mut self, counters: Counters) {
-        self.attempt_count = counters.sum_series("sign_attempts") as u64;
+        self.attempt_count = counters.count_attempts() as u64;
         self.node_counters = counters;
     }
 

@@ -11,20 +11,21 @@ use keymend_client::Client;
 
 use super::approve::list_changes;
 use super::directory::TestDirectory;
-use super::part::{BIN_WIDTH_MS, Bin, KeysPart, LoadPart, Part, Slice};
+use super::part::{BIN_WIDTH_MS, Bins, KeysPart, LoadPart, Part, Slice};
 use super::read_unix_ms;
 use crate::algebra::is_valid_signature;
 use crate::check::{
     DEFAULT_DEADLINE_MS, ItemVerdict, Rule, Violations, check_signatures, check_versions,
 };
-use crate::clock::Clock;
-use crate::history::{History, Interval, Key};
+use crate::clock::{Clock, read_own_cpu_s};
+use crate::history::{History, Interval, Key, Outcome};
 use crate::load::{Clients, Load, build_sign_arguments, create_missing_keys};
 use crate::scenario::{Operation, RateOverride, Scenario};
 
 /// How often the creation resumes after failures, which outside faults can cause.
 const MAX_CREATION_ATTEMPT_COUNT: usize = 10;
 const MAX_INCIDENT_COUNT: usize = 10_000;
+const SHOWN_KEY_COUNT: usize = 3;
 const CHECK_BATCH_SIZE: usize = 64;
 /// The signatures that `check-keys` has in flight per node, over all slices.
 const CHECKS_PER_NODE: usize = 16;
@@ -129,24 +130,32 @@ pub async fn run_load(options: &LoadOptions) -> Result<bool> {
     let mut scenario = options.scenario.as_deref().map_or(Ok(prepared), Scenario::read_file)?;
     options.rate_override.update_scenario(&mut scenario)?;
     scenario.seed = scenario.seed.wrapping_mul(65_537).wrapping_add(slice.index as u64);
-    scenario.streams.iter_mut().for_each(|stream| stream.rate /= slice.count as f64);
+    for stream in &mut scenario.streams {
+        stream.rate /= slice.count as f64;
+        stream.end_rate = stream.end_rate.map(|rate| rate / slice.count as f64);
+    }
     operators.merge_changes(&list_changes(&client));
     let client_key = operators.get_client_key().clone();
     let sign_records = async |records| Ok(operators.sign_records(records)?);
     let clients = Clients::connect(&scenario, client, &client_key, sign_records).await?;
     let load = Load::new(&scenario, clients, keys)?;
     let now_ms = read_unix_ms();
-    let start_ms = options.start_at.map_or(now_ms, |start_s| start_s * 1e3);
+    let start_ms = options
+        .start_at
+        .map_or((now_ms / BIN_WIDTH_MS).ceil() * BIN_WIDTH_MS, |start_s| start_s * 1e3);
     let delay_s = (start_ms - now_ms) / 1e3;
     ensure!(
         (0.0..=3600.0).contains(&delay_s),
         "--start-at is {delay_s:.1} s after this machine is ready, expected 0 to 3600"
     );
     println!("running the load from Unix time {:.3}", start_ms / 1e3);
+    let initial_cpu_s = read_own_cpu_s()?;
     let history =
         load.run_streams(Clock { start: Instant::now() + Duration::from_secs_f64(delay_s) }).await;
+    let cpu_s = read_own_cpu_s()? - initial_cpu_s;
     options.slice.write_keys(&history.keys)?;
-    let part = summarize_load(&scenario, &history, slice, start_ms);
+    let part = LoadPart { cpu_s, ..summarize_load(&scenario, &history, slice, start_ms) };
+    print_incident_keys(&part.incidents);
     println!(
         "load: {} requests, {} of them for merge to judge{}",
         history.requests.len(),
@@ -159,6 +168,18 @@ pub async fn run_load(options: &LoadOptions) -> Result<bool> {
     Ok(has_passed)
 }
 
+/// Prints the keys with the most items in `incidents`.
+fn print_incident_keys(incidents: &History) {
+    let mut counts: Vec<_> = incidents.keys.iter().map(|key| (0, key)).collect();
+    let items = incidents.requests.iter().flat_map(|request| &request.items);
+    items.filter_map(|item| item.key).for_each(|index| counts[index].0 += 1);
+    counts.sort_by_key(|(count, _)| *count);
+    for (count, key) in counts.iter().rev().take(SHOWN_KEY_COUNT) {
+        let holders = key.holders.map(|node| node.0);
+        println!("{count} items to judge for one {} key on nodes {holders:?}", key.scheme);
+    }
+}
+
 fn summarize_load(scenario: &Scenario, history: &History, slice: Slice, start_ms: f64) -> LoadPart {
     let mut violations = Violations::default();
     let mut verdicts: Vec<_> = history
@@ -168,7 +189,7 @@ fn summarize_load(scenario: &Scenario, history: &History, slice: Slice, start_ms
         .collect();
     check_signatures(history, &mut verdicts, &mut violations);
     check_versions(history, &mut violations);
-    let (mut bins, mut incidents) = (BTreeMap::<_, BTreeMap<u64, Bin>>::new(), Vec::new());
+    let (mut bins, mut incidents) = (BTreeMap::<_, [Bins; 2]>::new(), Vec::new());
     let mut incident_item_count = 0;
     // Another refresh in flight excuses a failed one.
     let failed_refresh_keys: HashSet<_> = (history.list_items(Operation::RefreshKey))
@@ -178,9 +199,7 @@ fn summarize_load(scenario: &Scenario, history: &History, slice: Slice, start_ms
         let operation = request.operation;
         let interval =
             Interval::new(start_ms + request.interval.start_ms, start_ms + request.interval.end_ms);
-        let bin = bins
-            .entry(operation)
-            .or_default()
+        let bin = bins.entry(operation).or_default()[usize::from(request.is_best_effort)]
             .entry((interval.start_ms / BIN_WIDTH_MS) as u64)
             .or_default();
         let is_late = matches!(operation, Operation::Sign | Operation::GetKey)
@@ -191,9 +210,14 @@ fn summarize_load(scenario: &Scenario, history: &History, slice: Slice, start_ms
             bin.failed_count += usize::from(item.outcome.get_error().is_some());
             bin.invalid_count += usize::from(verdict.is_invalid);
             bin.late_count += usize::from(is_late);
+            bin.missed_count += usize::from(is_late || item.outcome.get_error().is_some());
         }
         let error = request.items.iter().find_map(|item| item.outcome.get_error());
-        let is_incident = error.is_some() || is_late && scenario.expect.max_latency_ms.is_some();
+        let is_incident = if request.is_best_effort {
+            request.items.iter().any(|item| matches!(item.outcome, Outcome::Hung))
+        } else {
+            error.is_some() || is_late && scenario.expect.max_latency_ms.is_some()
+        };
         if is_incident && incident_item_count >= MAX_INCIDENT_COUNT {
             violations.add_violation(
                 if error.is_some() { Rule::RequestFailed } else { Rule::LatencyExceeded },
@@ -218,6 +242,7 @@ fn summarize_load(scenario: &Scenario, history: &History, slice: Slice, start_ms
         interval: Interval::new(start_ms, start_ms + scenario.duration_s * 1e3),
         scenario: scenario.clone(),
         bins,
+        cpu_s: 0.0,
         incidents: history.select_requests(incidents),
         violations,
     }

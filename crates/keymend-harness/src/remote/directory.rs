@@ -45,7 +45,7 @@ pub struct PrepareOptions {
     /// The cluster size, keys, load and expectations. Its faults are not executed.
     #[arg(long)]
     scenario: PathBuf,
-    /// The machines that run nodes, from index 0. The nodes are divided evenly, and each takes two
+    /// The machines that run nodes, from index 0. The nodes are divided evenly, and each takes three
     /// ports from PORT [default: 7000]. Without ZONE, machine i is in zone i % zone_count + 1.
     #[arg(required = true, value_name = "HOST[:PORT][,ZONE]")]
     machines: Vec<Machine>,
@@ -67,10 +67,10 @@ pub fn prepare_directory(options: &PrepareOptions) -> Result<()> {
     let mut records = Vec::new();
     for (index, machine) in machines.iter().enumerate() {
         ensure!(
-            usize::from(machine.first_port) + 2 * machine.nodes.len() <= 65_535,
+            usize::from(machine.first_port) + 3 * machine.nodes.len() <= 65_535,
             "the ports of machine {index} exceed 65535"
         );
-        records.extend(machine.list_nodes().map(|(node_id, [peer_port, api_port])| {
+        records.extend(machine.list_nodes().map(|(node_id, [peer_port, api_port, _])| {
             NodeRecord {
                 node_id,
                 sequence: 1,
@@ -136,12 +136,12 @@ impl TestDirectory {
 }
 
 impl Machine {
-    /// Returns each node with its peer port and API port.
-    pub fn list_nodes(&self) -> impl Iterator<Item = (NodeId, [u16; 2])> {
+    /// Returns each node with its peer, API and metrics ports.
+    pub fn list_nodes(&self) -> impl Iterator<Item = (NodeId, [u16; 3])> {
         self.nodes
             .iter()
             .copied()
-            .zip((self.first_port..u16::MAX).step_by(2).map(|port| [port, port + 1]))
+            .zip((self.first_port..u16::MAX - 1).step_by(3).map(|port| [port, port + 1, port + 2]))
     }
 }
 

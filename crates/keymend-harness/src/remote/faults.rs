@@ -6,8 +6,9 @@ use anyhow::{Context, Result, ensure};
 use keymend_protocol::NodeId;
 use serde::Deserialize;
 
+use super::part::LoadPart;
 use crate::events::{EventKind, EventLog, ExecutedFault};
-use crate::scenario::Action;
+use crate::scenario::{Action, Fault};
 
 /// The file of `remote merge --faults`.
 #[derive(Default, Deserialize)]
@@ -45,6 +46,24 @@ impl DeclaredFaults {
         }
         declared.faults.sort_by(|left, right| left.unix_s.total_cmp(&right.unix_s));
         Ok(declared)
+    }
+
+    /// Declares the faults of the scenario of `load`, at their scheduled times.
+    pub fn from_schedule(load: &LoadPart) -> Result<Self> {
+        let declare_fault = |Fault { at_s, action, nodes, .. }: &Fault| {
+            let at_s = at_s.filter(|_| list_events(*action).is_some());
+            let at_s =
+                at_s.with_context(|| format!("the scenario's {action} is only for a local run"))?;
+            Ok(DeclaredFault {
+                unix_s: load.interval.start_ms / 1e3 + at_s,
+                action: *action,
+                nodes: nodes.clone(),
+            })
+        };
+        let mut faults: Vec<_> =
+            load.scenario.faults.iter().map(declare_fault).collect::<Result<_>>()?;
+        faults.sort_by(|left, right| left.unix_s.total_cmp(&right.unix_s));
+        Ok(Self { faults })
     }
 
     /// Returns the faults and their events, in milliseconds since `origin_ms`.

@@ -1,25 +1,20 @@
 //! Combines partial reports into one.
 
-use std::collections::BTreeMap;
-use std::fmt;
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use keymend_protocol::NodeId;
-use serde::Serialize;
 use walkdir::WalkDir;
 
 use super::faults::DeclaredFaults;
-use super::part::{
-    BIN_WIDTH_MS, Bin, KeysPart, LoadPart, MonitorPart, PART_SUFFIX, Part, RemoteRecovery, Slice,
-};
-use super::verdict::{check_incidents, check_monitor};
+use super::part::{PART_SUFFIX, Part};
+use super::report::Parts;
+use super::usage::{USAGE_SUFFIX, UsageLog};
+use super::verdict::check_schedule;
 use crate::alarm_log::read_alarms;
-use crate::check::{Rule, Violations, check_alarms};
-use crate::events::LoggedAlarm;
-use crate::history::Interval;
-use crate::output::{ItemSummary, RecoverySummary, Report, Timeline, TimelineBin, write_json};
-use crate::scenario::Operation;
+use crate::check::Violations;
+use crate::output::write_json;
 
 /// The options of `remote merge`.
 #[derive(clap::Args)]
@@ -30,47 +25,29 @@ pub struct MergeOptions {
     /// The TOML file of the injected faults, which alone excuse a request [default: no faults]
     #[arg(long)]
     faults: Option<PathBuf>,
+    /// Declare the scenario's faults at their scheduled times, and check that they took place.
+    #[arg(long, conflicts_with = "faults")]
+    scheduled_faults: bool,
+    /// The seconds per row of the summary over time.
+    #[arg(long, default_value = "5")]
+    interval_s: NonZeroU32,
     /// Receives report.json and timeline.svg.
     #[arg(long)]
     output_dir: PathBuf,
 }
 
-/// The report of a local run, with the fields that only this mode has.
-#[derive(Serialize)]
-struct MergedReport {
-    #[serde(flatten)]
-    report: Report,
-    created_key_count: usize,
-    /// The confirmed keys that signed after the load.
-    checked_key_count: usize,
-    /// The recovered shares whose salted hash was known before the loss.
-    compared_share_count: usize,
-    /// The runs of `start` whose usage is included.
-    usage_report_count: usize,
-    /// In milliseconds since the start of the load.
-    outages: Vec<(NodeId, Interval)>,
-    timeline: Vec<TimelineBin>,
-}
-
-#[derive(Default)]
-struct Parts {
-    creations: Vec<KeysPart>,
-    key_checks: Vec<KeysPart>,
-    loads: Vec<LoadPart>,
-    monitor: MonitorPart,
-    usages: Vec<super::part::UsagePart>,
-    alarms: Vec<LoggedAlarm>,
-    faults: DeclaredFaults,
-}
-
-/// The operation and the scheduled time of a failed item that was allowed to fail.
-type ExcusedFailure = (Operation, f64);
-
 /// Reads the partial reports, judges the failed and late items, and prints the summary.
 pub fn merge_parts(options: &MergeOptions) -> Result<bool> {
     let faults = options.faults.as_deref().map(DeclaredFaults::read_file).transpose()?;
-    let parts = Parts { faults: faults.unwrap_or_default(), ..read_parts(&options.inputs)? };
-    let (merged, timeline) = parts.build_report();
+    let mut parts = Parts { faults: faults.unwrap_or_default(), ..read_parts(&options.inputs)? };
+    if options.scheduled_faults {
+        let load = parts.loads.first().context("--scheduled-faults requires a report of load")?;
+        parts.faults = DeclaredFaults::from_schedule(load)?;
+        let mut violations = Violations::default();
+        check_schedule(&parts.monitor, &parts.faults, &mut violations);
+        parts.monitor.violations.merge_violations(violations);
+    }
+    let (merged, timeline) = parts.build_report(f64::from(options.interval_s.get()) * 1e3);
     std::fs::create_dir_all(&options.output_dir)?;
     write_json(&options.output_dir.join("report.json"), &merged)?;
     timeline.write_svg(&options.output_dir.join("timeline.svg"))?;
@@ -86,6 +63,10 @@ fn read_parts(inputs: &[PathBuf]) -> Result<Parts> {
         let log_node = name.strip_prefix("node-").and_then(|rest| rest.strip_suffix(".log"));
         if let Some(node) = log_node.and_then(|number| number.parse().ok()) {
             parts.alarms.extend(read_alarms(&path, NodeId(node))?);
+        } else if name.ends_with(USAGE_SUFFIX) {
+            let machine = name.split_once('-').and_then(|(machine, _)| machine.parse().ok());
+            let machine = machine.with_context(|| format!("{name} names no machine"))?;
+            parts.usages.entry(machine).or_default().push(UsageLog::read_file(&path)?);
         } else if name.ends_with(PART_SUFFIX) {
             match serde_json::from_slice(&std::fs::read(&path)?)
                 .with_context(|| path.display().to_string())?
@@ -94,7 +75,6 @@ fn read_parts(inputs: &[PathBuf]) -> Result<Parts> {
                 Part::KeyCheck(part) => parts.key_checks.push(part),
                 Part::Load(part) => parts.loads.push(*part),
                 Part::Monitor(part) => parts.monitor = part,
-                Part::Usage(part) => parts.usages.push(part),
             }
         }
     }
@@ -103,276 +83,4 @@ fn read_parts(inputs: &[PathBuf]) -> Result<Parts> {
         "{inputs:?} contain no report of create-keys, load or check-keys"
     );
     Ok(parts)
-}
-
-impl Parts {
-    fn build_report(&self) -> (MergedReport, Timeline) {
-        let window = span_intervals(self.loads.iter().map(|load| load.interval));
-        let recoveries = &self.monitor.recoveries;
-        let build_windows = |get_start_ms: fn(&RemoteRecovery) -> f64| -> Vec<_> {
-            recoveries
-                .iter()
-                .map(|recovery| Interval::new(get_start_ms(recovery), recovery.ended_ms))
-                .collect()
-        };
-        let (losses, rebuilds) = (
-            build_windows(|recovery| recovery.lost_ms),
-            build_windows(|recovery| recovery.started_ms),
-        );
-        let is_inside =
-            |bin: Interval, windows: &[Interval]| windows.iter().any(|window| window.overlaps(bin));
-        let (violations, excused) = self.collect_violations();
-        let summarize_items = |operation, is_selected: &dyn Fn(Interval) -> bool| {
-            self.summarize_items(operation, &excused, is_selected)
-        };
-        let mut report = Report {
-            sign: summarize_items(Operation::Sign, &|_| true),
-            sign_during_recovery: summarize_items(Operation::Sign, &|bin| is_inside(bin, &losses)),
-            sign_during_rebuild: summarize_items(Operation::Sign, &|bin| is_inside(bin, &rebuilds)),
-            sign_outside_recovery: summarize_items(Operation::Sign, &|bin| {
-                !is_inside(bin, &losses)
-            }),
-            create_key: summarize_items(Operation::CreateKey, &|_| true),
-            refresh_key: summarize_items(Operation::RefreshKey, &|_| true),
-            get_key: summarize_items(Operation::GetKey, &|_| true),
-            recoveries: recoveries.iter().map(summarize_recovery).collect(),
-            ..Report::from_violations(&violations)
-        };
-        report.measurements.alarm_count = self.alarms.len();
-        report.measurements.key_creation_s =
-            span_intervals(self.creations.iter().map(|part| part.interval)).get_length_ms() / 1e3;
-        report.measurements.node_cpu_s =
-            self.usages.iter().map(|usage| usage.measure_cpu_s(window)).sum();
-        report.measurements.node_peak_rss_bytes =
-            self.usages.iter().map(|usage| usage.peak_rss_bytes).max().unwrap_or(0);
-        let timeline = self.build_timeline(window.start_ms);
-        let shift_outage = |(node, outage): &(NodeId, Interval)| {
-            (
-                *node,
-                Interval::new(outage.start_ms - window.start_ms, outage.end_ms - window.start_ms),
-            )
-        };
-        let merged = MergedReport {
-            report,
-            created_key_count: self.creations.iter().map(|part| part.key_count).sum(),
-            checked_key_count: self.key_checks.iter().map(|part| part.key_count).sum(),
-            compared_share_count: recoveries
-                .iter()
-                .map(|recovery| recovery.compared_share_count)
-                .sum(),
-            usage_report_count: self.usages.len(),
-            outages: self.monitor.outages.iter().map(shift_outage).collect(),
-            timeline: timeline.bins.clone(),
-        };
-        (merged, timeline)
-    }
-
-    fn collect_violations(&self) -> (Violations, Vec<ExcusedFailure>) {
-        let mut violations = self.monitor.violations.clone();
-        let keys_parts = self.creations.iter().chain(&self.key_checks).map(|part| &part.violations);
-        keys_parts
-            .chain(self.loads.iter().map(|part| &part.violations))
-            .for_each(|other| violations.merge_violations(other.clone()));
-        check_slices(
-            "create-keys",
-            self.creations.iter().map(|part| part.slice).collect(),
-            &mut violations,
-        );
-        check_slices(
-            "check-keys",
-            self.key_checks.iter().map(|part| part.slice).collect(),
-            &mut violations,
-        );
-        check_slices("load", self.loads.iter().map(|part| part.slice).collect(), &mut violations);
-        check_monitor(&self.monitor, &self.loads, &self.faults, &mut violations);
-        let alarm_counts = self.monitor.alarm_counts.clone().into_iter();
-        check_alarms(&self.alarms, alarm_counts, &mut violations);
-        let mut excused = Vec::new();
-        for load in &self.loads {
-            let verdicts = check_incidents(load, &self.monitor, &self.faults, &mut violations);
-            for (request, verdicts) in load.incidents.requests.iter().zip(verdicts) {
-                let failure =
-                    (request.operation, load.interval.start_ms + request.interval.start_ms);
-                let items = request.items.iter().zip(verdicts).filter(|(item, verdict)| {
-                    item.outcome.get_error().is_some() && !verdict.must_succeed
-                });
-                excused.extend(items.map(|_| failure));
-            }
-        }
-        let limit_s = self.loads.first().and_then(|load| load.scenario.expect.max_recovery_s);
-        let limit_s = limit_s.unwrap_or(f64::INFINITY);
-        for summary in self
-            .monitor
-            .recoveries
-            .iter()
-            .map(summarize_recovery)
-            .filter(|summary| summary.recovery_s > limit_s)
-        {
-            let message = format_args!(
-                "the recovery of node {} took {:.3} s; max_recovery_s is {limit_s}",
-                summary.node, summary.recovery_s
-            );
-            violations.add_violation(Rule::RecoveryTooSlow, message);
-        }
-        (violations, excused)
-    }
-
-    fn merge_bins(&self, operation: Operation) -> BTreeMap<u64, Bin> {
-        let mut bins = BTreeMap::<u64, Bin>::new();
-        for (index, bin) in self.loads.iter().filter_map(|load| load.bins.get(&operation)).flatten()
-        {
-            bins.entry(*index).or_default().add_bin(bin);
-        }
-        bins
-    }
-
-    fn summarize_items(
-        &self,
-        operation: Operation,
-        excused: &[ExcusedFailure],
-        is_selected: impl Fn(Interval) -> bool,
-    ) -> ItemSummary {
-        let is_bin_selected = |index: u64| {
-            is_selected(Interval::new(
-                index as f64 * BIN_WIDTH_MS,
-                (index + 1) as f64 * BIN_WIDTH_MS,
-            ))
-        };
-        let mut total = Bin::default();
-        self.merge_bins(operation)
-            .iter()
-            .filter(|(index, _)| is_bin_selected(**index))
-            .for_each(|(_, bin)| total.add_bin(bin));
-        let is_counted = |(other, start_ms): &&ExcusedFailure| {
-            *other == operation && is_bin_selected((start_ms / BIN_WIDTH_MS) as u64)
-        };
-        let excused_count = excused.iter().filter(is_counted).count();
-        ItemSummary {
-            requested: total.latencies.count_samples(),
-            succeeded: total.latencies.count_samples() - total.failed_count,
-            invalid: total.invalid_count,
-            failed_with_quorum: total.failed_count - excused_count,
-            failed_without_quorum: excused_count,
-            over_deadline: total.late_count,
-            latency_ms: total.latencies.summarize_latency(),
-        }
-    }
-
-    fn build_timeline(&self, start_ms: f64) -> Timeline {
-        let convert_time = |at_ms: f64| (at_ms - start_ms) / 1e3;
-        let build_bin = |(index, bin): (u64, Bin)| TimelineBin {
-            start_s: convert_time(index as f64 * BIN_WIDTH_MS).max(0.0),
-            latency_ms: bin.latencies.summarize_latency(),
-            success_rate: (bin.latencies.count_samples() - bin.failed_count) as f64 * 1e3
-                / BIN_WIDTH_MS,
-            failure_rate: bin.failed_count as f64 * 1e3 / BIN_WIDTH_MS,
-        };
-        let trace_progress = |recovery: &RemoteRecovery| {
-            (
-                format!("node {}", recovery.node),
-                recovery
-                    .progress
-                    .iter()
-                    .map(|(at_ms, count)| (convert_time(*at_ms), *count as f64))
-                    .collect(),
-            )
-        };
-        let has_load = !self.loads.is_empty();
-        let measure_cores = |bin_index: u64| {
-            let bin = Interval::new(
-                bin_index as f64 * BIN_WIDTH_MS,
-                (bin_index + 1) as f64 * BIN_WIDTH_MS,
-            );
-            let cpu_s: f64 = self.usages.iter().map(|usage| usage.measure_cpu_s(bin)).sum();
-            (convert_time(bin.start_ms).max(0.0), cpu_s * 1e3 / BIN_WIDTH_MS)
-        };
-        Timeline {
-            cpu: vec![(
-                "nodes".into(),
-                self.merge_bins(Operation::Sign).into_keys().map(measure_cores).collect(),
-            )],
-            bins: self.merge_bins(Operation::Sign).into_iter().map(build_bin).collect(),
-            recoveries: self
-                .monitor
-                .recoveries
-                .iter()
-                .filter(|_| has_load)
-                .map(trace_progress)
-                .collect(),
-            markers: self
-                .monitor
-                .outages
-                .iter()
-                .filter(|_| has_load)
-                .map(|(node, outage)| (convert_time(outage.start_ms), format!("node {node} down")))
-                .collect(),
-        }
-    }
-}
-
-/// A step need not have run, but if it has, each of its slices must have reported once.
-fn check_slices(step: &str, mut slices: Vec<Slice>, violations: &mut Violations) {
-    slices.sort_by_key(|slice| slice.index);
-    let count = slices.first().map_or(0, |slice| slice.count);
-    if !slices.iter().copied().eq((0..count).map(|index| Slice { index, count })) {
-        let indexes: Vec<_> = slices.iter().map(|slice| slice.index).collect();
-        violations.add_violation(
-            Rule::RunFailed,
-            format_args!(
-                "{step} has reports of the slices {indexes:?}, expected each of {count} once"
-            ),
-        );
-    }
-}
-
-fn span_intervals(intervals: impl Iterator<Item = Interval>) -> Interval {
-    let join = |left: Interval, right: Interval| {
-        Interval::new(left.start_ms.min(right.start_ms), left.end_ms.max(right.end_ms))
-    };
-    intervals.reduce(join).unwrap_or(Interval::new(0.0, 0.0))
-}
-
-fn summarize_recovery(recovery: &RemoteRecovery) -> RecoverySummary {
-    let last_poll_ms = recovery.progress.last().map_or(recovery.approved_ms, |(at_ms, _)| *at_ms);
-    RecoverySummary {
-        node: recovery.node,
-        share_count: recovery.share_count,
-        wrong_share_count: recovery.wrong_share_count,
-        blocked_key_count: recovery.blocked_key_count,
-        peak_blocked_key_count: recovery.peak_blocked_key_count,
-        recovery_s: (last_poll_ms - recovery.started_ms) / 1e3,
-        ready_s: recovery.ready_ms.map(|ready_ms| (ready_ms - recovery.started_ms) / 1e3),
-        is_complete: recovery.ended_ms.is_some(),
-    }
-}
-
-impl fmt::Display for MergedReport {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(
-            formatter,
-            "created {} keys in {:.1} s, checked {} afterwards, compared {} recovered shares, saw {} outages, read {} usage reports",
-            self.created_key_count,
-            self.report.measurements.key_creation_s,
-            self.checked_key_count,
-            self.compared_share_count,
-            self.outages.len(),
-            self.usage_report_count
-        )?;
-        self.report.fmt(formatter)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn requires_every_slice_once() {
-        for (indexes, is_complete) in [(&[1, 0][..], true), (&[0], false), (&[0, 1, 1], false)] {
-            let slices = indexes.iter().map(|index| Slice { index: *index, count: 2 }).collect();
-            let mut violations = Violations::default();
-            check_slices("load", slices, &mut violations);
-            assert_eq!(violations.is_empty(), is_complete, "{indexes:?}");
-        }
-    }
 }

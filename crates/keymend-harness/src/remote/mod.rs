@@ -12,7 +12,10 @@ mod machine;
 mod merge;
 mod monitor;
 mod part;
+mod profile;
+mod report;
 mod share_ledger;
+mod usage;
 mod verdict;
 
 use anyhow::Result;

@@ -27,7 +27,6 @@ pub enum Part {
     KeyCheck(KeysPart),
     Load(Box<LoadPart>),
     Monitor(MonitorPart),
-    Usage(UsagePart),
 }
 
 /// One of `count` equal parts of the keys and the load.
@@ -52,13 +51,18 @@ pub struct LoadPart {
     pub slice: Slice,
     pub interval: Interval,
     pub scenario: Scenario,
-    /// For each operation, the items by the bin of their scheduled time.
-    pub bins: BTreeMap<Operation, BTreeMap<u64, Bin>>,
+    /// For each operation, the items that are not best-effort, and then those that are.
+    pub bins: BTreeMap<Operation, [Bins; 2]>,
+    /// The CPU time of the load generator.
+    pub cpu_s: f64,
     /// The requests that failed or were late, and the other refreshes of their keys, with times since
     /// the start of the load. Any beyond the limit of this list are violations.
     pub incidents: History,
     pub violations: Violations,
 }
+
+/// Items by the bin of their scheduled time.
+pub type Bins = BTreeMap<u64, Bin>;
 
 /// The items of one bin.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -67,6 +71,8 @@ pub struct Bin {
     pub failed_count: usize,
     pub invalid_count: usize,
     pub late_count: usize,
+    /// Late or failed.
+    pub missed_count: usize,
 }
 
 /// The result of `monitor`.
@@ -107,14 +113,6 @@ pub struct RemoteRecovery {
     pub peak_blocked_key_count: usize,
     /// The number of repaired shares over time.
     pub progress: Vec<(f64, usize)>,
-}
-
-/// The resources of the nodes of one `start`.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct UsagePart {
-    /// The cumulative CPU seconds over time.
-    pub cpu_samples: Vec<(f64, f64)>,
-    pub peak_rss_bytes: u64,
 }
 
 impl Part {
@@ -166,21 +164,7 @@ impl Bin {
         self.failed_count += other.failed_count;
         self.invalid_count += other.invalid_count;
         self.late_count += other.late_count;
-    }
-}
-
-impl UsagePart {
-    /// Returns the CPU seconds in `interval`, with linear interpolation between samples.
-    pub fn measure_cpu_s(&self, interval: Interval) -> f64 {
-        let measure_step = |[(start_ms, start_s), (end_ms, end_s)]: &[(f64, f64); 2]| {
-            let overlap_ms = end_ms.min(interval.end_ms) - start_ms.max(interval.start_ms);
-            if overlap_ms > 0.0 {
-                (end_s - start_s) * overlap_ms / (end_ms - start_ms)
-            } else {
-                0.0
-            }
-        };
-        self.cpu_samples.array_windows().map(measure_step).sum()
+        self.missed_count += other.missed_count;
     }
 }
 

@@ -14,6 +14,9 @@ use crate::events::{EventKind, EventLog};
 use crate::history::Interval;
 use crate::scenario::Action;
 
+/// How much shorter than scheduled an outage may be at each end.
+const SCHEDULE_TOLERANCE_MS: f64 = 3000.0;
+
 /// Checks the incidents of `load`, and returns one verdict for each item of each.
 pub fn check_incidents(
     load: &LoadPart,
@@ -126,6 +129,27 @@ pub fn check_monitor(
     }
 }
 
+/// Checks that `monitor` saw each node down for as long as the scheduled `faults` require.
+pub fn check_schedule(monitor: &MonitorPart, faults: &DeclaredFaults, violations: &mut Violations) {
+    let until_ms = monitor.interval.map_or(0.0, |interval| interval.end_ms);
+    for (node, events) in faults.build_events(0.0).nodes {
+        for scheduled in list_outages(&events) {
+            let is_match = |(other, outage): &(NodeId, Interval)| {
+                *other == node
+                    && outage.start_ms <= scheduled.start_ms + SCHEDULE_TOLERANCE_MS
+                    && outage.end_ms >= scheduled.end_ms.min(until_ms) - SCHEDULE_TOLERANCE_MS
+            };
+            if !monitor.outages.iter().any(is_match) {
+                let [start_s, end_s] = [scheduled.start_ms / 1e3, scheduled.end_ms / 1e3];
+                violations.add_violation(
+                    Rule::RunFailed,
+                    format_args!("node {node} was not down from Unix time {start_s:.1} to {end_s:.1}, as scheduled"),
+                );
+            }
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -143,6 +167,7 @@ mod tests {
             interval: Interval::new(100_000.0, 110_000.0),
             scenario: run.scenario,
             bins: BTreeMap::new(),
+            cpu_s: 0.0,
             incidents: run.history,
             violations: Violations::default(),
         };
@@ -178,6 +203,27 @@ mod tests {
         assert_eq!(list_rules(&parts, &[(103.0, "restart", &[1, 2, 3])]), []);
         parts.1.ready_times.push((NodeId(3), 104_000.0));
         assert_eq!(list_rules(&parts, &[(103.0, "restart", &[1, 2, 3])]), [Rule::LatencyExceeded]);
+    }
+
+    #[test]
+    fn requires_each_scheduled_outage_for_its_whole_duration() {
+        let (mut load, mut monitor) = build_parts();
+        for (at_s, action) in [(1, "partition"), (9, "heal")] {
+            let text = format!("at_s = {at_s}\naction = '{action}'\nnodes = [1]");
+            load.scenario.faults.push(toml::from_str(&text).unwrap());
+        }
+        let faults = DeclaredFaults::from_schedule(&load).unwrap();
+        for (node, start_s, end_s, is_valid) in [
+            (1, 102.0, 110.0, true),
+            (2, 102.0, 110.0, false),
+            (1, 105.0, 110.0, false),
+            (1, 102.0, 106.0, false),
+        ] {
+            monitor.outages = vec![(NodeId(node), Interval::new(start_s * 1e3, end_s * 1e3))];
+            let mut violations = Violations::default();
+            check_schedule(&monitor, &faults, &mut violations);
+            assert_eq!(violations.is_empty(), is_valid, "{node} {start_s} {end_s}");
+        }
     }
 
     #[test]

@@ -9,11 +9,10 @@ use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use keymend_protocol::NodeId;
 use keymend_testbed::{Listener, LocalCluster, ProcessUsage};
-use procfs::{CurrentSI, KernelStats};
-use rustix::time::{ClockId, clock_gettime};
 use tokio::task::spawn_blocking;
 
 use super::RunContext;
+use crate::clock::{read_machine_cpu_s, read_own_cpu_s};
 use crate::counters::Counters;
 use crate::output::{CpuSample, Measurements};
 use crate::traffic::{Traffic, TrafficMeter};
@@ -134,11 +133,9 @@ fn read_sample(context: &RunContext) -> Result<CpuSample> {
 
 /// Returns the cumulative CPU times, as the sample at the start of the load.
 pub fn read_cpu_times(cluster: &LocalCluster) -> Result<CpuSample> {
-    let total = KernelStats::current()?.total;
-    let busy_ticks = total.user + total.nice + total.system + total.softirq.unwrap_or(0);
     let nodes_s = read_node_usage(cluster).cpu_time.as_secs_f64();
-    let harness_s = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))?.as_secs_f64();
-    let others_s = busy_ticks as f64 / procfs::ticks_per_second() as f64 - nodes_s - harness_s;
+    let harness_s = read_own_cpu_s()?;
+    let others_s = read_machine_cpu_s()? - nodes_s - harness_s;
     Ok(CpuSample { at_s: 0.0, cpu_s: [nodes_s, harness_s, others_s] })
 }
 
