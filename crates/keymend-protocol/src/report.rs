@@ -41,6 +41,7 @@ impl Node {
                 unsettled: self.reconciler.list_unsettled_keys().filter(is_unsettled).count(),
                 by_holder_count: self.health.get_holder_counts(),
                 awaiting_move: self.count_awaiting_move(),
+                deciding_holders: self.list_deciding_holders(),
             },
             recovery,
             peers,

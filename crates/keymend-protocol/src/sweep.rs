@@ -11,7 +11,7 @@ use crate::cluster::LayoutId;
 use crate::deal::Reason;
 use crate::key::{HeldVersion, KeyEntry, KeyRecord};
 use crate::schedule::RateLimiter;
-use crate::{Alarm, Context, Instant, KeyId, Node, Priority};
+use crate::{Alarm, Context, Instant, KeyId, Node, NodeId, Priority};
 
 const SLICE_INTERVAL: Duration = Duration::from_millis(5);
 const PASS_INTERVAL: Duration = Duration::from_secs(2);
@@ -98,6 +98,17 @@ impl Node {
         Some(durable.len() + staged.count() - abandoned.count()).filter(|count| {
             *count > 0 || (is_state_stored && self.reconciler.is_recovery_complete(&self.context))
         })
+    }
+
+    /// V3: returns the silent holders on which the unsettled keys that await a move depend.
+    pub(crate) fn list_deciding_holders(&self) -> Vec<NodeId> {
+        let find_holder = |key_id| {
+            let holder = self.reconciler.get_deciding_holder(key_id)?;
+            self.sweep.backlog.is_awaiting_move(self.keys.get_entry(key_id)?).then_some(holder)
+        };
+        let holders: BTreeSet<_> =
+            self.reconciler.list_unsettled_keys().filter_map(find_holder).collect();
+        holders.into_iter().collect()
     }
 
     fn sweep_slice(&mut self, start: KeyId) {

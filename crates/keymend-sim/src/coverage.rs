@@ -26,6 +26,10 @@ define_rare_states!(
     CreationConfirmedAgain,
     /// A retry created a key after a holder had prepared another for the same request (L2).
     CreationDealtAgain,
+    /// A creation ended with `creation_conflict`.
+    CreationConflicted,
+    /// A key was returned while 3 of its holders were Byzantine or unrecovered.
+    ConfirmedWithThreeFaultyHolders,
     /// The rushing adversary selected a dealing after it had read the honest ones (V6).
     DealingRushed,
     /// A refresh was confirmed although a higher version had been stored before it began (V7).
@@ -60,6 +64,12 @@ define_rare_states!(
     LayoutRetired,
     /// A proposal that another change had passed reached a node (T7).
     OutdatedProposalSubmitted,
+    /// A holder erased a key, because a majority of its cell lacked the cancellation (T7).
+    CancellationMissed,
+    /// The operators replaced a dead holder that a retirement blocker named (V3).
+    UndecidedCreationResolved,
+    /// The operators drained a holder whose limit of unsettled versions was used up (V7).
+    VersionLimitDrained,
     /// A rotation omitted a change that a node had applied (T6).
     ChangeOmitted,
     /// The operators removed a node that was dead for good.
@@ -82,9 +92,24 @@ define_rare_states!(
     ForgeryRejected,
 );
 
+/// Fewer than 1 seed in 10,000 reaches each of these, so a run counts them without requiring them.
+/// The last three show how often a check makes an exception. Directed tests cover conflicts.
+const OPTIONAL_STATES: [RareState; 4] = [
+    RareState::CreationConflicted,
+    RareState::ConfirmedWithThreeFaultyHolders,
+    RareState::UndecidedCreationResolved,
+    RareState::VersionLimitDrained,
+];
+
 /// How often each [`RareState`] was reached.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Coverage([u64; RareState::ALL.len()]);
+
+impl Default for Coverage {
+    fn default() -> Self {
+        Self([0; RareState::ALL.len()])
+    }
+}
 
 impl Coverage {
     /// Returns the number of seeds that reached `state`.
@@ -92,9 +117,10 @@ impl Coverage {
         self.0[state as usize]
     }
 
-    /// Returns the states that no seed reached.
+    /// Returns the required states that no seed reached.
     pub fn list_unreached(&self) -> Vec<RareState> {
-        RareState::ALL.iter().copied().filter(|state| self.get_count(*state) == 0).collect()
+        let required = RareState::ALL.iter().filter(|state| !OPTIONAL_STATES.contains(state));
+        required.copied().filter(|state| self.get_count(*state) == 0).collect()
     }
 
     /// Notes that the one seed which this value covers has reached `state`, if `is_reached`.

@@ -1,12 +1,13 @@
 //! A fixed set of seeds of the random simulation, on the arithmetic of the build.
 
-use keymend_sim::{RareState, TraceLevel, run_campaign, run_seed};
+use keymend_sim::{Coverage, RareState, TraceLevel, run_campaign, run_seed};
 
 const SEED_COUNT: u64 = 300;
 const MAX_SEED_COUNT: u64 = 4 * SEED_COUNT;
 
 /// Each of these occurs in at most about 2% of the seeds, so only `keymend-sim run` requires them.
-const RAREST_STATES: [RareState; 8] = [
+const RAREST_STATES: [RareState; 9] = [
+    RareState::CancellationMissed,
     RareState::CreationDealtAgain,
     RareState::DealingRushed,
     RareState::RefreshOvertookHigherVersion,
@@ -20,7 +21,7 @@ const RAREST_STATES: [RareState; 8] = [
 #[test]
 fn fixed_seeds_keep_every_promise() {
     let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(4));
-    let mut unreached = RareState::ALL.to_vec();
+    let mut unreached = Coverage::default().list_unreached();
     unreached.retain(|state| !RAREST_STATES.contains(state));
     // Any change to the code changes what a seed does, so further seeds run until each state occurs.
     for start in (0..MAX_SEED_COUNT).step_by(SEED_COUNT as usize) {

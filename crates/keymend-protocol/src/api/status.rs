@@ -234,6 +234,10 @@ pub struct KeyCounts {
     /// Keys of which the node now has a version, in any stage, with other holders than in the newest
     /// layout; `None` until a sweep has finished with that layout and, for 0, the recovery is complete.
     pub awaiting_move: Option<usize>,
+    /// The silent holders that may have the third share of an interrupted creation that awaits a
+    /// move. It blocks a retirement until they answer or are replaced.
+    #[serde(default)]
+    pub deciding_holders: Vec<NodeId>,
 }
 
 /// The progress of repair since a node started.

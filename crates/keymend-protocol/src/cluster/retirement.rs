@@ -47,10 +47,9 @@ impl ClusterState {
             for member in &cell.members {
                 match get_remaining_count(member.node_id) {
                     Some(0) => {}
-                    Some(count) => blockers.push(format!(
-                        "node {} holds {count} keys that await a move",
-                        member.node_id
-                    )),
+                    Some(count) => {
+                        blockers.push(describe_remaining_keys(&statuses[&member.node_id], count))
+                    }
                     None => unconfirmed.push(member),
                 }
             }
@@ -69,4 +68,16 @@ impl ClusterState {
             None => vec!["the layout is unknown".into()],
         }
     }
+}
+
+/// V2: a status needs no permission, so it cannot name the unsettled keys themselves.
+fn describe_remaining_keys(status: &NodeStatus, count: usize) -> String {
+    let node_id = status.node_id;
+    let mut description = format!("node {node_id} holds {count} keys that await a move");
+    for holder in &status.keys.deciding_holders {
+        description += &format!(
+            "; node {holder} may have the third share of an interrupted creation, so start or replace it"
+        );
+    }
+    description
 }

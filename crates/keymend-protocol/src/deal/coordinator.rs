@@ -9,6 +9,7 @@ use rand::seq::IteratorRandom;
 
 use super::participant::create_conflict;
 use super::plan::get_creation_arguments;
+use super::seed::get_key_range;
 use super::{DealMessage, Plan, Purpose, Reason, Resharing};
 use crate::api::{ErrorCode, Operation, Request, RequestError, Requirement};
 use crate::cluster::Holders;
@@ -93,6 +94,12 @@ impl Node {
         let Some(key_id) = self.keys.find_by_seed(seed) else {
             return self.start_dealing(Purpose::Create(request.into()), Some(requester));
         };
+        let entries = self.keys.get_entries().range(get_key_range(seed));
+        if entries.filter(|(_, entry)| entry.get_floor().is_some()).count() > 1 {
+            let message =
+                format!("request_id {} has created several keys", request.item.request_id);
+            return Err(RequestError::new(ErrorCode::CreationConflict, message));
+        }
         // L2: a retry returns the same key, confirmed again by its current holders.
         let entry = self.keys.get_latest(&key_id).cloned().unwrap_or_default();
         let (record, certificate) =

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub use commitment::{DealingHash, compute_dealing_hash};
 pub use plan::{Plan, Purpose, Reason, Resharing};
+pub(crate) use seed::is_stranded;
 
 use self::participant::Participation;
 use self::seed::SeedIndex;

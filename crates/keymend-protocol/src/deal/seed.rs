@@ -1,9 +1,57 @@
 //! L2: the state by which a holder keeps one seed from yielding two keys.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
-use crate::cluster::Holders;
-use crate::{DealingId, NodeId, Seed};
+use super::participant::create_conflict;
+use crate::api::{ErrorCode, RequestError};
+use crate::backlog::is_misplaced;
+use crate::cluster::{ClusterState, Holders, LayoutId};
+use crate::key::{CertifiedRecord, Stage};
+use crate::{DealingId, KeyId, NodeId, Seed};
+
+/// Returns whether `certified` is unsettled, and its holders are those of no active layout.
+///
+/// It must not be dealt again, because the dealers of a creation with its seed no longer ask those
+/// holders. That loses no confirmed key: all 5 holders of such a key have committed it, so an honest
+/// one blocks the retirement until it has moved.
+pub(crate) fn is_stranded(certified: &CertifiedRecord, cluster: &ClusterState) -> bool {
+    certified.certificate.get_stage() != Stage::Settled
+        && cluster.get_active_layouts().all(|placement| is_misplaced(&certified.record, placement))
+}
+
+/// Refuses to receive shares that are dealt from a stranded `parent`.
+pub(super) fn check_parent_active(
+    parent: &CertifiedRecord,
+    cluster: &ClusterState,
+) -> Result<(), RequestError> {
+    if is_stranded(parent, cluster) {
+        let number = parent.record.layout.number;
+        return Err(create_conflict(format!(
+            "the dealt version is unsettled in retired layout {number}"
+        )));
+    }
+    Ok(())
+}
+
+/// Refuses a new key for a `seed` whose key has any status: a cancellation can follow the erasure.
+///
+/// The error is retryable, because that key may be on its way to this node.
+pub(super) fn check_seed_unreserved(
+    seed: Seed,
+    cluster: &ClusterState,
+) -> Result<(), RequestError> {
+    let Some((key_id, _)) = cluster.get_key_statuses().range(get_key_range(seed)).next() else {
+        return Ok(());
+    };
+    let message = format!("this request_id has created key_id {key_id}, which a holder lacks");
+    Err(RequestError::new(ErrorCode::Unavailable, message))
+}
+
+/// Returns the range of the key IDs with `seed`.
+pub(super) fn get_key_range(seed: Seed) -> RangeInclusive<KeyId> {
+    KeyId::new(seed, [0; 24])..=KeyId::new(seed, [0xff; 24])
+}
 
 /// One dealer's check that the seed of a creation has no key in an older active layout.
 ///
@@ -13,16 +61,27 @@ use crate::{DealingId, NodeId, Seed};
 pub(super) struct SeedVotes {
     /// The holders that have yet to vote.
     awaited: BTreeSet<NodeId>,
+    /// The layouts whose holders were asked.
+    layouts: Vec<LayoutId>,
 }
 
 impl SeedVotes {
     /// The `recipients` need not vote: each checks the seed before it deals.
-    pub(super) fn new(
-        earlier_holders: impl Iterator<Item = Holders>,
-        recipients: &Holders,
-    ) -> Self {
-        let awaited = earlier_holders.flatten().filter(|holder| !recipients.contains(holder));
-        Self { awaited: awaited.collect() }
+    pub(super) fn new(cluster: &ClusterState, seed: Seed, recipients: &Holders) -> Self {
+        let holders =
+            cluster.get_active_layouts().flat_map(|placement| placement.select_holders(seed));
+        Self {
+            awaited: holders.filter(|holder| !recipients.contains(holder)).collect(),
+            layouts: cluster.get_active_layouts().map(|placement| placement.get_id()).collect(),
+        }
+    }
+
+    /// Returns an active layout whose holders were not asked.
+    ///
+    /// T3: a node merges a peer's cluster state before it handles that peer's vote or hash.
+    pub(super) fn find_unasked_layout(&self, cluster: &ClusterState) -> Option<LayoutId> {
+        let mut layout_ids = cluster.get_active_layouts().map(|placement| placement.get_id());
+        layout_ids.find(|layout_id| !self.layouts.contains(layout_id))
     }
 
     pub(super) fn list_awaited_voters(&self) -> Vec<NodeId> {

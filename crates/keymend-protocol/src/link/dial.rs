@@ -99,6 +99,7 @@ impl Node {
         for node_id in peers {
             self.schedule_dial(node_id);
         }
+        self.context.dial_substitutes();
     }
 
     /// S9: dials beside each link that is due for renewal.
@@ -142,6 +143,38 @@ impl Node {
 }
 
 impl Context {
+    /// T3: keeps an on-demand link into the cell of each gossip peer that cannot be dialed.
+    fn dial_substitutes(&mut self) {
+        let peers = self.links.gossip_peers.iter();
+        let substitutes: Vec<_> = peers.filter_map(|peer| self.find_substitute(*peer)).collect();
+        for node_id in substitutes {
+            let is_responsive = self.is_responsive(node_id);
+            let peer = self.links.peers.entry(node_id).or_default();
+            peer.last_used_at = self.time.monotonic;
+            if !is_responsive && !std::mem::replace(&mut peer.dialer.is_active, true) {
+                self.dial_node(node_id);
+            }
+        }
+    }
+
+    /// If `peer` has failed, returns the next member of its cell that has not, or did so longest ago.
+    fn find_substitute(&self, peer: NodeId) -> Option<NodeId> {
+        let get_failure_time = |node_id: &NodeId| {
+            let dialer = &self.links.peers.get(node_id)?.dialer;
+            dialer.last_failure_at.filter(|_| !self.is_responsive(*node_id))
+        };
+        get_failure_time(&peer)?;
+        let cell =
+            self.cluster.get_active_layouts().find_map(|placement| placement.find_cell(peer))?;
+        let members = cell.members.iter().map(|member| member.node_id);
+        members
+            .filter(|node_id| *node_id != self.id && !self.links.is_permanent(*node_id))
+            .filter(|node_id| {
+                self.cluster.get_nodes().get(node_id).is_some_and(|node| !node.removed)
+            })
+            .min_by_key(|node_id| (get_failure_time(node_id), *node_id < peer))
+    }
+
     pub(super) fn can_dial_on_demand(&self, node_id: NodeId) -> bool {
         let peer = self.links.peers.get(&node_id);
         let has_failed = peer

@@ -6,6 +6,7 @@ use std::time::Duration;
 use keymend_crypto::THRESHOLD;
 
 use super::Reconciler;
+use crate::deal::is_stranded;
 use crate::event::{Event, Stall};
 use crate::key::{CertifiedRecord, KeyEntry, Stage, VersionId};
 use crate::keyring::WriteOwner;
@@ -150,7 +151,8 @@ impl Reconciler {
         let own_index =
             top.record.find_index(context.id).filter(|_| entry.get_committed().next().is_some());
         let mut candidates = (task.records.iter().rev())
-            .take_while(|(version, _)| Some(**version) >= entry.get_floor());
+            .take_while(|(version, _)| Some(**version) >= entry.get_floor())
+            .filter(|(_, certified)| !is_stranded(certified, &context.cluster));
         let parent = candidates.find_map(|(version, certified)| {
             let held = entry.find_committed(&version.digest);
             let index = held.map(|held| held.share.get_index()).or(own_index)?;

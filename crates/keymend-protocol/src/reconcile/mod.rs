@@ -5,6 +5,7 @@
 //! which waits in the [`queue`]. Each [`round`] learns the holders' [`view`]s and [`decide`]s what to
 //! repair (R6).
 
+mod abandon;
 mod decide;
 mod follow_up;
 mod input;

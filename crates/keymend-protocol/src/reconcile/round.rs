@@ -45,7 +45,10 @@ impl Reconciler {
     /// Continues a task whose query or repair has ended.
     pub(super) fn advance_task(&mut self, context: &mut Context, key_id: KeyId) {
         if context.is_key_destroyed(&key_id) {
-            return self.finish_task_round(context, key_id, Some(KeyState::Moved), false);
+            // T7: without a majority, this node may lack a cancellation and still need its share.
+            let is_final = context.has_agreeing_majority();
+            let state = if is_final { KeyState::Moved } else { KeyState::Pending };
+            return self.finish_task_round(context, key_id, Some(state), !is_final);
         }
         let entry = context.keys.get_latest(&key_id).cloned().unwrap_or_default();
         let Some(task) = self.tasks.get_mut(&key_id) else { return };
@@ -193,22 +196,16 @@ impl Reconciler {
             task.find_silent_holder(known, context.id).is_none()
                 && task.count_shares(*version, known, &entry) < THRESHOLD
         };
-        // V3: a creation cannot settle once 3 holders lack it, whatever the silent ones have.
-        let is_refused = |(version, known): (&VersionId, &CertifiedRecord)| {
-            let lacks_share = |holder: &&NodeId| {
-                task.views
-                    .get(holder)
-                    .is_some_and(|view| view.is_fresh && view.get_stage(*version).is_none())
-            };
-            known.record.holders.iter().filter(lacks_share).count() >= THRESHOLD
-        };
         // R6: a removal counts as an empty answer, so the others must not predate it.
         let is_conclusive =
             !task.records.is_empty() && task.queried_state_tag == context.gossip.get_tag();
         let has_no_quorum = is_conclusive && task.records.iter().all(lacks_quorum);
         let is_abandoned = is_conclusive
             && !task.has_settled_record()
-            && task.records.iter().all(|known| lacks_quorum(known) || is_refused(known));
+            && task
+                .records
+                .iter()
+                .all(|known| lacks_quorum(known) || task.is_refused(context, known));
         // A task that opened without evidence of a missing version changes nothing by hearing nobody.
         // R6: answers of different rounds can come from holders that lost their disks in turn.
         let has_answered =
@@ -222,7 +219,10 @@ impl Reconciler {
             // The first round may have caught the holders in the middle of a change.
             Some(_) if task.round_count == 1 => KeyState::Pending,
             Some(reason) => KeyState::Blocked(reason),
-            None if has_heard_holders => KeyState::Recovered,
+            None if has_heard_holders => (task.find_deciding_holder(context, &entry))
+                .map_or(KeyState::Recovered, |holder| {
+                    KeyState::Blocked(BlockReason::HolderUnreachable(holder))
+                }),
             None => {
                 let silent = self
                     .list_possible_holders(context, &key_id)

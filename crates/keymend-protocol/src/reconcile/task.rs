@@ -151,7 +151,9 @@ impl Reconciler {
         key_id: KeyId,
         source: Source,
     ) -> bool {
-        if self.has_task(&key_id) || context.is_key_destroyed(&key_id) {
+        if self.has_task(&key_id)
+            || (context.is_key_destroyed(&key_id) && context.has_agreeing_majority())
+        {
             return false;
         }
         let was_recovered = self.has_heard_holders(context, &key_id);

@@ -7,7 +7,7 @@ use keymend_protocol::api::{ErrorCode, Operation, Request, Response};
 use keymend_protocol::key::{CertifiedRecord, KeyRecord, Stage};
 use keymend_protocol::{KeyId, NodeId, RequestHandle, Seed};
 
-use super::{CheckResult, Checker, require};
+use super::{CheckResult, Checker, Protection, require};
 use crate::node_set::NodeSet;
 use crate::{Cluster, RareState};
 
@@ -29,7 +29,7 @@ impl Checker {
         entry_node: NodeId,
     ) {
         let key = request.item.operation.get_key_id().and_then(|key_id| self.keys.get(key_id));
-        let is_confirmed = key.is_some_and(|key| key.confirmed.is_some())
+        let is_confirmed = key.is_some_and(|key| key.is_protected())
             || self.requests.created_keys.contains_key(&request.derive_seed());
         self.requests.operations.insert(request.derive_seed(), request.item.operation.clone());
         self.record_refresh_request(&request);
@@ -40,9 +40,12 @@ impl Checker {
         }
     }
 
-    /// Returns a request that has no answer.
-    pub(super) fn find_unanswered_request(&self, cluster: &Cluster) -> Option<RequestHandle> {
-        self.requests.sent.keys().copied().find(|handle| cluster.find_reply(*handle).is_none())
+    /// P6: every request has an answer.
+    pub(crate) fn check_requests_answered(&self, cluster: &Cluster) -> CheckResult {
+        let handle =
+            self.requests.sent.keys().find(|handle| cluster.find_reply(**handle).is_none());
+        require!(handle.is_none(), "P6", "{handle:?} has no answer");
+        Ok(())
     }
 
     /// P8: an honest signer contributes only to what the client signed.
@@ -77,6 +80,11 @@ impl Checker {
             return Ok(());
         };
         let (operation, seed) = (request.item.operation.clone(), request.derive_seed());
+        let key_seed = operation.get_key_id().map_or(seed, KeyId::get_seed);
+        let is_destroyed = self.keys.iter().any(|(key_id, key)| {
+            key_id.get_seed() == key_seed && key.protection == Protection::Destroyed
+        });
+        let is_confirmed = *is_confirmed && !is_destroyed;
         match (&operation, &reply.result) {
             (Operation::Sign(arguments), Ok(Response::Signature(output))) => {
                 let key = self.keys.get(&arguments.key_id);
@@ -133,6 +141,7 @@ impl Checker {
             (Operation::CreateKey { .. }, Err(error))
                 if error.code == ErrorCode::CreationConflict =>
             {
+                self.coverage.mark(RareState::CreationConflicted);
                 // An entry node that lacks the key passes on a Byzantine holder's conflict.
                 require!(
                     !is_confirmed || self.has_byzantine_holder(cluster, seed),
@@ -144,7 +153,7 @@ impl Checker {
                     .flat_map(|(_, key)| key.versions.values())
                     .any(|history| !history.committed_by.is_empty());
                 require!(
-                    is_committed || !self.byzantine.is_empty(),
+                    is_committed || self.has_byzantine_holder(cluster, seed),
                     "L2",
                     "a final conflict rests on prepared shares, which expire: {error}"
                 );
@@ -154,9 +163,8 @@ impl Checker {
                 error.code.is_retryable()
                     || error.code == ErrorCode::InvalidExpiry
                     || (error.code == ErrorCode::KeyDisabled
-                        && (self.disabled_keys.iter())
-                            .any(|key_id| Some(key_id) == operation.get_key_id()
-                                || key_id.get_seed() == seed))
+                        && (self.mistakes.list_disabled_keys(cluster, reply.latency))
+                            .any(|key_id| key_id.get_seed() == key_seed))
                     || (error.code == ErrorCode::KeyNotFound && !is_confirmed),
                 "S7",
                 "a valid request got the final error {:?}: {error}",
@@ -192,6 +200,8 @@ impl Checker {
         let key = self.keys.entry(key_id).or_default();
         let versions = key.versions.values().filter(|history| history.id >= id);
         let settled_by = versions.fold(self.byzantine, |all, history| all | history.settled_by);
+        let holders: NodeSet = certified.record.holders.into_iter().collect();
+        let settled_by = settled_by & holders;
         // A Byzantine coordinator can show the certificate to the client alone.
         require!(
             !is_dealing || has_byzantine_holder || settled_by.len() >= THRESHOLD,
@@ -199,10 +209,12 @@ impl Checker {
             "version {} of key_id {key_id} was confirmed when only nodes {settled_by:?} had settled it",
             id.number
         );
-        // P7 does not cover a key whose creation had a replaced holder beside 2 Byzantine ones.
-        let holders: NodeSet = certified.record.holders.into_iter().collect();
-        if (holders - self.byzantine - key.unrecovered).len() >= THRESHOLD {
-            key.confirmed.get_or_insert_with(|| certified.clone());
+        key.confirmed.get_or_insert_with(|| certified.clone());
+        if key.protection == Protection::Pending {
+            match (holders - self.byzantine - key.unrecovered).len() >= THRESHOLD {
+                true => key.protection = Protection::Active,
+                false => self.coverage.mark(RareState::ConfirmedWithThreeFaultyHolders),
+            }
         }
         self.is_durability_outdated = true;
         Ok(())

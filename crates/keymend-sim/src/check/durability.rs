@@ -4,7 +4,7 @@ use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
 use keymend_protocol::key::{Stage, VersionId};
 use keymend_protocol::{KeyId, NodeId};
 
-use super::{CheckResult, Checker, KeyHistory, require};
+use super::{CheckResult, Checker, KeyHistory, Protection, require};
 use crate::node_set::NodeSet;
 use crate::{Cluster, RareState};
 
@@ -74,7 +74,7 @@ impl Checker {
         if !std::mem::take(&mut self.is_removal_unchecked) {
             return Ok(());
         }
-        for (key_id, key) in self.keys.iter().filter(|(_, key)| key.confirmed.is_some()) {
+        for (key_id, key) in self.keys.iter().filter(|(_, key)| key.is_protected()) {
             for history in key.versions.values() {
                 let has_share = |holder: &NodeId| {
                     let entry = cluster.get_stored_entry(*holder, *key_id);
@@ -100,7 +100,8 @@ impl Checker {
         if !std::mem::take(&mut self.is_durability_outdated) {
             return None;
         }
-        self.keys.iter().filter(|(_, key)| key.confirmed.is_some()).find_map(|(key_id, key)| {
+        self.protect_recovered_keys(cluster);
+        self.keys.iter().filter(|(_, key)| key.is_protected()).find_map(|(key_id, key)| {
             let (copies, faulty) =
                 (self.list_copies(cluster, *key_id), self.get_faulty(cluster, key));
             let is_safe = |version: &StoredCopies| {
@@ -120,9 +121,25 @@ impl Checker {
         })
     }
 
+    /// P7 applies to a key that was confirmed with 3 faulty holders once 3 honest ones have it.
+    fn protect_recovered_keys(&mut self, cluster: &Cluster) {
+        let is_recovered = |(key_id, key): &(&KeyId, &KeyHistory)| {
+            let has_quorum = |version: &StoredCopies| {
+                (version.committed - self.get_faulty(cluster, key)).len() >= THRESHOLD
+            };
+            key.confirmed.is_some()
+                && key.protection == Protection::Pending
+                && self.list_copies(cluster, **key_id).iter().any(has_quorum)
+        };
+        let key_ids = self.keys.iter().filter(is_recovered).map(|(key_id, _)| *key_id);
+        for key_id in key_ids.collect::<Vec<_>>() {
+            self.keys.entry(key_id).or_default().protection = Protection::Active;
+        }
+    }
+
     /// P7: every confirmed key has a version with 3 shares on honest disks.
     pub(crate) fn check_keys_survive(&self, cluster: &Cluster) -> CheckResult {
-        for (key_id, _) in self.keys.iter().filter(|(_, key)| key.confirmed.is_some()) {
+        for (key_id, _) in self.keys.iter().filter(|(_, key)| key.is_protected()) {
             let copies = self.list_copies(cluster, *key_id);
             let shares: Vec<_> =
                 copies.iter().map(|version| (version.id.number, version.shares)).collect();

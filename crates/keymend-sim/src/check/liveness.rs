@@ -1,11 +1,14 @@
 //! P4 and P6: what must work while nodes are down, and the state to which a healed cluster converges.
 
+use std::collections::BTreeMap;
+
 use keymend_crypto::THRESHOLD;
 use keymend_protocol::api::{KeyState, NodeState};
 use keymend_protocol::cluster::Cell;
-use keymend_protocol::key::Stage;
+use keymend_protocol::key::{HeldVersion, Stage};
 use keymend_protocol::{KeyId, NodeId};
 
+use super::storage::VersionHistory;
 use super::{CheckResult, Checker, is_approved, require};
 use crate::Cluster;
 use crate::node_set::NodeSet;
@@ -26,9 +29,6 @@ impl Checker {
         let running = cluster.list_running_nodes().into_iter();
         let honest = running.filter(|node_id| is_approved(cluster, *node_id)).collect::<NodeSet>()
             - self.byzantine;
-        let digest = cluster.get_cluster_state().get_digest();
-        let is_current =
-            |node_id| cluster.get_node(node_id).get_cluster_state().get_digest() == digest;
         for node_id in (honest - self.list_live_nodes(cluster)).iter() {
             let layouts = cluster.get_cluster_state().get_active_layouts();
             let cells: Vec<_> =
@@ -36,8 +36,7 @@ impl Checker {
             let has_majority = |cell: &&Cell| {
                 let members =
                     cell.members.iter().map(|member| member.node_id).collect::<NodeSet>() & honest;
-                // The few links between cells can all end at stopped nodes, and an approval with them.
-                2 * members.len() > cell.members.len() && members.iter().any(is_current)
+                2 * members.len() > cell.members.len()
             };
             require!(
                 cells.is_empty() || !cells.iter().all(has_majority),
@@ -56,23 +55,45 @@ impl Checker {
         signers.find(|signers| signers.len() >= THRESHOLD)
     }
 
-    /// Returns whether an unconfirmed key has 2 shares, and would have 3 if a `dead` holder had one.
-    pub(crate) fn has_undecided_creation(&self, cluster: &Cluster, dead: NodeSet) -> bool {
-        let unconfirmed = self.keys.iter().filter(|(_, key)| key.confirmed.is_none());
-        unconfirmed.flat_map(|(key_id, _)| self.list_copies(cluster, *key_id)).any(|version| {
+    /// V3: returns the `dead` holders that could have the third share of an unconfirmed key.
+    pub(crate) fn list_deciding_holders(&self, cluster: &Cluster, dead: NodeSet) -> NodeSet {
+        let unconfirmed = self.keys.iter().filter(|(_, key)| !key.is_protected());
+        let is_undecided = |history: &&VersionHistory| {
             let has_share = |holder: &NodeId| {
-                let entries = cluster.get_disk(*holder).entries.values();
-                entries.into_iter().any(|entry| entry.find_version(&version.id.digest).is_some())
+                let entry = cluster.get_stored_entry(*holder, history.record.key_id);
+                entry.is_some_and(|entry| entry.find_version(&history.id.digest).is_some())
             };
-            !(version.holders & dead).is_empty()
-                && (version.holders - dead).iter().filter(has_share).count() == THRESHOLD - 1
-        })
+            (history.holders - dead).iter().filter(has_share).count() == THRESHOLD - 1
+        };
+        let versions = unconfirmed.flat_map(|(_, key)| key.versions.values()).filter(is_undecided);
+        versions.fold(NodeSet::default(), |all, history| all | (history.holders & dead))
+    }
+
+    /// V7: returns each key and holder with `allowance` unsettled versions in the newest layout.
+    pub(crate) fn list_exhausted_keys(
+        &self,
+        cluster: &Cluster,
+        allowance: usize,
+    ) -> BTreeMap<KeyId, NodeId> {
+        let newest = cluster.get_cluster_state().get_newest_layout().map(|newest| newest.get_id());
+        let is_counted = |held: &&HeldVersion| {
+            held.get_stage() == Stage::Committed && Some(held.id.layout) == newest
+        };
+        let find_holder = |key_id: &KeyId| {
+            let is_exhausted = |holder: &NodeId| {
+                (cluster.get_stored_entry(*holder, *key_id)).is_some_and(|entry| {
+                    entry.versions.iter().filter(is_counted).count() >= allowance
+                })
+            };
+            Some((*key_id, cluster.get_holders(*key_id).into_iter().find(is_exhausted)?))
+        };
+        self.keys.keys().filter_map(find_holder).collect()
     }
 
     /// P6: each live holder has the newest settled version of every key with 3 live, honest helpers.
     pub(crate) fn check_repairs_finished(&self, cluster: &Cluster) -> CheckResult {
         let live = self.list_live_nodes(cluster);
-        for (key_id, _) in self.keys.iter().filter(|(_, key)| key.confirmed.is_some()) {
+        for (key_id, _) in self.keys.iter().filter(|(_, key)| key.is_protected()) {
             let copies = self.list_copies(cluster, *key_id);
             let Some(version) = copies.iter().rfind(|version| !version.settled.is_empty()) else {
                 continue;
@@ -94,11 +115,10 @@ impl Checker {
 
     /// P6: nothing is left to do. With `needs_cleanup`, no prepared share remains either.
     pub(crate) fn check_convergence(&self, cluster: &Cluster, needs_cleanup: bool) -> CheckResult {
-        for (key_id, _) in self.keys.iter().filter(|(_, key)| key.confirmed.is_some()) {
+        for (key_id, _) in self.keys.iter().filter(|(_, key)| key.is_protected()) {
             check_key_convergence(cluster, *key_id, needs_cleanup)?;
         }
-        let handle = self.find_unanswered_request(cluster);
-        require!(handle.is_none(), "P6", "{handle:?} has no answer");
+        self.check_requests_answered(cluster)?;
         for node_id in cluster.list_running_nodes() {
             let status = cluster.get_node(node_id).get_status();
             let recovery = &status.recovery;
@@ -129,7 +149,11 @@ impl Checker {
 }
 
 /// The holders in the newest layout have one settled version and report it; nobody else has a share.
-fn check_key_convergence(cluster: &Cluster, key_id: KeyId, needs_cleanup: bool) -> CheckResult {
+pub(crate) fn check_key_convergence(
+    cluster: &Cluster,
+    key_id: KeyId,
+    needs_cleanup: bool,
+) -> CheckResult {
     let holders = cluster.get_holders(key_id);
     let mut expected = None;
     for node_id in cluster.list_running_nodes() {

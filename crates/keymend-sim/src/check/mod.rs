@@ -6,17 +6,19 @@
 mod client;
 mod dealing;
 mod durability;
+mod governance;
 mod liveness;
 mod secrecy;
 mod storage;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use keymend_protocol::api::{BlockReason, KeyState};
 
 use keymend_protocol::key::{CertifiedRecord, Stage};
 use keymend_protocol::{Alarm, AuditEvent, KeyId, Node, NodeId, RecordDigest};
 
+pub(crate) use self::liveness::check_key_convergence;
 use crate::cluster::Observation;
 use crate::node_set::NodeSet;
 use crate::{Cluster, Coverage, MachineId, RareState};
@@ -51,9 +53,7 @@ pub(crate) struct Checker {
     pub(crate) duplicated: NodeSet,
     /// The nodes that the operators have removed. Their disks count as lost, and as stolen.
     removed: NodeSet,
-    /// The keys that were disabled at some time.
-    pub(crate) disabled_keys: BTreeSet<KeyId>,
-    pub(crate) has_outdated_rotation: bool,
+    pub(crate) mistakes: governance::Mistakes,
     /// Every key of which any node has stored a share.
     pub(crate) keys: BTreeMap<KeyId, KeyHistory>,
     pub(crate) coverage: Coverage,
@@ -69,12 +69,31 @@ pub(crate) struct Checker {
 pub(crate) struct KeyHistory {
     /// The first version that was confirmed to a client.
     pub(crate) confirmed: Option<CertifiedRecord>,
+    protection: Protection,
     /// The nodes that lost their disk or this entry, and have not reported the key recovered since.
     pub(crate) unrecovered: NodeSet,
     versions: BTreeMap<RecordDigest, storage::VersionHistory>,
     /// The latest report of each node.
     states: BTreeMap<NodeId, KeyState>,
     lost_disk_count: usize,
+}
+
+/// Whether P7 applies to a key.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Protection {
+    /// The key is unconfirmed, or has had 3 Byzantine or unrecovered holders since its confirmation.
+    #[default]
+    Pending,
+    Active,
+    /// A majority of a cell lacked the cancellation of its destruction, and a holder erased it (T7).
+    Destroyed,
+}
+
+impl KeyHistory {
+    /// Returns whether the key must survive (P7).
+    pub(crate) fn is_protected(&self) -> bool {
+        self.protection == Protection::Active
+    }
 }
 
 /// A node's report of a key has changed.
@@ -96,19 +115,19 @@ impl Checker {
         changes: &mut Vec<StateChange>,
     ) -> CheckResult {
         let node_id = cluster.get_machine_node_id(machine_id);
-        if matches!(observation, Observation::InputHandled)
-            && let Err(error) = cluster.check_invariants(machine_id)
-        {
-            require!(false, "invariant", "node_id {node_id}: {error}");
+        if matches!(observation, Observation::InputHandled) {
+            if let Err(error) = cluster.check_invariants(machine_id) {
+                require!(false, "invariant", "node_id {node_id}: {error}");
+            }
+            self.observe_mistakes(cluster, machine_id);
         }
         match observation {
             Observation::EntryStored { key_id, old, new } => {
                 let key = self.keys.entry(*key_id).or_default();
                 // The share of a key that a zombie helps to create is on a disk that is already lost.
                 // So is that on the restored backup of a fenced incarnation.
-                if key.confirmed.is_none()
-                    && !(is_current(cluster, machine_id) && is_approved(cluster, node_id))
-                {
+                let is_kept = is_current(cluster, machine_id) && is_approved(cluster, node_id);
+                if !is_kept && !key.is_protected() {
                     key.unrecovered.insert(node_id);
                 }
                 self.check_write(cluster, node_id, *key_id, old.as_deref(), new.as_deref())?;
@@ -126,7 +145,7 @@ impl Checker {
                 self.record_commitment(machine_id, *dealer, *dealing_id);
                 Ok(())
             }
-            Observation::Audited(event) => self.check_audit_event(node_id, event),
+            Observation::Audited(event) => self.check_audit_event(cluster, node_id, event),
             Observation::InputHandled if is_current(cluster, machine_id) => {
                 self.check_reports(cluster, node_id, changes)
             }
@@ -134,7 +153,12 @@ impl Checker {
         }
     }
 
-    fn check_audit_event(&mut self, node_id: NodeId, event: &AuditEvent) -> CheckResult {
+    fn check_audit_event(
+        &mut self,
+        cluster: &Cluster,
+        node_id: NodeId,
+        event: &AuditEvent,
+    ) -> CheckResult {
         match event {
             AuditEvent::Signed { key_id, version, item_hash, .. } => {
                 self.check_signed_item(node_id, item_hash)?;
@@ -160,7 +184,9 @@ impl Checker {
                     Alarm::PeerMisbehaved { node_id, .. } => {
                         (RareState::ForgeryRejected, (*node_id).into())
                     }
-                    Alarm::ChangeOmitted { .. } if self.has_outdated_rotation => {
+                    Alarm::ChangeOmitted { change }
+                        if self.mistakes.is_omitted(cluster, change) =>
+                    {
                         self.coverage.mark(RareState::ChangeOmitted);
                         return Ok(());
                     }
@@ -194,7 +220,7 @@ impl Checker {
         for (&key_id, key) in &mut self.keys {
             let report = node.report_key(key_id, None);
             let state = report.state;
-            if state == KeyState::Recovered {
+            if state == KeyState::Recovered && key.protection != Protection::Destroyed {
                 let entry = cluster.get_stored_entry(node_id, key_id);
                 for version in
                     report.versions.iter().filter(|version| version.stage >= Stage::Committed)
@@ -212,15 +238,15 @@ impl Checker {
                 }
             }
             require!(
-                state != KeyState::Unrecoverable || key.confirmed.is_none(),
+                state != KeyState::Unrecoverable || !key.is_protected(),
                 "R6",
                 "node_id {node_id} reports key_id {key_id} unrecoverable"
             );
+            // That a node needs no share is a report only together with its cluster state digest.
             let ends_recovery = key.unrecovered.contains(node_id)
                 && matches!(state, KeyState::Recovered | KeyState::Moved | KeyState::Abandoned)
                 && is_approved(cluster, node_id)
-// That a node needs no share is a report only together with its cluster state digest.
-&& (!report.versions.is_empty() || knows_all_layouts(cluster, node));
+                && (!report.versions.is_empty() || knows_all_layouts(cluster, node));
             if ends_recovery {
                 key.unrecovered.remove(node_id);
                 self.is_durability_outdated = true;

@@ -40,9 +40,16 @@ impl Checker {
         }
         if let Some(successor) = &new.successor {
             self.check_certificate(cluster, node_id, successor)?;
-            // V2: a forwarding record is a stored settle certificate too.
+            require!(
+                successor.certificate.get_stage() == Stage::Settled,
+                "V1",
+                "node_id {node_id} stored a forwarding record of key_id {key_id} that has not settled"
+            );
             let id = successor.record.compute_version_id();
             self.get_version_history(id, &successor.record).settled_by.insert(node_id);
+        }
+        if new.is_empty() && !old.is_empty() && self.accept_destruction(node_id, key_id) {
+            return Ok(());
         }
         let highest = new.get_committed().next().map(|version| version.id).max(new.get_floor());
         // A failed write can precede the one that drops the forwarding record.

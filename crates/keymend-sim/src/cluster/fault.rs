@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keymend_protocol::{KeyId, Limits, NodeId};
+use keymend_protocol::{KeyId, NodeId};
 
 use super::{Cluster, Disk, MachineId};
 
@@ -21,12 +21,6 @@ impl Cluster {
     pub fn restart_node(&mut self, node_id: NodeId) {
         self.crash_node(node_id);
         self.start_process(self.get_machine_id(node_id));
-    }
-
-    /// Restarts every running node with `limits`.
-    pub fn restart_with_limits(&mut self, limits: Limits) {
-        self.options.limits = limits;
-        self.list_running_nodes().into_iter().for_each(|node_id| self.restart_node(node_id));
     }
 
     /// Freezes the process. Its links stay open, and its inputs wait.

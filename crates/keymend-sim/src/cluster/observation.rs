@@ -7,7 +7,7 @@ use keymend_protocol::key::KeyEntry;
 use keymend_protocol::message::Frame;
 use keymend_protocol::{AuditEvent, DealingId, KeyId, NodeId, RequestHandle};
 
-use super::{Cluster, MachineId};
+use super::{Cluster, Disk, MachineId};
 
 /// Something that a machine did.
 pub(crate) enum Observation {
@@ -61,6 +61,10 @@ impl Cluster {
 
     pub(crate) fn get_machine_node_id(&self, machine_id: MachineId) -> NodeId {
         self.machines[machine_id.0].node_id
+    }
+
+    pub(crate) fn get_machine_disk(&self, machine_id: MachineId) -> &Disk {
+        &self.machines[machine_id.0].disk
     }
 
     pub(crate) fn get_machine_public_key(&self, machine_id: MachineId) -> PublicKey {

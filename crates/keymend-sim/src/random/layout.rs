@@ -67,6 +67,21 @@ impl Simulation {
         }
     }
 
+    /// Publishes a layout in which a new node replaces `node_id`, which keeps running.
+    pub(super) fn drain_node(&mut self, node_id: NodeId) {
+        let state = self.cluster.get_cluster_state();
+        let mut layout = state.get_newest_layout().expect("keys exist").get_layout().clone();
+        layout.number += 1;
+        let added = self.cluster.add_node();
+        note!(self, "drain node {node_id}, and add node {added}");
+        for cell in &mut layout.cells {
+            let drained = cell.members.iter_mut().filter(|member| member.node_id == node_id);
+            drained.for_each(|member| member.node_id = added);
+            cell.members.sort_by_key(|member| member.node_id);
+        }
+        self.publish_layout(layout);
+    }
+
     fn publish_layout(&mut self, layout: Layout) {
         let cells: Vec<NodeSet> = layout
             .cells

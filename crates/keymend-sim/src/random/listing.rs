@@ -37,7 +37,7 @@ impl Simulation {
     pub(super) fn advance_listing(&mut self) -> CheckResult {
         let Some(mut listing) = self.listing.take() else { return Ok(()) };
         match listing.request.map(|handle| self.cluster.find_reply(handle)) {
-            None if listing.page_count == 0 => listing.expected = self.list_confirmed_keys(),
+            None if listing.page_count == 0 => listing.expected = self.list_protected_keys(),
             Some(None) => {
                 self.listing = Some(listing);
                 return Ok(());

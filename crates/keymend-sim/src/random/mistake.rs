@@ -2,42 +2,42 @@
 //!
 //! Whoever has such a file can post it to any node, so no check of the CLI applies.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keymend_crypto::identity::SigningKey;
-use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{KeyStatus, SignedChange};
+use keymend_protocol::{ChangeDigest, NodeId};
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 
 use super::profile::choose;
 use super::{Simulation, note};
 use crate::RareState;
+use crate::check::is_approved;
 use crate::cluster::RotationProposal;
 
 /// The proposals that the operators have approved and not merged into their own state.
 #[derive(Default)]
 pub(super) struct Proposals {
-    /// Each with the change that passed it, until every node has stored that one.
-    outdated: Vec<(SignedChange, Option<SignedChange>)>,
+    outdated: Vec<SignedChange>,
+    /// For each node, its latest approval and the abandoned one with the same incarnation number.
+    tied_approvals: BTreeMap<NodeId, [ChangeDigest; 2]>,
     rotation: Option<RotationProposal>,
 }
 
 impl Simulation {
     /// Schedules the destruction of a key, approves it, and cancels it.
     pub(super) fn cancel_destruction(&mut self) {
-        // A rotation would omit these changes, and a node that lacks the cancellation may erase.
-        if self.proposals.rotation.is_some() {
-            return;
-        }
         let key_id = self.draw_key();
         note!(self, "schedule the destruction of {key_id}, approve it, and cancel it");
-        self.checker.disabled_keys.insert(key_id);
         self.cluster.schedule_destruction(key_id);
         let destruction = self.cluster.propose_destruction(key_id);
         let status =
             self.cluster.get_cluster_state().propose_key_status(key_id, KeyStatus::Enabled);
         let cancellation = self.publish_records(vec![status]);
-        self.proposals.outdated.push((destruction, Some(cancellation)));
+        self.checker.mistakes.record_cancellation(&self.cluster, key_id, cancellation);
+        self.keep_outdated_proposal(destruction);
     }
 
     /// Approves the blank disk of `node_id`, sometimes just after a host that is never used.
@@ -52,25 +52,46 @@ impl Simulation {
             )])
         });
         let approval = self.publish_records(vec![self.cluster.propose_approval(node_id)]);
-        self.proposals.outdated.extend(abandoned.map(|abandoned| (abandoned, Some(approval))));
+        self.proposals.tied_approvals.remove(&node_id);
+        if let Some(abandoned) = abandoned {
+            let digests = [&approval, &abandoned].map(SignedChange::compute_digest);
+            self.proposals.tied_approvals.insert(node_id, digests);
+            self.keep_outdated_proposal(abandoned);
+        }
+    }
+
+    /// T7: nodes that received an abandoned approval first refuse the submission of the later one.
+    /// Only if no honest peer can give it to them, the operators approve the node again.
+    pub(super) fn repeat_refused_approvals(&mut self) {
+        for (node_id, [approval, abandoned]) in self.proposals.tied_approvals.clone() {
+            let peers = self.list_running_nodes() - self.checker.byzantine - node_id.into();
+            let is_known = |digest| {
+                peers.iter().filter(|peer| is_approved(&self.cluster, *peer)).any(|peer| {
+                    self.cluster
+                        .get_node(peer)
+                        .get_cluster_state()
+                        .get_changes()
+                        .contains_key(digest)
+                })
+            };
+            if is_known(&abandoned) && !is_known(&approval) && is_approved(&self.cluster, node_id) {
+                note!(self, "approve node {node_id} again");
+                self.proposals.tied_approvals.remove(&node_id);
+                self.publish_records(vec![self.cluster.propose_approval(node_id)]);
+            }
+        }
+    }
+
+    /// Sometimes also posts `proposal` at once, before the change that passed it has spread.
+    fn keep_outdated_proposal(&mut self, proposal: SignedChange) {
+        if self.rng.random_bool(0.25) {
+            self.post_proposal(&proposal);
+        }
+        self.proposals.outdated.push(proposal);
     }
 
     pub(super) fn submit_outdated_proposal(&mut self) {
-        if self.proposals.outdated.is_empty() {
-            return;
-        }
-        let offset = self.rng.random_range(0..self.proposals.outdated.len());
-        let (proposal, successor) = &self.proposals.outdated[offset];
-        let is_stored_by =
-            |change, node_id| self.cluster.get_disk(node_id).changes.contains(change);
-        let members = self.list_members();
-        if successor
-            .iter()
-            .all(|change| members.iter().all(|node_id| is_stored_by(change, node_id)))
-        {
-            let proposal = proposal.clone();
-            // From now on it can also reach a node that a restored backup has set back.
-            self.proposals.outdated[offset].1 = None;
+        if let Some(proposal) = self.proposals.outdated.choose(&mut self.rng).cloned() {
             self.checker.coverage.mark(RareState::OutdatedProposalSubmitted);
             self.post_proposal(&proposal);
         }
@@ -85,7 +106,7 @@ impl Simulation {
         let change = rotation.change.clone();
         note!(self, "approve the rotation {}", change.compute_digest());
         self.proposals.rotation = Some(rotation);
-        self.checker.has_outdated_rotation = true;
+        self.checker.mistakes.start_rotation(&self.cluster);
         let delay = self.draw_duration(4 * self.profile.max_gap);
         self.schedule(delay, move |simulation| simulation.post_proposal(&change));
         let delay = delay + self.draw_duration(Duration::from_secs(8));
@@ -97,6 +118,7 @@ impl Simulation {
         if let Some(rotation) = self.proposals.rotation.take() {
             note!(self, "adopt the changes that the rotation omitted");
             self.cluster.publish_rotation(rotation);
+            self.checker.mistakes.finish_rotation();
             self.cluster.adopt_omitted_changes();
         }
     }

@@ -7,14 +7,16 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::{Simulation, note};
-use crate::FrameFaults;
-use crate::check::{CheckResult, is_approved, require};
+use crate::check::{CheckResult, check_key_convergence, is_approved, require};
 use crate::node_set::NodeSet;
+use crate::{FrameFaults, RareState, Violation};
 
 /// Covers the timeouts of links, forwarded dealings and prepared shares, one after another.
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(150);
 /// P4, P6: with a healthy network, signing and repair work within this time of the last fault.
 const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(25);
+/// V7: the unsettled versions of one key that every layout must admit.
+const MIN_LAYOUT_ALLOWANCE: usize = 4;
 
 impl Simulation {
     pub(super) fn run_phases(&mut self) -> CheckResult {
@@ -26,18 +28,23 @@ impl Simulation {
         self.checker.check_transcript(self.cluster.get_transcript())
     }
 
+    /// Sends the creations at once. Only a tiny limit may refuse one, which must then succeed alone.
     fn create_initial_keys(&mut self) -> CheckResult {
-        // A full queue may refuse a creation, so with tiny limits they run one at a time.
-        let key_count = self.profile.initial_key_count;
-        let is_concurrent = self.profile.options.limits == Limits::default();
-        for sent_count in 1..=key_count {
-            self.send_creation();
-            if is_concurrent && sent_count < key_count {
-                continue;
-            }
+        (0..self.profile.initial_key_count).for_each(|_| self.send_creation());
+        let has_tiny_limits = self.profile.options.limits != Limits::default();
+        let check_answers =
+            |simulation: &mut Self| simulation.checker.check_requests_answered(&simulation.cluster);
+        self.wait_until(RESUMPTION_TIMEOUT, check_answers)?;
+        for request in self.dealing_requests.clone() {
+            let seed = request.derive_seed();
             self.wait_until(RESUMPTION_TIMEOUT, |simulation| {
-                let confirmed_count = simulation.list_confirmed_keys().len();
-                require!(confirmed_count == sent_count, "P6", "a creation failed without a fault");
+                check_answers(simulation)?;
+                let key_ids = simulation.list_confirmed_keys();
+                let is_created = key_ids.iter().any(|key_id| key_id.get_seed() == seed);
+                if !is_created && has_tiny_limits {
+                    simulation.send_request(NodeSet::ALL, request.clone());
+                }
+                require!(is_created, "P6", "a creation failed without a fault");
                 Ok(())
             })?;
         }
@@ -90,7 +97,7 @@ impl Simulation {
             simulation.checker.check_nodes_serve(&simulation.cluster)?;
             simulation.checker.check_repairs_finished(&simulation.cluster)
         })?;
-        self.list_confirmed_keys().into_iter().try_for_each(|key_id| self.check_signing(key_id))
+        self.list_protected_keys().into_iter().try_for_each(|key_id| self.check_signing(key_id))
     }
 
     /// P6: every node is up and honest, and the cluster converges by itself.
@@ -108,48 +115,63 @@ impl Simulation {
             }
         }
         self.schedule(RESUMPTION_TIMEOUT, Self::replace_dead_nodes);
-        self.schedule(RESUMPTION_TIMEOUT, Self::raise_version_limit);
+        if let Err(violation) = self.wait_for_convergence()? {
+            self.drain_exhausted_key(violation)?;
+        }
+        self.check_listing(RESUMPTION_TIMEOUT)?;
+        self.list_protected_keys().into_iter().try_for_each(|key_id| self.check_signing(key_id))
+    }
+
+    /// Returns the last result of the convergence check, unless another check fails first.
+    fn wait_for_convergence(&mut self) -> CheckResult<CheckResult> {
         let needs_cleanup = self.profile.needs_cleanup;
         // A frame that is still delayed is a fault that has not ended: it can open a session.
         let timeout = self.cluster.get_remaining_frame_delay() + CONVERGENCE_TIMEOUT;
-        self.wait_until(timeout, |simulation| {
+        self.poll_check(timeout, |simulation| {
             simulation.retire_layouts();
             simulation.checker.check_convergence(&simulation.cluster, needs_cleanup)
-        })?;
-        self.check_listing(RESUMPTION_TIMEOUT)?;
-        self.list_confirmed_keys().into_iter().try_for_each(|key_id| self.check_signing(key_id))
+        })
     }
 
     /// R8: two silent nodes can hide a key from blank nodes, and so delay the retirement of a layout
-    /// until the operators replace them. So can one that may have the third share of a creation.
+    /// until the operators replace them. V3: so can one that may have the third share of a creation,
+    /// but the operators replace it only if a status names it.
     fn replace_dead_nodes(&mut self) {
         let nodes = self.cluster.get_cluster_state().get_nodes();
-        let remaining: NodeSet =
+        let mut replaced: NodeSet =
             self.dead_nodes.iter().filter(|node_id| !nodes[node_id].removed).collect();
-        if remaining.len() >= 2 || self.checker.has_undecided_creation(&self.cluster, remaining) {
-            note!(self, "replace the dead nodes {remaining:?}");
-            self.dead_nodes = self.dead_nodes - remaining;
-            remaining.iter().for_each(|node_id| self.cluster.replace_node(node_id));
+        if replaced.len() == 1 {
+            let list_named =
+                |node_id| self.cluster.get_node(node_id).get_status().keys.deciding_holders;
+            let named: NodeSet = self.list_running_nodes().iter().flat_map(list_named).collect();
+            replaced = named & self.checker.list_deciding_holders(&self.cluster, replaced);
+            self.checker
+                .coverage
+                .mark_if(RareState::UndecidedCreationResolved, !replaced.is_empty());
+            self.schedule(RESUMPTION_TIMEOUT, Self::replace_dead_nodes);
         }
+        note!(self, "replace the dead nodes {replaced:?}");
+        self.dead_nodes = self.dead_nodes - replaced;
+        replaced.iter().for_each(|node_id| self.cluster.replace_node(node_id));
     }
 
-    /// Each interrupted dealing can leave a version behind, so no limit on them suffices for all
-    /// faults. Where a tiny one is used up, the nodes restart with the limit of production.
-    fn raise_version_limit(&mut self) {
-        let limits = self.profile.options.limits;
-        let committed_versions_per_key = Limits::default().committed_versions_per_key;
-        let disks = self
-            .cluster
-            .list_running_nodes()
-            .into_iter()
-            .map(|node_id| self.cluster.get_disk(node_id));
-        let is_used_up = disks
-            .flat_map(|disk| disk.entries.values())
-            .any(|entry| entry.get_committed().count() > limits.committed_versions_per_key / 2);
-        if is_used_up && limits.committed_versions_per_key < committed_versions_per_key {
-            note!(self, "restart with the production limit on versions");
-            self.cluster.restart_with_limits(Limits { committed_versions_per_key, ..limits });
+    /// V7: each interrupted dealing can leave a version behind, so no limit on them suffices for all
+    /// faults. A key that has used it up must still sign, and must converge after a drain. Without
+    /// such a key, returns `violation`.
+    fn drain_exhausted_key(&mut self, violation: Violation) -> CheckResult {
+        let limit = self.profile.options.limits.committed_versions_per_key;
+        let allowance = (limit / 2).max(MIN_LAYOUT_ALLOWANCE);
+        let exhausted = self.checker.list_exhausted_keys(&self.cluster, allowance);
+        let holder = *exhausted.values().next().ok_or(violation)?;
+        for key_id in self.list_protected_keys() {
+            match exhausted.contains_key(&key_id) {
+                true => self.check_signing(key_id)?,
+                false => check_key_convergence(&self.cluster, key_id, self.profile.needs_cleanup)?,
+            }
         }
+        self.checker.coverage.mark(RareState::VersionLimitDrained);
+        self.drain_node(holder);
+        self.wait_for_convergence()?
     }
 
     /// Unless a live node has the operators' state, submits it to one. The others must get it by gossip.
@@ -157,6 +179,7 @@ impl Simulation {
         if self.profile.makes_mistakes {
             self.cluster.sync_operators();
             self.cluster.lift_reported_omissions();
+            self.repeat_refused_approvals();
         }
         let live =
             Some(self.checker.list_live_nodes(&self.cluster)).filter(|live| !live.is_empty());
@@ -200,8 +223,17 @@ impl Simulation {
     fn wait_until(
         &mut self,
         timeout: Duration,
-        mut check: impl FnMut(&mut Self) -> CheckResult,
+        check: impl FnMut(&mut Self) -> CheckResult,
     ) -> CheckResult {
+        self.poll_check(timeout, check)?
+    }
+
+    /// Like [`Self::wait_until`], but the result of `check` is the inner one.
+    fn poll_check(
+        &mut self,
+        timeout: Duration,
+        mut check: impl FnMut(&mut Self) -> CheckResult,
+    ) -> CheckResult<CheckResult> {
         let started_at = self.cluster.get_time();
         loop {
             self.spread_changes();
@@ -210,7 +242,7 @@ impl Simulation {
                 Err(_) if elapsed < timeout => {
                     self.run_for(Duration::from_millis(30) + elapsed / 8)?
                 }
-                result => return result,
+                result => return Ok(result),
             }
         }
     }

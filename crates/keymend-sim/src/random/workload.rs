@@ -19,6 +19,12 @@ impl Simulation {
         keys.map(|(key_id, _)| *key_id).collect()
     }
 
+    /// Returns the confirmed keys that must survive (P7).
+    pub(super) fn list_protected_keys(&self) -> Vec<KeyId> {
+        let keys = self.checker.keys.iter().filter(|(_, key)| key.is_protected());
+        keys.map(|(key_id, _)| *key_id).collect()
+    }
+
     pub(super) fn draw_key(&mut self) -> KeyId {
         let key_ids = self.list_confirmed_keys();
         choose(&mut self.rng, &key_ids)
@@ -81,7 +87,11 @@ impl Simulation {
         self.send_request(NodeSet::ALL, request);
     }
 
-    fn send_request(&mut self, entry_nodes: NodeSet, request: Request) -> Option<RequestHandle> {
+    pub(super) fn send_request(
+        &mut self,
+        entry_nodes: NodeSet,
+        request: Request,
+    ) -> Option<RequestHandle> {
         let node_id = self.draw_node(entry_nodes & self.list_running_nodes())?;
         let handle = self.cluster.send_request(node_id, request.clone());
         note!(

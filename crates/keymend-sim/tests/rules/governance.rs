@@ -2,7 +2,7 @@
 
 use keymend_crypto::Scheme;
 use keymend_crypto::identity::SigningKey;
-use keymend_protocol::api::{ErrorCode, KeyPresence, NodeState};
+use keymend_protocol::api::{ErrorCode, KeyPresence, KeyState, NodeState};
 use keymend_protocol::cluster::{
     Cell, Change, ChangeError, ClusterState, KeyStatus, Layout, OperatorSet, Record, SignedChange,
 };
@@ -62,6 +62,24 @@ fn destroy_in_partition(cluster: &mut Cluster, key_id: KeyId, isolated: &[NodeId
     cluster.submit_changes(find_outsider(cluster, isolated), &[cancellation]);
     cluster.submit_changes(isolated[0], &[destruction]);
     cluster.run_for(60 * SECOND);
+}
+
+/// P7: after a false report, the operators would replace two further holders.
+#[test]
+fn minority_that_lacks_a_cancellation_reports_no_missing_share_recovered() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let shares = list_all_shares(&cluster, key_id);
+    drop_messages(&mut cluster, |_, _, message| matches!(message, Message::Repair(_)));
+    cluster.replace_node(holders[0]);
+    cluster.run_for(SECOND);
+    destroy_in_partition(&mut cluster, key_id, &holders[..1]);
+    assert_ne!(get_key_state(&cluster, holders[0], key_id), KeyState::Recovered);
+    assert!(!get_recovery(&cluster, holders[0]).is_complete);
+
+    cluster.clear_frame_hook();
+    cluster.heal_partitions();
+    cluster
+        .wait_until("the share is repaired", |cluster| list_all_shares(cluster, key_id) == shares);
 }
 
 /// T7

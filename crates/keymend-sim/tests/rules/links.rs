@@ -241,3 +241,17 @@ fn node_that_restarts_ten_times_a_second_raises_no_alarm() {
     }
     assert_eq!(count_duplicate_alarms(&cluster, observer, restarted), 0);
 }
+
+/// T3: node N has its link to the other cell with node N + 5, so each of those links has a stopped end.
+#[test]
+fn change_reaches_another_cell_whose_gossip_peers_are_down() {
+    let options = ClusterOptions { node_count: 10, cell_count: 2, ..ClusterOptions::default() };
+    let mut cluster = Cluster::start(options);
+    [1, 2, 8, 9, 10].into_iter().for_each(|node_id| cluster.cut_power(NodeId(node_id)));
+    let change = cluster.sign_records(vec![cluster.get_cluster_state().propose_move_rate(7)]);
+    cluster.submit_changes(NodeId(6), &[change]);
+    let has_spread = |cluster: &Cluster| {
+        cluster.get_node(NodeId(3)).get_cluster_state().get_move_rate().keys_per_second == 7
+    };
+    assert!(cluster.run_until(10 * SECOND, has_spread));
+}

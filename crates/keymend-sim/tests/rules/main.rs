@@ -23,6 +23,7 @@ mod seed_reuse;
 mod stale_versions;
 mod startup;
 mod state_pages;
+mod stranded_creations;
 mod support;
 mod trust;
 mod two_corrupt_dealers;

@@ -14,12 +14,17 @@ use keymend_sim::{Cluster, Verdict};
 use crate::support::*;
 
 /// Applies the rule of `keymend layout retire` to the statuses of the running nodes.
-pub fn can_retire(cluster: &Cluster) -> bool {
+pub fn list_blockers(cluster: &Cluster) -> Vec<String> {
     let get_status = |node_id| (node_id, cluster.get_node(node_id).get_status());
     let statuses = cluster.list_running_nodes().into_iter().map(get_status).collect();
     let state = cluster.get_cluster_state();
     (state.get_active_layouts().skip(1))
-        .all(|layout| state.list_retirement_blockers(layout.get_id(), &statuses).is_empty())
+        .flat_map(|layout| state.list_retirement_blockers(layout.get_id(), &statuses))
+        .collect()
+}
+
+pub fn can_retire(cluster: &Cluster) -> bool {
+    list_blockers(cluster).is_empty()
 }
 
 pub fn publish_layout(cluster: &mut Cluster, number: u32, node_ids: &[NodeId]) {
@@ -231,6 +236,24 @@ fn version_of_a_superseded_layout_never_settles() {
     cluster.inject_message(added[1], added[0], create_message(Step::Confirm([acknowledgement; 5])));
     cluster.run_for(SECOND / 100);
     assert!(matches!(answers.borrow()[..], [Step::Refused(_)]), "{answers:?}");
+}
+
+/// V3: the holders of the committed move were unreachable when its layout was retired.
+#[test]
+fn unsettled_version_in_a_retired_layout_is_superseded_from_the_settled_one() {
+    let (mut cluster, key, key_id, old_holders) = start_with_key(5);
+    let added = add_nodes::<5>(&mut cluster);
+    drop_messages(&mut cluster, |_, _, message| is_confirmation(message));
+    publish_layout(&mut cluster, 2, &added);
+    cluster.run_for(SECOND);
+    assert_eq!(list_versions(&cluster, added[0], key_id), [(2, Committed)]);
+    publish_layout(&mut cluster, 3, &old_holders);
+    cluster.retire_old_layouts();
+    cluster.clear_frame_hook();
+    cluster.wait_until("the move's shares are erased", |cluster| {
+        added.iter().all(|node_id| list_versions(cluster, *node_id, key_id).is_empty())
+    });
+    cluster.sign_with_key(old_holders[0], &key).unwrap();
 }
 
 /// The write begins before the layout changes, and is durable only after the next sweep.

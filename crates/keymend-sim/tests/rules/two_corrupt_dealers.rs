@@ -22,7 +22,7 @@ use crate::support::*;
 /// The holders at the first offsets are corrupt.
 const CORRUPT_COUNT: usize = 2;
 
-fn create_request(cluster: &mut Cluster) -> (Request, Holders) {
+pub fn create_request(cluster: &mut Cluster) -> (Request, Holders) {
     let request = cluster.create_key_request(Scheme::Ed25519);
     let placement = cluster.get_cluster_state().get_newest_layout().unwrap();
     let holders = placement.select_holders(request.derive_seed());
@@ -86,7 +86,7 @@ impl ScriptedCreation {
 }
 
 /// Makes `recipients` drop their prepared creation: a corrupt holder denies having prepared it.
-fn drop_prepared_creation(cluster: &mut Cluster, corrupt: NodeId, recipients: &[NodeId]) {
+pub fn drop_prepared_creation(cluster: &mut Cluster, corrupt: NodeId, recipients: &[NodeId]) {
     for recipient in recipients {
         let (&key_id, entry) = cluster.get_disk(*recipient).entries.iter().next().unwrap();
         let version = entry.versions[0].id;

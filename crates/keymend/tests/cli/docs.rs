@@ -47,6 +47,7 @@ fn documented_commands_deploy_and_recover_a_cluster() {
     let script = extract_blocks(&documents).concat().replace("127.0.1.", &prefix);
     // A reader who pastes a block must get the default waiting period.
     let default_option = "--waiting-period 30d";
+    assert!(script.contains(default_option));
     assert_eq!(script.matches("--waiting-period").count(), script.matches(default_option).count());
     let script = (script.replace(default_option, "--waiting-period 1s"))
         .replace("keymend key destroy", "sleep 1\nkeymend key destroy");

@@ -1,0 +1,138 @@
+//! T6, T7 and P10: the exact limits of what an outdated proposal can cause.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use keymend_protocol::cluster::{Cell, KeyStatus, SignedChange};
+use keymend_protocol::{ChangeDigest, KeyId, NodeId};
+
+use super::{Checker, Protection};
+use crate::node_set::NodeSet;
+use crate::{Cluster, MachineId, RareState};
+
+/// The operators' mistakes so far.
+#[derive(Default)]
+pub(crate) struct Mistakes {
+    cancellations: BTreeMap<KeyId, Cancellations>,
+    has_rotation: bool,
+    /// What the rotation carries that the operators' state still lacks.
+    carried_changes: Option<BTreeSet<ChangeDigest>>,
+}
+
+/// The cancelled destructions of one key.
+#[derive(Default)]
+struct Cancellations {
+    /// By the sequence number that each shares with its destruction.
+    changes: BTreeMap<u64, SignedChange>,
+    /// The nodes that have had a destruction while their disk lacked its cancellation.
+    uninformed: NodeSet,
+    /// Those of them that did so while each of their cells had an uninformed or Byzantine majority.
+    may_erase: NodeSet,
+    /// When a node last handled an input while the key was not enabled in its state.
+    last_disabled_at: Option<Duration>,
+}
+
+impl Mistakes {
+    /// Notes the `change` that has just cancelled a destruction of `key_id`.
+    pub(crate) fn record_cancellation(
+        &mut self,
+        cluster: &Cluster,
+        key_id: KeyId,
+        change: SignedChange,
+    ) {
+        let sequence = cluster.get_cluster_state().get_key_statuses()[&key_id].sequence;
+        let cancellations = self.cancellations.entry(key_id).or_default();
+        cancellations.changes.insert(sequence, change);
+        cancellations.last_disabled_at = Some(cluster.get_time());
+    }
+
+    /// Notes a rotation that carries the operators' present state.
+    pub(crate) fn start_rotation(&mut self, cluster: &Cluster) {
+        let digests = cluster.get_cluster_state().get_changes().keys();
+        (self.has_rotation, self.carried_changes) = (true, Some(digests.copied().collect()));
+    }
+
+    pub(crate) fn finish_rotation(&mut self) {
+        self.carried_changes = None;
+    }
+
+    /// T6: returns whether a rotation has omitted the change `digest`.
+    pub(super) fn is_omitted(&self, cluster: &Cluster, digest: &ChangeDigest) -> bool {
+        let is_valid = match &self.carried_changes {
+            Some(carried) => carried.contains(digest),
+            None => cluster.get_cluster_state().get_changes().contains_key(digest),
+        };
+        self.has_rotation && !is_valid
+    }
+
+    /// Notes the key statuses of the node on `machine_id`, which has handled an input.
+    fn observe_statuses(&mut self, cluster: &Cluster, machine_id: MachineId, byzantine: NodeSet) {
+        let Some(node) = cluster.find_machine_node(machine_id) else { return };
+        let (node_id, state) = (cluster.get_machine_node_id(machine_id), node.get_cluster_state());
+        for (key_id, key) in &mut self.cancellations {
+            let status = state.get_key_status(key_id);
+            if status != KeyStatus::Enabled {
+                key.last_disabled_at = Some(cluster.get_time());
+            }
+            if status != KeyStatus::Destroyed {
+                continue;
+            }
+            let cancellation = &key.changes[&state.get_key_statuses()[key_id].sequence];
+            if cluster.get_machine_disk(machine_id).changes.contains(cancellation) {
+                continue;
+            }
+            key.uninformed.insert(node_id);
+            let has_majority = |cell: &Cell| {
+                let members = cell.members.iter().map(|member| member.node_id);
+                let members: NodeSet =
+                    members.filter(|member| !state.is_removed(*member)).collect();
+                2 * (members & (key.uninformed | byzantine)).len() > members.len()
+            };
+            let layouts = state.get_active_layouts();
+            if layouts.filter_map(|placement| placement.find_cell(node_id)).all(has_majority) {
+                key.may_erase.insert(node_id);
+            }
+        }
+    }
+
+    /// Returns the keys that were not enabled on some node during the last `duration`.
+    pub(super) fn list_disabled_keys(
+        &self,
+        cluster: &Cluster,
+        duration: Duration,
+    ) -> impl Iterator<Item = KeyId> {
+        let was_disabled = move |(key_id, key): &(&KeyId, &Cancellations)| {
+            let is_disabled_on = |node_id| {
+                cluster.get_node(node_id).get_cluster_state().get_key_status(key_id)
+                    != KeyStatus::Enabled
+            };
+            key.last_disabled_at.is_some_and(|time| time + duration >= cluster.get_time())
+                || cluster.list_running_nodes().into_iter().any(is_disabled_on)
+        };
+        self.cancellations.iter().filter(was_disabled).map(|(key_id, _)| *key_id)
+    }
+}
+
+impl Checker {
+    /// Follows an input on `machine_id`. A node that may erase a key need not repair it either.
+    pub(super) fn observe_mistakes(&mut self, cluster: &Cluster, machine_id: MachineId) {
+        self.mistakes.observe_statuses(cluster, machine_id, self.byzantine);
+        let node_id = cluster.get_machine_node_id(machine_id);
+        let key_ids = self.mistakes.cancellations.keys().copied();
+        let unrecovered = key_ids.filter(|key_id| self.keys[key_id].unrecovered.contains(node_id));
+        for key_id in unrecovered.collect::<Vec<_>>() {
+            self.accept_destruction(node_id, key_id);
+        }
+    }
+
+    /// T7: returns whether `node_id` may erase `key_id`. If so, P7 ends for that key.
+    pub(super) fn accept_destruction(&mut self, node_id: NodeId, key_id: KeyId) -> bool {
+        let cancellations = self.mistakes.cancellations.get(&key_id);
+        let may_erase = cancellations.is_some_and(|key| key.may_erase.contains(node_id));
+        if may_erase {
+            self.coverage.mark(RareState::CancellationMissed);
+            self.keys.entry(key_id).or_default().protection = Protection::Destroyed;
+        }
+        may_erase
+    }
+}

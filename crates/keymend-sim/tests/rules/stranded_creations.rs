@@ -1,0 +1,255 @@
+//! L2 and V3: a creation that is left behind in an older layout.
+
+use std::collections::BTreeSet;
+
+use keymend_protocol::api::{ErrorCode, KeyState, Request};
+use keymend_protocol::cluster::{KeyStatus, Layout, Record, SignedChange};
+use keymend_protocol::deal::DealMessage;
+use keymend_protocol::key::Stage;
+use keymend_protocol::message::Message;
+use keymend_protocol::settle::{SettleMessage, Step};
+use keymend_protocol::{KeyId, NodeId};
+use keymend_sim::{Cluster, ClusterOptions, Verdict};
+
+use crate::regressions::swap_cells;
+use crate::retirement::{can_retire, list_blockers};
+use crate::seed_reuse::list_settled_keys;
+use crate::support::*;
+use crate::two_corrupt_dealers::{create_request, drop_prepared_creation};
+
+fn start_two_cells(seed: u64) -> Cluster {
+    Cluster::start(ClusterOptions { seed, node_count: 12, cell_count: 2, ..Default::default() })
+}
+
+/// `corrupt` coordinates a creation, has `dropping` drop it, and has the other holders commit it.
+/// Only the messages of `corrupt` are altered.
+fn strand_creation(
+    cluster: &mut Cluster,
+    request: &Request,
+    corrupt: NodeId,
+    dropping: &[NodeId],
+) -> KeyId {
+    drop_messages(cluster, move |sender, _, message| {
+        sender == corrupt
+            && matches!(message, Message::Settle(_) | Message::Reconcile(_) | Message::Repair(_))
+    });
+    cluster.send_request(corrupt, request.clone());
+    cluster.run_for(SECOND / 50);
+    let (&key_id, entry) = cluster.get_disk(corrupt).entries.iter().next().unwrap();
+    let (version, certificate) = (entry.versions[0].id, entry.versions[0].certificate.clone());
+    drop_prepared_creation(cluster, corrupt, dropping);
+    for holder in
+        cluster.get_holders(key_id).into_iter().filter(|holder| !dropping.contains(holder))
+    {
+        let step = Step::Store(certificate.clone().unwrap());
+        cluster.inject_message(corrupt, holder, SettleMessage { key_id, version, step });
+    }
+    cluster.run_for(SECOND / 100);
+    key_id
+}
+
+/// The `corrupt` holders deny the creation until the old layout is retired and the retry succeeded.
+fn check_retirement_with_hidden_creation(
+    cluster: &mut Cluster,
+    (request, first_id): (Request, KeyId),
+    (corrupt, honest): (&[NodeId], NodeId),
+    change_layout: impl FnOnce(&mut Cluster),
+) {
+    let mut hidden_entries = Vec::new();
+    for node_id in corrupt {
+        let mut disk = cluster.snapshot_disk(*node_id);
+        hidden_entries.push(std::mem::take(&mut disk.entries));
+        cluster.restore_disk(*node_id, &disk);
+    }
+    cluster.clear_frame_hook();
+    cluster.run_for(10 * SECOND);
+    assert_eq!(list_versions(cluster, honest, first_id), [(1, Stage::Committed)]);
+    assert_eq!(get_key_state(cluster, honest, first_id), KeyState::Abandoned);
+    change_layout(cluster);
+    cluster.run_for(25 * SECOND);
+    assert!(can_retire(cluster));
+    assert_nothing_awaits_move(cluster);
+    cluster.retire_old_layouts();
+    cluster.run_for(SECOND);
+    let mut new_holders = cluster.get_holders(first_id).to_vec();
+    new_holders.retain(|holder| !corrupt.contains(holder));
+    let confirmed = cluster.execute_key_request(new_holders[0], request.clone()).unwrap();
+    cluster.run_for(SECOND);
+    for (node_id, entries) in corrupt.iter().zip(hidden_entries) {
+        let mut disk = cluster.snapshot_disk(*node_id);
+        disk.entries.extend(entries);
+        cluster.restore_disk(*node_id, &disk);
+    }
+    cluster.run_for(60 * SECOND);
+    let mut returned_ids = BTreeSet::from([confirmed.record.key_id]);
+    for holder in new_holders {
+        let key = cluster.execute_key_request(holder, request.clone()).unwrap();
+        // The checks of the SDK (V2).
+        assert_eq!(key.record.holders, cluster.get_holders(first_id));
+        assert!(
+            key.certificate.has_current_signers(&key.record.holders, cluster.get_cluster_state())
+        );
+        returned_ids.insert(key.record.key_id);
+    }
+    assert_eq!(returned_ids, BTreeSet::from([confirmed.record.key_id]));
+    assert_eq!(list_settled_keys(cluster), returned_ids);
+    // V3: the first creation has 3 shares again, and still blocks no later retirement.
+    assert_eq!(get_key_state(cluster, honest, first_id), KeyState::Abandoned);
+    assert_nothing_awaits_move(cluster);
+}
+
+fn assert_nothing_awaits_move(cluster: &Cluster) {
+    for node_id in cluster.list_nodes() {
+        assert_eq!(cluster.get_node(node_id).get_status().keys.awaiting_move, Some(0));
+    }
+}
+
+#[test]
+fn one_corrupt_holder_and_a_retirement_yield_one_key() {
+    for seed in 0..4 {
+        let mut cluster = start_two_cells(seed);
+        let (request, holders) = create_request(&mut cluster);
+        let key_id = strand_creation(&mut cluster, &request, holders[0], &holders[3..]);
+        let roles = (&holders[..1], holders[1]);
+        check_retirement_with_hidden_creation(&mut cluster, (request, key_id), roles, swap_cells);
+    }
+}
+
+/// The limit in the threat model: the first creation's holders are those of an active layout again.
+#[test]
+fn holder_of_two_keys_with_one_seed_returns_neither() {
+    let mut cluster = start_two_cells(0);
+    let layout = cluster.get_cluster_state().get_newest_layout().unwrap().get_layout().clone();
+    let (request, holders) = create_request(&mut cluster);
+    let key_id = strand_creation(&mut cluster, &request, holders[0], &holders[3..]);
+    let roles = (&holders[..1], holders[1]);
+    check_retirement_with_hidden_creation(
+        &mut cluster,
+        (request.clone(), key_id),
+        roles,
+        swap_cells,
+    );
+    cluster.publish_records(vec![Record::Layout(Layout { number: 3, ..layout })]);
+    cluster.run_for(40 * SECOND);
+    assert_eq!(list_settled_keys(&cluster).len(), 2);
+    for holder in holders {
+        let result = cluster.execute_key_request(holder, request.clone());
+        assert_eq!(get_error_code(result), Some(ErrorCode::CreationConflict));
+    }
+}
+
+#[test]
+fn two_corrupt_holders_and_one_added_node_yield_one_key() {
+    for seed in 0..4 {
+        let mut cluster =
+            Cluster::start(ClusterOptions { seed, node_count: 6, ..Default::default() });
+        let added = cluster.add_node();
+        let state = cluster.get_cluster_state();
+        let record = state.propose_layout(&[state.get_nodes()[&added].clone()], &[]).unwrap();
+        let mut next_state = state.clone();
+        next_state.merge_changes(&[cluster.approve_records(vec![record])]);
+        let (request, mut holders, displaced) = loop {
+            let (request, holders) = create_request(&mut cluster);
+            let next =
+                next_state.get_newest_layout().unwrap().select_holders(request.derive_seed());
+            if let Some(displaced) = holders.into_iter().find(|holder| !next.contains(holder)) {
+                break (request, holders.to_vec(), displaced);
+            }
+        };
+        holders.retain(|holder| *holder != displaced);
+        let key_id = strand_creation(&mut cluster, &request, holders[0], &holders[2..]);
+        let (roles, add_node) = ((&holders[..2], displaced), |cluster: &mut Cluster| {
+            cluster.change_layout(&[added], &[])
+        });
+        check_retirement_with_hidden_creation(&mut cluster, (request, key_id), roles, add_node);
+    }
+}
+
+fn rotate_cells(cluster: &mut Cluster) -> SignedChange {
+    let Layout { number, mut cells } =
+        cluster.get_cluster_state().get_newest_layout().unwrap().get_layout().clone();
+    cells.iter_mut().for_each(|cell| cell.cell_id = (cell.cell_id + 1) % 3);
+    cluster.sign_records(vec![Record::Layout(Layout { number: number + 1, cells })])
+}
+
+/// No node is corrupt. The holders in layout 3 receive it without layout 2.
+#[test]
+fn dealers_that_lack_an_intermediate_layout_yield_one_key() {
+    let options = ClusterOptions { node_count: 15, cell_count: 3, ..Default::default() };
+    let mut cluster = Cluster::start(options);
+    let (request, first_holders) = create_request(&mut cluster);
+    let seed_id = KeyId::new(request.derive_seed(), [0; 24]);
+    let second_layout = rotate_cells(&mut cluster);
+    let second_holders = cluster.get_holders(seed_id);
+    let third_layout = rotate_cells(&mut cluster);
+    let third_holders = cluster.get_holders(seed_id);
+    cluster.partition_nodes(&third_holders);
+    cluster.submit_changes(first_holders[0], &[second_layout]);
+    cluster.run_for(SECOND * 3 / 2);
+    let first = cluster.execute_key_request(second_holders[0], request.clone()).unwrap();
+    cluster.submit_changes(third_holders[0], &[third_layout]);
+    cluster.run_for(SECOND / 10);
+    cluster.heal_partitions();
+    let second = cluster.execute_key_request(third_holders[0], request.clone());
+    assert!(second.is_err_and(|error| error.code.is_retryable()));
+    cluster.run_for(30 * SECOND);
+    let third = cluster.execute_key_request(third_holders[0], request).unwrap();
+    assert_eq!(third.record.key_id, first.record.key_id);
+}
+
+/// The recipients have accepted the plan of the move before the retirement.
+#[test]
+fn move_that_a_retirement_overtakes_yields_no_second_key() {
+    let mut cluster = start_two_cells(0);
+    let (request, holders) = create_request(&mut cluster);
+    let key_id = strand_creation(&mut cluster, &request, holders[0], &holders[3..]);
+    cluster.set_frame_hook(move |sender, _, frame| match frame.message {
+        Message::Deal(DealMessage::SubShare { .. }) if holders.contains(&sender) => Verdict::Hold,
+        _ => Verdict::Deliver,
+    });
+    swap_cells(&mut cluster);
+    cluster.wait_until("3 dealers have dealt", |cluster| cluster.count_held_frames() >= 15);
+    cluster.run_for(SECOND / 10);
+    cluster.retire_old_layouts();
+    let key = cluster.execute_key_request(cluster.get_holders(key_id)[0], request).unwrap();
+    cluster.release_held_frames();
+    cluster.run_for(30 * SECOND);
+    assert_eq!(list_settled_keys(&cluster), BTreeSet::from([key.record.key_id]));
+}
+
+/// The cancellation comes from an outdated cluster file, after the holders have erased the key.
+#[test]
+fn late_cancellation_of_a_destruction_does_not_free_the_seed() {
+    let mut cluster = Cluster::with_node_count(5);
+    let (request, holders) = create_request(&mut cluster);
+    let key_id = cluster.execute_key_request(holders[0], request.clone()).unwrap().record.key_id;
+    cluster.schedule_destruction(key_id);
+    let cancellation = cluster.get_cluster_state().propose_key_status(key_id, KeyStatus::Enabled);
+    let retried = cluster.execute_key_request(holders[0], request.clone()).unwrap();
+    assert_eq!(retried.record.key_id, key_id);
+    cluster.set_key_status(key_id, KeyStatus::Destroyed);
+    cluster.run_for(5 * SECOND);
+    cluster.publish_records(vec![cancellation]);
+    assert_eq!(cluster.get_cluster_state().get_key_status(&key_id), KeyStatus::Enabled);
+    let error = cluster.execute_key_request(holders[0], request).unwrap_err();
+    assert!(error.message.contains(&key_id.to_string()), "{error}");
+    assert!(list_settled_keys(&cluster).is_empty());
+}
+
+/// V3: the 2 holders that lack the creation could be lying, and the third share be on the silent one.
+#[test]
+fn undecided_creation_names_the_holder_whose_replacement_permits_the_retirement() {
+    let mut cluster = Cluster::with_node_count(7);
+    let (request, holders) = create_request(&mut cluster);
+    let dead = holders[0];
+    strand_creation(&mut cluster, &request, dead, &holders[3..]);
+    cluster.destroy_node(dead);
+    cluster.clear_frame_hook();
+    cluster.change_layout(&[], &[dead]);
+    assert!(!cluster.run_until(90 * SECOND, can_retire));
+    let remedy = format!("node {dead} may have the third share");
+    let blockers = list_blockers(&cluster);
+    assert!(blockers.iter().all(|blocker| blocker.contains(&remedy)), "{blockers:?}");
+    cluster.replace_node(dead);
+    cluster.wait_until("nothing blocks the retirement", can_retire);
+}
