@@ -160,6 +160,7 @@ groups:
         expr: >-
           increase(keymend_storage_failures_total[10m]) > 0
           or increase(keymend_damaged_records_total[10m]) > 0
+          or min_over_time(keymend_retained_damage[5m]) > 0
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has failed writes or damaged records."

@@ -51,4 +51,5 @@ The rest of the growth is unexplained.
 The seeded test now tears sectors unless a page is partly quarantined, and passes 10,000 seeds. Without that exclusion 31 fail, 28 of
 them with a densely packed file of 0.1.0. The loss is one node's share. It loses a key only if that was the key's third share, was unreadable
 at the start but not for good, and a power loss tears the one write to its page. An unreadable record cannot be copied first, and
-deferring the erasure would keep an old share readable (V5), so this remains a documented limit.
+deferring the erasure would keep an old share readable (V5), so this remained a documented limit, until the
+[second round](store-damage.md#second-round) deferred it.

@@ -57,3 +57,36 @@ The figures are bytes per byte of record, for 6,250 records of 1 KiB in batches 
 The chosen variant keeps the format. Its worst case in space, one key per batch, equals a page per record. In a file of 0.1.0,
 records cross page boundaries, so the first replacement can move all of them, once. It needs a second index, by position. Its
 effect on speed was not measured; [a model review](review-of-fixes-store.md) counted its memory.
+
+## Second round
+
+Later model reviews and fault tests found five more faults. Each has a test that failed before its fix.
+
+**A misread is not an `EIO`.** I had kept unreadable blocks, but erased those that failed authentication once the recovery was
+complete. With one wrong bit per record on all 5 nodes, that erased 200 of 200 keys within 5 s. Quarantined blocks and set-aside
+files are now one list with one test: the key in the plaintext header is recovered here, destroyed or moved away. The header is
+unauthenticated, but bit errors do not turn one 40-byte key ID into another. The price is that damage to a header, and some torn
+writes, stay until an operator erases them.
+
+**Torn erasures beside damage.** The seeded test had stopped tearing pages that were partly quarantined, because seeds failed
+there (257 is the first). The test was right. Such an erasure is now deferred, which keeps the replaced shares of one page
+readable; losing a third share is worse. The same check covers a neighbour that turns out unreadable while it is relocated.
+
+**"One system call is the blind window" was the wrong measure.** Under load the node spends much of its time in that call: with
+writes delayed by 2 ms, a truncation went unnoticed and lost 933 of 1,000 keys. The stamps of the small files, of a rewritten share
+file and of a new audit file had a wider window, from the rename to the end of the directory's sync.
+
+| Option | Verdict |
+|---|---|
+| Expect the length | Used. Misses a truncation before a write that reaches the end of the file, and every overwrite |
+| Read the last nonzero byte before such a write, before and after it | Used. With the length, it finds every truncation that removes data |
+| inotify `IN_MODIFY` | Does not say who wrote, and merges events |
+| inotify `IN_CLOSE_WRITE` | Used for `shares`: the node never closes that file, so each event is another writer |
+| fanotify, which names the process | Not built: system call filters commonly refuse it |
+| Verify the whole file after each batch | Not built: 100 MB per batch at 100,000 shares |
+
+**An unmount looks like a deleted directory**, so the node wrote its shares beside its sealing key. It now compares the device of
+the path's nearest existing ancestor with that of its locked directory.
+
+**The length as a counter cost up to 1 MiB per start with damage.** It now costs one page. No counter inside the file survives a
+start that can read nothing, and a second file can be missing from a backup, so I found no variant without growth.

@@ -27,6 +27,7 @@ pub(crate) struct Metrics {
     pub commit_duration: Histogram,
     pub storage_failures: Counter,
     pub damaged_records: Counter,
+    pub retained_damage: Gauge,
     pub audit_available: Gauge,
     /// For the HTTP server. A scrape has it among the faults.
     pub is_audit_stalled: AtomicBool,
@@ -91,6 +92,7 @@ impl Metrics {
             commit_duration: create_histogram(),
             storage_failures: Counter::default(),
             damaged_records: Counter::default(),
+            retained_damage: Gauge::default(),
             audit_available: Gauge::default(),
             is_audit_stalled: AtomicBool::default(),
             audit_free_bytes: Gauge::default(),
@@ -144,6 +146,8 @@ impl Metrics {
         registry.register("request_duration_seconds", "Time to answer an item", durations);
         let durations = self.commit_duration.clone();
         registry.register("commit_duration_seconds", "Time to write and fsync shares", durations);
+        let item_count = self.retained_damage.clone();
+        registry.register("retained_damage", "Damaged items that are not erased", item_count);
         let is_available = self.audit_available.clone();
         registry.register("audit_available", "1 while the audit log keeps up", is_available);
         let free_bytes = self.audit_free_bytes.clone();

@@ -47,6 +47,32 @@ fn stop_all_nodes(cluster: &mut TestCluster) {
     NODE_IDS.into_iter().for_each(|node_id| drop(cluster.remove_node(node_id)));
 }
 
+/// The storage thread asks for the state of its damaged keys once a second.
+async fn wait_for_erasure_decision(cluster: &TestCluster, node_id: u32) {
+    let uptime_ms = cluster.get_handle(node_id).get_status().await.unwrap().recovery.uptime_ms;
+    cluster.wait_for_status(node_id, |status| status.recovery.uptime_ms > uptime_ms + 4000).await;
+}
+
+/// D1: no peer lists a key that every holder misreads, so every recovery completes at once.
+#[tokio::test]
+async fn records_that_all_holders_misread_are_kept_and_return() {
+    let mut cluster = TestCluster::start().await;
+    let key_ids = cluster.create_keys(KEY_COUNT).await;
+    stop_all_nodes(&mut cluster);
+    let offsets = NODE_IDS.map(|node_id| damage_all_records(&get_share_path(&cluster, node_id)));
+    cluster.start_all().await;
+    wait_for_erasure_decision(&cluster, 1).await;
+    let metrics = cluster.fetch_path(1, "/metrics").await;
+    stop_all_nodes(&mut cluster);
+    for (node_id, offsets) in NODE_IDS.into_iter().zip(offsets) {
+        assert_eq!(count_damaged_values(&cluster, node_id), KEY_COUNT);
+        flip_records(&get_share_path(&cluster, node_id), &offsets);
+    }
+    assert!(metrics.contains(&format!("keymend_retained_damage {KEY_COUNT}\n")), "{metrics}");
+    cluster.start_all().await;
+    cluster.sign_with_keys(1, &key_ids).await.unwrap();
+}
+
 /// D1: with 2 disks lost, the third holder's records fail to read at one start only.
 #[tokio::test]
 async fn damaged_records_of_unrecoverable_keys_are_kept_and_return() {
@@ -59,9 +85,7 @@ async fn damaged_records_of_unrecoverable_keys_are_kept_and_return() {
     let offsets = damage_all_records(&get_share_path(&cluster, 3));
     NODE_IDS.into_iter().for_each(|node_id| cluster.start_node(node_id));
     cluster.wait_for_status(3, |status| status.recovery.unrecoverable == KEY_COUNT).await;
-    // The storage thread asks for the state of the recovery once a second.
-    let uptime_ms = cluster.get_handle(3).get_status().await.unwrap().recovery.uptime_ms;
-    cluster.wait_for_status(3, |status| status.recovery.uptime_ms > uptime_ms + 4000).await;
+    wait_for_erasure_decision(&cluster, 3).await;
     drop(cluster.remove_node(3));
     assert_eq!(count_damaged_values(&cluster, 3), KEY_COUNT);
 
@@ -174,4 +198,40 @@ async fn nothing_is_acknowledged_in_the_directory_of_another_incarnation() {
         .unwrap_err();
     assert_eq!(fs::read(path).unwrap(), other_identity);
     cluster.wait_for_status(1, |status| status.alarm_count == 1).await;
+}
+
+/// D2: after an unmount, the path names an empty directory on the device of the sealing key.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn nothing_is_written_to_another_device() {
+    use std::os::unix::fs::symlink;
+
+    let mut cluster = TestCluster::new();
+    let volume = tempfile::tempdir_in("/dev/shm").unwrap();
+    let path = cluster.configs[&1].data_directory.clone();
+    fs::copy(path.join("identity"), volume.path().join("identity")).unwrap();
+    fs::remove_dir_all(&path).unwrap();
+    let set_link_target = |target: &Path| {
+        symlink(target, path.with_extension("link")).unwrap();
+        fs::rename(path.with_extension("link"), &path).unwrap();
+    };
+    set_link_target(volume.path());
+    cluster.configs.get_mut(&1).unwrap().audit.min_free_bytes = Some(0);
+    cluster.start_all().await;
+    let key_ids = cluster.create_keys(KEY_COUNT).await;
+    cluster
+        .wait_for_status(1, |status| (status.keys.held, status.keys.unsettled) == (KEY_COUNT, 0))
+        .await;
+
+    let mount_point = tempfile::tempdir_in(cluster.directory.path()).unwrap();
+    set_link_target(mount_point.path());
+    cluster.wait_for_status(1, |status| status.alarm_count > 0).await;
+    wait_for_erasure_decision(&cluster, 1).await;
+    let entries: Vec<_> = fs::read_dir(&mount_point).unwrap().collect();
+    assert!(entries.is_empty(), "{entries:?}");
+    cluster.wait_for_status(1, |status| status.faults.contains(&NodeFault::StoreFailing)).await;
+
+    set_link_target(volume.path());
+    cluster.wait_for_status(1, |status| status.faults.is_empty()).await;
+    cluster.sign_with_keys(1, &key_ids).await.unwrap();
 }

@@ -53,6 +53,7 @@ impl Node {
             alarm_count: self.alarm_count,
             // Only the driver knows the volume.
             audit_remaining_days: None,
+            retained_damage: 0,
             alarm_age_ms: self.last_alarm_at.map(|time| (self.get_now() - time).as_millis() as u64),
             omitted_changes: self
                 .cluster
@@ -73,6 +74,18 @@ impl Node {
         } else {
             KeyPresence::Unknown
         }
+    }
+
+    /// D1: returns whether `key_id` is recovered here, destroyed or moved away, so that the store
+    /// may erase its damaged records.
+    pub fn can_erase_damage(&self, key_id: &KeyId) -> bool {
+        if self.is_key_destroyed(key_id) {
+            return self.has_agreeing_majority();
+        }
+        // A key that no peer lists has no task either, so the state alone proves nothing.
+        let state = self.reconciler.get_key_state(&self.context, key_id);
+        self.get_key_presence(key_id) == KeyPresence::Present
+            && matches!(state, KeyState::Recovered | KeyState::Moved)
     }
 
     fn get_recovery_status(&self) -> RecoveryStatus {

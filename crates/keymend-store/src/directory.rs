@@ -11,7 +11,10 @@ use zeroize::Zeroizing;
 
 use crate::cipher::{Cipher, SEAL_OVERHEAD};
 use crate::error::IoContext;
-use crate::file::{create_private_directory, list_directory, lock_file, write_atomically};
+use crate::file::{
+    create_private_directory, is_same_file, list_directory, lock_file, restore_directory,
+    write_atomically,
+};
 use crate::header::{FileHeader, HEADER_LENGTH};
 use crate::watched_file::FileStamp;
 use crate::{SealingKey, StoreError};
@@ -132,7 +135,7 @@ impl DataDirectory {
     /// D2: returns the directory, identity file or cluster state file that another process has
     /// removed, replaced or modified, if there is one.
     pub fn find_changed_file(&self) -> Option<PathBuf> {
-        if !self.is_path_locked() {
+        if !is_same_file(&self.lock, &self.path) {
             return Some(self.path.clone());
         }
         let stamps = self.lock_stamps();
@@ -143,13 +146,10 @@ impl DataDirectory {
     /// D2: creates and locks the directory again if needed, and writes the identity file again.
     /// The caller then writes both parts of the cluster state.
     ///
-    /// A directory that another process has locked, or that has another intact identity, is refused.
+    /// A directory that is on another device, that another process has locked, or that has another
+    /// intact identity, is refused.
     pub fn restore_identity(&mut self) -> Result<(), StoreError> {
-        let new_lock = (!self.is_path_locked()).then(|| {
-            create_private_directory(&self.path)?;
-            lock_directory(&self.path)
-        });
-        let new_lock = new_lock.transpose()?;
+        let new_lock = restore_directory(&self.lock, &self.path)?;
         if let Ok(identity) = IdentityFile::read(&self.path)
             && identity.is_foreign_to(self)
         {
@@ -161,16 +161,9 @@ impl DataDirectory {
         self.write_file(IDENTITY_FILE_NAME, &self.identity_content)
     }
 
-    /// Returns whether the path still names the locked directory.
-    fn is_path_locked(&self) -> bool {
-        let locked = self.lock.metadata().map(|metadata| FileStamp::from_metadata(&metadata));
-        locked.ok().zip(FileStamp::read(&self.path)).is_some_and(|(a, b)| a.inode == b.inode)
-    }
-
     fn write_file(&self, name: &'static str, content: &[u8]) -> Result<(), StoreError> {
-        let path = self.path.join(name);
-        write_atomically(&path, content)?;
-        self.lock_stamps().insert(name, FileStamp::read(&path));
+        let stamp = write_atomically(&self.path.join(name), content)?;
+        self.lock_stamps().insert(name, Some(stamp));
         Ok(())
     }
 

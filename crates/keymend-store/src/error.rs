@@ -83,6 +83,12 @@ pub enum StoreError {
         /// The identity file.
         path: PathBuf,
     },
+    /// The path of a running node's directory leads to another device than at the start.
+    #[error("{path} is no longer on the device on which it was opened; mount its volume again")]
+    OtherDevice {
+        /// The directory.
+        path: PathBuf,
+    },
     /// A value exceeds [`MAX_VALUE_LENGTH`].
     #[error("value length is {length} bytes; the limit is {MAX_VALUE_LENGTH}")]
     ValueTooLarge {

@@ -3,11 +3,12 @@
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io::{self, Write};
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use crate::StoreError;
 use crate::error::IoContext;
+use crate::watched_file::{FileStamp, stamp_file};
 
 /// The operations on an open file. Tests substitute an implementation that injects faults.
 pub(crate) trait StorageFile: Send {
@@ -19,6 +20,8 @@ pub(crate) trait StorageFile: Send {
     fn sync_writes(&self) -> io::Result<()>;
     /// Advises the kernel to drop cached pages, so that the next read reaches the device.
     fn evict_cache(&self, _range: Range<u64>) {}
+    /// Records that this process has renamed the file to `path`.
+    fn set_path(&mut self, _path: &Path) {}
     /// Returns whether another process has removed, replaced or modified the file (D2).
     fn has_changed(&self) -> bool {
         false
@@ -85,25 +88,63 @@ pub(crate) fn create_private_directory(path: &Path) -> Result<(), StoreError> {
 }
 
 /// Durably replaces `path` with a file of mode 0600. A crash leaves the old or the new content.
-pub(crate) fn write_atomically(path: &Path, content: &[u8]) -> Result<(), StoreError> {
+pub(crate) fn write_atomically(path: &Path, content: &[u8]) -> Result<FileStamp, StoreError> {
+    create_atomically(path, content).map(|(_, stamp)| stamp)
+}
+
+/// Like [`write_atomically`], but also returns the open file.
+pub(crate) fn create_atomically(
+    path: &Path,
+    content: &[u8],
+) -> Result<(File, FileStamp), StoreError> {
     let temporary_path = path.with_added_extension("tmp");
-    OpenOptions::new()
+    let (file, stamp) = OpenOptions::new()
+        .read(true)
         .write(true)
         .create(true)
         .truncate(true)
         .mode(0o600)
         .open(&temporary_path)
-        .and_then(|mut file| file.write_all(content).and_then(|()| file.sync_all()))
-        .and_then(|()| fs::rename(&temporary_path, path))
+        .and_then(|mut file| {
+            file.write_all(content)?;
+            // D2: a stamp from after the rename could include the change of another process.
+            let stamp = stamp_file(&file)?;
+            file.sync_all()?;
+            fs::rename(&temporary_path, path).map(|()| (file, stamp))
+        })
         .inspect_err(|_| drop(fs::remove_file(&temporary_path)))
         .add_context("write", path)?;
-    sync_parent_directory(path)
+    sync_parent_directory(path)?;
+    Ok((file, stamp))
+}
+
+/// Returns whether `path` names the open `file`.
+pub(crate) fn is_same_file(file: &File, path: &Path) -> bool {
+    let stamp = file.metadata().map(|metadata| FileStamp::from_metadata(&metadata));
+    stamp.ok().zip(FileStamp::read(path)).is_some_and(|(a, b)| a.inode == b.inode)
+}
+
+/// D2: unless `path` still names the directory `lock`, creates and locks it again.
+///
+/// Another device is refused. After an unmount that is usually the device of the sealing key, and
+/// the next mount would hide the copy from erasure.
+pub(crate) fn restore_directory(lock: &File, path: &Path) -> Result<Option<File>, StoreError> {
+    if is_same_file(lock, path) {
+        return Ok(None);
+    }
+    let absolute_path = std::path::absolute(path).add_context("resolve", path)?;
+    let device = absolute_path.ancestors().find_map(FileStamp::read).map(|stamp| stamp.inode.0);
+    if device != Some(lock.metadata().add_context("inspect", path)?.dev()) {
+        return Err(StoreError::OtherDevice { path: path.to_owned() });
+    }
+    create_private_directory(path)?;
+    lock_file(File::open(path).add_context("open", path)?, path).map(Some)
 }
 
 /// Makes the creation, renaming or removal of `path` durable.
 pub(crate) fn sync_parent_directory(path: &Path) -> Result<(), StoreError> {
     #[cfg(test)]
-    tests::SYNCED_ENTRIES.with_borrow_mut(|paths| paths.push(path.to_owned()));
+    tests::observe_sync(path);
     let parent = path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new("."));
     File::open(parent).and_then(|directory| directory.sync_all()).add_context("sync", parent)
 }
@@ -118,8 +159,8 @@ pub(crate) fn list_directory(path: &Path) -> Result<Vec<PathBuf>, StoreError> {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::cell::RefCell;
+pub(crate) mod tests {
+    use std::cell::{Cell, RefCell};
 
     use super::*;
     use crate::audit::{AuditLog, AuditOptions, CheckpointSigner};
@@ -127,7 +168,17 @@ mod tests {
 
     thread_local! {
         /// The arguments of [`sync_parent_directory`].
-        pub(super) static SYNCED_ENTRIES: RefCell<Vec<PathBuf>> = RefCell::default();
+        static SYNCED_ENTRIES: RefCell<Vec<PathBuf>> = RefCell::default();
+        /// [`sync_parent_directory`] truncates the next file whose path ends with this text.
+        pub(crate) static TRUNCATED_ENTRY_NAME: Cell<Option<&'static str>> = Cell::default();
+    }
+
+    pub(super) fn observe_sync(path: &Path) {
+        SYNCED_ENTRIES.with_borrow_mut(|paths| paths.push(path.to_owned()));
+        if TRUNCATED_ENTRY_NAME.get().is_some_and(|name| path.to_string_lossy().ends_with(name)) {
+            TRUNCATED_ENTRY_NAME.set(None);
+            fs::write(path, "").unwrap();
+        }
     }
 
     /// R7: a process can end between creating an entry and syncing its directory. Syncing the file

@@ -1,14 +1,20 @@
 //! D2: detects that a file was removed, replaced or modified by another process.
 
+#[cfg(target_os = "linux")]
+mod writer_watch;
+
 use std::cell::Cell;
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use crate::file::StorageFile;
+
+/// The bytes that one step of [`WatchedFile::find_last_data_byte`] reads.
+const SEARCH_LENGTH: usize = 4096;
 
 /// The metadata that changes when a file is replaced, truncated or written.
 ///
@@ -38,6 +44,9 @@ impl FileStamp {
 
 /// An open file whose writes and syncs fail for good once it has changed under this process.
 pub(crate) struct WatchedFile {
+    /// Dropped first, so that the next holder of the file's lock gets a new watch.
+    #[cfg(target_os = "linux")]
+    writer_watch: Option<writer_watch::WriterWatch>,
     file: File,
     path: PathBuf,
     /// The stamp after this process's last write; `None` once the file has changed.
@@ -45,18 +54,24 @@ pub(crate) struct WatchedFile {
 }
 
 impl WatchedFile {
-    /// Watches `file`, which `path` names.
-    pub(crate) fn new(file: File, path: &Path) -> Self {
-        let watched_file = Self { file, path: path.to_owned(), expected_stamp: Cell::new(None) };
-        watched_file.update_stamp();
-        watched_file
+    /// Watches `file`. `stamp` is that of `path` before this process read it, or as it wrote it.
+    pub(crate) fn new(file: File, path: &Path, stamp: Option<FileStamp>) -> Self {
+        Self {
+            file,
+            path: path.to_owned(),
+            expected_stamp: Cell::new(stamp),
+            #[cfg(target_os = "linux")]
+            writer_watch: None,
+        }
     }
 
-    fn update_stamp(&self) {
-        // The kernel stamps all writes within one timer tick equally. An explicit time differs from
-        // that of the next write. If the file has another owner, only this precision is lost.
-        let _ = self.file.set_modified(SystemTime::now());
-        self.expected_stamp.set(self.file.metadata().ok().as_ref().map(FileStamp::from_metadata));
+    /// Also detects an overwrite during a write of this process, which leaves no trace in the stamp.
+    pub(crate) fn watch_writers(self) -> Self {
+        Self {
+            #[cfg(target_os = "linux")]
+            writer_watch: writer_watch::WriterWatch::start(&self.path),
+            ..self
+        }
     }
 
     fn check_unchanged(&self) -> io::Result<()> {
@@ -66,12 +81,61 @@ impl WatchedFile {
         }
     }
 
-    fn modify_file(&self, modify: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
+    /// Runs `modify`, which changes only the bytes in `range` and leaves the length that
+    /// `compute_length` returns for the previous one.
+    ///
+    /// `modify` hides the modification time of a concurrent truncation. That still shows in the
+    /// length or, if `range` reaches the end of the file, in the loss of the last byte before it.
+    fn modify_file(
+        &self,
+        range: Range<u64>,
+        compute_length: impl FnOnce(u64) -> u64,
+        modify: impl FnOnce(&File) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let old_length = self.expected_stamp.get().map_or(0, |stamp| stamp.length);
+        let new_length = compute_length(old_length);
+        let last_byte = (range.end >= new_length)
+            .then(|| self.find_last_data_byte(range.start.min(old_length)))
+            .flatten();
         self.check_unchanged()?;
         let result = modify(&self.file);
-        self.update_stamp();
+        let is_expected_length = |length: u64| {
+            length == new_length
+                || (result.is_err() && (old_length..=new_length.max(old_length)).contains(&length))
+        };
+        let stamp = stamp_file(&self.file).ok().filter(|stamp| is_expected_length(stamp.length));
+        let is_truncated = last_byte.is_some_and(|offset| self.is_zero_byte(offset));
+        self.expected_stamp.set(stamp.filter(|_| !is_truncated));
         result
     }
+
+    /// Returns the offset of the last nonzero byte before `end`, unless a read fails.
+    fn find_last_data_byte(&self, mut end: u64) -> Option<u64> {
+        let mut buffer = [0; SEARCH_LENGTH];
+        while end > 0 {
+            let start = end.saturating_sub(SEARCH_LENGTH as u64);
+            let bytes = &mut buffer[..(end - start) as usize];
+            self.file.read_exact_at(bytes, start).ok()?;
+            if let Some(index) = bytes.iter().rposition(|byte| *byte != 0) {
+                return Some(start + index as u64);
+            }
+            end = start;
+        }
+        None
+    }
+
+    fn is_zero_byte(&self, offset: u64) -> bool {
+        let mut byte = [0];
+        self.file.read_at(&mut byte, offset).is_ok() && byte == [0]
+    }
+}
+
+/// Returns a stamp of `file` that any later write changes.
+pub(crate) fn stamp_file(file: &File) -> io::Result<FileStamp> {
+    // The kernel stamps all writes within one timer tick equally. An explicit time differs from
+    // that of the next write. If the file has another owner, only this precision is lost.
+    let _ = file.set_modified(SystemTime::now());
+    Ok(FileStamp::from_metadata(&file.metadata()?))
 }
 
 impl StorageFile for WatchedFile {
@@ -84,11 +148,16 @@ impl StorageFile for WatchedFile {
     }
 
     fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.modify_file(|file| file.write_bytes(offset, bytes))
+        let end = offset + bytes.len() as u64;
+        self.modify_file(
+            offset..end,
+            |length| length.max(end),
+            |file| file.write_bytes(offset, bytes),
+        )
     }
 
     fn truncate_to(&self, length: u64) -> io::Result<()> {
-        self.modify_file(|file| file.truncate_to(length))
+        self.modify_file(length..length, |_| length, |file| file.truncate_to(length))
     }
 
     fn sync_writes(&self) -> io::Result<()> {
@@ -100,10 +169,21 @@ impl StorageFile for WatchedFile {
         self.file.evict_cache(range);
     }
 
+    fn set_path(&mut self, path: &Path) {
+        self.path = path.to_owned();
+    }
+
     fn has_changed(&self) -> bool {
+        #[cfg(target_os = "linux")]
+        if self.writer_watch.as_ref().is_some_and(|watch| watch.has_seen_writer()) {
+            return true;
+        }
         if FileStamp::read(&self.path) != self.expected_stamp.get() {
             self.expected_stamp.set(None);
         }
         self.expected_stamp.get().is_none()
     }
 }
+
+#[cfg(test)]
+mod tests;

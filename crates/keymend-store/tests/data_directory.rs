@@ -61,6 +61,13 @@ fn unseal_all_values(path: &TempDir) -> Vec<Vec<u8>> {
     reader.unseal_all_values().unwrap().iter().map(|record| record.value.to_vec()).collect()
 }
 
+/// Erases the damage that the keys with `indexes` supersede, and returns what is retained.
+fn erase_damage(store: &mut ShareStore, indexes: &[u8]) -> DamageReport {
+    store.examine_damage().unwrap();
+    store.erase_superseded_damage(&indexes.iter().map(|index| [*index; 40]).collect()).unwrap();
+    store.report_damage()
+}
+
 #[test]
 fn sealing_key_parses_file_variants_and_names_errors() {
     let key = SealingKey::generate();
@@ -187,7 +194,7 @@ fn replaced_deleted_and_damaged_values_are_unreadable_with_the_sealing_key() {
     assert_eq!(unseal_all_values(&path), [b"First share"]);
     let (mut store, report) = open_store(&directory);
     assert_eq!(report, OpenReport { damaged_record_count: 1, ..OpenReport::default() });
-    store.erase_damage().unwrap();
+    erase_damage(&mut store, &[0]);
     assert!(unseal_all_values(&path).is_empty());
 
     store.write_batch(&[create_put(0, b"old"), create_put(1, b"deleted")]).unwrap();
@@ -207,7 +214,7 @@ fn file_without_an_intact_header_or_record_is_kept_until_the_recovery() {
     store.write_batch(&[create_put(0, b"new")]).unwrap();
     store.sync_erasures().unwrap();
     assert_eq!(unseal_all_values(&path), [&b"First share"[..], b"new"]);
-    store.erase_damage().unwrap();
+    erase_damage(&mut store, &[0]);
     assert_eq!(unseal_all_values(&path), [b"new"]);
 }
 
@@ -220,12 +227,11 @@ fn set_aside_file_is_removed_only_when_the_store_has_its_keys() {
     File::open(&set_aside_path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
     let mut store = open_store(&directory).0;
     store.sync_erasures().unwrap();
-    assert_eq!(store.erase_damage().unwrap().unloaded_record_count, 1);
-    assert!(store.has_damage() && set_aside_path.exists());
+    assert_eq!(erase_damage(&mut store, &[1]).unreplaced_record_count, 1);
+    assert!(set_aside_path.exists());
 
     store.write_batch(&[create_put(0, b"new")]).unwrap();
-    store.erase_damage().unwrap();
-    assert!(!store.has_damage());
+    assert_eq!(erase_damage(&mut store, &[0]), DamageReport::default());
     assert_eq!(unseal_all_values(&path), [b"new"]);
 }
 
@@ -241,7 +247,7 @@ fn set_aside_file_of_another_sealing_key_is_kept() {
     fs::copy(other_path.path().join(SHARE_FILE_NAME), &set_aside_path).unwrap();
 
     let mut store = open_store(&directory).0;
-    store.erase_damage().unwrap();
+    erase_damage(&mut store, &[0]);
     assert!(set_aside_path.exists());
 }
 

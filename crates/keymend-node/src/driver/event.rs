@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use keymend_protocol::{Completion, LinkId, NodeId, WriteId};
+use keymend_protocol::{Completion, KeyId, LinkId, NodeId, WriteId};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
 use crate::handle::Command;
@@ -23,8 +23,11 @@ pub(crate) enum Event {
         /// False if a write of the cluster state failed.
         is_cluster_stored: bool,
     },
-    /// The store keeps damaged records, and asks whether every key is recovered (D1).
-    DamageRetained,
+    /// The store retains records of `key_ids`, and asks which of them it may erase (D1).
+    DamageRetained {
+        key_ids: Vec<KeyId>,
+        reply: std::sync::mpsc::Sender<Vec<KeyId>>,
+    },
     /// Another process removed, replaced or modified this file (D2).
     FileChanged(PathBuf),
     Stop,

@@ -176,8 +176,9 @@ impl Driver {
                 }
                 self.answer_merges(is_cluster_stored);
             }
-            Event::DamageRetained => {
-                self.services.store.report_recovery(&self.node.get_status().recovery);
+            Event::DamageRetained { mut key_ids, reply } => {
+                key_ids.retain(|key_id| self.node.can_erase_damage(key_id));
+                drop(reply.send(key_ids));
             }
             Event::FileChanged(path) => self.node.report_changed_file(path.display().to_string()),
             Event::Stop => self.is_stopping = true,
@@ -194,7 +195,12 @@ impl Driver {
             Command::GetStatus(reply) => {
                 let audit_remaining_days =
                     self.services.metrics.audit_remaining_days.get().try_into().ok();
-                drop(reply.send(NodeStatus { audit_remaining_days, ..self.node.get_status() }));
+                let retained_damage = self.services.metrics.retained_damage.get() as usize;
+                drop(reply.send(NodeStatus {
+                    audit_remaining_days,
+                    retained_damage,
+                    ..self.node.get_status()
+                }));
             }
             Command::GetKeyPresence(key_id, reply) => {
                 let _ = reply.send(self.node.get_key_presence(&key_id));

@@ -61,8 +61,8 @@ pub(crate) fn load_entries(
         Err(cause) => Err(NodeError::InvalidEntry { key_id, cause }),
     };
     let entries = decoded_entries.into_iter().map(check_entry).collect::<Result<_, _>>()?;
-    if store.has_damage() {
-        tracing::warn!(?report, "damaged records are kept until peers have repaired every key");
+    if store.has_damaged_records() {
+        tracing::warn!(?report, "each damaged record is kept until its key is recovered");
     }
     // V5. A disk that refuses writes can still serve its shares: the storage thread retries this
     // and reports the error.

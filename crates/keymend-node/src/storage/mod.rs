@@ -2,6 +2,7 @@
 
 mod audit;
 mod cluster;
+mod damage;
 mod data;
 mod load;
 mod writer;
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 pub(crate) use audit::AuditWriter;
 pub use audit::{AUDIT_WARNING_DAYS, AuditCapacity};
 pub(crate) use cluster::ClusterStore;
+pub use damage::erase_damage;
 pub(crate) use data::StoredData;
 pub(crate) use load::load_entries;
 pub(crate) use writer::{StoreWriter, Write};

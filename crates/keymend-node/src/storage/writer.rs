@@ -2,16 +2,15 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
-use keymend_protocol::api::RecoveryStatus;
 use keymend_protocol::cluster::SignedChange;
 use keymend_protocol::key::KeyEntry;
 use keymend_protocol::{KeyId, WriteId};
-use keymend_store::{DamageReport, StoreError};
+use keymend_store::StoreError;
 
+use super::damage::DamageTracker;
 use super::{JoinGuard, StoredData};
 use crate::NodeError;
 use crate::driver::{Event, EventSender};
@@ -26,7 +25,6 @@ const SCRUB_SLICE_BYTES: usize = 256 * 1024;
 /// Sends writes to the storage thread. Dropping it waits for the submitted writes.
 pub(crate) struct StoreWriter {
     sender: Sender<Vec<(WriteId, Write)>>,
-    is_recovered: Arc<AtomicBool>,
     _thread: JoinGuard,
 }
 
@@ -44,10 +42,7 @@ struct StorageThread {
     metrics: Arc<Metrics>,
     scrub_interval: Duration,
     last_scrub_end: Instant,
-    /// The answer to the latest [`Event::DamageRetained`].
-    is_recovered: Arc<AtomicBool>,
-    /// Reading a bad sector can take seconds, so damage is examined once per scrub pass.
-    has_examined_damage: bool,
+    damage: DamageTracker,
     /// Whether a changed file has raised its alarm and is not restored yet.
     is_restoring: bool,
     /// Limits the log to one failure per maintenance interval.
@@ -63,11 +58,9 @@ impl StoreWriter {
         metrics: Arc<Metrics>,
     ) -> Result<Self, NodeError> {
         let (sender, receiver) = mpsc::channel();
-        let is_recovered = Arc::new(AtomicBool::new(false));
         let thread = StorageThread {
             data,
-            is_recovered: Arc::clone(&is_recovered),
-            has_examined_damage: false,
+            damage: DamageTracker::default(),
             is_restoring: false,
             events,
             metrics,
@@ -76,16 +69,7 @@ impl StoreWriter {
             has_logged_failure: false,
         };
         let _thread = JoinGuard::spawn_thread("storage", move || thread.run_loop(&receiver))?;
-        Ok(Self { sender, is_recovered, _thread })
-    }
-
-    /// Answers an [`Event::DamageRetained`].
-    pub fn report_recovery(&self, recovery: &RecoveryStatus) {
-        // D1: a silent peer may be the only one that lists a key whose record is damaged here.
-        let is_recovered = recovery.is_complete
-            && recovery.pending + recovery.blocked + recovery.unrecoverable == 0
-            && recovery.unheard_peers.is_empty();
-        self.is_recovered.store(is_recovered, Ordering::Relaxed);
+        Ok(Self { sender, _thread })
     }
 
     /// Queues `writes`. Each one is reported by an [`Event::WritesFinished`].
@@ -165,7 +149,7 @@ impl StorageThread {
         }
         let result = self.data.restore_files();
         self.is_restoring = self.check_result(result).is_none();
-        self.has_examined_damage = false;
+        self.damage.has_examined_damage = false;
         !self.is_restoring
     }
 
@@ -176,25 +160,11 @@ impl StorageThread {
         }
     }
 
-    /// D1, V5: erases damaged records and set-aside files once every key is recovered.
     fn erase_damage(&mut self) {
-        let is_recovered = self.is_recovered.swap(false, Ordering::Relaxed);
-        if self.has_examined_damage || self.is_restoring || !self.data.store.has_damage() {
-            return;
-        }
-        if !is_recovered {
-            return self.events.send_event(Event::DamageRetained);
-        }
-        self.has_examined_damage = true;
-        let result = self.data.store.erase_damage();
-        match self.check_result(result) {
-            Some(report) if report != DamageReport::default() => tracing::warn!(
-                ?report,
-                "kept unreadable blocks, files of another node or sealing key, or intact records \
-                 that this node lacks; a restart loads those of the share file, and `keymend node \
-                 salvage` those of other files"
-            ),
-            _ => {}
+        if !self.is_restoring {
+            let store = &mut self.data.store;
+            let result = self.damage.erase_superseded_damage(store, &self.events, &self.metrics);
+            self.check_result(result);
         }
     }
 
@@ -215,7 +185,7 @@ impl StorageThread {
             self.metrics.damaged_records.inc();
         }
         if report.is_pass_complete {
-            (self.last_scrub_end, self.has_examined_damage) = (Instant::now(), false);
+            (self.last_scrub_end, self.damage.has_examined_damage) = (Instant::now(), false);
         }
     }
 

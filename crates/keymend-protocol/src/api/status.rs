@@ -50,6 +50,9 @@ pub struct NodeStatus {
     /// The whole days until the audit log fills its volume at its recent growth, at most 9,999.
     #[serde(default)]
     pub audit_remaining_days: Option<u32>,
+    /// The damaged records, blocks and files that the store has not erased (D1).
+    #[serde(default)]
+    pub retained_damage: usize,
     /// Milliseconds since the latest of them.
     #[serde(default)]
     pub alarm_age_ms: Option<u64>,

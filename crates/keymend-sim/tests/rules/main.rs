@@ -5,6 +5,7 @@ mod audit_log;
 mod commitment_round;
 mod conditions;
 mod corrupt_peers;
+mod damage;
 mod dealing_errors;
 mod governance;
 mod holder_counts;

@@ -10,8 +10,7 @@ use super::open_file::OpenFile;
 use super::{AuditFile, count_free_bytes, list_log_files};
 use crate::StoreError;
 use crate::error::IoContext;
-use crate::file::{create_private_directory, lock_file};
-use crate::watched_file::FileStamp;
+use crate::file::{create_private_directory, lock_file, restore_directory};
 
 /// The limit of the space that [`AuditLog::check_writable`] keeps for the events in flight.
 const MAX_HEADROOM_BYTES: u64 = 1 << 20;
@@ -176,11 +175,8 @@ impl AuditLog {
     /// D2
     fn restore_changed_file(&mut self) -> Result<(), StoreError> {
         if self.current_file.file.has_changed() {
-            let metadata =
-                self.directory_lock.metadata().add_context("inspect", &self.directory)?;
-            let locked_inode = FileStamp::from_metadata(&metadata).inode;
-            if FileStamp::read(&self.directory).is_none_or(|stamp| stamp.inode != locked_inode) {
-                self.directory_lock = lock_directory(&self.directory)?;
+            if let Some(lock) = restore_directory(&self.directory_lock, &self.directory)? {
+                self.directory_lock = lock;
             }
             self.current_file.rewrite_file(get_time_ms())?;
             self.changed_path = Some(self.current_file.name.plain_path.clone());

@@ -12,7 +12,7 @@ use super::line::{
 };
 use crate::error::IoContext;
 use crate::file::{StorageFile, open_writable, sync_parent_directory, write_atomically};
-use crate::watched_file::WatchedFile;
+use crate::watched_file::{FileStamp, WatchedFile};
 use crate::{FORMAT_VERSION, StoreError};
 
 pub(super) struct OpenFile {
@@ -33,13 +33,14 @@ impl OpenFile {
         let body = StartBody { format_version: FORMAT_VERSION, previous_hash: head.previous_hash };
         let mut content = Vec::new();
         head.append_line(START_KIND, &encode_body(&body), &mut content);
-        write_atomically(&name.plain_path, &content)?;
-        Self::open(name, head, content)
+        let stamp = write_atomically(&name.plain_path, &content)?;
+        Self::open(name, Some(stamp), head, content)
     }
 
     /// Continues from the last well-formed line. Damaged complete lines stay for the verifier.
     pub(super) fn resume(directory: &Path, name: AuditFile) -> Result<Self, StoreError> {
         sync_parent_directory(&name.plain_path)?;
+        let stamp = FileStamp::read(&name.plain_path);
         let mut content = Vec::new();
         name.open_reader()?.read_to_end(&mut content).add_context("read", &name.get_path())?;
         let tail_offset =
@@ -60,7 +61,7 @@ impl OpenFile {
             Self::create(directory, head)?
         } else {
             content.truncate(length);
-            let mut file = Self::open(name, head, content)?;
+            let mut file = Self::open(name, stamp, head, content)?;
             file.needs_truncation = true;
             file.content.tail.extend(lacks_only_terminator.then_some(b'\n'));
             file
@@ -69,9 +70,14 @@ impl OpenFile {
         Ok(file)
     }
 
-    fn open(name: AuditFile, head: ChainHead, content: Vec<u8>) -> Result<Self, StoreError> {
+    fn open(
+        name: AuditFile,
+        stamp: Option<FileStamp>,
+        head: ChainHead,
+        content: Vec<u8>,
+    ) -> Result<Self, StoreError> {
         Ok(Self {
-            file: open_watched_file(&name.plain_path)?,
+            file: open_watched_file(&name.plain_path, stamp)?,
             name,
             head,
             synced_length: content.len(),
@@ -88,8 +94,9 @@ impl OpenFile {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             result => result.add_context("rename", path)?,
         }
-        write_atomically(path, &self.content.restore_content().add_context("restore", path)?)?;
-        self.file = open_watched_file(path)?;
+        let stamp =
+            write_atomically(path, &self.content.restore_content().add_context("restore", path)?)?;
+        self.file = open_watched_file(path, Some(stamp))?;
         (self.synced_length, self.written_length) =
             (self.content.get_length(), self.content.get_length());
         self.needs_truncation = false;
@@ -142,6 +149,9 @@ impl OpenFile {
     }
 }
 
-fn open_watched_file(path: &Path) -> Result<Box<dyn StorageFile>, StoreError> {
-    Ok(Box::new(WatchedFile::new(open_writable(path)?, path)))
+fn open_watched_file(
+    path: &Path,
+    stamp: Option<FileStamp>,
+) -> Result<Box<dyn StorageFile>, StoreError> {
+    Ok(Box::new(WatchedFile::new(open_writable(path)?, path, stamp)))
 }

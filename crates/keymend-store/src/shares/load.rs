@@ -86,6 +86,12 @@ impl SlotFile {
         Ok(())
     }
 
+    /// D1: quarantines `extent`, which must not be free.
+    fn quarantine_extent(&mut self, extent: Extent) {
+        self.quarantine.extend(extent.get_blocks());
+        self.has_unknown_sequences = true;
+    }
+
     pub(super) fn is_current_record(&self, header: &RecordHeader, extent: Extent) -> bool {
         self.index.get(&header.key) == Some(&IndexEntry { extent, sequence: header.sequence })
     }

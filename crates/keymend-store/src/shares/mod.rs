@@ -1,8 +1,8 @@
 //! The share store: a file of self-contained sealed records that are erased in place.
 
+mod evidence;
 pub(crate) mod extent;
 mod load;
-mod quarantine;
 mod record;
 mod relocation;
 pub(crate) mod scanner;
@@ -12,18 +12,23 @@ mod slot_file;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-pub use self::quarantine::DamageReport;
+pub use self::evidence::DamageReport;
+use self::evidence::Evidence;
 pub use self::scrub::ScrubReport;
-use self::set_aside::{REWRITTEN_FILE_NAME, list_set_aside_files, set_file_aside};
+use self::set_aside::{REWRITTEN_FILE_NAME, set_file_aside};
 use self::slot_file::SlotFile;
 use crate::error::IoContext;
-use crate::file::{StorageFile, lock_file, open_writable, sync_parent_directory, write_atomically};
+use crate::file::{
+    StorageFile, create_atomically, is_same_file, lock_file, open_writable, sync_parent_directory,
+};
 use crate::header::{FileHeader, HEADER_LENGTH};
-use crate::watched_file::WatchedFile;
+use crate::watched_file::{FileStamp, WatchedFile};
 use crate::{DataDirectory, StoreError};
 
 /// The name of the share file in the data directory.
@@ -43,7 +48,10 @@ pub struct ShareStore {
     slot_file: SlotFile,
     path: PathBuf,
     header: FileHeader,
-    has_set_aside_files: bool,
+    /// D1: what the last examination found, and is not erased yet.
+    evidence: Vec<Evidence>,
+    /// The examined set-aside files, by the index that `evidence` uses.
+    set_aside_paths: BTreeMap<usize, PathBuf>,
     _directory_lock: Arc<File>,
 }
 
@@ -84,18 +92,21 @@ impl ShareStore {
         mut on_record: impl FnMut(&RecordKey, &[u8]),
     ) -> Result<(Self, OpenReport), StoreError> {
         let path = directory.get_path().join(SHARE_FILE_NAME);
-        if !path.try_exists().add_context("open", &path)? {
-            write_atomically(&path, &directory.header.encode())?;
-        }
         let mut slot_file = open_slot_file(directory, &path)?;
         let damaged_record_count = load_slot_file(&mut slot_file, &directory.header, &path)?;
         // R7: an earlier process may have ended between a rename and the sync of the directory.
         sync_parent_directory(&path)?;
         slot_file.recover_records(&mut on_record).add_context("load", &path)?;
         let report = OpenReport { record_count: slot_file.index.len(), damaged_record_count };
-        let has_set_aside_files = !list_set_aside_files(directory.get_path())?.is_empty();
-        let (header, _directory_lock) = (directory.header, Arc::clone(&directory.lock));
-        Ok((Self { slot_file, path, header, has_set_aside_files, _directory_lock }, report))
+        let store = Self {
+            slot_file,
+            path,
+            header: directory.header,
+            evidence: Vec::new(),
+            set_aside_paths: BTreeMap::new(),
+            _directory_lock: Arc::clone(&directory.lock),
+        };
+        Ok((store, report))
     }
 
     /// Applies `operations` durably with one `fdatasync`. The last operation on a key wins.
@@ -105,7 +116,8 @@ impl ShareStore {
     /// any of the failed operations.
     ///
     /// Replaced and deleted values are overwritten with zeros before this returns. The zeros become
-    /// durable with the next batch or [`ShareStore::sync_erasures`].
+    /// durable with the next batch or [`ShareStore::sync_erasures`]. A value that shares a page with
+    /// damage is erased with that damage.
     pub fn write_batch(&mut self, operations: &[WriteOperation<'_>]) -> Result<(), StoreError> {
         let value_lengths = operations.iter().filter_map(|operation| operation.get_entry().1);
         if let Some(length) =
@@ -121,41 +133,10 @@ impl ShareStore {
         self.slot_file.sync_erasures().add_context("erase records in", &self.path)
     }
 
-    /// Returns whether damaged records or set-aside files await [`ShareStore::erase_damage`].
-    pub fn has_damage(&self) -> bool {
-        self.has_set_aside_files || self.has_damaged_records()
-    }
-
     /// Returns whether the share file has records that were not loaded. A write of their key
     /// replaces them.
     pub fn has_damaged_records(&self) -> bool {
         !self.slot_file.quarantine.is_empty()
-    }
-
-    /// V5: erases the damaged records and the set-aside files, whose readable parts still reveal
-    /// old shares. Call it only when every key is recovered (D1).
-    ///
-    /// It keeps what is unreadable or foreign, and the intact records that no loaded one supersedes.
-    pub fn erase_damage(&mut self) -> Result<DamageReport, StoreError> {
-        let mut report = self.slot_file.release_quarantine().add_context("read", &self.path)?;
-        self.sync_erasures()?;
-        let directory_path = self.path.parent().expect("the path was joined to a directory");
-        let mut has_kept_file = false;
-        for path in list_set_aside_files(directory_path)? {
-            let kept = self.slot_file.compare_set_aside_file(&path, &self.header);
-            let kept = kept.add_context("read", &path)?;
-            if kept == DamageReport::default() {
-                fs::remove_file(&path).add_context("remove", &path)?;
-                sync_parent_directory(&path)?;
-            } else {
-                has_kept_file = true;
-                report.unreadable_block_count += kept.unreadable_block_count;
-                report.unloaded_record_count += kept.unloaded_record_count;
-                report.foreign_file_count += kept.foreign_file_count;
-            }
-        }
-        self.has_set_aside_files = has_kept_file;
-        Ok(report)
     }
 
     /// D2: returns the path of the share file if another process has removed, replaced or modified
@@ -172,14 +153,18 @@ impl ShareStore {
         records: impl Iterator<Item = (RecordKey, V)>,
     ) -> Result<(), StoreError> {
         let new_path = self.path.with_file_name(REWRITTEN_FILE_NAME);
-        self.has_set_aside_files = true;
+        self.evidence.clear();
+        self.set_aside_paths.clear();
         set_file_aside(&new_path)?;
-        let (mut slot_file, file) = create_slot_file(directory, &new_path, records)
+        if new_path.exists() {
+            fs::remove_file(&new_path).add_context("remove", &new_path)?;
+        }
+        let mut slot_file = create_slot_file(directory, &new_path, records)
             .inspect_err(|_| drop(fs::remove_file(&new_path)))?;
         set_file_aside(&self.path)?;
         fs::rename(&new_path, &self.path).add_context("replace", &self.path)?;
         sync_parent_directory(&self.path)?;
-        slot_file.file = Box::new(WatchedFile::new(file, &self.path));
+        slot_file.file.set_path(&self.path);
         (self.slot_file, self._directory_lock) = (slot_file, Arc::clone(&directory.lock));
         Ok(())
     }
@@ -210,22 +195,31 @@ impl<'a> WriteOperation<'a> {
     }
 }
 
-/// Opens and locks the share file.
+/// Opens or creates the share file, and locks it.
 fn open_slot_file(directory: &DataDirectory, path: &Path) -> Result<SlotFile, StoreError> {
-    let file = WatchedFile::new(lock_file(open_writable(path)?, path)?, path);
+    let (file, stamp) = match fs::metadata(path) {
+        Ok(metadata) => (open_writable(path)?, FileStamp::from_metadata(&metadata)),
+        // The kernel can release a closed descriptor late, which would look like another writer.
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            create_atomically(path, &directory.header.encode())?
+        }
+        Err(error) => return Err(error).add_context("open", path),
+    };
+    let file = WatchedFile::new(lock_file(file, path)?, path, Some(stamp)).watch_writers();
     Ok(SlotFile::new(Box::new(file), directory.share_cipher.clone()))
 }
 
-/// Durably writes a share file with `records`, and returns it with a duplicate of its descriptor.
+/// Durably writes a share file with `records`.
 fn create_slot_file<V: AsRef<[u8]>>(
     directory: &DataDirectory,
     path: &Path,
     records: impl Iterator<Item = (RecordKey, V)>,
-) -> Result<(SlotFile, File), StoreError> {
-    write_atomically(path, &directory.header.encode())?;
-    let file = lock_file(open_writable(path)?, path)?;
-    let duplicate = file.try_clone().add_context("open", path)?;
-    let mut slot_file = SlotFile::new(Box::new(file), directory.share_cipher.clone());
+) -> Result<SlotFile, StoreError> {
+    let mut slot_file = open_slot_file(directory, path)?;
+    // D2: the volume can have been unmounted since the caller checked the directory.
+    if !is_same_file(&directory.lock, directory.get_path()) {
+        return Err(StoreError::NotInitialized { path: directory.get_path().to_owned() });
+    }
     let mut records = records.peekable();
     while records.peek().is_some() {
         let batch: Vec<_> = records.by_ref().take(REWRITE_BATCH_LENGTH).collect();
@@ -234,7 +228,7 @@ fn create_slot_file<V: AsRef<[u8]>>(
             .collect();
         slot_file.write_batch(&operations).add_context("write", path)?;
     }
-    Ok((slot_file, duplicate))
+    Ok(slot_file)
 }
 
 /// Checks the header and loads the index. Returns the number of damaged records.
@@ -247,7 +241,14 @@ fn load_slot_file(
     header.map(|header| header.check_matches(expected_header, path)).transpose()?;
     let damaged_record_count = slot_file.load_index().add_context("read", path)?;
     // D1: only an intact record, or the absence of damaged ones, shows whose file this is.
-    if header.is_none() && (!slot_file.index.is_empty() || damaged_record_count == 0) {
+    let is_own_file = !slot_file.index.is_empty() || damaged_record_count == 0;
+    // A torn write could destroy the records that release 0.1.0 stored in the first page.
+    let mut first_blocks = (slot_file.index.values().map(|entry| &entry.extent.first_block))
+        .chain(&slot_file.quarantine);
+    if header.is_none()
+        && is_own_file
+        && first_blocks.all(|block| *block >= extent::PAGE_BLOCK_COUNT)
+    {
         // Records do not depend on the header, so a failed repair can wait for the next open.
         let _ = slot_file.file.write_bytes(0, &expected_header.encode());
     }

@@ -45,6 +45,14 @@ impl SlotFile {
         Ok(neighbors)
     }
 
+    /// D1: returns whether a torn erasure of `extent` could destroy a quarantined block, or a
+    /// current record that could not be relocated.
+    pub(super) fn has_retained_neighbor(&self, extent: Extent) -> bool {
+        let pages = extent.align_outward();
+        self.quarantine.range(pages.get_blocks()).next().is_some()
+            || self.list_current_extents(pages).next().is_some()
+    }
+
     /// Returns the extents of the current records that overlap `range`.
     fn list_current_extents(&self, range: Extent) -> impl Iterator<Item = Extent> {
         let end = Extent { first_block: range.get_end_block(), block_count: 0 };

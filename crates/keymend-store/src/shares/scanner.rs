@@ -1,6 +1,5 @@
 //! A sequential reader of the share file that resynchronizes at the block after any damage.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 
@@ -32,20 +31,12 @@ pub(crate) struct Scanner<'a> {
     remaining_blocks: Range<u32>,
     buffer: Vec<u8>,
     buffered_blocks: Range<u32>,
-    unreadable_blocks: BTreeSet<u32>,
 }
 
 impl<'a> Scanner<'a> {
     /// Prepares a scan of the extents that start in `blocks`.
     pub(super) fn new(file: &'a dyn StorageFile, cipher: &'a Cipher, blocks: Range<u32>) -> Self {
-        Self {
-            file,
-            cipher,
-            remaining_blocks: blocks,
-            buffer: Vec::new(),
-            buffered_blocks: 0..0,
-            unreadable_blocks: BTreeSet::new(),
-        }
+        Self { file, cipher, remaining_blocks: blocks, buffer: Vec::new(), buffered_blocks: 0..0 }
     }
 
     /// Prepares a scan of all the records in `file`.
@@ -58,11 +49,6 @@ impl<'a> Scanner<'a> {
     /// Returns the block at which the next extent starts.
     pub(super) fn get_position(&self) -> u32 {
         self.remaining_blocks.start
-    }
-
-    /// Counts the blocks of `extent` that the device failed to read in this scan.
-    pub(super) fn count_unreadable_blocks(&self, extent: Extent) -> usize {
-        self.unreadable_blocks.range(extent.get_blocks()).count()
     }
 
     pub(crate) fn read_next_extent(&mut self) -> io::Result<Option<(Extent, ExtentContent)>> {
@@ -114,7 +100,6 @@ impl<'a> Scanner<'a> {
         for (block, bytes) in blocks.zip(self.buffer.chunks_mut(BLOCK_SIZE)) {
             match self.file.read_bytes(get_block_offset(block), bytes) {
                 Err(error) if is_device_error(&error) => {
-                    self.unreadable_blocks.insert(block);
                     bytes.fill(0xff);
                 }
                 result => result?,

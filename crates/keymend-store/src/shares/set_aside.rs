@@ -1,18 +1,12 @@
-//! D1: earlier share files, which are kept until the store has all their keys.
+//! D1: earlier share files, which are kept until all their keys are replaced.
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use super::extent::Extent;
-use super::quarantine::DamageReport;
-use super::read_header;
-use super::scanner::{ExtentContent, Scanner};
-use super::slot_file::SlotFile;
 use crate::StoreError;
 use crate::error::IoContext;
 use crate::file::list_directory;
-use crate::header::FileHeader;
 
 const REPLACED_FILE_PREFIX: &str = "shares.replaced-";
 /// The file that an interrupted rewrite leaves.
@@ -39,32 +33,5 @@ pub(super) fn set_file_aside(path: &Path) -> Result<(), StoreError> {
     match fs::hard_link(path, &target).or_else(|_| fs::rename(path, &target)) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         result => result.add_context("set aside", path),
-    }
-}
-
-impl SlotFile {
-    /// Returns what this file does not replace of the set-aside file at `path`.
-    pub(super) fn compare_set_aside_file(
-        &self,
-        path: &Path,
-        expected_header: &FileHeader,
-    ) -> io::Result<DamageReport> {
-        let file = File::open(path)?;
-        if read_header(&file)
-            .is_some_and(|header| header.check_matches(expected_header, path).is_err())
-        {
-            return Ok(DamageReport { foreign_file_count: 1, ..DamageReport::default() });
-        }
-        let mut scanner = Scanner::from_file(&file, &self.cipher)?;
-        let mut report = DamageReport::default();
-        while let Some((_, content)) = scanner.read_next_extent()? {
-            if let ExtentContent::Record(header, _) = content {
-                let is_replaced = header.is_tombstone() || self.index.contains_key(&header.key);
-                report.unloaded_record_count += usize::from(!is_replaced);
-            }
-        }
-        let extent = Extent { first_block: 0, block_count: scanner.get_position() };
-        report.unreadable_block_count = scanner.count_unreadable_blocks(extent);
-        Ok(report)
     }
 }

@@ -40,8 +40,10 @@ pub(super) struct SlotFile {
     /// Tombstones that must outlive the pending erasures and the quarantine, or a deleted value
     /// could return.
     pub(super) tombstones: BTreeMap<Extent, RecordHeader>,
-    /// D1: the extents that were damaged at the start. They are neither free nor written.
-    pub(super) quarantine: Vec<Extent>,
+    /// D1: the blocks that were damaged at the start. Nothing is written to their pages.
+    pub(super) quarantine: BTreeSet<u32>,
+    /// Obsolete extents that share a page with blocks that could not be relocated.
+    pub(super) deferred_erasures: Vec<Extent>,
     /// Whether a quarantined record may have a sequence number of at least `next_sequence`.
     pub(super) has_unknown_sequences: bool,
     pub(super) scrub_position: u32,
@@ -64,7 +66,8 @@ impl SlotFile {
             block_count: FIRST_RECORD_BLOCK,
             next_sequence: 0,
             tombstones: BTreeMap::new(),
-            quarantine: Vec::new(),
+            quarantine: BTreeSet::new(),
+            deferred_erasures: Vec::new(),
             has_unknown_sequences: false,
             scrub_position: FIRST_RECORD_BLOCK,
             pending_erasures: Vec::new(),
@@ -75,6 +78,9 @@ impl SlotFile {
     pub(super) fn write_batch(&mut self, operations: &[WriteOperation<'_>]) -> io::Result<()> {
         // The zeros go first, because this batch may reuse their extents.
         self.write_erasures()?;
+        if self.has_obsolete_tombstones() {
+            self.obsolete_extents.extend(mem::take(&mut self.tombstones).into_keys());
+        }
         let mut new_records = Vec::with_capacity(operations.len());
         let result =
             self.write_records(operations, &mut new_records).and_then(|()| self.file.sync_writes());
@@ -103,6 +109,7 @@ impl SlotFile {
     fn has_obsolete_tombstones(&self) -> bool {
         self.quarantine.is_empty()
             && self.obsolete_extents.is_empty()
+            && self.deferred_erasures.is_empty()
             && !self.tombstones.is_empty()
     }
 
@@ -140,7 +147,7 @@ impl SlotFile {
         records.sort_by_key(|(header, value)| (header.is_tombstone(), value.len()));
 
         let mut buffer = Vec::new();
-        // Tombstones are erased without a relocation, so they have pages of their own.
+        // Tombstones have pages of their own, so that their erasure relocates nothing.
         for mut remaining_records in
             records.chunk_by(|a, b| a.0.is_tombstone() == b.0.is_tombstone())
         {
@@ -165,14 +172,7 @@ impl SlotFile {
     /// Updates the index after a successful sync, which also made the pending erasures durable.
     fn commit_records(&mut self, new_records: Vec<(RecordHeader, Extent)>) {
         self.pending_erasures.clear();
-        if self.has_obsolete_tombstones() {
-            mem::take(&mut self.tombstones)
-                .into_keys()
-                .for_each(|extent| self.discard_extent(extent));
-        }
-        for extent in mem::take(&mut self.obsolete_extents) {
-            self.discard_extent(extent);
-        }
+        self.obsolete_extents.append(&mut self.deferred_erasures);
         for (header, extent) in new_records {
             let previous_entry = if header.is_tombstone() {
                 self.tombstones.insert(extent, header);
@@ -183,9 +183,30 @@ impl SlotFile {
             };
             if let Some(previous_entry) = previous_entry {
                 self.current_extents.remove(&previous_entry.extent);
-                self.discard_extent(previous_entry.extent);
+                self.obsolete_extents.push(previous_entry.extent);
             }
         }
+        for extent in mem::take(&mut self.obsolete_extents) {
+            match self.has_retained_neighbor(extent) {
+                true => self.deferred_erasures.push(extent),
+                false => self.discard_extent(extent),
+            }
+        }
+    }
+
+    /// V5: raises `next_sequence` above that of every quarantined record, so that none replaces a
+    /// later write when it becomes readable again.
+    ///
+    /// Any block can be unreadable, so the counter that survives is the length of the file. Each
+    /// call adds one page, which raises the sequence by at least 2^35 over the previous call.
+    fn skip_unknown_sequences(&mut self) -> io::Result<()> {
+        if self.has_unknown_sequences {
+            self.grow_file(PAGE_BLOCK_COUNT)?;
+            self.file.sync_writes()?;
+            self.next_sequence = self.next_sequence.max(u64::from(self.block_count) << 32);
+            self.has_unknown_sequences = false;
+        }
+        Ok(())
     }
 
     /// Allocates nearly adjacent extents for the longest prefix of `block_counts` that fits into
@@ -208,7 +229,9 @@ impl SlotFile {
                 .take_while(|extent| extent.get_end_block() <= largest_count)
                 .collect();
             let Some(run_length) = extents.last().map(|extent| extent.get_end_block()) else {
-                self.grow_file()?;
+                self.grow_file(
+                    (self.block_count / 4).clamp(MIN_GROWTH_BLOCK_COUNT, MAX_GROWTH_BLOCK_COUNT),
+                )?;
                 continue;
             };
             let run = self.free_space.allocate_extent(run_length).expect("the largest extent fits");
@@ -226,8 +249,7 @@ impl SlotFile {
 
     /// Appends free space. Written zeros, unlike `fallocate`, leave no extent conversion for later
     /// syncs to record in the file's metadata.
-    pub(super) fn grow_file(&mut self) -> io::Result<()> {
-        let growth = (self.block_count / 4).clamp(MIN_GROWTH_BLOCK_COUNT, MAX_GROWTH_BLOCK_COUNT);
+    fn grow_file(&mut self, growth: u32) -> io::Result<()> {
         // The rest of a partial last page reads as zeros without a write.
         let first_block = self.block_count.next_multiple_of(PAGE_BLOCK_COUNT);
         let pages = Extent { first_block, block_count: growth }.align_outward();

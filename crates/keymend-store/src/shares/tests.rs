@@ -8,10 +8,11 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use zeroize::Zeroizing;
 
+use super::evidence::{Content, Evidence};
 use super::extent::{BLOCK_SIZE, get_block_offset};
 use super::record::RecordHeader;
 use super::slot_file::SlotFile;
-use super::{DamageReport, RecordKey, WriteOperation};
+use super::{RecordKey, WriteOperation};
 use crate::cipher::Cipher;
 use crate::faulty_file::FaultyFile;
 use crate::file::StorageFile;
@@ -33,11 +34,32 @@ fn try_open_store(file: &FaultyFile) -> std::io::Result<(SlotFile, Values, usize
     Ok((store, values, damaged_count))
 }
 
-/// Erases what a node erases after its recovery.
-fn erase_damage(store: &mut SlotFile) -> DamageReport {
-    let report = store.release_quarantine().unwrap();
+/// Schedules the erasure of the damage that the loaded and the deleted keys supersede, as a node
+/// does after its recovery. Returns what is retained.
+fn release_superseded_damage(store: &mut SlotFile) -> Vec<Evidence> {
+    let deleted_keys = store.tombstones.values().map(|header| header.key);
+    let replaced_keys = store.index.keys().copied().chain(deleted_keys).collect();
+    let mut evidence = store.examine_quarantine().unwrap();
+    store.release_evidence(evidence.extract_if(.., |item| item.is_superseded(&replaced_keys)));
+    evidence
+}
+
+/// Returns the content of what is retained.
+fn erase_superseded_damage(store: &mut SlotFile) -> Vec<Content> {
+    let evidence = release_superseded_damage(store);
     store.sync_erasures().unwrap();
-    report
+    evidence.iter().map(|item| item.content).collect()
+}
+
+/// Schedules the erasure of all damage, as the operator's command does.
+fn release_all_damage(store: &mut SlotFile) {
+    let evidence = store.examine_quarantine().unwrap();
+    store.release_evidence(evidence);
+}
+
+fn erase_all_damage(store: &mut SlotFile) {
+    release_all_damage(store);
+    store.sync_erasures().unwrap();
 }
 
 fn list_record_sectors(store: &SlotFile, key_byte: u8) -> BTreeSet<usize> {
@@ -118,7 +140,8 @@ fn assert_erased(file: &FaultyFile, store: &SlotFile) {
             [entry.extent.first_block, entry.extent.get_end_block()].map(get_block_offset);
         bytes[start as usize..end as usize].fill(0);
     }
-    assert!(bytes == vec![0; bytes.len()], "obsolete bytes remain on the device");
+    let block = bytes.chunks(BLOCK_SIZE).position(|block| block != &[0; BLOCK_SIZE][..block.len()]);
+    assert_eq!(block, None, "obsolete bytes remain; deferred: {:?}", store.deferred_erasures);
 }
 
 /// Asserts that each key has its acknowledged value or its value after one of `failed_batches`.
@@ -188,7 +211,7 @@ fn power_loss_at_every_operation_keeps_old_or_new_values() {
             let file = file.simulate_power_loss(&mut rng);
             let (mut store, values, _) = open_store(&file);
             assert_atomic(&values, acknowledged, failed_batches, context);
-            erase_damage(&mut store);
+            erase_all_damage(&mut store);
             assert_erased(&file, &store);
         }
         false
@@ -207,7 +230,7 @@ fn torn_physical_sector_damages_no_acknowledged_record() {
             file.lock_state().is_failure_fatal = true;
             let (mut store, values, _) = open_store(&file);
             assert_atomic(&values, acknowledged, failed_batches, context);
-            store.release_quarantine().unwrap();
+            release_all_damage(&mut store);
             let _ = store.sync_erasures();
             let file = file.simulate_torn_physical_sectors(&mut rng);
             assert!(open_store(&file).1 == values, "{context}");
@@ -239,6 +262,22 @@ fn torn_physical_sector_damages_no_record_of_a_densely_packed_file() {
         let context = format!("first_failure {first_failure}");
         assert_atomic(&actual, &acknowledged, std::slice::from_ref(&batch), &context);
     }
+}
+
+/// V5
+#[test]
+fn tombstone_in_the_page_of_a_current_record_is_erased() {
+    let expected = Values::from([([0; 40], vec![1; 900])]);
+    let mut bytes = encode_densely_packed_file(&expected);
+    RecordHeader::new([1; 40], 1, None).append_record(
+        &Cipher::new(Zeroizing::new([9; 32])),
+        &[],
+        &mut bytes,
+    );
+    let file = FaultyFile::from_bytes(bytes);
+    let (store, values, _) = open_store(&file);
+    assert!(values == expected);
+    assert_erased(&file, &store);
 }
 
 /// A rebuild writes each record once, into zeros that the growth of the file has written.
@@ -319,7 +358,7 @@ fn open_ignores_a_cached_record_that_a_failed_sync_discarded() {
     assert_eq!(open_store(&FaultyFile::from_bytes(durable_bytes)).1, expected);
 }
 
-/// D1, V5: the remains of a damaged record are erased, but only after the recovery.
+/// D1, V5: the remains of a damaged record are erased, but only once its key is replaced, or on command.
 #[test]
 fn corruption_at_every_offset_loses_only_its_record() {
     let (file, store, values) = create_populated_store();
@@ -338,9 +377,9 @@ fn corruption_at_every_offset_loses_only_its_record() {
         let (mut store, actual, damaged_count) = open_store(&file);
         assert_eq!((&actual, damaged_count), (&expected, 1), "offset {offset}");
         scrub_file(&mut store, 4096);
-        store.sync_erasures().unwrap();
+        erase_superseded_damage(&mut store);
         assert!(file.lock_state().durable_bytes == damaged_bytes, "offset {offset}");
-        erase_damage(&mut store);
+        erase_all_damage(&mut store);
         assert_erased(&file, &store);
 
         let file = FaultyFile::from_bytes(bytes.clone());
@@ -355,6 +394,31 @@ fn corruption_at_every_offset_loses_only_its_record() {
         assert_erased(&file, &store);
         assert_eq!(open_store(&file).1, values);
     }
+}
+
+/// D1, V5
+#[test]
+fn replacement_of_a_key_erases_only_its_own_damaged_record() {
+    let file = FaultyFile::default();
+    let (mut store, mut expected, _) = open_store(&file);
+    let batch = (0..3).map(|index| ([index; 40], Some(vec![index; 4000]))).collect();
+    write_batch(&mut store, &batch).unwrap();
+    apply_batch(&mut expected, &batch);
+    // Key 2 loses its magic number, and follows the record that is erased.
+    let flip_bit = |(key_byte, offset): (u8, u64)| {
+        let start = get_block_offset(store.index[&[key_byte; 40]].extent.first_block);
+        file.lock_state().durable_bytes[(start + offset) as usize] ^= 1;
+    };
+    [(0, 200), (1, 200), (2, 0)].into_iter().for_each(flip_bit);
+
+    let mut damaged_store = open_store(&file).0;
+    write_batch(&mut damaged_store, &batch[1..2].to_vec()).unwrap();
+    let retained = erase_superseded_damage(&mut damaged_store);
+    assert_eq!(retained, [Content::Record([0; 40]), Content::Unidentified]);
+    [(0, 200), (2, 0)].into_iter().for_each(flip_bit);
+    let (store, values, _) = open_store(&file);
+    assert!(values == expected);
+    assert_erased(&file, &store);
 }
 
 #[test]
@@ -403,9 +467,13 @@ fn any_number_of_read_errors_hides_only_the_affected_records_until_they_end() {
     let batch = values.into_iter().map(|(key, value)| (key, Some(value))).collect();
     write_batch(&mut store, &batch).unwrap();
     scrub_file(&mut store, 4096);
-    assert_eq!(erase_damage(&mut store).unreadable_block_count, 400);
+    assert!(erase_superseded_damage(&mut store).contains(&Content::Unidentified));
+    assert_eq!(store.quarantine.range(100..500).count(), 400);
     file.lock_state().bad_sectors.clear();
-    assert_eq!(erase_damage(&mut store).unloaded_record_count, 256 - readable_count);
+    assert_eq!(
+        erase_superseded_damage(&mut store),
+        vec![Content::UnloadedRecord; 256 - readable_count]
+    );
     assert!(open_store(&file).1 == expected);
 }
 
@@ -433,6 +501,17 @@ fn record_that_becomes_readable_again_undoes_no_later_write() {
     }
 }
 
+#[test]
+fn start_with_a_damaged_record_adds_at_most_one_page() {
+    let (file, store, _) = create_populated_store();
+    file.lock_state().bad_sectors = list_record_sectors(&store, 1);
+    for index in 0..12 {
+        let length = file.get_length().unwrap();
+        write_batch(&mut open_store(&file).0, &vec![([9; 40], Some(vec![index; 700]))]).unwrap();
+        assert!(file.get_length().unwrap() <= length + 4096, "start {index}");
+    }
+}
+
 /// V5
 #[test]
 fn replaced_record_is_erased_when_it_becomes_readable_again() {
@@ -441,9 +520,9 @@ fn replaced_record_is_erased_when_it_becomes_readable_again() {
         &list_record_sectors(&store, 1) | &list_record_sectors(&store, 2);
     let mut store = open_store(&file).0;
     write_batch(&mut store, &vec![([1; 40], Some(vec![7; 928])), ([2; 40], None)]).unwrap();
-    erase_damage(&mut store);
+    erase_superseded_damage(&mut store);
     file.lock_state().bad_sectors.clear();
-    assert_eq!(erase_damage(&mut store), DamageReport::default());
+    assert_eq!(erase_superseded_damage(&mut store), []);
     assert_erased(&file, &store);
 }
 

@@ -239,6 +239,7 @@ mod tests {
             open_session_count: 0,
             alarm_count: 0,
             audit_remaining_days: None,
+            retained_damage: 0,
             alarm_age_ms: None,
             omitted_changes: Vec::new(),
         };

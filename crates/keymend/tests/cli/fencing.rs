@@ -230,6 +230,32 @@ async fn salvaged_share_does_not_erase_a_newer_one_that_is_damaged() {
     assert_eq!(read_entries(&cluster, 1).1.len(), KEY_COUNT);
 }
 
+/// D1, P10
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_that_names_no_key_is_erased_only_with_the_explicit_option() {
+    let workspace = Workspace::new();
+    let (cluster, _) = start_populated_cluster(&workspace).await;
+    let command = "node erase-damage --config node-1/node.toml";
+    workspace.expect_error(2, command, "stop the node first");
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    let path = workspace.get_path("node-1/data/shares");
+    fs::write(&path, [fs::read(&path).unwrap(), vec![0xa5; 4096]].concat()).unwrap();
+    let has_damage = || fs::read(&path).unwrap().chunks(512).any(|block| block == [0xa5; 512]);
+
+    cluster.restart_node(NodeId(1)).await.unwrap();
+    wait_until("the status reports the damage", || {
+        workspace.run_command("node status 1").contains("erase-damage")
+    });
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    workspace.expect_error(1, command, "retains 1 runs of damaged blocks");
+    assert!(has_damage());
+    let report = workspace.run_json(&format!("{command} --accept-key-loss"));
+    assert_eq!(report["unidentified_run_count"], 1);
+    assert!(!has_damage());
+    assert!(workspace.run_command(command).contains("no damage"));
+    assert_eq!(read_entries(&cluster, 1).1.len(), KEY_COUNT);
+}
+
 /// V5
 #[tokio::test(flavor = "multi_thread")]
 async fn salvage_restores_no_share_that_a_refresh_has_replaced() {

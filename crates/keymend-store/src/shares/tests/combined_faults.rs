@@ -48,6 +48,31 @@ fn torn_erasure_of_a_free_block_damages_no_acknowledged_record() {
     }
 }
 
+/// D1: a record that cannot be read cannot be relocated, whether the start or a write finds that.
+#[test]
+fn torn_erasure_damages_no_unreadable_record_in_its_page() {
+    let mut rng = StdRng::seed_from_u64(9);
+    for is_found_at_start in [true, false] {
+        let (file, mut store, mut expected) = create_populated_store();
+        file.lock_state().bad_sectors = list_record_sectors(&store, 1);
+        if is_found_at_start {
+            store = open_store(&file).0;
+        }
+        let batch = vec![([0; 40], Some(vec![7; 416])), ([2; 40], None)];
+        write_batch(&mut store, &batch).unwrap();
+        apply_batch(&mut expected, &batch);
+        for _ in 0..20 {
+            let actual = open_store(&file.simulate_torn_physical_sectors(&mut rng)).1;
+            assert!(actual == expected, "is_found_at_start {is_found_at_start}");
+        }
+        // V5: the deferred erasures follow the replacement of the unreadable record.
+        file.lock_state().bad_sectors.clear();
+        write_batch(&mut store, &vec![([1; 40], Some(vec![8; 928]))]).unwrap();
+        erase_superseded_damage(&mut store);
+        assert_erased(&file, &store);
+    }
+}
+
 /// D1, V5: a power loss undoes the erasure of the first write, and the second one is unreadable.
 #[test]
 fn erasure_of_damage_keeps_a_record_that_is_newer_than_the_loaded_one() {
@@ -67,7 +92,7 @@ fn erasure_of_damage_keeps_a_record_that_is_newer_than_the_loaded_one() {
         file.lock_state().bad_sectors.insert(extent.first_block as usize);
         let mut store = open_store(&file).0;
         file.lock_state().bad_sectors.clear();
-        erase_damage(&mut store);
+        erase_superseded_damage(&mut store);
         assert!(open_store(&file).1 == expected);
     }
 }
@@ -80,6 +105,7 @@ fn random_faults_lose_no_acknowledged_value_and_restore_no_replaced_one() {
 }
 
 fn run_random_faults(seed: u64) {
+    println!("seed {seed}");
     let mut rng = StdRng::seed_from_u64(seed);
     let mut values = Values::new();
     if seed % 2 == 1 {
@@ -105,7 +131,7 @@ fn run_random_faults(seed: u64) {
         for _ in 0..rng.random_range(0..12) {
             match rng.random_range(0..8) {
                 0 => file.lock_state().bad_sectors.clear(),
-                1 => drop(store.release_quarantine().unwrap()),
+                1 => drop(release_superseded_damage(&mut store)),
                 2 => drop(store.sync_erasures()),
                 3 => drop(scrub_file(&mut store, 64 * 1024)),
                 _ => {
@@ -119,11 +145,9 @@ fn run_random_faults(seed: u64) {
                 }
             }
         }
-        // A quarantined record is not relocated, so a torn erasure in its page can destroy it.
-        let has_whole_pages = store.quarantine.iter().all(|run| *run == run.align_outward());
         file = match rng.random_range(0..3) {
             0 => file.simulate_restart(),
-            1 if has_whole_pages => file.simulate_torn_physical_sectors(&mut rng),
+            1 => file.simulate_torn_physical_sectors(&mut rng),
             _ => file.simulate_power_loss(&mut rng),
         };
     }
@@ -136,6 +160,6 @@ fn run_random_faults(seed: u64) {
     // `ShareStore::open` would repair the file header.
     file.write_bytes(0, &[0; BLOCK_SIZE]).unwrap();
     file.sync_writes().unwrap();
-    erase_damage(&mut store);
+    erase_all_damage(&mut store);
     assert_erased(&file, &store);
 }

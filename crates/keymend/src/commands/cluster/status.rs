@@ -45,7 +45,8 @@ pub struct Arguments {
 #[derive(Serialize)]
 struct ClusterReport {
     cluster_id: ClusterId,
-    /// Whether `has_converged` holds, and no node has a recent alarm or an overdue link renewal.
+    /// Whether `has_converged` holds, and no node has a recent alarm, an overdue link renewal or
+    /// retained damage.
     is_healthy: bool,
     /// The condition of `--wait`. Any faulty peer can cause alarms, so they must not hold it up.
     has_converged: bool,
@@ -130,7 +131,8 @@ impl ClusterReport {
         };
         Self {
             cluster_id: state.get_cluster_id(),
-            is_healthy: has_converged && !statuses().any(has_alert),
+            is_healthy: has_converged
+                && !statuses().any(|status| has_alert(status) || status.retained_damage > 0),
             has_converged,
             node_count,
             ready_count,
@@ -199,6 +201,9 @@ fn find_problems(state: &ClusterState, survey: &Survey) -> BTreeMap<NodeId, Vec<
         }
         if let Some(days) = status.audit_remaining_days.filter(|days| *days < AUDIT_WARNING_DAYS) {
             add_problem(*node_id, format!("{days} days remain until its audit volume is full"));
+        }
+        if let item_count @ 1.. = status.retained_damage {
+            add_problem(*node_id, format!("its store retains {item_count} damaged items"));
         }
         if let Some(age_ms) = status.alarm_age_ms {
             let (alarm_count, age_s) = (status.alarm_count, age_ms / 1000);

@@ -1,6 +1,7 @@
 //! `keymend node`.
 
 mod confirm;
+mod erase_damage;
 mod host;
 mod salvage;
 mod status;
@@ -62,6 +63,8 @@ pub enum Command {
     },
     /// Merge the shares of a fenced disk or a backup into this host's stopped node
     Salvage(salvage::Arguments),
+    /// Erase the damaged records and set-aside files that this host's stopped node retains
+    EraseDamage(erase_damage::Arguments),
     /// Let starting nodes serve although they cannot reach a majority of their cell
     Confirm(confirm::Arguments),
     /// Change the addresses at which a node is dialed; no share changes
@@ -156,6 +159,7 @@ impl Command {
                     result
                 })
             }
+            Self::EraseDamage(arguments) => arguments.run(context),
             Self::Salvage(arguments) => arguments.run(context),
             Self::SetAddress { node_id, addresses, approval } => context.run_until_interrupted(
                 approval.apply_records(context, |state| addresses.propose_update(state, node_id)),

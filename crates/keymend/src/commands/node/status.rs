@@ -180,6 +180,13 @@ impl fmt::Display for NodeReport {
                     .audit_remaining_days
                     .map_or("unknown".into(), |days| format!("{days} days remain")),
             ),
+            (
+                "retained damage",
+                match self.0.retained_damage {
+                    0 => "none".into(),
+                    item_count => format!("{item_count} items; see `keymend node erase-damage`"),
+                },
+            ),
             ("alarms", alarm_count.to_string()),
             ("omitted changes", format_list(&self.0.omitted_changes)),
         ]))

@@ -1,0 +1,238 @@
+//! D1: what the store retains although it did not load it, because it may be the last copy of a share.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use serde::Serialize;
+
+use super::extent::{Extent, append_extent};
+use super::record::RecordHeader;
+use super::scanner::{ExtentContent, Scanner};
+use super::set_aside::list_set_aside_files;
+use super::slot_file::SlotFile;
+use super::{RecordKey, ShareStore, read_header};
+use crate::StoreError;
+use crate::error::IoContext;
+use crate::file::sync_parent_directory;
+
+/// Counts what the store retains, as an exception to V5.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct DamageReport {
+    /// The damaged records, and those of set-aside files, whose key is not recovered yet.
+    pub unreplaced_record_count: usize,
+    /// The records of the share file that have become readable. The next start loads them.
+    pub unloaded_record_count: usize,
+    /// The runs of unreadable or damaged blocks that name no key.
+    pub unidentified_run_count: usize,
+    /// The set-aside files of another cluster, node, sealing key or format version.
+    pub foreign_file_count: usize,
+    /// The replaced records that stay readable because their page also holds damage.
+    pub deferred_erasure_count: usize,
+}
+
+impl DamageReport {
+    /// Returns the sum of all counts.
+    pub fn count_items(&self) -> usize {
+        self.unreplaced_record_count
+            + self.unloaded_record_count
+            + self.unidentified_run_count
+            + self.foreign_file_count
+            + self.deferred_erasure_count
+    }
+}
+
+/// One retained item.
+pub(super) struct Evidence {
+    pub(super) location: Location,
+    pub(super) content: Content,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Location {
+    /// Quarantined blocks of the share file.
+    Blocks(Extent),
+    /// An index into the store's set-aside files.
+    File(usize),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Content {
+    /// A record whose header, which may be unauthenticated, names this key.
+    Record(RecordKey),
+    /// An intact record of the share file that is newer than what was loaded for its key.
+    UnloadedRecord,
+    Unidentified,
+    ForeignFile,
+}
+
+impl Evidence {
+    fn get_key(&self) -> Option<RecordKey> {
+        if let Content::Record(key) = self.content { Some(key) } else { None }
+    }
+
+    /// A complete recovery proves nothing: no peer lists a key that all its holders misread.
+    pub(super) fn is_superseded(&self, replaced_keys: &BTreeSet<RecordKey>) -> bool {
+        self.get_key().is_some_and(|key| replaced_keys.contains(&key))
+    }
+}
+
+impl ShareStore {
+    /// Reads the damaged blocks and the set-aside files again, which can take seconds per bad
+    /// sector. The other methods on damage act on what the last call found.
+    pub fn examine_damage(&mut self) -> Result<(), StoreError> {
+        let mut evidence = self.slot_file.examine_quarantine().add_context("read", &self.path)?;
+        let directory_path = self.path.parent().expect("the path was joined to a directory");
+        let paths = list_set_aside_files(directory_path)?;
+        for (index, path) in paths.iter().enumerate() {
+            let contents = self.examine_file(path).add_context("read", path)?;
+            let location = Location::File(index);
+            evidence.extend(contents.into_iter().map(|content| Evidence { location, content }));
+        }
+        (self.evidence, self.set_aside_paths) = (evidence, paths.into_iter().enumerate().collect());
+        Ok(())
+    }
+
+    /// Returns the keys of the retained records, in ascending order.
+    pub fn list_retained_keys(&self) -> Vec<RecordKey> {
+        Vec::from_iter(BTreeSet::from_iter(self.evidence.iter().filter_map(Evidence::get_key)))
+    }
+
+    /// Counts what is retained.
+    pub fn report_damage(&self) -> DamageReport {
+        let deferred_erasure_count = self.slot_file.deferred_erasures.len();
+        let mut report = DamageReport { deferred_erasure_count, ..DamageReport::default() };
+        for evidence in &self.evidence {
+            match evidence.content {
+                Content::Record(_) => report.unreplaced_record_count += 1,
+                Content::UnloadedRecord => report.unloaded_record_count += 1,
+                Content::Unidentified => report.unidentified_run_count += 1,
+                Content::ForeignFile => report.foreign_file_count += 1,
+            }
+        }
+        report
+    }
+
+    /// V5: erases the retained records of `replaced_keys`, and the set-aside files that hold nothing
+    /// else. D1: each of these keys must be recovered on this node, destroyed or moved away.
+    pub fn erase_superseded_damage(
+        &mut self,
+        replaced_keys: &BTreeSet<RecordKey>,
+    ) -> Result<(), StoreError> {
+        self.erase_evidence(|evidence| evidence.is_superseded(replaced_keys))
+    }
+
+    /// Erases everything that is retained. This can lose a key, so only an operator decides it.
+    pub fn erase_all_damage(&mut self) -> Result<(), StoreError> {
+        self.erase_evidence(|_| true)
+    }
+
+    fn erase_evidence(&mut self, is_erased: impl Fn(&Evidence) -> bool) -> Result<(), StoreError> {
+        self.slot_file.release_evidence(self.evidence.extract_if(.., |item| is_erased(item)));
+        let is_unused = |index: &usize, _: &mut PathBuf| {
+            self.evidence.iter().all(|evidence| evidence.location != Location::File(*index))
+        };
+        for (_, path) in self.set_aside_paths.extract_if(.., is_unused) {
+            fs::remove_file(&path).add_context("remove", &path)?;
+            sync_parent_directory(&path)?;
+        }
+        self.sync_erasures()
+    }
+
+    /// Returns what the set-aside file at `path` holds. Its sequence numbers are unrelated to those
+    /// of the share file.
+    fn examine_file(&self, path: &Path) -> io::Result<Vec<Content>> {
+        let file = File::open(path)?;
+        if read_header(&file)
+            .is_some_and(|header| header.check_matches(&self.header, path).is_err())
+        {
+            return Ok(vec![Content::ForeignFile]);
+        }
+        let scanner = Scanner::from_file(&file, &self.slot_file.cipher)?;
+        let items = identify_blocks(scanner, |header| {
+            (!header.is_tombstone()).then_some(Content::Record(header.key))
+        })?;
+        Ok(items.into_iter().filter_map(|(_, content)| content).collect())
+    }
+}
+
+impl SlotFile {
+    /// Reads the quarantined blocks again.
+    pub(super) fn examine_quarantine(&mut self) -> io::Result<Vec<Evidence>> {
+        let deletions: BTreeSet<_> =
+            self.tombstones.values().map(|header| (header.key, header.sequence)).collect();
+        // The loaded record of a key can be older than its quarantined one.
+        let classify_record = |&RecordHeader { key, sequence, .. }: &RecordHeader| {
+            let is_outdated = self.index.get(&key).is_some_and(|entry| entry.sequence >= sequence)
+                || deletions.range((key, sequence)..=(key, u64::MAX)).next().is_some();
+            Some(if is_outdated { Content::Record(key) } else { Content::UnloadedRecord })
+        };
+        let (mut runs, mut items) = (Vec::new(), Vec::new());
+        for &first_block in &self.quarantine {
+            append_extent(&mut runs, Extent { first_block, block_count: 1 });
+        }
+        for run in runs {
+            self.file.evict_cache(run.get_byte_range());
+            let scanner = Scanner::new(&*self.file, &self.cipher, run.get_blocks());
+            items.extend(identify_blocks(scanner, classify_record)?);
+        }
+        let evidence = items.into_iter().map(|(extent, content)| Evidence {
+            location: Location::Blocks(extent),
+            content: content.unwrap_or(Content::Unidentified),
+        });
+        // A neighbor that could not be relocated may be readable by now.
+        self.obsolete_extents.append(&mut self.deferred_erasures);
+        Ok(evidence.collect())
+    }
+
+    /// Schedules the erasure of the blocks of `evidence`.
+    pub(super) fn release_evidence(&mut self, evidence: impl IntoIterator<Item = Evidence>) {
+        for Evidence { location, .. } in evidence {
+            if let Location::Blocks(extent) = location {
+                self.release_blocks(extent);
+            }
+        }
+    }
+
+    fn release_blocks(&mut self, extent: Extent) {
+        let mut runs = Vec::new();
+        for first_block in extent.get_blocks().filter(|block| self.quarantine.remove(block)) {
+            append_extent(&mut runs, Extent { first_block, block_count: 1 });
+        }
+        self.obsolete_extents.extend(runs);
+    }
+}
+
+/// Splits the blocks of `scanner` into intact records, whose content `classify_record` returns,
+/// damaged records and runs of other damage. Zeros belong to the item before them, if there is one.
+fn identify_blocks(
+    mut scanner: Scanner<'_>,
+    classify_record: impl Fn(&RecordHeader) -> Option<Content>,
+) -> io::Result<Vec<(Extent, Option<Content>)>> {
+    let mut items = Vec::<(Extent, _)>::new();
+    // The length of a damaged record is unauthenticated, so it also ends at the next header.
+    let mut damaged_record_end = 0;
+    while let Some((extent, content)) = scanner.read_next_extent()? {
+        match content {
+            ExtentContent::Record(header, _) => {
+                damaged_record_end = 0;
+                items.push((extent, classify_record(&header)));
+            }
+            ExtentContent::Damaged(Some(header)) => {
+                damaged_record_end = extent.first_block + header.count_blocks();
+                items.push((extent, Some(Content::Record(header.key))));
+            }
+            ExtentContent::Damaged(None) | ExtentContent::Empty => {
+                let is_empty = matches!(content, ExtentContent::Empty);
+                let content = (!is_empty).then_some(Content::Unidentified);
+                let is_continuation = is_empty || extent.first_block < damaged_record_end;
+                match items.last_mut() {
+                    Some(last) if is_continuation || last.1 == content => last.0.block_count += 1,
+                    _ => items.push((extent, content)),
+                }
+            }
+        }
+    }
+    Ok(items)
+}
