@@ -41,7 +41,9 @@ def main() -> None:
     arguments = parser.parse_args()
     history = read_history(arguments.directory)
     if arguments.faults:
-        history.events += read_fault_events(arguments.faults, arguments.max_recovery_s)
+        history.events += read_fault_events(
+            arguments.faults, arguments.max_recovery_s, history.get_events("ready")
+        )
         history.events.sort(key=lambda event: event["end"])
     operations = history.get_operations("sign", *request_checks.KEY_OPERATIONS)
     counts = Counter(f"{o.event['kind']} {o.error_code or 'succeeded'}" for o in operations)

@@ -32,6 +32,8 @@ class Cluster(Endpoints):
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self._peer_addresses: dict[int, str] = {}
         self._incarnation_counts: Counter[int] = Counter()
+        # The nodes with a disk fault since all nodes were last ready.
+        self._damaged_node_ids: set[int] = set()
         operators, self.approvals = self.generate_operators("first")
         super().__init__(self.run_command("cluster", "init", *operators), history)
 
@@ -149,19 +151,36 @@ class Cluster(Endpoints):
     def destroy_node(self, node_id: int) -> None:
         """Kill a node whose disk is then lost, damaged or restored."""
         self.kill_node(node_id)
+        self._damaged_node_ids.add(node_id)
         self.history.write_event("disk_fault", node_ids=[node_id])
 
     def replace_node(self, node_id: int, settings: str = "") -> None:
         public_key = self.initialize_node(node_id, settings)
         self.start_node(node_id)
         wait_until(f"status of node {node_id}", lambda: self.get_status(node_id))
-        self.approve_change(
+        command = (
             *("node", "approve", node_id, "--public-key", public_key, "--timeout=2s"),
             f"--peer-address={self._peer_addresses[node_id]}",
             f"--api-address={self.addresses[node_id]}",
-            # T8 would wait for other holders, but the faults abandon the old disk in any case.
-            "--accept-key-loss",
-            exit_codes=CHANGE_EXIT_CODES,
+        )
+        impaired = sorted(filter(self._is_impaired, self.faulty_node_ids - {node_id}))
+        result = self.execute_command(*command, *self.approvals)
+        is_refused = result.returncode not in CHANGE_EXIT_CODES
+        self.history.write_event(
+            "approval",
+            node_id=node_id,
+            impaired_node_ids=impaired,
+            is_refused=is_refused,
+            stderr=result.stderr,
+        )
+        if is_refused:
+            self.approve_change(*command, "--accept-key-loss", exit_codes=CHANGE_EXIT_CODES)
+
+    def _is_impaired(self, node_id: int) -> bool:
+        """Return whether a faulty node does not serve, or is still recovering from a disk fault."""
+        status = self.get_status(node_id)
+        return status.get("state") != "serving" or (
+            node_id in self._damaged_node_ids and not status["recovery"]["is_complete"]
         )
 
     def wait_until_ready(self) -> None:
@@ -173,6 +192,7 @@ class Cluster(Endpoints):
 
         for node_id in self.node_ids:
             wait_until(f"readiness of node {node_id}", partial(is_ready, node_id))
+        self._damaged_node_ids.clear()
 
     @contextmanager
     def record_fault(self, name: str, node_ids: list[int]) -> Iterator[None]:

@@ -20,17 +20,32 @@ ENDING_ACTIONS = {
 }
 
 
-def find_outage_end(faults: list[Json], node_id: int, max_recovery_s: float) -> float:
-    """Return when the outage of `node_id` that begins with `faults[0]` ends."""
+def find_outage_end(
+    faults: list[Json], node_id: int, max_recovery_s: float, ready_events: list[Json]
+) -> float:
+    """Return when the outage of `node_id` that begins with `faults[0]` ends.
+
+    A node's report that it is ready can shorten the outage of a disk fault, and never extends it.
+    """
     action = faults[0]["action"]
     for fault in faults:
         if node_id in fault["nodes"] and fault["action"] in ENDING_ACTIONS[action]:
+            start = float(fault["unix_s"])
             grace_s = START_GRACE_S if fault["action"] in STARTS else RECONNECTION_GRACE_S
-            return float(fault["unix_s"]) + (max_recovery_s if action in DISK_FAULTS else grace_s)
+            if action not in DISK_FAULTS:
+                return start + grace_s
+            ends: list[float] = [
+                event["end"] + grace_s
+                for event in ready_events
+                if event["node_id"] == node_id and event["process_start"] >= start
+            ]
+            return min([start + max_recovery_s, *ends])
     return math.inf
 
 
-def read_fault_events(path: Path, max_recovery_s: float) -> Iterator[Json]:
+def read_fault_events(
+    path: Path, max_recovery_s: float, ready_events: list[Json]
+) -> Iterator[Json]:
     """Yield a `fault` event per declared outage, and the `disk_fault` events."""
     faults = sorted(tomllib.loads(path.read_text()).get("fault", []), key=lambda f: f["unix_s"])
     for index, fault in enumerate(faults):
@@ -40,7 +55,7 @@ def read_fault_events(path: Path, max_recovery_s: float) -> Iterator[Json]:
         if action not in ENDING_ACTIONS:
             raise ValueError(f"{path}: action {action!r} is unknown or only for a local run")
         for node_id in fault["nodes"]:
-            end = find_outage_end(faults[index:], node_id, max_recovery_s)
+            end = find_outage_end(faults[index:], node_id, max_recovery_s, ready_events)
             yield {
                 "kind": "fault",
                 "name": action,

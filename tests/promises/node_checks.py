@@ -100,6 +100,12 @@ def check_blocked_keys(history: History) -> Iterator[Finding]:
                 yield Finding(is_blocked and verdicts == (False, 1), subject)
 
 
+def check_approvals(history: History) -> Iterator[Finding]:
+    """T8: `node approve` refuses a replacement only while 2 other nodes are impaired."""
+    for event in history.get_events("approval"):
+        yield Finding(not event["is_refused"] or len(event["impaired_node_ids"]) >= 2, event)
+
+
 def check_key_states(history: History) -> Iterator[Finding]:
     """R6, V3: no confirmed key is reported lost before 3 disks are lost."""
     confirmation_times = history.get_confirmation_times()

@@ -14,7 +14,10 @@ from workload import Workload, repeat_steps
 
 def update_routing(endpoints: Endpoints, node_id: int) -> None:
     """Keep most clients away from an unready node. Only `check.py --faults` excuses a request."""
-    if endpoints.get_status(node_id).get("is_ready"):
+    start, status = time.time(), endpoints.get_status(node_id)
+    if status.get("is_ready"):
+        process_start = start - status["recovery"]["uptime_ms"] / 1000
+        endpoints.history.write_event("ready", node_id=node_id, process_start=process_start)
         endpoints.faulty_node_ids.discard(node_id)
     else:
         endpoints.faulty_node_ids.add(node_id)

@@ -80,6 +80,13 @@ def create_two_keys_for_one_seed(history, patch):
     patch.setitem(key, "key_id", change_hex(key["key_id"]))
 
 
+@register_falsifier("check_approvals")
+def refuse_replacement_beside_one_impaired_node(history, patch):
+    approvals = history.get_events("approval")
+    approval = next(event for event in approvals if len(event["impaired_node_ids"]) == 1)
+    patch.setitem(approval, "is_refused", True)
+
+
 @register_falsifier("check_creation_conflicts")
 def refuse_existing_creation(history, patch):
     outcome = {"error": {"code": "creation_conflict"}}

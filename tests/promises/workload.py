@@ -14,6 +14,8 @@ from observer import NodeObserver
 from recorder import Recorder, wait_until
 
 NAMESPACE = "promises"
+# V3: holders resume an interrupted settlement after at most 20 s.
+SETTLEMENT_TIMEOUT_S = 30
 BATCH_SIZE = 20
 # A function, and the delay in seconds between its calls.
 Step = tuple[Callable[[], object], float]
@@ -93,7 +95,8 @@ class Workload:
             for index in range(0, len(keys), BATCH_SIZE):
                 items = [create_sign_item(generator, k) for k in keys[index : index + BATCH_SIZE]]
                 executor.submit(self.client.send_items, self._choose_node(generator), "sign", items)
-        wait_until("settlement of every key", partial(self._are_keys_settled, set(descriptors)))
+        are_keys_settled = partial(self._are_keys_settled, set(descriptors))
+        wait_until("settlement of every key", are_keys_settled, SETTLEMENT_TIMEOUT_S)
         for node_id in endpoints.node_ids:
             wait_until(f"final report of node {node_id}", partial(self._has_final_report, node_id))
         for key in self.keys[:30] + self.keys[-30:]:
