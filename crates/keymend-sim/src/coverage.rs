@@ -92,10 +92,9 @@ define_rare_states!(
     ForgeryRejected,
 );
 
-/// Fewer than 1 seed in 10,000 reaches each of these, so a run counts them without requiring them.
-/// The last three show how often a check makes an exception. Directed tests cover conflicts.
-const OPTIONAL_STATES: [RareState; 4] = [
-    RareState::CreationConflicted,
+/// These count how often a check makes an exception. Fewer than 1 seed in 10,000 reaches each, so a
+/// run does not require them.
+const OPTIONAL_STATES: [RareState; 3] = [
     RareState::ConfirmedWithThreeFaultyHolders,
     RareState::UndecidedCreationResolved,
     RareState::VersionLimitDrained,

@@ -81,9 +81,10 @@ impl Checker {
         };
         let (operation, seed) = (request.item.operation.clone(), request.derive_seed());
         let key_seed = operation.get_key_id().map_or(seed, KeyId::get_seed);
-        let is_destroyed = self.keys.iter().any(|(key_id, key)| {
-            key_id.get_seed() == key_seed && key.protection == Protection::Destroyed
-        });
+        let is_destroyed = self
+            .keys
+            .iter()
+            .any(|(key_id, key)| key_id.get_seed() == key_seed && key.is_destroyed());
         let is_confirmed = *is_confirmed && !is_destroyed;
         match (&operation, &reply.result) {
             (Operation::Sign(arguments), Ok(Response::Signature(output))) => {

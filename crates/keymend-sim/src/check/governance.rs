@@ -24,9 +24,9 @@ pub(crate) struct Mistakes {
 struct Cancellations {
     /// By the sequence number that each shares with its destruction.
     changes: BTreeMap<u64, SignedChange>,
-    /// The nodes that have had a destruction while their disk lacked its cancellation.
-    uninformed: NodeSet,
-    /// Those of them that did so while each of their cells had an uninformed or Byzantine majority.
+    /// When each node last had a destruction while its disk lacked the cancellation.
+    uninformed_at: BTreeMap<NodeId, Duration>,
+    /// The nodes that did so while each of their cells had an uninformed or Byzantine majority.
     may_erase: NodeSet,
     /// When a node last handled an input while the key was not enabled in its state.
     last_disabled_at: Option<Duration>,
@@ -77,22 +77,31 @@ impl Mistakes {
             if status != KeyStatus::Destroyed {
                 continue;
             }
-            let cancellation = &key.changes[&state.get_key_statuses()[key_id].sequence];
-            if cluster.get_machine_disk(machine_id).changes.contains(cancellation) {
+            let cancellation = key.changes.get(&state.get_key_statuses()[key_id].sequence);
+            if cancellation
+                .is_some_and(|change| cluster.get_machine_disk(machine_id).changes.contains(change))
+            {
                 continue;
             }
-            key.uninformed.insert(node_id);
+            key.uninformed_at.insert(node_id, cluster.get_time());
+            let uninformed: NodeSet = key.uninformed_at.keys().copied().collect();
             let has_majority = |cell: &Cell| {
                 let members = cell.members.iter().map(|member| member.node_id);
                 let members: NodeSet =
                     members.filter(|member| !state.is_removed(*member)).collect();
-                2 * (members & (key.uninformed | byzantine)).len() > members.len()
+                2 * (members & (uninformed | byzantine)).len() > members.len()
             };
             let layouts = state.get_active_layouts();
             if layouts.filter_map(|placement| placement.find_cell(node_id)).all(has_majority) {
                 key.may_erase.insert(node_id);
             }
         }
+    }
+
+    /// Returns whether `node_id` has had a destruction of `key_id` without its cancellation since `time`.
+    pub(crate) fn was_uninformed(&self, node_id: NodeId, key_id: &KeyId, time: Duration) -> bool {
+        self.cancellations.get(key_id).and_then(|key| key.uninformed_at.get(&node_id))
+            >= Some(&time)
     }
 
     /// Returns the keys that were not enabled on some node during the last `duration`.

@@ -10,6 +10,8 @@ mod governance;
 mod liveness;
 mod secrecy;
 mod storage;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 
@@ -93,6 +95,10 @@ impl KeyHistory {
     /// Returns whether the key must survive (P7).
     pub(crate) fn is_protected(&self) -> bool {
         self.protection == Protection::Active
+    }
+
+    pub(crate) fn is_destroyed(&self) -> bool {
+        self.protection == Protection::Destroyed
     }
 }
 
@@ -220,7 +226,7 @@ impl Checker {
         for (&key_id, key) in &mut self.keys {
             let report = node.report_key(key_id, None);
             let state = report.state;
-            if state == KeyState::Recovered && key.protection != Protection::Destroyed {
+            if state == KeyState::Recovered && !key.is_destroyed() {
                 let entry = cluster.get_stored_entry(node_id, key_id);
                 for version in
                     report.versions.iter().filter(|version| version.stage >= Stage::Committed)

@@ -138,7 +138,7 @@ impl Simulation {
         self.impair_node(node_id);
     }
 
-    /// Starts a refresh, and waits for one of its steps.
+    /// Starts a creation or a refresh, and waits for one of its steps.
     pub(super) fn arm_trigger(&mut self) {
         use FrameKind::*;
         let kind = choose(
@@ -152,7 +152,7 @@ impl Simulation {
         let max_delay = if kind == Settle { 3 * MAX_STALL } else { MAX_STALL };
         let delay = self.rng.random_range(max_delay / 10..max_delay);
         self.interceptor.borrow_mut().trigger = Some(Trigger { kind, exempt, delay });
-        self.send_refresh();
+        if self.profile.stalls_creations { self.send_creation() } else { self.send_refresh() }
     }
 
     /// Keeps what `sender` knows from the others while its frames are delayed, and starts faults.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keymend_protocol::api::{Operation, Response};
-use keymend_protocol::{KeyId, RequestHandle};
+use keymend_protocol::{KeyId, NodeId, RequestHandle};
 
 use super::profile::choose;
 use super::{Simulation, note};
@@ -17,7 +17,8 @@ pub(super) struct Listing {
     listed: Vec<KeyId>,
     page_count: usize,
     cursor: Vec<u8>,
-    request: Option<RequestHandle>,
+    /// The open request, with its entry node and the time at which it was sent.
+    request: Option<(RequestHandle, NodeId, Duration)>,
 }
 
 impl Simulation {
@@ -36,7 +37,13 @@ impl Simulation {
     /// A listing that ends has each key exactly once that was confirmed before its first request.
     pub(super) fn advance_listing(&mut self) -> CheckResult {
         let Some(mut listing) = self.listing.take() else { return Ok(()) };
-        match listing.request.map(|handle| self.cluster.find_reply(handle)) {
+        if let Some((_, node_id, sent_at)) = listing.request {
+            // An entry node omits the keys that are destroyed in its own cluster state.
+            listing
+                .expected
+                .retain(|key_id| !self.checker.mistakes.was_uninformed(node_id, key_id, sent_at));
+        }
+        match listing.request.map(|(handle, ..)| self.cluster.find_reply(handle)) {
             None if listing.page_count == 0 => listing.expected = self.list_protected_keys(),
             Some(None) => {
                 self.listing = Some(listing);
@@ -58,7 +65,9 @@ impl Simulation {
         let request =
             self.cluster.create_request(Operation::ListKeys { namespace: None, cursor, limit });
         let entry_node = self.draw_node(self.list_running_nodes() - self.checker.byzantine);
-        listing.request = entry_node.map(|node_id| self.cluster.send_request(node_id, request));
+        listing.request = entry_node.map(|node_id| {
+            (self.cluster.send_request(node_id, request), node_id, self.cluster.get_time())
+        });
         self.listing = Some(listing);
         Ok(())
     }

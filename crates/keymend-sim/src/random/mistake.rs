@@ -40,6 +40,15 @@ impl Simulation {
         self.keep_outdated_proposal(destruction);
     }
 
+    /// The last shares of a partly erased key block a retirement until the operators destroy it.
+    pub(super) fn destroy_erased_keys(&mut self) {
+        for (&key_id, _) in self.checker.keys.iter().filter(|(_, key)| key.is_destroyed()) {
+            note!(self, "destroy {key_id} again");
+            self.cluster.schedule_destruction(key_id);
+            self.cluster.set_key_status(key_id, KeyStatus::Destroyed);
+        }
+    }
+
     /// Approves the blank disk of `node_id`, sometimes just after a host that is never used.
     pub(super) fn approve_replacement(&mut self, node_id: NodeId) {
         let abandoned = (self.profile.makes_mistakes && self.rng.random()).then(|| {

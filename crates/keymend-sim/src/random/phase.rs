@@ -115,6 +115,7 @@ impl Simulation {
             }
         }
         self.schedule(RESUMPTION_TIMEOUT, Self::replace_dead_nodes);
+        self.schedule(RESUMPTION_TIMEOUT, Self::destroy_erased_keys);
         if let Err(violation) = self.wait_for_convergence()? {
             self.drain_exhausted_key(violation)?;
         }

@@ -66,6 +66,8 @@ pub(super) struct Profile {
     pub(super) retires_eagerly: bool,
     /// Whether outdated proposals reach the nodes.
     pub(super) makes_mistakes: bool,
+    /// Whether [`Activity::ArmTrigger`] stalls a creation instead of a refresh.
+    pub(super) stalls_creations: bool,
 }
 
 impl Profile {
@@ -78,6 +80,8 @@ impl Profile {
             (profile.max_gap, profile.max_fault_duration) =
                 (Duration::from_secs(40), Duration::from_secs(200));
             profile.activity_count = profile.activity_count.min(15);
+        } else if rng.random_bool(0.1) {
+            profile.focus_on_creations(rng);
         }
         if rng.random_bool(0.5) {
             profile.reduce_limits(rng);
@@ -166,7 +170,19 @@ impl Profile {
             needs_cleanup: rng.random_bool(0.05),
             retires_eagerly: rng.random(),
             makes_mistakes: rng.random_bool(0.25),
+            stalls_creations: false,
         }
+    }
+
+    /// Interrupts creations, and repeats them while the layout changes (L2, V3).
+    fn focus_on_creations(&mut self, rng: &mut impl Rng) {
+        use Activity::*;
+        self.focus_on_races(rng);
+        self.weights =
+            vec![(ArmTrigger, 4), (RepeatRequest, 3), (ChangeLayout, choose(rng, &[0, 3]))];
+        self.byzantine_count = choose(rng, &[0, 0, 1, 2]);
+        self.activity_count = rng.random_range(4..14);
+        self.stalls_creations = true;
     }
 
     /// Keeps one key, few other faults and quick recoveries, so that several fit in one stalled round.
