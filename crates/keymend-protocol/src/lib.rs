@@ -17,6 +17,7 @@ mod ecdsa_mode;
 pub mod encoding;
 mod entropy;
 mod event;
+mod flow;
 pub mod health;
 mod id;
 mod invariant;

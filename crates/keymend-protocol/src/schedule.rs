@@ -138,10 +138,6 @@ impl AdaptiveTimeout {
         (4 * self.smoothed).clamp(self.min, self.max)
     }
 
-    pub(crate) fn get_max(&self) -> Duration {
-        self.max
-    }
-
     pub(crate) fn record_sample(&mut self, duration: Duration) {
         self.smoothed = (7 * self.smoothed + duration.min(self.max)) / 8;
     }

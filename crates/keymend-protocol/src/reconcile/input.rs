@@ -13,7 +13,7 @@ pub(crate) enum RecoveryTimer {
     RepeatPull(NodeId),
     TaskSlice,
     RetryTask(KeyId),
-    EndQuery(KeyId),
+    QueryTimeout(KeyId),
     RepairTimeout(KeyId),
     /// The helper's budget admits the next request.
     AnswerRequests,
@@ -52,7 +52,7 @@ impl Reconciler {
             RecoveryTimer::RepeatPull(peer) => self.start_pull(context, peer),
             RecoveryTimer::TaskSlice => self.start_task_slice(context),
             RecoveryTimer::RetryTask(key_id) => self.retry_task(context, key_id),
-            RecoveryTimer::EndQuery(key_id) => self.end_query(context, key_id),
+            RecoveryTimer::QueryTimeout(key_id) => self.handle_query_timeout(context, key_id),
             RecoveryTimer::RepairTimeout(key_id) => self.handle_repair_timeout(context, key_id),
             RecoveryTimer::AnswerRequests => self.answer_repair_requests(context),
         }

@@ -8,85 +8,47 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use keymend_crypto::THRESHOLD;
-use serde::{Deserialize, Serialize};
 
 use super::RecoveryTimer;
-use super::queue::Source;
-use super::{ReconcileMessage, Reconciler, VersionList};
+use super::pull::Pull;
+use super::{ReconcileMessage, Reconciler};
 use crate::api::KeyState;
 use crate::cluster::Holders;
 use crate::key::{KeyEntry, Stage, VersionId};
 use crate::{BootId, Context, Instant, KeyId, NodeId};
 
-const BUCKET_COUNT: usize = 256;
+pub(super) const BUCKET_COUNT: usize = 256;
 /// Digests differ all the time while keys are being created, so periodic pulls are spaced.
 const PULL_INTERVAL: Duration = Duration::from_secs(3);
 /// During a rebuild at full speed, a periodic pull mostly lists the queued keys again.
 const REBUILD_PULL_INTERVAL: Duration = Duration::from_secs(12);
-const PAGE_TIMEOUT: Duration = Duration::from_millis(700);
 /// Lets the peers that start together share one repetition of a pull.
 const REPEATED_PULL_DELAY: Duration = Duration::from_millis(15);
-
-/// Asks for a peer's keys from `start` to the end of the last bucket in `digests`.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct InventoryRequest {
-    /// Identifies the pull.
-    pub pull_id: u64,
-    /// The first key ID to consider.
-    pub start: KeyId,
-    /// The requester's digests of consecutive buckets, from that of `start`.
-    pub digests: Vec<u128>,
-}
-
-/// A peer's keys from `start` up to `next`, in the buckets that differ.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct InventoryPage {
-    /// Echoes the request.
-    pub pull_id: u64,
-    /// Echoes the request.
-    pub start: KeyId,
-    /// Where the next page starts; `None` after the last bucket.
-    pub next: Option<KeyId>,
-    /// The buckets whose digests differ.
-    pub differing_buckets: BTreeSet<u8>,
-    /// The committed versions that name both nodes as holders, in ascending order of key ID.
-    pub keys: Vec<(KeyId, VersionList)>,
-    /// As in [`ReconcileMessage::Summary`].
-    pub may_lack_keys: bool,
-    /// Whether the sender has recovered all its keys since it started. If not, the page is provisional.
-    pub has_recovered: bool,
-}
 
 #[derive(Default)]
 pub(super) struct PeerInventory {
     /// This node's sums; empty until the two nodes have a key in common.
     bucket_digests: Vec<u128>,
     /// The peer's first pull since this node started has covered the key IDs below this one.
-    heard_until: Option<KeyId>,
-    is_synced: bool,
+    pub(super) heard_until: Option<KeyId>,
+    pub(super) is_synced: bool,
     /// Whether the two fields above rest on a provisional page.
-    is_provisional: bool,
+    pub(super) is_provisional: bool,
     /// Whether the first pull listed a version in a layout that this node lacks, as after an omission.
     /// The peer then counts as unheard.
     pub(super) has_unknown_layout: bool,
     /// The peer's latest process.
     boot_id: Option<BootId>,
-    pull: Option<Pull>,
+    pub(super) pull: Option<Pull>,
     /// When the last pull finished.
-    pulled_at: Instant,
+    pub(super) pulled_at: Instant,
     /// This node's and the peer's digest when the last periodic pull started.
     pulled_digests: Option<(u128, u128)>,
     pub(super) may_lack_keys: bool,
     /// The keys of which the peer listed neither this node's settled version nor a higher settled one.
-    missing_keys: BTreeSet<KeyId>,
+    pub(super) missing_keys: BTreeSet<KeyId>,
     /// Whether `missing_keys` describes the peer's latest process.
-    is_compared: bool,
-}
-
-struct Pull {
-    pull_id: u64,
-    start: KeyId,
-    requested_at: Instant,
+    pub(super) is_compared: bool,
 }
 
 impl PeerInventory {
@@ -94,7 +56,7 @@ impl PeerInventory {
         self.is_synced && !self.has_unknown_layout
     }
 
-    fn get_bucket_digest(&self, bucket: usize) -> u128 {
+    pub(super) fn get_bucket_digest(&self, bucket: usize) -> u128 {
         self.bucket_digests.get(bucket).copied().unwrap_or_default()
     }
 
@@ -170,9 +132,7 @@ impl Reconciler {
             let inventory = self.inventories.entry(peer).or_default();
             let digest = inventory.compute_digest();
             match &inventory.pull {
-                Some(pull) if context.time.monotonic - pull.requested_at > PAGE_TIMEOUT => {
-                    self.request_page(context, peer)
-                }
+                Some(_) => self.resume_pull(context, peer),
                 None if !inventory.is_synced => self.start_pull(context, peer),
                 _ => {}
             }
@@ -180,7 +140,7 @@ impl Reconciler {
         }
     }
 
-    fn may_lack_keys(&self, context: &Context) -> bool {
+    pub(super) fn may_lack_keys(&self, context: &Context) -> bool {
         self.has_unrecovered_keys() || (self.is_blank && !self.is_recovery_complete(context))
     }
 
@@ -263,178 +223,11 @@ impl Reconciler {
     }
 
     /// Returns whether this node has heard 3 holders of every key and recovered it, since it started.
-    fn update_has_recovered(&mut self, context: &mut Context) -> bool {
+    pub(super) fn update_has_recovered(&mut self, context: &mut Context) -> bool {
         self.has_recovered = self.has_recovered
             || (self.is_recovery_complete(context)
                 && self.list_unheard_peers(context).nth(1).is_none());
         self.has_recovered
-    }
-
-    /// Starts to pull the inventory of `peer`, if it is a cell peer.
-    pub(crate) fn start_pull(&mut self, context: &mut Context, peer: NodeId) {
-        if context.links.get_cell_peers().contains(&peer) {
-            self.round_count += 1;
-            let pull = Pull {
-                pull_id: self.round_count,
-                start: KeyId::MIN,
-                requested_at: context.get_now(),
-            };
-            self.inventories.entry(peer).or_default().pull = Some(pull);
-            self.request_page(context, peer);
-        }
-    }
-
-    fn request_page(&mut self, context: &mut Context, peer: NodeId) {
-        let unconfirmed_count = self.queue.count_tasks(Source::CellPeer(peer));
-        let Some(inventory) = self.inventories.get_mut(&peer) else { return };
-        let Some(pull) = inventory
-            .pull
-            .as_mut()
-            .filter(|_| unconfirmed_count < context.limits.unconfirmed_keys_per_peer)
-        else {
-            return;
-        };
-        pull.requested_at = context.time.monotonic;
-        let (pull_id, start) = (pull.pull_id, pull.start);
-        // This node scans the same range when the page arrives.
-        let bucket_count = (BUCKET_COUNT * context.limits.inventory_scanned_keys
-            / context.keys.get_entries().len().max(1))
-        .max(1);
-        let digests = (usize::from(start.0[0])..BUCKET_COUNT)
-            .take(bucket_count)
-            .map(|bucket| inventory.get_bucket_digest(bucket))
-            .collect();
-        context.send(peer, ReconcileMessage::Pull(InventoryRequest { pull_id, start, digests }));
-    }
-
-    pub(super) fn answer_pull(
-        &mut self,
-        context: &mut Context,
-        peer: NodeId,
-        request: &InventoryRequest,
-    ) {
-        let InventoryRequest { pull_id, start, digests } = request;
-        let inventory = self.inventories.entry(peer).or_default();
-        let buckets = (start.0[0]..=u8::MAX).zip(digests);
-        let differing_buckets = buckets
-            .filter(|(bucket, digest)| inventory.get_bucket_digest((*bucket).into()) != **digest)
-            .map(|(bucket, _)| bucket)
-            .collect();
-        let mut next =
-            u8::try_from(usize::from(start.0[0]) + digests.len()).ok().map(get_bucket_start);
-        let mut keys = Vec::new();
-        for (scanned_count, (key_id, entry)) in
-            Self::scan_buckets(context, &differing_buckets, *start).enumerate()
-        {
-            if scanned_count >= context.limits.inventory_scanned_keys
-                || keys.len() >= context.limits.inventory_page_keys
-            {
-                next = Some(*key_id);
-                break;
-            }
-            let common =
-                entry.get_committed().filter(|version| version.record.holders.contains(&peer));
-            let versions: VersionList =
-                common.map(|version| (version.id, version.get_stage())).collect();
-            if !versions.is_empty() {
-                keys.push((*key_id, versions));
-            }
-        }
-        let page = InventoryPage {
-            pull_id: *pull_id,
-            start: *start,
-            next,
-            differing_buckets,
-            keys,
-            may_lack_keys: self.may_lack_keys(context),
-            has_recovered: self.update_has_recovered(context),
-        };
-        context.send(peer, ReconcileMessage::Page(page));
-    }
-
-    fn scan_buckets<'a>(
-        context: &'a Context,
-        buckets: &'a BTreeSet<u8>,
-        start: KeyId,
-    ) -> impl Iterator<Item = (&'a KeyId, &'a KeyEntry)> {
-        buckets.iter().flat_map(move |bucket| {
-            let entries = context.keys.get_entries().range(start.max(get_bucket_start(*bucket))..);
-            entries
-                .take_while(move |(key_id, _)| key_id.0[0] == *bucket)
-                .map(|(key_id, entry)| (key_id, entry.as_ref()))
-        })
-    }
-
-    pub(super) fn handle_page(&mut self, context: &mut Context, peer: NodeId, page: InventoryPage) {
-        let InventoryPage {
-            pull_id,
-            start,
-            next,
-            differing_buckets,
-            keys,
-            may_lack_keys,
-            has_recovered,
-        } = page;
-        let inventory = self.inventories.get(&peer);
-        let is_expected = inventory
-            .and_then(|inventory| inventory.pull.as_ref())
-            .is_some_and(|pull| (pull.pull_id, pull.start) == (pull_id, start));
-        let is_oversized = keys.len() > context.limits.inventory_page_keys
-            || keys.iter().any(|(_, versions)| versions.len() > super::view::MAX_VIEW_VERSIONS);
-        if !is_expected || next.is_some_and(|next| next <= start) || is_oversized {
-            return;
-        }
-        let is_first_pull = !inventory.is_some_and(|inventory| inventory.is_synced);
-        let is_in_page =
-            |key_id: &KeyId| *key_id >= start && next.is_none_or(|next| *key_id < next);
-        let is_missing = |(key_id, entry): &(&KeyId, &KeyEntry)| {
-            let index = keys.binary_search_by_key(*key_id, |(listed, _)| *listed);
-            let listed = index.map_or(&[][..], |index| &keys[index].1);
-            entry.get_settled().is_some_and(|own| {
-                let is_current = |&(version, stage): &(VersionId, Stage)| {
-                    version == own.id || (version > own.id && stage == Stage::Settled)
-                };
-                own.record.holders.contains(&peer) && !listed.iter().any(is_current)
-            })
-        };
-        let scanned = Self::scan_buckets(context, &differing_buckets, start)
-            .take_while(|(key_id, _)| is_in_page(key_id));
-        let missing_keys: Vec<_> = scanned.filter(is_missing).map(|(key_id, _)| *key_id).collect();
-        // R8: the inventory is the union of all peers' lists. Tasks open before the peer counts as heard.
-        for (key_id, versions) in keys {
-            self.handle_listing(context, peer, key_id, versions, is_first_pull);
-        }
-        let inventory = self.inventories.entry(peer).or_default();
-        inventory.may_lack_keys = may_lack_keys;
-        inventory.missing_keys.retain(|key_id| !is_in_page(key_id));
-        inventory.missing_keys.extend(missing_keys);
-        inventory.is_compared |= next.is_none();
-        if is_first_pull && !has_recovered && !self.has_recovered {
-            if pull_id <= self.last_boot_round {
-                return self.start_pull(context, peer);
-            }
-            inventory.is_provisional = true;
-        }
-        inventory.heard_until = inventory.heard_until.max(next);
-        inventory.pull =
-            next.map(|start| Pull { pull_id, start, requested_at: context.time.monotonic });
-        if next.is_none() {
-            (inventory.is_synced, inventory.pulled_at) = (true, context.time.monotonic);
-        }
-        self.request_page(context, peer);
-    }
-
-    /// Returns whether a listing of `key_id` by `peer` is still on its way.
-    pub(super) fn is_listing_expected(
-        &self,
-        context: &Context,
-        peer: NodeId,
-        key_id: &KeyId,
-    ) -> bool {
-        let pull = self.inventories.get(&peer).and_then(|inventory| inventory.pull.as_ref());
-        pull.is_some_and(|pull| {
-            pull.start <= *key_id && context.get_now() - pull.requested_at < PAGE_TIMEOUT / 2
-        })
     }
 
     /// R6, S7: returns whether the inventories of 3 other holders have covered `key_id`, in every
@@ -477,10 +270,4 @@ impl Reconciler {
             .chain(held)
             .all(has_quorum)
     }
-}
-
-fn get_bucket_start(bucket: u8) -> KeyId {
-    let mut key_id = KeyId::MIN;
-    key_id.0[0] = bucket;
-    key_id
 }

@@ -1,9 +1,9 @@
 //! The reconciler: whatever a node should hold and does not, it repairs.
 //!
 //! One mechanism serves a blank disk, an old backup, a corrupt record and a missed message. Peers
-//! compare [`inventory`] digests and list the keys where they differ. A [`listing`] opens a [`task`],
-//! which waits in the [`queue`]. Each [`round`] learns the holders' [`view`]s and [`decide`]s what to
-//! repair (R6).
+//! compare [`inventory`] digests and [`pull`] the keys where they differ. A [`listing`] opens a
+//! [`task`], which waits in the [`queue`]. Each [`round`] learns the holders' [`view`]s and
+//! [`decide`]s what to repair (R6).
 
 mod abandon;
 mod decide;
@@ -12,18 +12,21 @@ mod input;
 mod invariant;
 mod inventory;
 mod listing;
+mod pull;
 mod queue;
 mod round;
 mod settled_shares;
 mod task;
+mod traffic;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 pub(crate) use input::{RecoveryResult, RecoveryTimer, RecoveryWrite};
-pub use inventory::{InventoryPage, InventoryRequest};
+pub use pull::{InventoryPage, InventoryRequest};
 pub use view::KeyView;
 
 use crate::api::KeyState;
@@ -31,6 +34,9 @@ use crate::cluster::LayoutId;
 use crate::key::{Stage, VersionId};
 use crate::repair::Repairs;
 use crate::{Context, IncarnationDigest, Instant, KeyId, NodeId, Priority};
+
+/// A request counts as lost after this long without progress (R11).
+pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_millis(800);
 
 /// Versions with their stages on one node.
 pub type VersionList = Vec<(VersionId, Stage)>;
@@ -81,6 +87,7 @@ pub(crate) struct Reconciler {
     listed: VecDeque<(Instant, KeyId)>,
     queue: queue::TaskQueue,
     pub(crate) repairs: Repairs,
+    pub(crate) traffic: traffic::Traffic,
     refuted_listing_counts: BTreeMap<IncarnationDigest, usize>,
     /// The lifted layouts in which peers have listed versions.
     ignored_layouts: BTreeSet<LayoutId>,

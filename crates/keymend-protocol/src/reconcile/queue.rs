@@ -177,8 +177,9 @@ impl Reconciler {
 
     pub(super) fn start_task_slice(&mut self, context: &mut Context) {
         self.promote_listed_tasks(context);
+        let window = self.traffic.get_window(context).min(context.limits.recovery_window);
         for _ in 0..context.limits.started_tasks_per_slice {
-            let Some(key_id) = self.queue.find_next_key(context.limits.recovery_window) else {
+            let Some(key_id) = self.queue.find_next_key(window) else {
                 break;
             };
             if let Some(rate) = self.max_repair_rate

@@ -7,16 +7,16 @@ use keymend_crypto::THRESHOLD;
 use serde::{Deserialize, Serialize};
 
 use super::task::{Phase, Task};
-use super::{ReconcileMessage, VersionList};
+use super::{ANSWER_TIMEOUT, ReconcileMessage, VersionList};
 use super::{Reconciler, RecoveryResult, RecoveryTimer};
 use crate::event::Event;
+use crate::flow::RequestStamp;
 use crate::key::{
     CertificateCheck, CertifiedRecord, HeldVersion, KeyEntry, RecordError, Stage, VersionId,
 };
 use crate::schedule::TimerId;
 use crate::{Context, KeyId, NodeId};
 
-const QUERY_TIMEOUT: Duration = Duration::from_millis(800);
 /// R8: once 3 holders have answered, a silent one delays the round by this much and a round trip.
 const LAST_ANSWER_TIMEOUT: Duration = Duration::from_millis(40);
 /// Exceeds the versions that a correct holder can have.
@@ -78,6 +78,7 @@ pub(crate) struct CheckedView {
 pub(super) struct Query {
     round: u64,
     awaited: BTreeSet<NodeId>,
+    stamp: RequestStamp,
     pub(super) timer: TimerId,
 }
 
@@ -138,9 +139,10 @@ impl Reconciler {
         for holder in &awaited {
             context.send(*holder, ReconcileMessage::Query { key_id, round, known: known.clone() });
         }
-        let timeout = if awaited.is_empty() { Duration::ZERO } else { QUERY_TIMEOUT };
-        let timer = context.start_timer(timeout, RecoveryTimer::EndQuery(key_id));
-        self.set_task_phase(context, key_id, Phase::Querying(Query { round, awaited, timer }));
+        let timeout = if awaited.is_empty() { Duration::ZERO } else { ANSWER_TIMEOUT };
+        let timer = context.start_timer(timeout, RecoveryTimer::QueryTimeout(key_id));
+        let query = Query { round, awaited, stamp: self.traffic.stamp_request(context), timer };
+        self.set_task_phase(context, key_id, Phase::Querying(query));
     }
 
     pub(super) fn answer_query(
@@ -196,13 +198,11 @@ impl Reconciler {
         let longest = view.versions.len().max(view.records.len()).max(view.denied.len());
         let is_awaited =
             |query: &Query| query.round == view.round && query.awaited.contains(&holder);
-        if longest > MAX_VIEW_VERSIONS
-            || !self.tasks.get(&key_id).is_some_and(
-                |task| matches!(&task.phase, Phase::Querying(query) if is_awaited(query)),
-            )
-        {
+        let query = self.find_query(&key_id).filter(|query| is_awaited(query));
+        let Some(&mut Query { stamp, .. }) = query.filter(|_| longest <= MAX_VIEW_VERSIONS) else {
             return;
-        }
+        };
+        self.traffic.record_answer(context, (holder, stamp), &view, Duration::ZERO);
         let mut records = std::mem::take(&mut view.records);
         records.retain(|certified| certified.record.key_id == key_id);
         if records.is_empty() {
@@ -269,22 +269,42 @@ impl Reconciler {
                 .iter()
                 .filter_map(|holder| context.links.get_round_trip(*holder))
                 .max()
-                .unwrap_or(QUERY_TIMEOUT / 4);
+                .unwrap_or(ANSWER_TIMEOUT / 4);
             // A round that is repeated needs the last holder's answer, so it waits longer.
             let round_count = self.tasks.get(&key_id).map_or(1, |task| task.round_count);
             let timer = context.start_timer(
-                ((LAST_ANSWER_TIMEOUT + round_trip) * round_count).min(QUERY_TIMEOUT),
-                RecoveryTimer::EndQuery(key_id),
+                ((LAST_ANSWER_TIMEOUT + round_trip) * round_count).min(ANSWER_TIMEOUT),
+                RecoveryTimer::QueryTimeout(key_id),
             );
-            if let Some(Task { phase: Phase::Querying(query), .. }) =
-                self.tasks.get_mut(&key_id).map(Box::as_mut)
-            {
+            if let Some(query) = self.find_query(&key_id) {
                 query.timer = timer;
             }
         }
     }
 
-    pub(super) fn end_query(&mut self, context: &mut Context, key_id: KeyId) {
+    fn find_query(&mut self, key_id: &KeyId) -> Option<&mut Query> {
+        match &mut self.tasks.get_mut(key_id)?.phase {
+            Phase::Querying(query) => Some(query),
+            _ => None,
+        }
+    }
+
+    /// R11: the query continues while the answers that it needs are behind earlier ones.
+    pub(super) fn handle_query_timeout(&mut self, context: &mut Context, key_id: KeyId) {
+        if let Some(Phase::Querying(query)) =
+            self.tasks.get_mut(&key_id).map(|task| &mut task.phase)
+            && query.awaited.len() > 1
+            && !(query.awaited.iter()).all(|holder| {
+                self.traffic.is_overdue(context, *holder, query.stamp, ANSWER_TIMEOUT)
+            })
+        {
+            query.timer = context.start_timer(ANSWER_TIMEOUT, RecoveryTimer::QueryTimeout(key_id));
+        } else {
+            self.end_query(context, key_id);
+        }
+    }
+
+    fn end_query(&mut self, context: &mut Context, key_id: KeyId) {
         self.set_task_phase(context, key_id, Phase::Working);
         self.refute_listings(context, key_id);
         // A version that the query has shown to be superseded stops counting before it is erased.

@@ -8,10 +8,11 @@ use keymend_crypto::{Quorum, ShareIndex, THRESHOLD};
 use super::{Contribution, RepairMessage, RepairTarget};
 use crate::api::BlockReason;
 use crate::cluster::Holders;
+use crate::flow::RequestStamp;
 use crate::key::{CertifiedRecord, HeldVersion, VersionId};
-use crate::reconcile::{Reconciler, RecoveryTimer};
+use crate::reconcile::{ANSWER_TIMEOUT, Reconciler, RecoveryTimer};
 use crate::schedule::TimerId;
-use crate::{Alarm, Context, Instant, KeyId, NodeId};
+use crate::{Alarm, Context, KeyId, NodeId};
 
 /// How long a silent or wrong helper is chosen last. It is never excluded.
 const SUSPECT_DURATION: Duration = Duration::from_secs(3);
@@ -49,9 +50,20 @@ pub(super) struct Suspicion {
 
 struct Attempt {
     helpers: Quorum,
-    started_at: Instant,
+    stamp: RequestStamp,
     contributions: [Option<Contribution>; THRESHOLD],
     is_closed: bool,
+}
+
+impl Repair {
+    /// Returns the helpers that have not answered `attempt`, while it is open.
+    fn list_awaited(&self, attempt: &Attempt) -> impl Iterator<Item = NodeId> {
+        let members =
+            self.order.get_members(attempt.helpers).into_iter().zip(&attempt.contributions);
+        members
+            .filter(|(_, answer)| answer.is_none() && !attempt.is_closed)
+            .map(|(helper, _)| helper)
+    }
 }
 
 impl RepairOrder {
@@ -92,6 +104,12 @@ impl Reconciler {
         let is_available = |helpers: &Quorum| {
             helpers.get_indexes().iter().all(|index| can_help[index.to_offset()])
         };
+        // R11: a retry never joins a queue that still holds the original.
+        let awaited: Vec<_> =
+            repair.attempts.iter().flat_map(|attempt| repair.list_awaited(attempt)).collect();
+        let is_idle = |helpers: &Quorum| {
+            !order.get_members(*helpers).iter().any(|helper| awaited.contains(helper))
+        };
         let count_suspects = |helpers: &Quorum| {
             order
                 .get_members(*helpers)
@@ -109,13 +127,16 @@ impl Reconciler {
             .filter(|helpers| !helpers.contains(order.index))
             .filter(is_untried)
             .filter(is_available)
+            .filter(is_idle)
             .min_by_key(count_suspects)
         else {
-            // R9: busy helpers still have these requests queued. New ones would queue behind them.
+            let timeout = self.repairs.timeout.get().max(ANSWER_TIMEOUT);
             let is_awaited = |attempt: &Attempt| {
                 !attempt.is_closed
                     && is_available(&attempt.helpers)
-                    && now - attempt.started_at < self.repairs.timeout.get_max()
+                    && !repair.list_awaited(attempt).any(|helper| {
+                        self.traffic.is_overdue(context, helper, attempt.stamp, timeout)
+                    })
             };
             if repair.attempts.iter().any(is_awaited) {
                 return self.restart_repair_timer(context, key_id, Duration::ZERO);
@@ -145,7 +166,7 @@ impl Reconciler {
         let Some(repair) = self.repairs.running.get_mut(&key_id) else { return };
         repair.attempts.push(Attempt {
             helpers,
-            started_at: now,
+            stamp: self.traffic.stamp_request(context),
             contributions: Default::default(),
             is_closed: false,
         });
@@ -166,12 +187,7 @@ impl Reconciler {
     pub(crate) fn handle_repair_timeout(&mut self, context: &mut Context, key_id: KeyId) {
         let Some(repair) = self.repairs.running.get_mut(&key_id) else { return };
         let Some(attempt) = repair.attempts.last() else { return };
-        let members = repair.order.get_members(attempt.helpers);
-        for (helper, _) in members
-            .into_iter()
-            .zip(&attempt.contributions)
-            .filter(|(_, contribution)| contribution.is_none())
-        {
+        for helper in repair.list_awaited(attempt).collect::<Vec<_>>() {
             self.repairs.suspects.insert(helper, context.time.monotonic + SUSPECT_DURATION);
             repair.failure = BlockReason::HolderUnreachable(helper);
         }
@@ -204,6 +220,12 @@ impl Reconciler {
         else {
             return;
         };
+        self.traffic.record_answer(
+            context,
+            (helper, attempt.stamp),
+            &(target, &contribution),
+            Duration::ZERO,
+        );
         attempt.is_closed = contribution.is_none();
         attempt.contributions[position] = contribution;
         if attempt.is_closed {
@@ -213,7 +235,7 @@ impl Reconciler {
             return;
         }
         attempt.is_closed = true;
-        self.repairs.timeout.record_sample(context.time.monotonic - attempt.started_at);
+        self.repairs.timeout.record_sample(context.time.monotonic - attempt.stamp.sent_at);
         let [Some(first), Some(second), Some(third)] = std::mem::take(&mut attempt.contributions)
         else {
             return;

@@ -21,6 +21,7 @@ mod repair;
 mod retirement;
 mod routing;
 mod seed_reuse;
+mod slow_links;
 mod stale_versions;
 mod startup;
 mod state_pages;

@@ -1,0 +1,124 @@
+//! R11: a rebuild finishes on any working link, at about its speed, and signing continues on it.
+
+use std::time::Duration;
+
+use keymend_crypto::Scheme;
+use keymend_protocol::NodeId;
+use keymend_protocol::key::CertifiedRecord;
+use keymend_sim::Cluster;
+
+use crate::support::*;
+
+const SLOW_NODE: NodeId = NodeId(1);
+const DEADLINE: Duration = Duration::from_millis(300);
+
+/// Returns a cluster in which [`SLOW_NODE`] holds about `share_count` keys, and those keys.
+fn start_with_shares(node_count: u32, share_count: u32) -> (Cluster, Vec<CertifiedRecord>) {
+    let mut cluster = Cluster::with_node_count(node_count);
+    let keys = (0..share_count * node_count / 5).map(|_| cluster.create_key(Scheme::Ed25519));
+    let keys = keys.filter(|key| key.record.holders.contains(&SLOW_NODE)).collect();
+    (cluster, keys)
+}
+
+#[derive(Debug)]
+struct Measurement {
+    duration: Duration,
+    byte_count: usize,
+    /// Of the signing requests that [`SLOW_NODE`] received meanwhile.
+    max_latency: Duration,
+}
+
+/// Waits until [`SLOW_NODE`] has repaired all of `keys`.
+fn measure_repair(cluster: &mut Cluster, keys: &[CertifiedRecord]) -> Measurement {
+    let (started_at, start_bytes) = (cluster.get_time(), cluster.count_received_bytes(SLOW_NODE));
+    let mut handles = Vec::new();
+    while get_recovery(cluster, SLOW_NODE).repaired < keys.len() {
+        assert!(handles.len() < 600, "{:?}", get_recovery(cluster, SLOW_NODE));
+        cluster.run_for(SECOND / 10);
+        handles.push(cluster.send_sign_request(SLOW_NODE, &keys[0]));
+    }
+    let duration = cluster.get_time() - started_at;
+    let byte_count = cluster.count_received_bytes(SLOW_NODE) - start_bytes;
+    // A node that has just started refuses requests until it has merged (T3).
+    let replies = handles.into_iter().map(|handle| cluster.wait_for_reply(handle));
+    let latencies = replies
+        .skip_while(|reply| reply.result.is_err())
+        .map(|reply| reply.result.map_or(Duration::MAX, |_| reply.latency));
+    Measurement { duration, byte_count, max_latency: latencies.max().unwrap_or_default() }
+}
+
+/// Compares the repair after `lose_shares` on slow links with that on an unlimited link.
+fn assert_repair_at_link_speed(
+    node_count: u32,
+    lose_shares: impl Fn(&mut Cluster, &[CertifiedRecord]) -> Vec<CertifiedRecord>,
+) {
+    let (mut cluster, keys) = start_with_shares(node_count, 1200);
+    let mut measure = |mbit_s| {
+        cluster.set_bandwidth(SLOW_NODE, mbit_s);
+        let lost_keys = lose_shares(&mut cluster, &keys);
+        measure_repair(&mut cluster, &lost_keys)
+    };
+    let fast = measure(None);
+    for mbit_s in [10, 2] {
+        let slow = measure(Some(mbit_s));
+        let description =
+            format!("{node_count} nodes, {mbit_s} Mbit/s: {slow:?}, against {fast:?}");
+        println!("{description}");
+        let transfer_time = Duration::from_micros(8 * slow.byte_count as u64) / mbit_s;
+        assert!(2 * slow.byte_count < 3 * fast.byte_count, "{description}");
+        assert!(slow.duration < transfer_time * 5 / 4 + SECOND / 5, "{description}");
+        assert!(slow.max_latency < DEADLINE, "{description}");
+    }
+}
+
+fn replace_disk(cluster: &mut Cluster, keys: &[CertifiedRecord]) -> Vec<CertifiedRecord> {
+    cluster.replace_node(SLOW_NODE);
+    keys.to_vec()
+}
+
+/// Damages 3 of 4 entries. They do not form a range, so each is repaired by itself.
+fn damage_entries(cluster: &mut Cluster, keys: &[CertifiedRecord]) -> Vec<CertifiedRecord> {
+    let damaged = &keys[..keys.len() * 3 / 4];
+    cluster.crash_node(SLOW_NODE);
+    damaged.iter().for_each(|key| cluster.corrupt_entry(SLOW_NODE, key.record.key_id));
+    cluster.restart_node(SLOW_NODE);
+    damaged.to_vec()
+}
+
+#[test]
+fn blank_node_is_rebuilt_at_the_speed_of_its_link() {
+    for node_count in [5, 12] {
+        assert_repair_at_link_speed(node_count, replace_disk);
+    }
+}
+
+#[test]
+fn damaged_entries_are_repaired_at_the_speed_of_the_link() {
+    for node_count in [5, 12] {
+        assert_repair_at_link_speed(node_count, damage_entries);
+    }
+}
+
+/// The answers to the fast link's window take seconds on the slow one, which exceeds every timeout.
+#[test]
+fn link_that_becomes_slow_causes_few_repeated_requests() {
+    for lose_shares in [replace_disk, damage_entries] {
+        let (mut cluster, keys) = start_with_shares(5, 3000);
+        for helper in cluster.list_nodes() {
+            cluster.set_link_delay(SLOW_NODE, helper, SECOND / 100);
+        }
+        let lost_keys = lose_shares(&mut cluster, &keys);
+        let fast = measure_repair(&mut cluster, &lost_keys);
+
+        let start_bytes = cluster.count_received_bytes(SLOW_NODE);
+        let count_bytes = |cluster: &Cluster| cluster.count_received_bytes(SLOW_NODE) - start_bytes;
+        lose_shares(&mut cluster, &keys);
+        cluster.wait_until("a third has arrived", |cluster| {
+            3 * count_bytes(cluster) > fast.byte_count
+        });
+        cluster.set_bandwidth(SLOW_NODE, Some(2));
+        let slow = measure_repair(&mut cluster, &lost_keys);
+        println!("{} {slow:?} {fast:?}", count_bytes(&cluster));
+        assert!(4 * count_bytes(&cluster) < 5 * fast.byte_count, "{slow:?}, against {fast:?}");
+    }
+}
