@@ -1,10 +1,11 @@
 //! L4: the keys that still have a version outside the placement of the newest layout.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::KeyId;
 use crate::cluster::{LayoutId, Placement};
+use crate::entry_map::EntryMap;
 use crate::invariant::{InvariantResult, require_equal};
 use crate::key::{KeyEntry, KeyRecord};
 
@@ -36,6 +37,11 @@ impl MoveBacklog {
         };
     }
 
+    /// Returns the keys that are known to await a move, from `start`.
+    pub(crate) fn list_keys(&self, start: KeyId) -> impl Iterator<Item = &KeyId> {
+        self.key_ids.range(start..)
+    }
+
     pub(crate) fn mark_complete(&mut self) {
         self.is_complete = true;
     }
@@ -52,14 +58,11 @@ impl MoveBacklog {
         })
     }
 
-    pub(crate) fn check_invariants(
-        &self,
-        entries: &BTreeMap<KeyId, Arc<KeyEntry>>,
-    ) -> InvariantResult {
+    pub(crate) fn check_invariants(&self, entries: &EntryMap) -> InvariantResult {
         if !self.is_complete {
             return Ok(());
         }
-        let awaiting = entries.iter().filter(|(_, entry)| self.is_awaiting_move(entry));
+        let awaiting = entries.range(..).filter(|(_, entry)| self.is_awaiting_move(entry));
         let expected = awaiting.map(|(key_id, _)| *key_id).collect();
         require_equal("the move backlog", &self.key_ids, &expected)
     }

@@ -11,6 +11,7 @@ use keymend_crypto::Scheme;
 use crate::api::{ErrorCode, RequestError};
 use crate::audit_budget::Cause;
 use crate::callback::WriteCallback;
+use crate::entry_map::EntryMap;
 use crate::event::Event;
 use crate::key::KeyEntry;
 use crate::reconcile::RecoveryWrite;
@@ -39,7 +40,7 @@ pub(crate) struct EntryWrite {
 
 #[derive(Default)]
 pub(crate) struct Keyring {
-    durable: BTreeMap<KeyId, Arc<KeyEntry>>,
+    durable: EntryMap,
     /// The entry of each key's newest unfinished write.
     staged: BTreeMap<KeyId, (WriteId, Arc<KeyEntry>)>,
     writes: BTreeMap<WriteId, PendingWrite>,
@@ -51,7 +52,7 @@ pub(crate) struct Keyring {
 
 impl Keyring {
     /// Returns all durable entries.
-    pub(crate) fn get_entries(&self) -> &BTreeMap<KeyId, Arc<KeyEntry>> {
+    pub(crate) fn get_entries(&self) -> &EntryMap {
         &self.durable
     }
 
@@ -174,11 +175,7 @@ impl Context {
 
     pub(crate) fn set_durable_entry(&mut self, key_id: KeyId, entry: Arc<KeyEntry>) {
         let scheme = entry.versions.first().map(|version| version.record.descriptor.scheme);
-        let previous = if entry.is_empty() {
-            self.keys.durable.remove(&key_id)
-        } else {
-            self.keys.durable.insert(key_id, entry.clone())
-        };
+        let previous = self.keys.durable.replace_entry(key_id, entry.clone());
         if scheme.is_some_and(|scheme| self.keys.schemes.insert(scheme)) {
             self.emit_event(Event::SchemeAdded);
         }

@@ -16,6 +16,7 @@ pub mod deal;
 mod ecdsa_mode;
 pub mod encoding;
 mod entropy;
+mod entry_map;
 mod event;
 mod flow;
 pub mod health;

@@ -76,9 +76,13 @@ impl Node {
             health: Health::default(),
             context,
         };
+        // The map appends in constant time.
+        let mut entries: Vec<(_, Arc<KeyEntry>)> =
+            entries.into_iter().map(|(key_id, entry)| (key_id, entry.into())).collect();
+        entries.sort_by_key(|(key_id, _)| *key_id);
         for (key_id, entry) in entries {
             node.reconciler.clear_blank();
-            node.context.set_durable_entry(key_id, entry.into());
+            node.context.set_durable_entry(key_id, entry);
             node.dispatch_events();
         }
         node.apply_cluster_state();
@@ -170,7 +174,7 @@ impl Node {
                     self.reroute_request(requester, *request)
                 }
                 Event::VersionSettled(record) => self.remember_origin(&record),
-                Event::KeyStateChanged(key_id) => self.count_holders(key_id),
+                Event::KeyStateChanged(key_id) => self.update_superseded_key(key_id),
                 Event::VersionStalled(stall) => self.advance_stalled_version(stall),
                 Event::EntryChanged { key_id, previous, entry } => {
                     self.reconciler.update_inventories(
@@ -180,8 +184,10 @@ impl Node {
                         &entry,
                     );
                     self.reconciler.update_unsettled_key(&mut self.context, key_id, &entry);
-                    self.count_holders(key_id);
+                    self.count_entry_change(key_id, previous.as_deref(), &entry);
                     self.sweep.backlog.update_key(key_id, &entry);
+                    self.sweep.has_stale_record |=
+                        self.context.has_stale_forwarding_record(&key_id, &entry);
                 }
             }
         }
@@ -237,6 +243,7 @@ impl Node {
     pub(crate) fn handle_peer_connected(&mut self, peer: NodeId, boot_id: BootId) {
         self.signing.handle_peer_connected(&mut self.context, peer, boot_id);
         self.reconciler.handle_peer_connected(&mut self.context, peer, boot_id);
+        self.review_holder_counts();
     }
 
     /// Called when `peer` has no link any more, or an attempt to connect to it failed.

@@ -1,4 +1,6 @@
-//! The periodic pass over a node's keys: it moves, scrubs, erases and counts them, in slices (R9).
+//! The periodic pass that moves, scrubs and erases keys, in slices (R9).
+//!
+//! It visits all keys only after a change of the layouts, and otherwise those that await a move.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -26,6 +28,12 @@ pub(crate) struct Sweep {
     pub(crate) finished: Tally,
     current: Tally,
     pub(crate) backlog: MoveBacklog,
+    /// The layouts that were active when the latest pass started.
+    active_layouts: Vec<LayoutId>,
+    /// Whether a forwarding record may need to be dropped, which takes a full pass.
+    pub(crate) has_stale_record: bool,
+    /// Whether this pass visits all keys.
+    is_full: bool,
     is_running: bool,
     finished_at: Instant,
     /// When `awaiting_move` last changed, or moves were last paused.
@@ -54,7 +62,12 @@ impl Node {
             && (self.get_now() - self.sweep.finished_at >= PASS_INTERVAL
                 || layout != self.sweep.finished.layout)
         {
-            self.sweep.is_running = true;
+            let active_layouts: Vec<_> =
+                self.cluster.get_active_layouts().map(|placement| placement.get_id()).collect();
+            self.sweep.is_full = std::mem::take(&mut self.sweep.has_stale_record)
+                || active_layouts != self.sweep.active_layouts
+                || layout != self.sweep.finished.layout;
+            (self.sweep.active_layouts, self.sweep.is_running) = (active_layouts, true);
             self.sweep.is_queueing_moves = self.sweep.move_queue.is_empty();
             self.sweep.current = Tally { layout, ..Tally::default() };
             self.sweep.backlog.set_target(self.context.cluster.get_newest_layout());
@@ -112,20 +125,15 @@ impl Node {
     }
 
     fn sweep_slice(&mut self, start: KeyId) {
-        let entries: Vec<_> = self
-            .context
-            .keys
-            .get_entries()
-            .range(start..)
-            .take(self.context.limits.swept_keys_per_slice + 1)
-            .map(|(key_id, entry)| (*key_id, entry.clone()))
-            .collect();
-        for (offset, (key_id, entry)) in entries.into_iter().enumerate() {
-            if offset == self.context.limits.swept_keys_per_slice {
-                self.schedule(SLICE_INTERVAL, move |node| node.sweep_slice(key_id));
-                return;
-            }
-            self.sweep_key(key_id, &entry);
+        let (stored, limit) = (self.keys.get_entries(), self.limits.swept_keys_per_slice);
+        let key_ids: Vec<_> = match self.sweep.is_full {
+            true => stored.range(start..).map(|(key_id, _)| *key_id).take(limit + 1).collect(),
+            false => self.sweep.backlog.list_keys(start).copied().take(limit + 1).collect(),
+        };
+        key_ids.iter().take(limit).for_each(|key_id| self.sweep_key(*key_id));
+        if let Some(&next) = key_ids.get(limit) {
+            self.schedule(SLICE_INTERVAL, move |node| node.sweep_slice(next));
+            return;
         }
         let (now, sweep) = (self.get_now(), &mut self.sweep);
         sweep.backlog.mark_complete();
@@ -140,13 +148,14 @@ impl Node {
             (std::mem::take(&mut sweep.current), false, now);
     }
 
-    fn sweep_key(&mut self, key_id: KeyId, entry: &KeyEntry) {
+    fn sweep_key(&mut self, key_id: KeyId) {
+        let Some(entry) = &self.keys.get_entries().get(&key_id).cloned() else { return };
         self.sweep.backlog.update_key(key_id, entry);
         let Some(settled) = entry.get_settled() else {
             return self.drop_stale_forwarding_record(key_id, entry);
         };
-        let verified_holders: BTreeSet<_> = self.list_verified_holders(settled).collect();
         if self.needs_move(&settled.record) {
+            let verified_holders: BTreeSet<_> = self.list_verified_holders(settled).collect();
             self.sweep.current.awaiting_move += 1;
             let is_stalled = self.sweep.finished.layout == self.sweep.current.layout
                 && self.sweep.finished_at - self.sweep.progressed_at > MOVE_STALL_TIMEOUT;
@@ -206,9 +215,10 @@ impl Node {
         true
     }
 
-    /// L4: a forwarding record is needed only while an active layout places the key on this node.
     fn drop_stale_forwarding_record(&mut self, key_id: KeyId, entry: &KeyEntry) {
-        if entry.versions.is_empty() && !self.is_placed_here(&key_id) {
+        if self.has_stale_forwarding_record(&key_id, entry) {
+            // The write can fail.
+            self.sweep.has_stale_record = true;
             self.update_key(key_id, |entry| entry.successor = None, |_, _| {});
         }
     }
@@ -257,6 +267,11 @@ impl Node {
 }
 
 impl Context {
+    /// L4: a forwarding record is needed only while an active layout places the key on this node.
+    pub(crate) fn has_stale_forwarding_record(&self, key_id: &KeyId, entry: &KeyEntry) -> bool {
+        entry.versions.is_empty() && entry.successor.is_some() && !self.is_placed_here(key_id)
+    }
+
     /// Returns whether the operators have destroyed `key_id`, and its waiting period has ended.
     ///
     /// T3: the state of a starting node may lack a cancellation.

@@ -137,8 +137,9 @@ impl Node {
                 }
             })
         };
-        match self.keys.get_entries().keys().next() {
-            Some(&key_id) => self.update_key(key_id, |_| {}, write_cluster_state),
+        let first_key = self.keys.get_entries().range(..).next().map(|(key_id, _)| *key_id);
+        match first_key {
+            Some(key_id) => self.update_key(key_id, |_| {}, write_cluster_state),
             None => write_cluster_state(self, true),
         }
     }

@@ -1,5 +1,7 @@
 //! R10: the definition of a verified holder. Every count, check and choice of dealers uses it.
 
+use std::sync::Arc;
+
 use keymend_crypto::THRESHOLD;
 
 use super::ShareState;
@@ -7,11 +9,39 @@ use crate::api::Requirement;
 use crate::key::{HeldVersion, KeyRecord};
 use crate::{KeyId, Node, NodeId};
 
+/// What a responsive node has shown about itself.
+#[derive(PartialEq, Eq)]
+pub(super) struct HolderState {
+    can_sign: bool,
+    pub(super) is_complete: bool,
+    /// The keys of this node whose current share it lacks, in ascending order.
+    missing_keys: Option<Arc<Vec<KeyId>>>,
+}
+
+impl HolderState {
+    pub(super) fn meets_requirement(&self, key_id: &KeyId, requirement: Requirement) -> bool {
+        let has_share =
+            self.missing_keys.as_ref().is_none_or(|keys| keys.binary_search(key_id).is_err());
+        has_share && (requirement == Requirement::Share || self.can_sign)
+    }
+}
+
 impl Node {
-    /// Returns the holders of this node's settled version `record` that meet `requirement` now.
+    /// Returns `None` if `holder` counts for no key.
     ///
     /// A holder that announces a complete recovery has every share. Its inventory is consulted only
     /// otherwise, because a page lags behind creations, refreshes and moves.
+    pub(super) fn find_holder_state(&self, holder: NodeId) -> Option<HolderState> {
+        let condition = self.find_condition(holder)?;
+        let is_complete = condition.shares == ShareState::Complete;
+        let missing_keys = match is_complete || holder == self.id {
+            true => None,
+            false => Some(self.reconciler.get_missing_keys(holder)?.clone()),
+        };
+        Some(HolderState { can_sign: condition.can_sign(), is_complete, missing_keys })
+    }
+
+    /// Returns the holders of this node's settled version `record` that meet `requirement` now.
     pub(crate) fn list_holders(
         &self,
         record: &KeyRecord,
@@ -19,11 +49,8 @@ impl Node {
     ) -> impl Iterator<Item = NodeId> {
         let key_id = record.key_id;
         record.holders.into_iter().filter(move |holder| {
-            let Some(condition) = self.find_condition(*holder) else { return false };
-            let has_share = *holder == self.id
-                || condition.shares == ShareState::Complete
-                || self.reconciler.has_listed_share(*holder, &key_id) == Some(true);
-            has_share && (requirement == Requirement::Share || condition.can_sign())
+            self.find_holder_state(*holder)
+                .is_some_and(|state| state.meets_requirement(&key_id, requirement))
         })
     }
 
@@ -60,7 +87,8 @@ impl Node {
     /// The answer can be seconds old. A request fails only on 3 holders' answers to it (S7).
     pub fn is_key_unrecoverable(&self, key_id: &KeyId) -> bool {
         let has_lost_share = |holder: &&NodeId| {
-            self.reconciler.has_listed_share(**holder, key_id) == Some(false)
+            let missing_keys = self.reconciler.get_missing_keys(**holder);
+            missing_keys.is_some_and(|keys| keys.binary_search(key_id).is_ok())
                 && self.find_condition(**holder).is_some_and(|condition| {
                     condition.shares == ShareState::CompleteExceptUnrecoverable
                 })

@@ -90,6 +90,7 @@ impl Node {
         cell_peers.remove(&self.id);
         if !cell_peers.is_subset(&self.links.cell_peers) {
             self.reconciler.reopen_recovery();
+            self.review_holder_counts();
         }
         (self.links.cell_peers, self.links.gossip_peers) = (cell_peers, gossip_peers);
     }

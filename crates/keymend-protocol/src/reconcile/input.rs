@@ -1,6 +1,7 @@
 //! The reconciler's timers, job results and writes.
 
 use super::Reconciler;
+use super::page::{InventoryPage, send_page};
 use super::round::RoundKind;
 use super::view::CheckedView;
 use crate::key::{HeldVersion, VersionId};
@@ -20,6 +21,10 @@ pub(crate) enum RecoveryTimer {
 }
 
 pub(crate) enum RecoveryResult {
+    /// The answer to the pull of a peer's process.
+    FilledPage(NodeId, Option<BootId>, InventoryPage),
+    /// A peer's page, and the keys that it lacks.
+    ComparedPage(NodeId, InventoryPage, Vec<KeyId>),
     View(CheckedView),
     Share(RepairTarget, VersionId, Option<HeldVersion>),
 }
@@ -60,6 +65,12 @@ impl Reconciler {
 
     pub(crate) fn handle_result(&mut self, context: &mut Context, result: RecoveryResult) {
         match result {
+            RecoveryResult::FilledPage(peer, boot_id, page) => {
+                send_page(context, peer, boot_id, page)
+            }
+            RecoveryResult::ComparedPage(peer, page, missing_keys) => {
+                self.accept_page(context, peer, page, missing_keys)
+            }
             RecoveryResult::View(checked) => self.handle_checked_view(context, checked),
             RecoveryResult::Share(target, id, version) => {
                 self.handle_checked_share(context, target, id, version)

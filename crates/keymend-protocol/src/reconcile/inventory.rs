@@ -4,7 +4,7 @@
 //! in 256 buckets by the first byte of the key ID. Equal sums cost nothing further; otherwise the
 //! node pulls the peer's list of the buckets that differ.
 
-use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use keymend_crypto::THRESHOLD;
@@ -45,8 +45,9 @@ pub(super) struct PeerInventory {
     /// This node's and the peer's digest when the last periodic pull started.
     pulled_digests: Option<(u128, u128)>,
     pub(super) may_lack_keys: bool,
-    /// The keys of which the peer listed neither this node's settled version nor a higher settled one.
-    pub(super) missing_keys: BTreeSet<KeyId>,
+    /// The keys of which the peer listed neither this node's settled version nor a higher settled one,
+    /// in ascending order.
+    pub(super) missing_keys: Arc<Vec<KeyId>>,
     /// Whether `missing_keys` describes the peer's latest process.
     pub(super) is_compared: bool,
 }
@@ -60,17 +61,29 @@ impl PeerInventory {
         self.bucket_digests.get(bucket).copied().unwrap_or_default()
     }
 
-    fn compute_digest(&self) -> u128 {
-        self.bucket_digests.iter().fold(0, |sum, digest| sum.wrapping_add(*digest))
+    /// Returns the sum of the digests from `first_bucket` on.
+    pub(super) fn compute_digest(&self, first_bucket: usize) -> u128 {
+        self.bucket_digests
+            .iter()
+            .skip(first_bucket)
+            .fold(0, |sum, digest| sum.wrapping_add(*digest))
     }
 }
 
 impl Reconciler {
-    /// Returns whether `holder` had its current share of `key_id` in the latest comparison, or `None`
-    /// if none has finished with its present process.
-    pub(crate) fn has_listed_share(&self, holder: NodeId, key_id: &KeyId) -> Option<bool> {
+    /// Returns the keys whose current share `holder` lacked in the latest comparison, or `None` if
+    /// none has finished with its present process.
+    pub(crate) fn get_missing_keys(&self, holder: NodeId) -> Option<&Arc<Vec<KeyId>>> {
         let inventory = self.inventories.get(&holder).filter(|inventory| inventory.is_compared)?;
-        Some(!inventory.missing_keys.contains(key_id))
+        Some(&inventory.missing_keys)
+    }
+
+    /// Returns the nodes together with which this node has held a key since it started.
+    pub(crate) fn list_other_holders(&self) -> impl Iterator<Item = NodeId> {
+        let inventories = self.inventories.iter();
+        inventories
+            .filter(|(_, inventory)| !inventory.bucket_digests.is_empty())
+            .map(|(peer, _)| *peer)
     }
 
     /// Returns whether a holder has shown a settled version of `key_id` above `version`.
@@ -130,7 +143,7 @@ impl Reconciler {
             .collect();
         for peer in peers {
             let inventory = self.inventories.entry(peer).or_default();
-            let digest = inventory.compute_digest();
+            let digest = inventory.compute_digest(0);
             match &inventory.pull {
                 Some(_) => self.resume_pull(context, peer),
                 None if !inventory.is_synced => self.start_pull(context, peer),
@@ -158,9 +171,11 @@ impl Reconciler {
         let pull_interval = if is_rebuilding { REBUILD_PULL_INTERVAL } else { PULL_INTERVAL };
         let inventory = self.inventories.entry(peer).or_default();
         inventory.may_lack_keys = may_lack_keys;
-        let digests = (inventory.compute_digest(), digest);
+        let digests = (inventory.compute_digest(0), digest);
         if digests.0 == digest {
-            inventory.missing_keys.clear();
+            if !inventory.missing_keys.is_empty() {
+                inventory.missing_keys = Arc::default();
+            }
             inventory.is_compared = true;
             inventory.pulled_digests = None;
         } else if inventory.pull.is_none()

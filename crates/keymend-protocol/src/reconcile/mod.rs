@@ -12,6 +12,7 @@ mod input;
 mod invariant;
 mod inventory;
 mod listing;
+mod page;
 mod pull;
 mod queue;
 mod round;
@@ -26,7 +27,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use input::{RecoveryResult, RecoveryTimer, RecoveryWrite};
-pub use pull::{InventoryPage, InventoryRequest};
+pub use page::{InventoryPage, InventoryRequest};
 pub use view::KeyView;
 
 use crate::api::KeyState;

@@ -16,6 +16,8 @@ const MIN_WINDOW_KEYS: usize = 16;
 const QUEUE_TARGET: Duration = Duration::from_millis(50);
 /// P6: a peer can answer its earlier requests just often enough to seem busy.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(15);
+/// How long a measured round trip counts as the delay without a queue, at least.
+const ROUND_TRIP_PERIOD: Duration = Duration::from_secs(10);
 
 pub(crate) struct Traffic {
     /// In bytes.
@@ -23,9 +25,11 @@ pub(crate) struct Traffic {
     peers: BTreeMap<NodeId, PeerProgress>,
 }
 
+#[derive(Clone, Copy)]
 struct PeerProgress {
-    /// The heartbeats' round trip from before the recovery's own queue lengthened it.
-    base_round_trip: Duration,
+    /// The shortest round trips since the start of the previous period, and of this one.
+    min_round_trips: [Duration; 2],
+    period_start: Instant,
     answered_at: Instant,
     /// When the newest of the answered requests was sent.
     newest_sent_at: Instant,
@@ -60,18 +64,26 @@ impl Traffic {
     ) {
         let (now, sent_at) = (context.get_now(), stamp.sent_at);
         let delay = (now - sent_at).saturating_sub(service_time);
-        let round_trip = context.links.get_round_trip(peer).unwrap_or(delay);
-        let mut progress =
-            PeerProgress { base_round_trip: round_trip, answered_at: now, newest_sent_at: sent_at };
-        if let Some(previous) = self.peers.get(&peer) {
-            progress.newest_sent_at = sent_at.max(previous.newest_sent_at);
-            if !self.window.is_minimal(now) {
-                progress.base_round_trip = round_trip.min(previous.base_round_trip);
-            }
+        let round_trip = context.links.get_round_trip(peer).unwrap_or(delay).min(delay);
+        let initial = PeerProgress {
+            min_round_trips: [round_trip; 2],
+            period_start: now,
+            answered_at: now,
+            newest_sent_at: sent_at,
+        };
+        let progress = self.peers.entry(peer).or_insert(initial);
+        if now - progress.answered_at > ROUND_TRIP_PERIOD {
+            *progress = initial;
+        } else if now - progress.period_start > ROUND_TRIP_PERIOD && self.window.is_minimal(now) {
+            // The route may have become longer. A larger window would measure its own queue.
+            (progress.min_round_trips, progress.period_start) =
+                ([progress.min_round_trips[1], round_trip], now);
         }
+        progress.min_round_trips = progress.min_round_trips.map(|min| min.min(round_trip));
+        (progress.answered_at, progress.newest_sent_at) =
+            (now, sent_at.max(progress.newest_sent_at));
         let byte_count = postcard::serialized_size(answer).unwrap_or_default();
-        self.window.record_answer(now, stamp, byte_count, [progress.base_round_trip, delay]);
-        self.peers.insert(peer, progress);
+        self.window.record_answer(now, stamp, byte_count, [progress.min_round_trips[0], delay]);
     }
 
     /// Returns whether the request of `stamp` waits behind earlier ones, of which `peer` has answered

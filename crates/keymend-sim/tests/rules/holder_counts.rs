@@ -186,3 +186,19 @@ fn unrecoverable_key_counts_with_its_surviving_holders() {
     holders[3..].iter().for_each(|holder| cluster.crash_node(*holder));
     assert_eq!(count_keys_with_few_shares(&mut cluster, &holders[3..4]), 1);
 }
+
+/// The job that counts all keys takes seconds here, and entries change meanwhile.
+#[test]
+fn keys_that_are_created_during_a_count_are_counted_once() {
+    let mut cluster = start_with_keys(ClusterOptions::default(), 3);
+    cluster.set_job_time(NodeId(1), 2 * SECOND);
+    cluster.with_node(NodeId(5), |node| node.set_audit_available(false));
+    cluster.run_for(SECOND / 50);
+    cluster.set_job_time(NodeId(1), Duration::ZERO);
+    cluster.with_node(NodeId(5), |node| node.set_audit_available(true));
+    cluster.create_key(Scheme::Ed25519);
+    cluster.wait_until("the count has finished", |cluster| sum_holder_counts(cluster)[4] > 0);
+    assert_eq!(sum_holder_counts(&cluster), [0, 0, 0, 0, 4, 0]);
+    cluster.run_for(SECOND / 10);
+    assert_eq!(sum_holder_counts(&cluster), [0, 0, 0, 0, 0, 4]);
+}

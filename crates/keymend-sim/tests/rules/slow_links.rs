@@ -63,7 +63,6 @@ fn assert_repair_at_link_speed(
         let slow = measure(Some(mbit_s));
         let description =
             format!("{node_count} nodes, {mbit_s} Mbit/s: {slow:?}, against {fast:?}");
-        println!("{description}");
         let transfer_time = Duration::from_micros(8 * slow.byte_count as u64) / mbit_s;
         assert!(2 * slow.byte_count < 3 * fast.byte_count, "{description}");
         assert!(slow.duration < transfer_time * 5 / 4 + SECOND / 5, "{description}");
@@ -118,7 +117,6 @@ fn link_that_becomes_slow_causes_few_repeated_requests() {
         });
         cluster.set_bandwidth(SLOW_NODE, Some(2));
         let slow = measure_repair(&mut cluster, &lost_keys);
-        println!("{} {slow:?} {fast:?}", count_bytes(&cluster));
         assert!(4 * count_bytes(&cluster) < 5 * fast.byte_count, "{slow:?}, against {fast:?}");
     }
 }

@@ -1,0 +1,171 @@
+//! One page of an inventory: how a node fills it, and how its receiver compares it. Jobs do both (R9).
+
+use std::collections::BTreeSet;
+use std::ops::Bound::{self, Excluded, Included, Unbounded};
+
+use serde::{Deserialize, Serialize};
+
+use super::{ReconcileMessage, Reconciler, RecoveryResult, VersionList};
+use crate::entry_map::{EntryMap, Slot};
+use crate::key::{Stage, VersionId};
+use crate::{BootId, Context, KeyId, NodeId};
+
+/// Asks for a peer's keys from `start` to the end of the last bucket in `digests`, or further.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct InventoryRequest {
+    /// Identifies the pull.
+    pub pull_id: u64,
+    /// The first key ID to consider.
+    pub start: KeyId,
+    /// The requester's digests of consecutive buckets, from that of `start`.
+    pub digests: Vec<u128>,
+    /// The sum of its digests from that bucket to the last one.
+    pub remaining_digest: u128,
+    /// The most keys that the page should have (R11).
+    pub max_key_count: usize,
+}
+
+/// A peer's keys from `start` up to `next`, in the buckets that differ.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct InventoryPage {
+    /// Echoes the request.
+    pub pull_id: u64,
+    /// Echoes the request.
+    pub start: KeyId,
+    /// Where the next page starts; `None` after the last bucket.
+    pub next: Option<KeyId>,
+    /// The buckets whose digests differ.
+    pub differing_buckets: BTreeSet<u8>,
+    /// The committed versions that name both nodes as holders, in ascending order of key ID.
+    pub keys: Vec<(KeyId, VersionList)>,
+    /// As in [`ReconcileMessage::Summary`].
+    pub may_lack_keys: bool,
+    /// Whether the sender has recovered all its keys since it started. If not, the page is provisional.
+    pub has_recovered: bool,
+}
+
+impl InventoryPage {
+    pub(super) fn get_range(&self) -> (Bound<KeyId>, Bound<KeyId>) {
+        (Included(self.start), self.next.map_or(Unbounded, Excluded))
+    }
+
+    /// Returns a snapshot for a job, or `None` if none of `entries` belongs in this page.
+    pub(super) fn take_snapshot(&self, entries: &EntryMap) -> Option<EntryMap> {
+        self.list_slots(entries).next().map(|_| entries.take_snapshot(self.get_range()))
+    }
+
+    fn list_slots<'a>(&self, entries: &'a EntryMap) -> impl Iterator<Item = &'a Slot> {
+        let slots = self.differing_buckets.iter().flat_map(|bucket| {
+            let end = bucket.checked_add(1).map(get_bucket_start).map_or(Unbounded, Excluded);
+            entries.list_slots((Included(self.start.max(get_bucket_start(*bucket))), end))
+        });
+        slots.take_while(|slot| self.next.is_none_or(|next| slot.key_id < next))
+    }
+
+    /// Lists the `entries` that name `peer`, and ends the page where it reaches a limit.
+    fn fill_keys(
+        &mut self,
+        entries: &EntryMap,
+        peer: NodeId,
+        max_key_count: usize,
+        max_scanned_count: usize,
+    ) {
+        let (mut keys, mut next) = (Vec::new(), self.next);
+        for (scanned_count, slot) in self.list_slots(entries).enumerate() {
+            if scanned_count >= max_scanned_count || keys.len() >= max_key_count {
+                next = Some(slot.key_id);
+                break;
+            }
+            if slot.may_have_holder(peer) {
+                let common =
+                    slot.entry.get_committed().filter(|held| held.record.holders.contains(&peer));
+                let versions: VersionList =
+                    common.map(|held| (held.id, held.get_stage())).collect();
+                keys.extend((!versions.is_empty()).then_some((slot.key_id, versions)));
+            }
+        }
+        (self.keys, self.next) = (keys, next);
+    }
+
+    /// R10: returns the `entries` of which `peer` lists neither the settled version nor a higher one.
+    pub(super) fn list_missing_keys(&self, entries: &EntryMap, peer: NodeId) -> Vec<KeyId> {
+        let is_missing = |slot: &&Slot| {
+            let index = self.keys.binary_search_by_key(&slot.key_id, |(listed, _)| *listed);
+            let is_current = |&(version, stage): &(VersionId, Stage)| {
+                let own = slot.entry.get_settled().map(|own| own.id);
+                Some(version) == own || (Some(version) > own && stage == Stage::Settled)
+            };
+            !index.is_ok_and(|index| self.keys[index].1.iter().any(is_current))
+        };
+        let is_common = |slot: &&Slot| {
+            slot.get_settled_holders().is_some_and(|holders| holders.contains(&peer))
+        };
+        self.list_slots(entries)
+            .filter(is_common)
+            .filter(is_missing)
+            .map(|slot| slot.key_id)
+            .collect()
+    }
+}
+
+impl Reconciler {
+    pub(super) fn answer_pull(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        request: &InventoryRequest,
+    ) {
+        let &InventoryRequest { pull_id, start, ref digests, remaining_digest, .. } = request;
+        let inventory = self.inventories.entry(peer).or_default();
+        let (first_bucket, buckets) = (usize::from(start.0[0]), start.0[0]..=u8::MAX);
+        let (differing_buckets, next) = match inventory.compute_digest(first_bucket) {
+            digest if digest == remaining_digest => (BTreeSet::new(), None),
+            0 => (buckets.collect(), None),
+            _ => {
+                let differing = buckets.zip(digests).filter(|(bucket, digest)| {
+                    inventory.get_bucket_digest((*bucket).into()) != **digest
+                });
+                let end = u8::try_from(first_bucket + digests.len()).ok();
+                (differing.map(|(bucket, _)| bucket).collect(), end.map(get_bucket_start))
+            }
+        };
+        // R6: the flags describe the instant of the snapshot.
+        let mut page = InventoryPage {
+            pull_id,
+            start,
+            next,
+            differing_buckets,
+            keys: Vec::new(),
+            may_lack_keys: self.may_lack_keys(context),
+            has_recovered: self.update_has_recovered(context),
+        };
+        let Some(entries) = page.take_snapshot(context.keys.get_entries()) else {
+            return context.send(peer, ReconcileMessage::Page(page));
+        };
+        let max_key_count = request.max_key_count.clamp(1, context.limits.inventory_page_keys);
+        let max_scanned_count = context.limits.inventory_scanned_keys;
+        let boot_id = context.links.get_boot_id(peer);
+        context.start_peer_job(peer, move || {
+            page.fill_keys(&entries, peer, max_key_count, max_scanned_count);
+            RecoveryResult::FilledPage(peer, boot_id, page)
+        });
+    }
+}
+
+/// R6: a later process of `peer` could take the page for the answer to a pull of its own.
+pub(super) fn send_page(
+    context: &mut Context,
+    peer: NodeId,
+    boot_id: Option<BootId>,
+    page: InventoryPage,
+) {
+    if context.links.get_boot_id(peer).is_some_and(|current| Some(current) == boot_id) {
+        context.send(peer, ReconcileMessage::Page(page));
+    }
+}
+
+fn get_bucket_start(bucket: u8) -> KeyId {
+    let mut key_id = KeyId::MIN;
+    key_id.0[0] = bucket;
+    key_id
+}
