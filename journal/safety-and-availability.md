@@ -10,7 +10,7 @@ A node refused to sign once an event had been pending for 3 s. With `fsync` bloc
 A stall is now an announced fault that only changes the choice of signers, and the backlog's existing bound stops signing. A
 write error other than a full volume counts as a stall, since a storage failover produces both. The cost is that a crash
 during a stall loses up to 32,768 events instead of 3 s of them. A log that has never opened still refuses: otherwise a missing
-mount would lose that many at every restart.
+mount would lose that many at every restart. In the same 15 s stall, on a busy machine, no request failed and the maximum was 124 ms.
 
 Repair does not wait for the log, so its events could fill that backlog. Slowing repair instead would make it depend on the audit
 volume (R10). They have their own bound.
@@ -26,7 +26,8 @@ The node kept all of the open file, up to 16 MiB, to write it again after anothe
 | Smaller files | A configured `max_file_count` would then delete more |
 | **Compress synced lines in memory** | Chosen. It keeps the guarantee with at most a third of the bytes |
 
-The others were rejected by reasoning.
+The others were rejected by reasoning. After 165,000 signatures in 110 s on 5 nodes (one run each), a node's anonymous resident
+memory was 47 to 48 MB before and 24 to 26 MB after, from 5 MB at the start.
 
 ## Links that cannot be renewed
 
