@@ -6,7 +6,7 @@ Two of a key's holders can be silent or lie, and the request must still end with
 with 40 to 60 ms between zones there is time for one or two detours. A short timeout wastes attempts, and under overload
 the waste feeds itself.
 
-Unless a figure says otherwise, it comes from `cargo run -p keymend-sim --example hedging`: production nodes in virtual
+Unless a figure says otherwise, it comes from the former example `hedging`, now a test in `crates/keymend-sim/tests/signing`: production nodes in virtual
 time, 1,500 requests at 500/s on one key, one seed. "2 silent" pauses two holders in the middle of the run.
 
 ## Fixed or adaptive delay

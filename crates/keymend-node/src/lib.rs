@@ -17,6 +17,7 @@ mod peer;
 mod process;
 mod salvage;
 mod server;
+mod signing_metrics;
 mod storage;
 #[cfg(feature = "plaintext-tap")]
 mod tap;

@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use keymend_protocol::api::{ErrorCode, NodeFault, NodeState, NodeStatus, Operation};
+use parking_lot::Mutex;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::encoding::{EncodeLabelSet, EncodeLabelValue, LabelValueEncoder};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -15,6 +16,8 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 use serde::Serialize;
+
+use crate::signing_metrics::register_signing_metrics;
 
 const DURATION_BUCKETS_S: [f64; 13] =
     [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.2, 0.3, 0.5, 1.0, 2.5, 10.0];
@@ -35,6 +38,8 @@ pub(crate) struct Metrics {
     pub audit_remaining_days: Gauge,
     pub audit_archive_failures: Counter,
     pub warmed_up: Gauge,
+    /// As of the latest status.
+    pub signing_counters: Mutex<Vec<(keymend_protocol::Counter, u64)>>,
     pub received_frames: Counter,
     pub received_bytes: Counter,
     pub dropped_frames: Counter,
@@ -99,6 +104,7 @@ impl Metrics {
             audit_remaining_days: Gauge::default(),
             audit_archive_failures: Counter::default(),
             warmed_up: Gauge::default(),
+            signing_counters: Mutex::default(),
             received_frames: Counter::default(),
             received_bytes: Counter::default(),
             dropped_frames: Counter::default(),
@@ -132,6 +138,7 @@ impl Metrics {
     pub fn encode_text(&self, status: &NodeStatus) -> String {
         let mut registry = Registry::with_prefix("keymend");
         self.register_accumulated_metrics(&mut registry);
+        register_signing_metrics(&mut registry, &self.signing_counters.lock());
         register_status_metrics(&mut registry, status);
         let mut text = String::new();
         encode(&mut text, &registry).expect("writing to a string cannot fail");

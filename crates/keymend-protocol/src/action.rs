@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use keymend_crypto::identity::PublicKey;
 use serde::Serialize;
@@ -75,6 +76,15 @@ pub enum Action {
     },
     /// Append to the audit log.
     Audit(AuditEvent),
+    /// Write a line about a slow or failed request to the operational log.
+    LogRequest {
+        /// The client's ID of the request.
+        request_id: RequestId,
+        /// The time since the client's call began.
+        duration: Duration,
+        /// What delayed or ended the request. It can quote a peer.
+        cause: String,
+    },
     /// The node is fenced (T2). Finish the pending writes and exit.
     Exit,
 }

@@ -10,11 +10,12 @@ use crate::api::NodeState;
 use crate::audit_budget::{AuditBudget, Cause};
 use crate::authorize::Verifiers;
 use crate::cluster::ClusterState;
+use crate::counters::Counters;
 use crate::entropy::{EntropySource, Purpose};
 use crate::event::Event;
 use crate::keyring::Keyring;
 use crate::link::{Gossip, Links, ProcessKey};
-use crate::message::Message;
+use crate::message::{Load, Message};
 use crate::peer_health::PeerHealth;
 use crate::schedule::Timers;
 use crate::{
@@ -58,6 +59,9 @@ pub struct Context {
     pub(crate) peer_job_counts: BTreeMap<NodeId, usize>,
     pub(crate) links: Links,
     pub(crate) peer_health: BTreeMap<NodeId, PeerHealth>,
+    /// The delay that new signing work would meet here. Every frame carries it.
+    pub(crate) load: Load,
+    pub(crate) counters: Counters,
     pub(crate) gossip: Gossip,
     pub(crate) keys: Keyring,
     pub(crate) verifiers: Verifiers,
@@ -95,6 +99,8 @@ impl Context {
             peer_job_counts: BTreeMap::new(),
             links: Links::default(),
             peer_health: BTreeMap::new(),
+            load: Load::default(),
+            counters: Counters::default(),
             gossip: Gossip::new(&cluster),
             keys: Keyring::default(),
             verifiers: Verifiers::default(),

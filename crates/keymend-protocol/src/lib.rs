@@ -6,12 +6,14 @@
 
 mod action;
 pub mod api;
+pub mod attempts;
 mod audit_budget;
 mod authorize;
 mod backlog;
 mod callback;
 pub mod cluster;
 mod context;
+mod counters;
 pub mod deal;
 mod ecdsa_mode;
 pub mod encoding;
@@ -44,6 +46,7 @@ pub use action::{
     Action, Alarm, AuditEvent, Completion, Job, LinkId, Priority, RequestHandle, WriteId,
 };
 pub(crate) use context::Context;
+pub use counters::{Counter, DropCause};
 pub use ecdsa_mode::EcdsaMode;
 pub use entropy::EntropySource;
 pub use id::{

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::api::MAX_BATCH_SIZE;
+use crate::attempts::DEFAULT_LATENCY_TARGET;
 
 /// How much work a node holds, or does at once (R9, S6).
 ///
@@ -50,7 +51,9 @@ pub struct Limits {
     pub prepared_versions_per_key: usize,
     /// Unsettled versions of one key. Each layout may use half of what the older ones have left.
     pub committed_versions_per_key: usize,
-    /// Signing requests that wait for a coordinator, per protocol.
+    /// The time within which a signature should reach its caller. It times hedges and queues (S5).
+    pub latency_target: Duration,
+    /// Signing requests that wait for a coordinator, per protocol. One client can fill half of it.
     pub queued_signing_items: usize,
     /// The part of that queue that one forwarding node can fill.
     pub forwarded_slots_per_peer: usize,
@@ -107,7 +110,8 @@ impl Default for Limits {
             waiters_per_settlement: 16,
             prepared_versions_per_key: 8,
             committed_versions_per_key: 56,
-            queued_signing_items: 4 * MAX_BATCH_SIZE,
+            latency_target: DEFAULT_LATENCY_TARGET,
+            queued_signing_items: 8 * MAX_BATCH_SIZE,
             forwarded_slots_per_peer: 2 * MAX_BATCH_SIZE,
             coordinated_signatures: 8192,
             ecdsa_sessions_per_peer: 384,

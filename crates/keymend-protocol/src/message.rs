@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -26,8 +27,26 @@ pub struct Frame {
     /// A prefix of the sender's cluster state digest (T3).
     #[serde(with = "postcard::fixint::le")]
     pub state_tag: u64,
+    /// A hint for the choice of signers (S5).
+    pub load: Load,
     /// The content.
     pub message: Message,
+}
+
+/// The delay that new signing work would meet at a frame's sender, in units of 100 µs.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Load(u16);
+
+impl From<Duration> for Load {
+    fn from(delay: Duration) -> Self {
+        Self(u16::try_from(delay.as_micros() / 100).unwrap_or(u16::MAX))
+    }
+}
+
+impl From<Load> for Duration {
+    fn from(load: Load) -> Self {
+        Self::from_micros(100 * u64::from(load.0))
+    }
 }
 
 /// A message, by the state machine that handles it.

@@ -22,7 +22,8 @@ use crate::settle::Settlements;
 use crate::sign::Planner;
 use crate::sweep::Sweep;
 use crate::{
-    Action, Alarm, BootId, Completion, Context, Instant, KeyId, Limits, NodeId, Time, WriteId,
+    Action, Alarm, BootId, Completion, Context, Counter, Instant, KeyId, Limits, NodeId, Time,
+    WriteId,
 };
 
 /// The settings of a node.
@@ -112,6 +113,7 @@ impl Node {
             match timer {
                 Timer::Recovery(timer) => self.reconciler.handle_timer(&mut self.context, timer),
                 Timer::Signing(timer) => self.signing.handle_timer(&mut self.context, timer),
+                Timer::Routing(timer) => self.routes.handle_timer(&mut self.context, timer),
                 Timer::Callback(callback) => callback(self),
             }
             self.dispatch_events();
@@ -130,6 +132,7 @@ impl Node {
             JobResult::Signing(cost, result) => {
                 self.signing.handle_result(&mut self.context, cost, result)
             }
+            JobResult::Routing(result) => self.routes.handle_result(&mut self.context, result),
             JobResult::Callback(callback) => callback(self),
         }
         self.dispatch_events();
@@ -208,6 +211,11 @@ impl Node {
         &self.cluster
     }
 
+    /// Returns what the node has counted since it started.
+    pub fn list_counters(&self) -> Vec<(Counter, u64)> {
+        self.context.counters.values.clone().into_iter().collect()
+    }
+
     /// Returns whether the node serves requests. Unlike [`Self::get_status`], this takes constant time.
     pub fn get_state(&self) -> NodeState {
         self.state
@@ -249,7 +257,7 @@ impl Node {
     /// Called when `peer` has no link any more, or an attempt to connect to it failed.
     pub(crate) fn handle_peer_disconnected(&mut self, peer: NodeId) {
         self.signing.handle_peer_disconnected(&mut self.context, peer);
-        self.reroute_from_peer(peer);
+        self.routes.reroute_from_peer(&mut self.context, peer);
         self.expire_dealings();
         self.expire_settlements();
     }
@@ -257,7 +265,7 @@ impl Node {
     /// Called once per heartbeat interval, so that periodic work shares one wake-up.
     pub(crate) fn handle_tick(&mut self) {
         self.maintain_signing();
-        self.expire_routes();
+        self.routes.expire_routes(&mut self.context);
         self.expire_dealings();
         self.expire_settlements();
         self.reconciler.exchange_inventories(&mut self.context);

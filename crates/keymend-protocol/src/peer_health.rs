@@ -21,6 +21,8 @@ const MAX_DELAY_SAMPLE: Duration = Duration::from_millis(100);
 const DELAY_HALF_LIFE: Duration = Duration::from_millis(500);
 /// The expected queueing that each open attempt adds at a peer.
 const OPEN_ATTEMPT_DELAY: Duration = Duration::from_micros(100);
+/// A peer that is not chosen sends no frames, so its reported load has to decay.
+const LOAD_HALF_LIFE: Duration = Duration::from_millis(100);
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 /// A peer that was silent for this long may also have lost its links to the other signers.
 const MIN_OUTAGE: Duration = Duration::from_millis(250);
@@ -38,11 +40,15 @@ pub(crate) struct PeerHealth {
     /// Follows faster responses at once, and slower ones gradually.
     response_floor: Option<Duration>,
     delay: DelayEstimate,
+    /// The load in the latest frame, and when that arrived.
+    load: (Duration, Instant),
     /// When the requests were sent that no signing message from the peer has followed, oldest first.
     unanswered: VecDeque<Instant>,
     next_probe_at: Instant,
     avoided_until: Instant,
     suspected_until: Instant,
+    /// Until then, no attempt starts that needs every holder.
+    unreliable_until: Instant,
     pub(crate) open_attempt_count: u32,
     /// Whether the peer has reported a complete recovery, and has lacked no key since.
     pub(crate) is_recovered: bool,
@@ -71,6 +77,25 @@ impl PeerHealth {
     /// Notes that the peer is back after a pause, a partition or a restart.
     pub(crate) fn record_return(&mut self, now: Instant) {
         self.suspect_until(now + RETURN_SUSPICION);
+        self.set_reliable(now, false);
+    }
+
+    /// Notes whether an attempt that needs every holder can count on the peer.
+    pub(crate) fn set_reliable(&mut self, now: Instant, is_reliable: bool) {
+        self.unreliable_until = if is_reliable { now } else { now + RETURN_SUSPICION };
+    }
+
+    pub(crate) fn is_reliable(&self, now: Instant) -> bool {
+        self.is_recovered && now >= self.unreliable_until
+    }
+
+    pub(crate) fn get_load(&self, now: Instant) -> Duration {
+        let (load, reported_at) = self.load;
+        apply_decay(load, now - reported_at, LOAD_HALF_LIFE)
+    }
+
+    pub(crate) fn record_load(&mut self, now: Instant, load: Duration) {
+        self.load = (load, now);
     }
 
     pub(crate) fn set_link_round_trip(&mut self, round_trip: Option<Duration>) {
@@ -137,9 +162,18 @@ impl PeerHealth {
     }
 
     /// Returns the time by which the next response is expected to exceed the round trip.
-    pub(crate) fn estimate_delay(&self, now: Instant) -> Duration {
-        let load = OPEN_ATTEMPT_DELAY * self.open_attempt_count;
-        self.delay.get_delay(now) + self.get_silence(now) + load
+    ///
+    /// Measured delays lag behind the load, and make a hot key's signers oscillate. They count only
+    /// as far as they exceed twice the `common` delay of all peers.
+    pub(crate) fn estimate_delay(&self, now: Instant, common: &DelayEstimate) -> Duration {
+        let excess = self
+            .delay
+            .get_delay(now)
+            .saturating_sub(2 * common.get_delay(now) + MAX_UNCONGESTED_DELAY);
+        self.get_load(now)
+            + OPEN_ATTEMPT_DELAY * self.open_attempt_count
+            + excess
+            + self.get_silence(now)
     }
 
     fn get_hedge_margin(&self, now: Instant) -> Duration {
@@ -167,36 +201,12 @@ impl DelayEstimate {
     }
 
     fn get_delay(&self, now: Instant) -> Duration {
-        let halving_count = (now - self.updated_at).as_micros() / DELAY_HALF_LIFE.as_micros();
-        self.delay / (1 << halving_count.min(31))
+        apply_decay(self.delay, now - self.updated_at, DELAY_HALF_LIFE)
     }
 }
 
-/// A token bucket that limits hedges to a fraction of the requests, so that slowness which
-/// overload causes does not add to the load.
-#[derive(Default)]
-pub(crate) struct HedgeBudget {
-    /// The requests that must still start before the bucket is full again.
-    debt: u32,
-}
-
-impl HedgeBudget {
-    const REQUESTS_PER_HEDGE: u32 = 20;
-    const BURST_SIZE: u32 = 64;
-
-    pub(crate) fn record_request(&mut self) {
-        self.debt = self.debt.saturating_sub(1);
-    }
-
-    pub(crate) fn has_token(&self) -> bool {
-        self.debt <= (Self::BURST_SIZE - 1) * Self::REQUESTS_PER_HEDGE
-    }
-
-    pub(crate) fn record_hedge(&mut self) {
-        if self.has_token() {
-            self.debt += Self::REQUESTS_PER_HEDGE;
-        }
-    }
+fn apply_decay(value: Duration, elapsed: Duration, half_life: Duration) -> Duration {
+    value / (1 << (elapsed.as_micros() as u64 / half_life.as_micros() as u64).min(31))
 }
 
 impl Context {
@@ -234,7 +244,8 @@ impl Context {
     /// Asks whether `peer_id` is alive, unless that was asked a moment ago.
     pub(crate) fn probe_peer(&mut self, peer_id: NodeId) {
         let now = self.get_now();
-        if self.has_link(peer_id) && self.get_health(peer_id).acquire_probe(now) {
+        if self.links.get_boot_id(peer_id).is_some() && self.get_health(peer_id).acquire_probe(now)
+        {
             self.send_request(peer_id, SignMessage::Probe);
         }
     }
@@ -273,18 +284,5 @@ mod tests {
             (0..20).for_each(|_| estimate.record_sample(now, Duration::from_millis(sample_ms)));
             assert_eq!(estimate.get_grace_period(now), expected);
         }
-    }
-
-    /// S6
-    #[test]
-    fn limits_hedges_to_fraction_of_requests() {
-        let mut budget = HedgeBudget::default();
-        let mut hedge_count = 0;
-        for _ in 0..=100 * HedgeBudget::REQUESTS_PER_HEDGE {
-            budget.record_request();
-            hedge_count += u32::from(budget.has_token());
-            budget.record_hedge();
-        }
-        assert_eq!(hedge_count, HedgeBudget::BURST_SIZE + 100);
     }
 }

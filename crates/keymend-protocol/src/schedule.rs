@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use crate::callback::Callback;
 use crate::reconcile::{RecoveryResult, RecoveryTimer};
+use crate::route::{RoutingResult, RoutingTimer};
 use crate::sign::{SigningResult, SigningTimer};
 use crate::{Action, Completion, Context, Instant, Job, NodeId, Priority};
 
 /// What a timer means, by the subsystem that started it.
 pub(crate) enum Timer {
+    Routing(RoutingTimer),
     Recovery(RecoveryTimer),
     Signing(SigningTimer),
     Callback(Callback),
@@ -18,6 +20,7 @@ pub(crate) enum Timer {
 /// The output of a job, by the subsystem that started it.
 #[allow(clippy::large_enum_variant, reason = "a completion boxes it")]
 pub(crate) enum JobResult {
+    Routing(RoutingResult),
     Recovery(Box<RecoveryResult>),
     /// With the CPU time that the job counted as in the signing backlog.
     Signing(Duration, SigningResult),

@@ -17,7 +17,7 @@ use keymend_protocol::message::{Frame, Message};
 use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_protocol::settle::{SettleMessage, Step};
 use keymend_protocol::sign::{Refusal, SetupStep, SignMessage};
-use keymend_protocol::{NodeId, RecordDigest, RequestId};
+use keymend_protocol::{NodeId, RecordDigest};
 
 use crate::{Cluster, Verdict, create_sign_arguments};
 
@@ -75,7 +75,11 @@ impl SampleCluster {
             let mut samples = recorder.borrow_mut();
             samples.add_frame(frame);
             for message in derive_rare_messages(&frame.message) {
-                samples.add_frame(&Frame { state_tag: frame.state_tag, message });
+                samples.add_frame(&Frame {
+                    state_tag: frame.state_tag,
+                    load: Default::default(),
+                    message,
+                });
             }
             Verdict::Deliver
         });
@@ -148,6 +152,7 @@ fn derive_rare_messages(message: &Message) -> Vec<Message> {
                 Refusal::Busy,
                 Refusal::VersionMissing(vec![RecordDigest([4; 32])]),
                 Refusal::UnknownNonce,
+                Refusal::NotLinked,
                 Refusal::PeerUnavailable,
                 Refusal::CheckFailed,
                 Refusal::Rejected(error),
@@ -156,7 +161,6 @@ fn derive_rare_messages(message: &Message) -> Vec<Message> {
             let others = [
                 SignMessage::EcdsaCancel { attempt_id },
                 SignMessage::Probe,
-                SignMessage::Announce(RequestId([5; 16])),
                 SignMessage::ProbeAck { is_recovered: true },
                 SignMessage::Setup {
                     generation: 1,

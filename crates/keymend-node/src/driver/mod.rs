@@ -189,10 +189,11 @@ impl Driver {
         match command {
             Command::SubmitRequests(requests, reply) => {
                 for (handle, request) in self.requests.register_batch(requests, reply) {
-                    self.node.handle_request(handle, request);
+                    self.node.handle_request(handle, request, Default::default());
                 }
             }
             Command::GetStatus(reply) => {
+                *self.services.metrics.signing_counters.lock() = self.node.list_counters();
                 let audit_remaining_days =
                     self.services.metrics.audit_remaining_days.get().try_into().ok();
                 let retained_damage = self.services.metrics.retained_damage.get() as usize;
@@ -288,6 +289,10 @@ impl Driver {
                 }
                 Action::Dial { node_id, address } => self.dial_peer(node_id, address),
                 Action::Close(link_id) => self.links.close_link(link_id),
+                Action::LogRequest { request_id, duration, cause } => {
+                    // The debug form escapes text that a peer chose.
+                    tracing::warn!(%request_id, ?duration, ?cause, "slow or failed request");
+                }
                 Action::Exit => self.is_stopping = true,
             }
         }

@@ -1,11 +1,14 @@
 //! What clients send to a node and get back, independent of HTTP.
 
 mod error;
+mod hint;
 mod request;
 mod response;
 mod status;
 
 pub use error::{ErrorCode, RequestError};
+pub use hint::AttemptHint;
+pub(crate) use hint::Call;
 pub use request::{
     Authorization, InspectFilter, Item, MAX_BATCH_SIZE, MAX_EXPIRY_MS, MAX_MESSAGE_BYTES,
     MAX_PAGE_SIZE, Operation, Payload, Request, SignArguments, sign_batch,

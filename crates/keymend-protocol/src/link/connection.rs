@@ -78,9 +78,16 @@ impl Node {
     }
 
     /// Handles a frame that arrived on `link_id`.
-    pub fn handle_frame(&mut self, link_id: LinkId, Frame { state_tag, message }: Frame) {
+    pub fn handle_frame(&mut self, link_id: LinkId, Frame { state_tag, load, message }: Frame) {
         let Some(link) = self.context.links.links.get_mut(&link_id) else { return };
         link.last_received_at = self.context.time.monotonic;
+        if let Some(sender) = link.get_sender() {
+            self.context
+                .peer_health
+                .entry(sender)
+                .or_default()
+                .record_load(link.last_received_at, load.into());
+        }
         match message {
             Message::Link(LinkMessage::Heartbeat(heartbeat)) => {
                 self.handle_heartbeat(link_id, &heartbeat)

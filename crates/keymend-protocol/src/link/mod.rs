@@ -31,7 +31,7 @@ use crate::health::{Condition, PeerReport};
 use crate::message::{Frame, Message};
 use crate::{Action, BootId, Context, Instant, LinkId, NodeId, Priority};
 
-const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// After this silence a peer is unresponsive, and a second link is dialed beside the first.
 pub(crate) const UNRESPONSIVE_AFTER: Duration = Duration::from_millis(2500);
 
@@ -243,7 +243,7 @@ impl Context {
     fn send_on_link(&mut self, link_id: LinkId, message: Message) {
         self.actions.push_back(Action::Send {
             link_id,
-            frame: Frame { state_tag: self.gossip.get_tag(), message },
+            frame: Frame { state_tag: self.gossip.get_tag(), load: self.load, message },
         });
     }
 }

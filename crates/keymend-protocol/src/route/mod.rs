@@ -1,15 +1,20 @@
 //! The entry point of client requests. A holder serves a request; any other node forwards it.
 
+mod answer;
 mod forward;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::api::{ErrorCode, Operation, Request, RequestError, Response};
+use crate::api::{AttemptHint, Call, ErrorCode, Operation, Request, RequestError, Response};
+use crate::attempts::AttemptBudget;
 use crate::invariant::{InvariantResult, require_at_most};
 use crate::key::{CertifiedRecord, HeldVersion, KeyDetails};
 use crate::{Action, Context, KeyId, Limits, Namespace, Node, NodeId, Priority, RequestHandle};
+
+pub(crate) use self::answer::RoutingResult;
+pub(crate) use self::forward::RoutingTimer;
 
 /// A forwarded request or its answer.
 #[derive(Debug, Serialize, Deserialize)]
@@ -18,6 +23,8 @@ pub enum RouteMessage {
     Forward {
         /// Identifies the request at the entry node.
         route_id: u64,
+        /// What the entry node knows about the call.
+        hint: AttemptHint,
         /// The client's request.
         request: Box<Request>,
     },
@@ -56,7 +63,13 @@ impl RouteMessage {
 
 /// Who waits for the answer to a request.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Requester {
+pub(crate) struct Requester {
+    pub(crate) origin: Origin,
+    pub(crate) call: Call,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Origin {
     Client(RequestHandle),
     Peer { node_id: NodeId, route_id: u64 },
 }
@@ -64,8 +77,9 @@ pub(crate) enum Requester {
 #[derive(Default)]
 pub(crate) struct Routes {
     forwarded: BTreeMap<u64, forward::Route>,
-    /// The holders that are being probed because forwarded batch items await them.
+    /// The holders that are being probed because forwarded requests await them.
     watched_holders: BTreeSet<NodeId>,
+    budget: AttemptBudget,
     /// Client requests of which this node has not yet checked the signature.
     unverified_count: usize,
 }
@@ -88,8 +102,9 @@ impl Routes {
 
 impl Node {
     /// Handles a client's request. Exactly one [`Action::Respond`] follows.
-    pub fn handle_request(&mut self, handle: RequestHandle, request: Request) {
-        self.serve_request(Requester::Client(handle), request);
+    pub fn handle_request(&mut self, handle: RequestHandle, request: Request, hint: AttemptHint) {
+        let call = Call { hint, received_at: self.get_now() };
+        self.serve_request(Requester { origin: Origin::Client(handle), call }, request);
     }
 
     pub(crate) fn handle_route_message(&mut self, sender: NodeId, message: RouteMessage) {
@@ -102,8 +117,10 @@ impl Node {
             {
                 self.report_misbehavior(sender, "a listing cannot be forwarded");
             }
-            RouteMessage::Forward { route_id, request } => {
-                let requester = Requester::Peer { node_id: sender, route_id };
+            RouteMessage::Forward { route_id, hint, request } => {
+                let call = Call { hint, received_at: self.get_now() };
+                let requester =
+                    Requester { origin: Origin::Peer { node_id: sender, route_id }, call };
                 // S6: the signing queue accounts for the payload only.
                 match crate::authorize::check_limits(&request) {
                     Ok(()) => self.serve_request(requester, *request),
@@ -111,7 +128,7 @@ impl Node {
                 }
             }
             RouteMessage::Answer { route_id, answer } => {
-                self.handle_answer(sender, route_id, answer)
+                self.routes.handle_answer(&mut self.context, sender, route_id, answer)
             }
         }
     }
@@ -245,9 +262,11 @@ impl Node {
             let own_id = self.id;
             self.reconciler.prioritize_key(&mut self.context, own_id, *key_id);
         }
-        match requester {
-            Requester::Client(handle) => self.forward_request(handle, request, &answer),
-            Requester::Peer { node_id, route_id } => {
+        match requester.origin {
+            Origin::Client(_) => {
+                self.routes.forward_request(&mut self.context, requester, request, &answer)
+            }
+            Origin::Peer { node_id, route_id } => {
                 self.send(node_id, RouteMessage::Answer { route_id, answer })
             }
         }
@@ -284,9 +303,9 @@ impl Context {
     }
 
     pub(crate) fn respond(&mut self, requester: Requester, result: Result<Response, RequestError>) {
-        match requester {
-            Requester::Client(handle) => self.actions.push_back(Action::Respond { handle, result }),
-            Requester::Peer { node_id, route_id } => self
+        match requester.origin {
+            Origin::Client(handle) => self.actions.push_back(Action::Respond { handle, result }),
+            Origin::Peer { node_id, route_id } => self
                 .send(node_id, RouteMessage::Answer { route_id, answer: Answer::Served(result) }),
         }
     }

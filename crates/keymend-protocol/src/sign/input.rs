@@ -11,6 +11,8 @@ use crate::{Node, NodeId};
 pub(crate) enum SigningTimer {
     /// The request with this signing ID may need another attempt.
     Coordination(u64),
+    /// Queued requests may have expired.
+    Queue,
 }
 
 #[allow(clippy::large_enum_variant, reason = "a job's result is boxed as a whole")]
@@ -55,7 +57,7 @@ impl Node {
     }
 
     pub(crate) fn handle_sign_message(&mut self, sender: NodeId, message: SignMessage) {
-        let is_recovered = matches!(message, SignMessage::Probe | SignMessage::Announce(_))
+        let is_recovered = matches!(message, SignMessage::Probe)
             && self.reconciler.is_recovery_complete(&self.context);
         self.signing.handle_message(&mut self.context, sender, message, is_recovered);
     }

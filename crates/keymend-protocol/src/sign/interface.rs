@@ -10,7 +10,7 @@ use super::scheme::Method;
 use super::{AttemptId, Proposal};
 use crate::api::Request;
 use crate::key::{HeldVersion, KeyRecord};
-use crate::{AuditEvent, Instant, NodeId, RequestId};
+use crate::{AuditEvent, Instant, NodeId};
 
 /// P6: a request that has left the queue ends within this time.
 pub(super) const SIGNING_TIMEOUT: Duration = Duration::from_secs(2);
@@ -96,8 +96,6 @@ pub(crate) enum Report {
     Prepared(u64),
     /// No open attempt with this peer can finish.
     PeerLost(NodeId),
-    /// Another holder coordinates this ECDSA request.
-    Proposed(NodeId, RequestId),
 }
 
 /// A signature that has been verified (S4).

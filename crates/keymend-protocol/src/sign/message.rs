@@ -10,7 +10,7 @@ use keymend_crypto::{Curve, Quorum, THRESHOLD};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{Request, RequestError};
-use crate::{NodeId, Priority, RecordDigest, RequestId};
+use crate::{NodeId, Priority, RecordDigest};
 
 /// A message between the holders of a key. Any of them may be lost, duplicated or reordered.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,8 +38,6 @@ pub enum SignMessage {
     Refusal { attempt_id: AttemptId, reason: Refusal },
     /// Asks for [`Self::ProbeAck`], to learn whether the recipient is silent (S5).
     Probe,
-    /// A probe that also tells a spare holder which ECDSA request the sender coordinates.
-    Announce(RequestId),
     /// Answers a probe. Until its recovery and its setups are complete, a node would refuse many attempts.
     ProbeAck { is_recovered: bool },
     /// A step of the pairwise ECDSA setup. The initiator numbers its exchanges in `generation`.
@@ -115,12 +113,29 @@ pub enum Refusal {
     VersionMissing(Vec<RecordDigest>),
     /// The signer never issued the nonce, or has evicted it.
     UnknownNonce,
-    /// The signer lacks a link or a usable ECDSA setup with another signer.
+    /// The signer has no link with another signer, so this quorum is not tried again.
+    NotLinked,
+    /// The signer has lost another signer, or lacks a usable ECDSA setup with it.
     PeerUnavailable,
     /// The messages of the other signers failed a check. The signer cannot prove whose did.
     CheckFailed,
     /// The signer does not accept the request.
     Rejected(RequestError),
+}
+
+impl Refusal {
+    /// Returns the value of the label `reason` in the metrics.
+    pub(super) fn get_label(&self) -> &'static str {
+        match self {
+            Self::Busy => "busy",
+            Self::VersionMissing(_) => "version_missing",
+            Self::UnknownNonce => "unknown_nonce",
+            Self::NotLinked => "not_linked",
+            Self::PeerUnavailable => "peer_unavailable",
+            Self::CheckFailed => "check_failed",
+            Self::Rejected(_) => "rejected",
+        }
+    }
 }
 
 /// The content of [`SignMessage::Setup`]. The node with the lower ID is the initiator.

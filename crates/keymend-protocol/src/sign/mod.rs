@@ -14,3 +14,4 @@ mod signer;
 pub(crate) use input::{SigningResult, SigningTimer};
 pub use message::{AttemptId, FrostStart, Proposal, Refusal, SessionId, SetupStep, SignMessage};
 pub(crate) use planner::Planner;
+pub use scheme::Method;

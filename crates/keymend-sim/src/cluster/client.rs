@@ -8,8 +8,8 @@ use keymend_crypto::Scheme;
 use keymend_crypto::derivation::Tweak;
 use keymend_crypto::identity::SigningKey;
 use keymend_protocol::api::{
-    ErrorCode, Item, Operation, Payload, Request, RequestError, Response, SignArguments,
-    SignatureOutput, sign_batch,
+    AttemptHint, ErrorCode, Item, Operation, Payload, Request, RequestError, Response,
+    SignArguments, SignatureOutput, sign_batch,
 };
 use keymend_protocol::key::CertifiedRecord;
 use keymend_protocol::{KeyId, NodeId, RequestHandle, RequestId};
@@ -91,13 +91,27 @@ impl Cluster {
 
     /// Sends `request` to `node_id`, and does not wait.
     pub fn send_request(&mut self, node_id: NodeId, request: Request) -> RequestHandle {
+        self.send_hinted_request(node_id, request, AttemptHint::default())
+    }
+
+    /// Like [`Self::send_request`], with what the client knows about its call.
+    pub fn send_hinted_request(
+        &mut self,
+        node_id: NodeId,
+        request: Request,
+        hint: AttemptHint,
+    ) -> RequestHandle {
         self.clients.request_count += 1;
         let handle = RequestHandle(self.clients.request_count);
         let process_id = self.get_machine(node_id).process_id;
         self.clients.pending.insert(handle, (process_id, self.get_time()));
         match process_id {
             Some(process_id) => {
-                self.queue.push(Duration::ZERO, process_id, Event::Request(handle, request.into()));
+                self.queue.push(
+                    Duration::ZERO,
+                    process_id,
+                    Event::Request(handle, request.into(), hint),
+                );
             }
             None => self.fail_request(handle),
         }

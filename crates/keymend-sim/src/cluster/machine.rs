@@ -186,8 +186,8 @@ impl Cluster {
                 process.busy_worker_count -= 1;
                 self.drive_process(process_id, |node| node.handle_completion(job.run()));
             }
-            Event::Request(handle, request) => {
-                self.drive_process(process_id, |node| node.handle_request(handle, *request));
+            Event::Request(handle, request, hint) => {
+                self.drive_process(process_id, |node| node.handle_request(handle, *request, hint));
             }
         }
     }
@@ -228,6 +228,7 @@ impl Cluster {
                     self.record_observation(machine_id, Observation::Audited(event.clone()));
                     self.machines[machine_id.0].audit_events.push(event);
                 }
+                Action::LogRequest { .. } => {}
                 Action::Exit => has_exited = true,
             }
         }

@@ -130,7 +130,8 @@ impl Cluster {
         let Some(link_id) = self.list_links(sender, recipient).pop() else { return false };
         let state_tag = self.network.get_ends(link_id).0.state_tag;
         let mut bytes = Vec::new();
-        Frame { state_tag, message: message.into() }.encode_into(&mut bytes);
+        Frame { state_tag, load: Default::default(), message: message.into() }
+            .encode_into(&mut bytes);
         self.transmit(link_id, Duration::ZERO, |link_id| Event::Frame(link_id, bytes));
         true
     }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use keymend_protocol::api::Request;
+use keymend_protocol::api::{AttemptHint, Request};
 use keymend_protocol::{Job, LinkId, NodeId, RequestHandle};
 
 use super::machine::ProcessId;
@@ -20,7 +20,7 @@ pub(super) enum Event {
     Frame(LinkId, Vec<u8>),
     DiskStep,
     JobFinished(Job),
-    Request(RequestHandle, Box<Request>),
+    Request(RequestHandle, Box<Request>, AttemptHint),
 }
 
 #[derive(Default)]

@@ -320,8 +320,12 @@ fn frame_longer_than_its_kind_allows_is_malformed() {
     for (length, is_valid) in [(1000, true), (20_000, false)] {
         let step = Step::Refused(RequestError::new(ErrorCode::Unavailable, "x".repeat(length)));
         let mut bytes = Vec::new();
-        Frame { state_tag: 0, message: create_settle_message(&key, step).into() }
-            .encode_into(&mut bytes);
+        Frame {
+            state_tag: 0,
+            load: Default::default(),
+            message: create_settle_message(&key, step).into(),
+        }
+        .encode_into(&mut bytes);
         assert_eq!(Frame::decode(&bytes).is_ok(), is_valid, "length {length}");
     }
 }
@@ -343,7 +347,11 @@ fn oversized_forwarded_request_is_refused_before_it_queues() {
     let mut arguments = create_sign_arguments(&key, [1; 32]);
     arguments.derivation_path = vec![0; 100_000];
     let request = Box::new(cluster.create_request(Operation::Sign(arguments)));
-    assert!(cluster.inject_message(sender, holder, RouteMessage::Forward { route_id: 1, request }));
+    assert!(cluster.inject_message(
+        sender,
+        holder,
+        RouteMessage::Forward { route_id: 1, hint: Default::default(), request }
+    ));
     cluster.run_for(SECOND / 10);
     assert_eq!(*answers.borrow(), [ErrorCode::InvalidRequest]);
 }
@@ -380,7 +388,11 @@ fn unapproved_link_holds_a_bounded_number_of_bytes() {
     for _ in 0..16 {
         node.handle_frame(
             LinkId(1),
-            Frame { state_tag: 0, message: DealMessage::Start(plan.clone()).into() },
+            Frame {
+                state_tag: 0,
+                load: Default::default(),
+                message: DealMessage::Start(plan.clone()).into(),
+            },
         );
     }
     assert_eq!(Arc::strong_count(&plan) - 1, 4);

@@ -63,7 +63,11 @@ fn requests_for_blocked_keys_do_not_starve_other_repairs() {
         blocked.iter().map(|key_id| cluster.create_request(Operation::GetKey(*key_id))).collect();
     for route_id in 0..600 {
         for request in &requests {
-            let message = RouteMessage::Forward { route_id, request: request.clone().into() };
+            let message = RouteMessage::Forward {
+                route_id,
+                hint: Default::default(),
+                request: request.clone().into(),
+            };
             cluster.inject_message(NodeId(2), REQUESTER, message);
         }
         cluster.run_for(SECOND / 10);

@@ -205,7 +205,8 @@ fn frame_has_at_most_the_changes_of_a_page() {
     let decode_frame = |change: SignedChange, change_count| {
         let message = LinkMessage::Changes { page: None, changes: vec![change; change_count] };
         let mut bytes = Vec::new();
-        Frame { state_tag: 0, message: Message::Link(message) }.encode_into(&mut bytes);
+        Frame { state_tag: 0, load: Default::default(), message: Message::Link(message) }
+            .encode_into(&mut bytes);
         Frame::decode(&bytes).is_ok()
     };
     let cluster_id = keymend_protocol::ClusterId([0; 16]);

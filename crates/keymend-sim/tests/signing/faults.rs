@@ -6,7 +6,7 @@ use std::time::Duration;
 use keymend_crypto::Scheme;
 use keymend_crypto::ecdsa::SetupId;
 use keymend_protocol::NodeId;
-use keymend_protocol::api::{ErrorCode, Operation};
+use keymend_protocol::api::{AttemptHint, ErrorCode, Operation};
 use keymend_protocol::sign::{Refusal, SetupStep, SignMessage};
 
 use crate::fixture::{DEADLINE, Fixture, WIDE_AREA_DELAY, get_proposal};
@@ -56,6 +56,12 @@ fn signs_with_two_withholding_holders() {
     }
 }
 
+/// Returns the hint of a client that has waited `age` for `failed_node`.
+fn build_hint(age: Duration, failed_node: NodeId) -> AttemptHint {
+    let (age_ms, failed_nodes) = (age.as_millis() as u32, [Some(failed_node), None]);
+    AttemptHint { age_ms, failed_nodes, ..Default::default() }
+}
+
 /// S5: a coordinator's zone falls silent just before it answers, and the client asks another holder.
 #[test]
 fn avoids_zone_of_previous_coordinator() {
@@ -68,7 +74,8 @@ fn avoids_zone_of_previous_coordinator() {
         fixture.cluster.run_for(3 * WIDE_AREA_DELAY);
         fixture.set_interceptor(move |from, _, _| !silent.contains(&from));
         fixture.coordinator = successor;
-        let handle = fixture.start_request(request);
+        let handle =
+            fixture.start_hinted_request(request, build_hint(3 * WIDE_AREA_DELAY, silent[0]));
         assert!(fixture.wait_for_signature(handle) < 5 * WIDE_AREA_DELAY, "no hedge is needed");
         fixture.set_interceptor(|_, _, _| true);
         fixture.assert_no_open_session();
@@ -87,7 +94,7 @@ fn survives_second_silent_holder_in_final_retry() {
         fixture.cluster.run_for(4 * delay);
         fixture.set_interceptor(move |from, _, _| !silent.contains(&from));
         fixture.cluster.run_for(delay);
-        let handle = fixture.start_request(request);
+        let handle = fixture.start_hinted_request(request, build_hint(5 * delay, silent[0]));
         assert!(fixture.wait_for_signature(handle) < DEADLINE - 5 * delay, "{silent:?}");
         fixture.set_interceptor(|_, _, _| true);
         fixture.assert_no_open_session();

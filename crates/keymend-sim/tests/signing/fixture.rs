@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use keymend_crypto::{Quorum, Scheme};
 use keymend_protocol::api::{
-    Operation, Request, RequestError, Response, SignArguments, SignatureOutput,
+    AttemptHint, Operation, Request, RequestError, Response, SignArguments, SignatureOutput,
 };
 use keymend_protocol::key::{CertifiedRecord, KeyRecord};
 use keymend_protocol::message::Message;
@@ -19,6 +19,8 @@ use rand::RngExt;
 
 /// The latency that a request on a key with 3 live, verified holders must not exceed.
 pub const DEADLINE: Duration = Duration::from_millis(300);
+/// The virtual CPU time of a job on a slow machine.
+pub const JOB_TIME: Duration = Duration::from_micros(600);
 /// Half of the round trip between zones.
 pub const WIDE_AREA_DELAY: Duration = Duration::from_millis(20);
 
@@ -48,6 +50,14 @@ pub fn get_proposal(message: &mut SignMessage) -> Option<&mut Proposal> {
 impl Fixture {
     pub fn new(scheme: Scheme) -> Self {
         Self::with_delay(scheme, Duration::from_micros(250))
+    }
+
+    pub fn with_job_time(scheme: Scheme, job_time: Duration) -> Self {
+        let mut fixture = Self::new(scheme);
+        for node_id in fixture.cluster.list_nodes() {
+            fixture.cluster.set_job_time(node_id, job_time);
+        }
+        fixture
     }
 
     pub fn with_delay(scheme: Scheme, link_delay: Duration) -> Self {
@@ -137,10 +147,14 @@ impl Fixture {
     }
 
     pub fn start_request(&mut self, request: Request) -> RequestHandle {
+        self.start_hinted_request(request, AttemptHint::default())
+    }
+
+    pub fn start_hinted_request(&mut self, request: Request, hint: AttemptHint) -> RequestHandle {
         let Operation::Sign(arguments) = request.item.operation.clone() else {
             panic!("{request:?} does not sign")
         };
-        let handle = self.cluster.send_request(self.coordinator, request);
+        let handle = self.cluster.send_hinted_request(self.coordinator, request, hint);
         self.pending_arguments.insert(handle, arguments);
         handle
     }

@@ -5,6 +5,8 @@
 mod cheating;
 mod faults;
 mod fixture;
+mod hedging;
+mod isolation;
 mod overload;
 mod renewal;
 mod requests;

@@ -3,48 +3,66 @@
 use std::time::Duration;
 
 use keymend_crypto::Scheme;
-use keymend_protocol::api::ErrorCode;
+use keymend_protocol::api::{AttemptHint, ErrorCode};
 use keymend_protocol::route::RouteMessage;
 use keymend_protocol::sign::{Refusal, SignMessage};
 
-use crate::fixture::{Fixture, get_proposal};
+use crate::fixture::{DEADLINE, Fixture, JOB_TIME, get_proposal};
 
-/// Offers `rate_per_ms` requests per millisecond for 1 s, and returns the successes per second.
-fn measure_goodput(scheme: Scheme, rate_per_ms: usize) -> f64 {
-    let mut fixture = Fixture::new(scheme);
-    for node_id in fixture.cluster.list_nodes() {
-        fixture.cluster.set_job_time(node_id, Duration::from_micros(600));
-    }
+/// Offers `load_factor` times the coordinator's capacity for 2 s.
+fn check_overload(scheme: Scheme, job_count: u32, load_factor: u32) {
+    let mut fixture = Fixture::with_job_time(scheme, JOB_TIME);
+    let capacity = 2 * Duration::from_secs(1).div_duration_f32(job_count * JOB_TIME) as u32;
     let mut handles = Vec::new();
-    for _ in 0..1000 {
-        handles.extend(fixture.start_requests(rate_per_ms));
-        fixture.cluster.run_for(Duration::from_millis(1));
+    for _ in 0..capacity * load_factor {
+        handles.extend(fixture.start_requests(1));
+        fixture.cluster.run_for(job_count * JOB_TIME / load_factor);
     }
-    let (mut signed_count, mut refused_count, mut end) = (0, 0, Duration::ZERO);
-    for (offset, handle) in handles.into_iter().enumerate() {
-        let (result, latency) = fixture.wait_for_result(handle);
-        end = end.max(Duration::from_millis((offset / rate_per_ms) as u64) + latency);
-        match result {
-            Ok(_) => signed_count += 1,
-            Err(error) => {
-                assert_eq!((error.code, latency), (ErrorCode::Overloaded, Duration::ZERO));
-                refused_count += 1;
+    fixture.cluster.run_for(Duration::from_secs(1));
+    assert!(fixture.sign_payload() < DEADLINE / 3, "{scheme}: the overload has not ended");
+    let (mut signed_count, mut timely_count) = (1, 0);
+    for handle in handles {
+        match fixture.wait_for_result(handle) {
+            (Ok(_), latency) => {
+                signed_count += 1;
+                timely_count += u32::from(latency < DEADLINE);
+            }
+            (Err(error), latency) => {
+                assert_eq!(error.code, ErrorCode::Overloaded);
+                assert!(latency < Duration::from_millis(1050));
             }
         }
     }
-    assert!(refused_count > 0, "{scheme}: {rate_per_ms} requests per ms are no overload");
-    assert!(fixture.count_attempts() <= signed_count * 21 / 20 + 64, "hedges amplify the overload");
+    assert!(
+        timely_count >= capacity * 9 / 10,
+        "{scheme} at {load_factor} times: {timely_count} of {capacity}"
+    );
+    assert!(signed_count < capacity * load_factor, "{scheme}: the load is no overload");
+    assert!(fixture.count_attempts() as u32 <= signed_count * 101 / 100 + 32, "work is wasted");
     fixture.assert_no_open_session();
-    signed_count as f64 / end.as_secs_f64()
 }
 
 #[test]
-fn refuses_at_once_and_keeps_goodput() {
+fn signs_on_time_at_its_capacity_under_any_load() {
     // The coordinator runs 2 jobs for a FROST signature, and 5 for an ECDSA signature.
-    for (scheme, job_count) in [(Scheme::Ed25519, 2.0), (Scheme::EcdsaSecp256k1, 5.0)] {
-        let (goodput, capacity) = (measure_goodput(scheme, 2), 1.0 / (job_count * 600e-6));
-        assert!(goodput >= 0.9 * capacity, "{scheme}: {goodput} of {capacity} per second");
+    for (scheme, job_count) in [(Scheme::Ed25519, 2), (Scheme::EcdsaSecp256k1, 5)] {
+        check_overload(scheme, job_count, 2);
+        check_overload(scheme, job_count, 10);
     }
+}
+
+#[test]
+fn spends_no_work_on_a_request_that_would_miss_its_deadline() {
+    let mut fixture = Fixture::with_job_time(Scheme::EcdsaSecp256k1, JOB_TIME);
+    let hint = AttemptHint { remaining_ms: Some(250), ..Default::default() };
+    let requests: Vec<_> = (0..300).map(|_| fixture.create_request()).collect();
+    let handles: Vec<_> =
+        requests.into_iter().map(|request| fixture.start_hinted_request(request, hint)).collect();
+    let results: Vec<_> =
+        handles.into_iter().map(|handle| fixture.wait_for_result(handle)).collect();
+    assert!(results.iter().all(|(_, latency)| latency.as_millis() <= 250));
+    let signed_count = results.iter().filter(|(result, _)| result.is_ok()).count();
+    assert!(signed_count >= 50 && fixture.count_attempts() <= signed_count + 16, "{signed_count}");
 }
 
 /// Signers that answer probes but are slow cause hedges only within the budget.
@@ -52,10 +70,10 @@ fn refuses_at_once_and_keeps_goodput() {
 fn limits_hedges_against_slow_signers() {
     let mut fixture = Fixture::new(Scheme::Ed25519);
     fixture.set_interceptor(|_, _, message| !matches!(message, SignMessage::FrostShare { .. }));
-    fixture.start_requests(200);
+    fixture.start_requests(100);
     fixture.cluster.run_for(Duration::from_millis(500));
     assert!(
-        (201..=200 + 64 + 10).contains(&fixture.count_attempts()),
+        (101..=100 + 32 + 2).contains(&fixture.count_attempts()),
         "{}",
         fixture.count_attempts()
     );
@@ -63,28 +81,21 @@ fn limits_hedges_against_slow_signers() {
 
 /// A client repeats a burst at a second holder.
 #[test]
-fn refuses_repeated_requests_under_load_unless_their_coordinator_is_silent() {
-    for (is_silent, expected_signed_counts) in [(false, 8..20), (true, 40..41)] {
-        let mut fixture = Fixture::with_delay(Scheme::EcdsaSecp256k1, Duration::from_millis(5));
-        let first_coordinator = fixture.coordinator;
+fn refuses_speculative_attempts_beyond_the_window() {
+    for (is_speculative, expected_signed_counts) in [(true, 8..20), (false, 40..41)] {
+        let mut fixture = Fixture::new(Scheme::EcdsaSecp256k1);
+        let hint = AttemptHint { is_speculative, ..Default::default() };
         let requests: Vec<_> = (0..40).map(|_| fixture.create_request()).collect();
-        for request in &requests {
-            fixture.start_request(request.clone());
-        }
-        fixture.cluster.run_for(Duration::from_millis(12));
-        if is_silent {
-            fixture.cluster.pause_node(first_coordinator);
-            fixture.cluster.run_for(Duration::from_millis(40));
-        }
-        fixture.coordinator = fixture.peers[0];
-        let handles: Vec<_> =
-            requests.into_iter().map(|request| fixture.start_request(request)).collect();
+        let handles: Vec<_> = requests
+            .into_iter()
+            .map(|request| fixture.start_hinted_request(request, hint))
+            .collect();
         let is_signed = |handle: &_| {
             let (result, _) = fixture.wait_for_result(*handle);
             result.inspect_err(|error| assert_eq!(error.code, ErrorCode::Overloaded)).is_ok()
         };
         let signed_count = handles.into_iter().filter(is_signed).count();
-        assert!(expected_signed_counts.contains(&signed_count), "{is_silent}: {signed_count}");
+        assert!(expected_signed_counts.contains(&signed_count), "{is_speculative}: {signed_count}");
     }
 }
 
@@ -155,9 +166,21 @@ fn bounds_queued_requests_of_one_forwarder() {
         fixture.cluster.inject_message(
             forwarder,
             coordinator,
-            RouteMessage::Forward { route_id, request },
+            RouteMessage::Forward { route_id, hint: Default::default(), request },
         );
     }
     fixture.cluster.run_for(Duration::from_millis(1));
     assert_eq!(fixture.cluster.get_node(coordinator).get_status().open_session_count, 8192);
+}
+
+#[test]
+fn bounds_queued_requests_of_one_client() {
+    let mut fixture = Fixture::with_job_time(Scheme::Ed25519, Duration::from_millis(5));
+    let request = fixture.create_request();
+    for _ in 0..20_000 {
+        fixture.cluster.send_request(fixture.coordinator, request.clone());
+    }
+    fixture.cluster.run_for(Duration::from_millis(1));
+    let status = fixture.cluster.get_node(fixture.coordinator).get_status();
+    assert_eq!(status.open_session_count, 16_384);
 }

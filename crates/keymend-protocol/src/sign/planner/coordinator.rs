@@ -5,32 +5,29 @@ use std::time::Duration;
 
 use keymend_crypto::derivation::SigningTarget;
 
+use super::admission::AdmittedRequest;
 use super::attempt::Attempt;
-use super::selection::{Choice, History, Selection};
+use super::history::History;
+use super::queue::count_slots;
+use super::selection::{Choice, Selection};
+use super::window::Window;
 use super::{Planner, Protocol};
 use crate::api::{ErrorCode, Request, RequestError, Response, SignatureOutput};
+use crate::attempts::{Cause, Situation, plan_attempts};
 use crate::event::Event;
 use crate::route::Requester;
 use crate::schedule::TimerId;
 use crate::sign::input::SigningTimer;
 use crate::sign::interface::SIGNING_TIMEOUT;
 use crate::sign::signer::get_arguments;
-use crate::{Context, Instant, KeyId, NodeId};
+use crate::{Context, Counter, DropCause, Instant, KeyId, NodeId};
 
-/// Six pairs can join the coordinator. A further attempt replaces the oldest.
-const MAX_OPEN_ATTEMPTS: usize = 6;
-/// Without a hedge token, an attempt is hedged once a signer has been silent for this long.
-const UNBUDGETED_SILENCE: Duration = Duration::from_millis(40);
-/// Without a hedge token, an attempt is also hedged once it is this old.
-const UNBUDGETED_AGE: Duration = Duration::from_millis(1200);
-/// A request of this age tries all quorums after one stall. Doing so earlier would multiply the load
-/// after every short delay of the network.
-const FAN_OUT_AGE: Duration = Duration::from_millis(160);
-const LATENCY_TARGET: Duration = Duration::from_millis(300);
-/// The time that detecting a silent signer and repeating an attempt take, besides their round trips.
-const HEDGE_OVERHEAD: Duration = Duration::from_millis(45);
-/// The pairs among 3 holders. One of them succeeds even if a second holder is silent.
-const FINAL_ATTEMPT_COUNT: u32 = 3;
+/// The pairs that can join the coordinator. A further attempt replaces the oldest.
+const PAIR_COUNT: u32 = 6;
+/// The pairs among 3 holders. One of them succeeds even if a second holder is faulty.
+const REMAINING_PAIR_COUNT: u32 = 3;
+/// The time that detecting a fault and starting another attempt take, besides their round trips.
+const HEDGE_OVERHEAD: Duration = Duration::from_millis(30);
 /// A later backlog is an overload, which must not make the node unready.
 const MAX_STARTUP_DURATION: Duration = Duration::from_secs(10);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -42,17 +39,18 @@ pub(super) struct Coordination {
     pub(super) request: Arc<Request>,
     pub(super) key_id: KeyId,
     pub(super) target: SigningTarget,
-    started_at: Instant,
-    timer: Option<TimerId>,
+    admitted_at: Instant,
+    /// How long the request's first job took, with its wait for this node's other jobs.
+    pub(super) own_delay: Duration,
+    pub(super) deadline: Instant,
+    timer: Option<(Instant, TimerId)>,
     /// The attempts that can still succeed, oldest first.
     pub(super) attempts: Vec<Attempt>,
     pub(super) attempt_count: u32,
-    /// Attempts start concurrently until `attempt_count` has reached this.
-    planned_attempt_count: u32,
     pub(super) history: History,
     /// Whether an attempt has failed since the last one started. Its replacement is no hedge.
     pub(super) has_failure: bool,
-    /// Whether the last failure was a signer's [`super::Refusal::Busy`].
+    /// Whether the last failure was a signer's [`crate::sign::Refusal::Busy`].
     pub(super) is_overloaded: bool,
     has_rechecked_versions: bool,
     pub(super) has_slot: bool,
@@ -68,33 +66,90 @@ pub(super) enum Outcome {
     Stale,
 }
 
+impl Coordination {
+    /// Makes sure that the request is reconsidered at `time` or earlier.
+    pub(super) fn wake_by(&mut self, context: &mut Context, time: Instant) {
+        let (now, time) = (context.get_now(), time.min(self.deadline));
+        if self.timer.is_none_or(|(wake_at, _)| wake_at <= now || time < wake_at) {
+            let timer = context.start_timer(time - now, SigningTimer::Coordination(self.id));
+            self.timer
+                .replace((time, timer))
+                .into_iter()
+                .for_each(|(_, timer)| context.cancel_timer(timer));
+        }
+    }
+
+    /// Returns why the request needs another attempt, given that no open one is on time.
+    fn find_cause(&self, context: &Context) -> Cause {
+        let has_silent_signer =
+            |attempt: &Attempt| attempt.peers.iter().any(|peer| context.is_silent(*peer));
+        if self.attempt_count == 0 {
+            Cause::First
+        } else if self.has_failure {
+            Cause::Failure
+        } else if self.attempts.iter().all(has_silent_signer) {
+            Cause::Silence
+        } else {
+            Cause::Slowness
+        }
+    }
+
+    fn describe_situation(&self, context: &Context, cause: Cause, best: &Choice) -> Situation {
+        let round_trips = best.peers.iter().map(|peer| context.peer_health[peer].get_round_trip());
+        let round_trip = round_trips.max().unwrap_or_default();
+        let attempt_duration = round_trip * best.method.get_delay_count() / 2;
+        // A second fault is assumed to be like the first: one that shows at once, or only at the end.
+        let (full_width, detection_time) = match cause {
+            _ if self.history.has_culprit => (REMAINING_PAIR_COUNT, round_trip),
+            Cause::First => (1, round_trip),
+            // Two such failures leave no better guess than any other.
+            _ if self.history.unattributed_count >= 2 => (PAIR_COUNT, SIGNING_TIMEOUT),
+            _ => (PAIR_COUNT, attempt_duration),
+        };
+        Situation {
+            cause,
+            age: self.requester.call.get_age(context.get_now()),
+            latency_target: context.limits.latency_target,
+            attempt_duration,
+            detection_time: detection_time + HEDGE_OVERHEAD,
+            full_width,
+        }
+    }
+}
+
 impl Planner {
     pub(super) fn start_coordination(
         &mut self,
         context: &mut Context,
-        requester: Requester,
-        request: Arc<Request>,
+        admitted: AdmittedRequest,
         target: SigningTarget,
     ) {
+        let AdmittedRequest { requester, request, admitted_at } = admitted;
         // The offset keeps a message for an earlier process from matching a request of this one.
         let offset = u64::from_le_bytes(std::array::from_fn(|index| context.boot_id.0[index]));
         let key_id =
             get_arguments(&request).expect("a target derives from signing arguments").key_id;
+        let mut history = History::default();
+        // S5: a node may have fallen silent with its whole zone, and no time remains to find that out.
+        for node_id in requester.call.hint.failed_nodes.into_iter().flatten() {
+            if let Some(version) = context.find_signable(&key_id) {
+                history.suspect_zone(&context.cluster, version.record.holders, node_id);
+                history.has_culprit |= version.record.holders.contains(&node_id);
+            }
+        }
         let coordination = Box::new(Coordination {
             id: (offset >> 24) + self.schemes.allocate_serial(),
             requester,
             key_id,
-            history: match Protocol::from(target.get_scheme()) {
-                Protocol::Frost => History::default(),
-                Protocol::Ecdsa => self.infer_history(context, &key_id, request.item.request_id),
-            },
-            request,
+            history,
+            request: Arc::new(request),
             target,
-            started_at: context.get_now(),
+            admitted_at,
+            own_delay: context.get_now() - admitted_at,
+            deadline: requester.call.get_deadline().min(context.get_now() + SIGNING_TIMEOUT),
             timer: None,
             attempts: Vec::with_capacity(1),
             attempt_count: 0,
-            planned_attempt_count: 0,
             has_failure: false,
             is_overloaded: false,
             has_rechecked_versions: false,
@@ -111,47 +166,29 @@ impl Planner {
         let mut coordinations = self.coordinations.values();
         now - context.started_at < MAX_STARTUP_DURATION
             && coordinations.find(|coordination| coordination.has_slot).is_some_and(|oldest| {
-                let round_trip = self.lanes[Protocol::Ecdsa as usize].round_trip;
-                now - oldest.started_at > 2 * round_trip + HEDGE_OVERHEAD
+                let round_trip = self.lanes[Protocol::Ecdsa as usize].window.round_trip;
+                now - oldest.admitted_at > 2 * round_trip + get_delay_target(context) / 2
             })
     }
 
     /// Reconsiders a request after something that it waited for.
     pub(super) fn resume_coordination(&mut self, context: &mut Context, signing_id: u64) {
-        self.update_coordination(context, signing_id, |_, _, _| None);
-    }
-
-    /// Applies `update` to a request unless it has ended, then ends or advances it.
-    pub(super) fn update_coordination(
-        &mut self,
-        context: &mut Context,
-        signing_id: u64,
-        update: impl FnOnce(&mut Self, &mut Context, &mut Coordination) -> Option<Outcome>,
-    ) {
-        if let Some(mut coordination) = self.coordinations.remove(&signing_id) {
-            let outcome = update(self, context, &mut coordination);
-            self.continue_coordination(context, coordination, outcome);
+        if let Some(coordination) = self.coordinations.remove(&signing_id) {
+            self.continue_coordination(context, coordination, None);
         }
     }
 
-    fn continue_coordination(
+    /// Ends a request that is out of the map with `outcome`, or advances it and puts it back.
+    pub(super) fn continue_coordination(
         &mut self,
         context: &mut Context,
         mut coordination: Box<Coordination>,
         outcome: Option<Outcome>,
     ) {
-        if let Some(timer) = coordination.timer.take() {
-            context.cancel_timer(timer);
-        }
         match outcome.map_or_else(|| self.advance_coordination(context, &mut coordination), Err) {
             Ok(wake_at) => {
-                let (id, wake_at) =
-                    (coordination.id, wake_at.min(coordination.started_at + SIGNING_TIMEOUT));
-                coordination.timer = Some(
-                    context
-                        .start_timer(wake_at - context.get_now(), SigningTimer::Coordination(id)),
-                );
-                self.coordinations.insert(id, coordination);
+                coordination.wake_by(context, wake_at);
+                self.coordinations.insert(coordination.id, coordination);
             }
             Err(outcome) => self.finish_coordination(context, *coordination, outcome),
         }
@@ -164,56 +201,68 @@ impl Planner {
         coordination: &mut Coordination,
     ) -> Result<Instant, Outcome> {
         let now = context.get_now();
-        let age = now - coordination.started_at;
-        if age >= SIGNING_TIMEOUT {
+        if now >= coordination.deadline {
+            context.add_count(Counter::DroppedRequests(DropCause::Deadline), 1);
+            self.record_session(context, coordination, now - coordination.admitted_at);
             return Err(Outcome::Failed(self.describe_failure(context, coordination)));
         }
         let grace_period = self.common_delay.get_grace_period(now);
         self.mark_overdue_attempts(context, coordination, grace_period);
+        if coordination.attempts.iter().all(|attempt| attempt.is_overdue) {
+            self.start_planned_attempts(context, coordination)?;
+        }
+        let timely = coordination.attempts.iter().filter(|attempt| !attempt.is_overdue);
+        let due_at = timely
+            .map(|attempt| attempt.get_due_time(context).unwrap_or(coordination.deadline))
+            .min();
+        let poll_interval = ((now - coordination.admitted_at) / 16).max(MIN_POLL_INTERVAL);
+        Ok(due_at.map_or(now + poll_interval, |due_at| due_at + grace_period))
+    }
+
+    fn start_planned_attempts(
+        &mut self,
+        context: &mut Context,
+        coordination: &mut Coordination,
+    ) -> Result<(), Outcome> {
         // A peer that withholds nonces or a setup must not be chosen forever.
-        if let Some((peers, _)) = coordination.awaited.take_if(|(_, due_at)| now >= *due_at) {
+        if let Some((peers, _)) =
+            coordination.awaited.take_if(|(_, due_at)| context.get_now() >= *due_at)
+        {
             peers
                 .into_iter()
                 .for_each(|peer| coordination.history.get_holder(peer).strike_count += 1);
         }
-        let poll_at = now + (age / 16).max(MIN_POLL_INTERVAL);
+        let Some(best) = self.find_best_signers(context, coordination)? else { return Ok(()) };
+        let cause = coordination.find_cause(context);
+        let count =
+            plan_attempts(&coordination.describe_situation(context, cause, &best), &self.budget);
+        let mut best = Some(Selection::Chosen(best));
+        for index in 0..count {
+            let selection =
+                best.take().unwrap_or_else(|| self.select_signers(context, coordination, true));
+            let Selection::Chosen(choice) = selection else { break };
+            if !self.acquire_slot(coordination)
+                || !self.prepare_signers(context, coordination, &choice)
+            {
+                break;
+            }
+            if coordination.attempts.len() >= PAIR_COUNT as usize {
+                self.close_attempt(context, &coordination.attempts.remove(0));
+            }
+            self.start_attempt(context, coordination, choice, cause, index);
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if the request has to wait for signers.
+    fn find_best_signers(
+        &mut self,
+        context: &mut Context,
+        coordination: &mut Coordination,
+    ) -> Result<Option<Choice>, Outcome> {
         loop {
-            let due_at = coordination.attempts.iter().filter_map(Attempt::get_due_time).min();
-            // S5: when failures identify nobody, the remaining quorums run concurrently.
-            let is_fan_out = coordination.history.unattributed_count
-                >= if age < FAN_OUT_AGE + 2 * grace_period { 2 } else { 1 };
-            let is_planned = coordination.attempt_count < coordination.planned_attempt_count;
-            if let Some(due_at) = due_at.filter(|_| !is_fan_out && !is_planned) {
-                return Ok(due_at + grace_period);
-            }
-            let is_hedge = !coordination.attempts.is_empty() && !coordination.has_failure;
-            if is_hedge && !self.may_hedge(context, coordination) {
-                return Ok(poll_at);
-            }
-            let Coordination { key_id, target, history, .. } = &*coordination;
-            match self.select_signers(context, key_id, target, history, due_at.is_some()) {
-                Selection::Chosen(choice) => {
-                    if !self.acquire_slot(coordination)
-                        || !self.prepare_signers(context, coordination, &choice)
-                    {
-                        return Ok(poll_at);
-                    }
-                    if is_hedge {
-                        self.hedge_budget.record_hedge();
-                    }
-                    if coordination.attempts.len() >= MAX_OPEN_ATTEMPTS {
-                        self.close_attempt(context, coordination.attempts.remove(0));
-                    }
-                    if due_at.is_none()
-                        && grace_period < HEDGE_OVERHEAD
-                        && self.is_final_retry(coordination, age)
-                    {
-                        coordination.planned_attempt_count =
-                            coordination.attempt_count + FINAL_ATTEMPT_COUNT;
-                    }
-                    coordination.has_failure = false;
-                    self.start_attempt(context, coordination, choice);
-                }
+            match self.select_signers(context, coordination, false) {
+                Selection::Chosen(choice) => return Ok(Some(choice)),
                 Selection::Impossible if coordination.attempts.is_empty() => {
                     self.recheck_versions(context, coordination)?
                 }
@@ -223,38 +272,11 @@ impl Planner {
                 Selection::Silent => {
                     // Requests for a key without a quorum must not block the other keys.
                     self.release_slot(coordination);
-                    return Ok(poll_at);
+                    return Ok(None);
                 }
-                Selection::Delayed | Selection::Impossible => return Ok(poll_at),
+                Selection::Delayed | Selection::Impossible => return Ok(None),
             }
         }
-    }
-
-    /// S5: returns whether a retry at `age` fits in [`LATENCY_TARGET`], but a further one would not.
-    fn is_final_retry(&self, coordination: &Coordination, age: Duration) -> bool {
-        let protocol = Protocol::from(coordination.target.get_scheme());
-        let round_trip = self.lanes[protocol as usize].round_trip;
-        let prior_age = coordination.history.prior_age;
-        let latency =
-            prior_age + age + round_trip * if protocol == Protocol::Ecdsa { 2 } else { 1 };
-        // A younger request has just probed its spare holders, and knows which one is silent.
-        (age >= round_trip * 7 / 4 || !prior_age.is_zero())
-            && (latency..latency + round_trip + HEDGE_OVERHEAD).contains(&LATENCY_TARGET)
-    }
-
-    /// S6: slowness is hedged only within the budget. Silence is not caused by load.
-    fn may_hedge(&self, context: &Context, coordination: &Coordination) -> bool {
-        let now = context.get_now();
-        let is_dead = |peer_id: &NodeId| {
-            context
-                .peer_health
-                .get(peer_id)
-                .is_some_and(|health| health.get_silence(now) >= UNBUDGETED_SILENCE)
-        };
-        self.hedge_budget.has_token()
-            || coordination.attempts.iter().all(|attempt| {
-                now - attempt.started_at >= UNBUDGETED_AGE || attempt.peers.iter().any(is_dead)
-            })
     }
 
     /// Requests the nonces or setups that `choice` lacks. Returns whether it lacks none.
@@ -265,7 +287,7 @@ impl Planner {
         choice: &Choice,
     ) -> bool {
         let (now, scheme) = (context.get_now(), coordination.target.get_scheme());
-        let signers = choice.peers.into_iter().chain([context.id]);
+        let signers = choice.peers.iter().copied().chain([context.id]);
         let missing: Vec<_> = signers
             .filter(|signer| !self.schemes.is_prepared(context, choice.method, scheme, *signer))
             .collect();
@@ -314,7 +336,7 @@ impl Planner {
         Err(Outcome::Failed(self.describe_failure(context, coordination)))
     }
 
-    fn describe_failure(&self, context: &Context, coordination: &mut Coordination) -> RequestError {
+    fn describe_failure(&self, context: &Context, coordination: &Coordination) -> RequestError {
         let Coordination { key_id, target, history, attempt_count, .. } = coordination;
         let version = context.keys.get_entry(key_id).and_then(|entry| entry.get_committed().next());
         let holders = version.into_iter().flat_map(|version| version.record.holders);
@@ -323,7 +345,8 @@ impl Planner {
             context.id
         );
         for holder in holders.filter(|holder| *holder != context.id) {
-            let lacks_version = history.get_holder(holder).versions.is_some();
+            let lacks_version =
+                history.find_holder(holder).is_some_and(|holder| holder.versions.is_some());
             let reason = self
                 .find_exclusion_reason(context, holder, target.get_scheme().into(), history)
                 .or(lacks_version.then_some("lacks the version"))
@@ -332,22 +355,42 @@ impl Planner {
         }
         let code =
             if coordination.is_overloaded { ErrorCode::Overloaded } else { ErrorCode::Unavailable };
-        RequestError::new(code, message)
+        RequestError::new(code, message + &history.describe_faults())
+    }
+
+    pub(super) fn get_window(&mut self, coordination: &Coordination) -> &mut Window {
+        &mut self.lanes[Protocol::from(coordination.target.get_scheme()) as usize].window
+    }
+
+    /// S6: adapts the window to a session that took `delay` longer than its round trips.
+    pub(super) fn record_session(
+        &mut self,
+        context: &Context,
+        coordination: &Coordination,
+        delay: Duration,
+    ) {
+        if coordination.has_slot {
+            self.get_window(coordination).record_delay(
+                delay,
+                get_delay_target(context),
+                count_slots(&coordination.request),
+            );
+        }
     }
 
     /// S6: when silent holders return, their requests resume within the window, not all at once.
     fn acquire_slot(&mut self, coordination: &mut Coordination) -> bool {
-        let protocol = Protocol::from(coordination.target.get_scheme());
-        let lane = &mut self.lanes[protocol as usize];
-        coordination.has_slot =
-            coordination.has_slot || lane.reacquire_slots(protocol, &coordination.request);
+        let window = self.get_window(coordination);
+        if !coordination.has_slot && window.can_resume_request() {
+            window.used_slot_count += count_slots(&coordination.request);
+            coordination.has_slot = true;
+        }
         coordination.has_slot
     }
 
     fn release_slot(&mut self, coordination: &mut Coordination) {
         if std::mem::take(&mut coordination.has_slot) {
-            self.lanes[Protocol::from(coordination.target.get_scheme()) as usize]
-                .release_slots(&coordination.request);
+            self.get_window(coordination).used_slot_count -= count_slots(&coordination.request);
         }
     }
 
@@ -358,11 +401,37 @@ impl Planner {
         outcome: Outcome,
     ) {
         self.release_slot(&mut coordination);
-        let Coordination { requester, request, key_id, attempts, .. } = coordination;
-        attempts.into_iter().for_each(|attempt| self.close_attempt(context, attempt));
+        let Coordination {
+            requester,
+            request,
+            key_id,
+            attempts,
+            attempt_count,
+            history,
+            timer,
+            admitted_at,
+            ..
+        } = coordination;
+        timer.into_iter().for_each(|(_, timer)| context.cancel_timer(timer));
+        attempts.iter().for_each(|attempt| self.close_attempt(context, attempt));
+        let call = &requester.call;
         match outcome {
-            Outcome::Signed(output) => context.respond(requester, Ok(Response::Signature(output))),
-            Outcome::Failed(error) => context.refuse_request(requester, &request, error),
+            Outcome::Signed(output) => {
+                if call.get_age(context.get_now()) > context.limits.latency_target
+                    && request.proof.is_empty()
+                {
+                    context.log_request(&request, call, || {
+                        let (prior_ms, queue_ms) = (call.hint.age_ms, (admitted_at - call.received_at).as_millis());
+                        let faults = history.describe_faults();
+                        format!("signed after {prior_ms} ms elsewhere, {queue_ms} ms in the queue and {attempt_count} attempts{faults}")
+                    });
+                }
+                context.respond(requester, Ok(Response::Signature(output)));
+            }
+            Outcome::Failed(error) => {
+                context.log_request(&request, call, || error.message.clone());
+                context.refuse_request(requester, &request, error);
+            }
             Outcome::Stale => {
                 context.emit_event(Event::KeyRequested { sender: context.id, key_id });
                 let request = Box::new(Arc::unwrap_or_clone(request));
@@ -370,4 +439,9 @@ impl Planner {
             }
         }
     }
+}
+
+/// Returns the delay of sessions above which the window shrinks.
+fn get_delay_target(context: &Context) -> Duration {
+    context.limits.latency_target / 4
 }

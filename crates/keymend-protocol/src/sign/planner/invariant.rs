@@ -1,19 +1,26 @@
 //! The invariants of the signing state.
 
-use super::admission::count_slots;
+use super::queue::count_slots;
 use super::{Planner, Protocol};
 use crate::Context;
-use crate::invariant::{InvariantResult, require_equal};
+use crate::invariant::{InvariantResult, require_at_most, require_equal};
 
 impl Planner {
     pub(crate) fn check_invariants(&self, context: &Context, has_jobs: bool) -> InvariantResult {
-        for (lane, protocol) in self.lanes.iter().zip([Protocol::Frost, Protocol::Ecdsa]) {
+        for (lane, protocol) in self.lanes.iter().zip(Protocol::ALL) {
             let occupants = self.coordinations.values().filter(|coordination| {
                 coordination.has_slot
                     && Protocol::from(coordination.target.get_scheme()) == protocol
             });
             let slot_count = occupants.map(|coordination| count_slots(&coordination.request)).sum();
-            lane.check_invariants(&context.limits, slot_count, has_jobs)?;
+            lane.queue.check_invariants()?;
+            // A request whose signature a job is verifying has its slots already.
+            let require_count = if has_jobs { require_at_most } else { require_equal };
+            require_count(
+                "the open requests' slot count",
+                slot_count,
+                lane.window.used_slot_count,
+            )?;
         }
         for (peer_id, health) in &context.peer_health {
             let attempts = self.coordinations.values().flat_map(|request| &request.attempts);

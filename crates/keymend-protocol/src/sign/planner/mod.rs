@@ -6,12 +6,15 @@
 mod admission;
 mod attempt;
 mod coordinator;
+mod history;
 mod invariant;
 mod queue;
 mod result;
 mod selection;
+mod turns;
+mod window;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keymend_crypto::Scheme;
@@ -24,22 +27,24 @@ use super::input::{SigningResult, SigningTimer};
 use super::interface::Report;
 use super::scheme::Schemes;
 use crate::api::NodeState;
-use crate::peer_health::{DelayEstimate, HedgeBudget};
-use crate::{BootId, Context, Instant, NodeId, RequestId};
+use crate::attempts::AttemptBudget;
+use crate::link::HEARTBEAT_INTERVAL;
+use crate::peer_health::DelayEstimate;
+use crate::{BootId, Context, NodeId};
 
-/// Covers the requests that one coordinator starts within a client's hedge delay.
-const MAX_RECENT_REQUESTS: usize = 128;
+/// The delay that each open session or queued request adds to the load that a node reports.
+const SESSION_LOAD: Duration = Duration::from_micros(200);
+/// A longer queue delays no session of another coordinator.
+const MAX_REPORTED_QUEUE_LENGTH: usize = 64;
 
 /// A node's signing state.
-#[derive(Default)]
 pub(crate) struct Planner {
     schemes: Schemes,
     /// By [`Protocol`].
     lanes: [Lane; 2],
     coordinations: BTreeMap<u64, Box<Coordination>>,
-    /// The latest ECDSA requests that each peer coordinated for keys of this node, with their arrival times.
-    recent_requests: BTreeMap<NodeId, VecDeque<(RequestId, Instant)>>,
-    hedge_budget: HedgeBudget,
+    has_queue_timer: bool,
+    budget: AttemptBudget,
     /// The delay of each attempt's first response, which one slow peer cannot raise.
     common_delay: DelayEstimate,
     has_warmed_up: bool,
@@ -50,6 +55,24 @@ pub(crate) struct Planner {
 enum Protocol {
     Frost,
     Ecdsa,
+}
+
+impl Protocol {
+    const ALL: [Self; 2] = [Self::Frost, Self::Ecdsa];
+}
+
+impl Default for Planner {
+    fn default() -> Self {
+        Self {
+            schemes: Schemes::default(),
+            lanes: Protocol::ALL.map(Lane::new),
+            coordinations: BTreeMap::new(),
+            has_queue_timer: false,
+            budget: AttemptBudget::default(),
+            common_delay: DelayEstimate::default(),
+            has_warmed_up: false,
+        }
+    }
 }
 
 impl From<Scheme> for Protocol {
@@ -70,11 +93,9 @@ impl Planner {
         message: SignMessage,
         is_recovered: bool,
     ) {
-        if sender != context.id && !context.links.get_cell_peers().contains(&sender) {
-            // A node of another cell probes the holders to which it has forwarded batch items.
-            if matches!(message, SignMessage::Probe) {
-                self.answer_probe(context, sender, is_recovered);
-            }
+        // A node of another cell probes the holders to which it has forwarded requests.
+        let is_probe = matches!(message, SignMessage::Probe | SignMessage::ProbeAck { .. });
+        if !is_probe && sender != context.id && !context.links.get_cell_peers().contains(&sender) {
             return;
         }
         let now = context.get_now();
@@ -84,10 +105,6 @@ impl Planner {
                 self.accept_refusal(context, sender, attempt_id, reason)
             }
             SignMessage::Probe => self.answer_probe(context, sender, is_recovered),
-            SignMessage::Announce(request_id) => {
-                self.record_coordination(now, sender, request_id);
-                self.answer_probe(context, sender, is_recovered);
-            }
             SignMessage::ProbeAck { is_recovered } => {
                 context.get_health(sender).is_recovered = is_recovered
             }
@@ -98,6 +115,7 @@ impl Planner {
 
     pub(crate) fn handle_timer(&mut self, context: &mut Context, timer: SigningTimer) {
         match timer {
+            SigningTimer::Queue => self.expire_requests(context),
             SigningTimer::Coordination(signing_id) => self.resume_coordination(context, signing_id),
         }
         self.handle_reports(context);
@@ -166,7 +184,8 @@ impl Planner {
             .collect();
         round_trips.sort_unstable();
         let median = round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
-        self.lanes.iter_mut().for_each(|lane| lane.round_trip = median);
+        self.lanes.iter_mut().for_each(|lane| lane.window.round_trip = median);
+        self.budget.record_time(HEARTBEAT_INTERVAL);
         for peer_id in peer_ids.into_iter().chain([context.id]) {
             self.maintain_peer(context, peer_id);
         }
@@ -175,8 +194,7 @@ impl Planner {
 
     /// Counts the unfinished sessions, as coordinator and as signer.
     pub(crate) fn count_sessions(&self) -> usize {
-        let queued_count: usize = self.lanes.iter().map(Lane::count_queued).sum();
-        queued_count + self.coordinations.len() + self.schemes.count_sessions()
+        self.count_queued_slots() + self.coordinations.len() + self.schemes.count_sessions()
     }
 
     /// See [`Schemes::can_sign_with`].
@@ -201,33 +219,12 @@ impl Planner {
                 }
                 Report::Prepared(signing_id) => self.resume_coordination(context, signing_id),
                 Report::PeerLost(peer_id) => self.abort_attempts_with(context, peer_id),
-                Report::Proposed(peer_id, request_id) => {
-                    self.record_coordination(context.get_now(), peer_id, request_id)
-                }
             }
         }
         self.activate_requests(context);
-    }
-
-    fn record_coordination(&mut self, now: Instant, peer_id: NodeId, request_id: RequestId) {
-        let requests = self.recent_requests.entry(peer_id).or_default();
-        requests.truncate(MAX_RECENT_REQUESTS - 1);
-        requests.push_front((request_id, now));
-    }
-
-    /// Returns how long ago `peer_id` began to coordinate `request_id`, if it did.
-    fn find_request_age(
-        &self,
-        context: &Context,
-        peer_id: NodeId,
-        request_id: RequestId,
-    ) -> Option<Duration> {
-        let (_, received_at) =
-            self.recent_requests.get(&peer_id)?.iter().rfind(|(id, _)| *id == request_id)?;
-        Some(
-            (context.get_now() - *received_at)
-                + context.peer_health.get(&peer_id)?.get_round_trip() / 2,
-        )
+        let session_count = self.schemes.count_sessions()
+            + self.count_queued_slots().min(MAX_REPORTED_QUEUE_LENGTH);
+        context.load = (self.schemes.get_backlog() + SESSION_LOAD * session_count as u32).into();
     }
 
     fn update_warm_up(&mut self, context: &Context, is_recovered: bool) {

@@ -1,139 +1,157 @@
-//! The requests that wait for a coordinator's capacity (S6).
+//! The requests that wait for a coordinator's capacity, and each client's share of it (S6).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keymend_crypto::identity::Signature;
+use keymend_crypto::identity::PublicKey;
 
-use crate::Instant;
-use crate::invariant::{InvariantResult, require_at_most, require_equal};
+use super::turns::Turns;
+use crate::api::Request;
+use crate::invariant::{InvariantResult, require_equal};
+use crate::route::{Origin, Requester};
+use crate::sign::signer::get_arguments;
+use crate::{Instant, KeyId, Limits, NodeId};
 
-/// New batches are refused while a queued batch has waited this long for its turn.
-const MAX_TURN_DELAY: Duration = Duration::from_millis(100);
-const MAX_PAYLOAD_BYTES: usize = 64 << 20;
+const BYTES_PER_SLOT: usize = 2048;
+/// This many steps of a derivation cost a signer about as much as the rest of a signature.
+const DERIVATION_STEPS_PER_SLOT: usize = 16;
 
-/// A bounded queue that serves batches round-robin. A single request is a batch of one item.
-///
-/// Its length does not indicate overload, since one batch can legitimately add thousands of items.
-/// The time that a batch waits for its turn does.
-pub(super) struct BatchQueue<T> {
-    /// The client's signature identifies a batch. Each item has its payload size.
-    batches: BTreeMap<Signature, VecDeque<(T, usize)>>,
-    /// The batches in serving order, each with the time at which it began to wait.
-    turns: VecDeque<(Signature, Instant)>,
-    item_count: usize,
-    payload_bytes: usize,
+pub(super) struct QueuedRequest {
+    pub(super) requester: Requester,
+    pub(super) request: Request,
 }
 
-impl<T> Default for BatchQueue<T> {
-    fn default() -> Self {
-        Self { batches: BTreeMap::new(), turns: VecDeque::new(), item_count: 0, payload_bytes: 0 }
+impl QueuedRequest {
+    fn get_key_id(&self) -> KeyId {
+        *self.request.item.operation.get_key_id().expect("a signing request names a key")
+    }
+
+    fn get_forwarder(&self) -> Option<NodeId> {
+        match self.requester.origin {
+            Origin::Client(_) => None,
+            Origin::Peer { node_id, .. } => Some(node_id),
+        }
     }
 }
 
-impl<T> BatchQueue<T> {
-    pub(super) fn get_item_count(&self) -> usize {
-        self.item_count
+/// Returns what `request` costs, in the queue, in the window and in its client's share.
+pub(super) fn count_slots(request: &Request) -> usize {
+    get_arguments(request).map_or(1, |arguments| {
+        1 + arguments.payload.as_bytes().len() / BYTES_PER_SLOT
+            + arguments.derivation_path.len() / DERIVATION_STEPS_PER_SLOT
+    })
+}
+
+/// A bounded queue that gives each waiting client the same number of slots over time.
+#[derive(Default)]
+pub(super) struct FairQueue {
+    clients: BTreeMap<PublicKey, ClientQueue>,
+    slot_count: usize,
+    forwarded_slot_counts: BTreeMap<NodeId, usize>,
+    /// The `served_slot_count` that the last client had when its turn began.
+    virtual_time: u64,
+}
+
+#[derive(Default)]
+struct ClientQueue {
+    /// Single requests, which go first, and batches.
+    turns: [Turns<QueuedRequest>; 2],
+    slot_count: usize,
+    /// An idle client earns no credit: it starts at the queue's `virtual_time`.
+    served_slot_count: u64,
+}
+
+impl FairQueue {
+    pub(super) fn get_slot_count(&self) -> usize {
+        self.slot_count
     }
 
-    pub(super) fn list_items(&self) -> impl Iterator<Item = &T> {
-        self.batches.values().flatten().map(|(item, _)| item)
+    /// Queues a request, or returns it if there is no room.
+    ///
+    /// A client can fill half of what the others have left, so a further client always finds room.
+    pub(super) fn push_request(
+        &mut self,
+        limits: &Limits,
+        now: Instant,
+        queued: QueuedRequest,
+    ) -> Option<QueuedRequest> {
+        let authorization = queued.request.authorization;
+        let client = self.clients.entry(authorization.client).or_default();
+        let forwarded = queued
+            .get_forwarder()
+            .map(|node_id| self.forwarded_slot_counts.entry(node_id).or_default());
+        if client.slot_count + self.slot_count >= limits.queued_signing_items
+            || forwarded.as_ref().is_some_and(|count| **count >= limits.forwarded_slots_per_peer)
+        {
+            return Some(queued);
+        }
+        let slot_count = count_slots(&queued.request);
+        for count in forwarded.into_iter().chain([&mut client.slot_count, &mut self.slot_count]) {
+            *count += slot_count;
+        }
+        client.served_slot_count = client.served_slot_count.max(self.virtual_time);
+        let (key_id, age) = (queued.get_key_id(), queued.requester.call.get_age(now));
+        let turns = &mut client.turns[usize::from(!queued.request.proof.is_empty())];
+        turns.push_item(now, authorization.signature, key_id, age, queued);
+        None
     }
 
-    pub(super) fn check_invariants(&self, max_item_count: usize) -> InvariantResult {
-        let payload_bytes = self.batches.values().flatten().map(|(_, length)| length).sum();
-        require_equal("the queue's payload_bytes", self.payload_bytes, payload_bytes)?;
-        require_equal("the queue's turn count", self.turns.len(), self.batches.len())?;
-        require_equal("the queue's item_count", self.item_count, self.list_items().count())?;
-        require_at_most("the queue's item_count", self.item_count, max_item_count)
-    }
-
-    /// Returns when the batch whose turn is next began to wait.
-    pub(super) fn get_waiting_since(&self) -> Option<Instant> {
-        self.turns.front().map(|(_, since)| *since)
-    }
-
-    /// Appends `item` to `batch`, or returns it if the queue is overloaded.
-    pub(super) fn push_item(
+    /// Removes the next request of the client that has been served least.
+    pub(super) fn pop_request(
         &mut self,
         now: Instant,
-        batch: Signature,
-        item: T,
-        payload_bytes: usize,
-        max_item_count: usize,
-    ) -> Result<(), T> {
-        let is_new = !self.batches.contains_key(&batch);
-        let is_delayed = self.get_waiting_since().is_some_and(|since| now - since > MAX_TURN_DELAY);
-        if (is_new && is_delayed)
-            || self.item_count >= max_item_count
-            || self.payload_bytes + payload_bytes > MAX_PAYLOAD_BYTES
-        {
-            return Err(item);
-        }
-        if is_new {
-            self.turns.push_back((batch, now));
-        }
-        self.batches.entry(batch).or_default().push_back((item, payload_bytes));
-        self.item_count += 1;
-        self.payload_bytes += payload_bytes;
-        Ok(())
+        max_fresh_age: Duration,
+    ) -> Option<QueuedRequest> {
+        let waiting = self.clients.values_mut().filter(|client| client.slot_count > 0);
+        let client = waiting.min_by_key(|client| client.served_slot_count)?;
+        let queued = (client.turns.iter_mut())
+            .find_map(|turns| turns.pop_item(now, max_fresh_age, QueuedRequest::get_key_id))?;
+        self.virtual_time = client.served_slot_count;
+        client.served_slot_count += count_slots(&queued.request) as u64;
+        self.release_slots(&queued);
+        Some(queued)
     }
 
-    /// Removes the first item of the batch whose turn it is.
-    pub(super) fn pop_item(&mut self, now: Instant) -> Option<T> {
-        let (batch, _) = self.turns.pop_front()?;
-        let items = self.batches.get_mut(&batch)?;
-        let (item, payload_bytes) = items.pop_front()?;
-        if items.is_empty() {
-            self.batches.remove(&batch);
-        } else {
-            self.turns.push_back((batch, now));
-        }
-        self.item_count -= 1;
-        self.payload_bytes -= payload_bytes;
-        Some(item)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const MAX_ITEM_COUNT: usize = 64;
-    const START: Instant = Instant(0);
-    const BATCHES: [Signature; 2] = [Signature([1; 64]), Signature([2; 64])];
-
-    #[test]
-    fn serves_single_request_between_batch_items() {
-        let mut queue = BatchQueue::default();
-        for (batch, item) in [(0, 'a'), (0, 'b'), (0, 'c'), (1, 'x')] {
-            assert_eq!(queue.push_item(START, BATCHES[batch], item, 0, MAX_ITEM_COUNT), Ok(()));
-        }
-        assert_eq!(std::iter::from_fn(|| queue.pop_item(START)).collect::<String>(), "axbc");
-        assert_eq!(queue.get_item_count(), 0);
+    /// Removes the calls for which `is_expired` holds, given their wait for a turn.
+    pub(super) fn remove_requests(
+        &mut self,
+        now: Instant,
+        is_expired: impl Fn(&QueuedRequest, Duration) -> bool,
+    ) -> Vec<QueuedRequest> {
+        let turns = self.clients.values_mut().flat_map(|client| &mut client.turns);
+        let removed: Vec<_> =
+            turns.flat_map(|turns| turns.remove_calls(now, &is_expired)).collect();
+        removed.iter().for_each(|queued| self.release_slots(queued));
+        self.clients.retain(|_, client| {
+            client.slot_count > 0
+                || (self.slot_count > 0 && client.served_slot_count > self.virtual_time)
+        });
+        removed
     }
 
-    /// S6
-    #[test]
-    fn refuses_only_new_batches_while_delayed() {
-        let mut queue = BatchQueue::default();
-        assert_eq!(queue.push_item(START, BATCHES[0], 'a', 0, MAX_ITEM_COUNT), Ok(()));
-        let later = START + 2 * MAX_TURN_DELAY;
-        assert_eq!(queue.push_item(later, BATCHES[1], 'x', 0, MAX_ITEM_COUNT), Err('x'));
-        assert_eq!(queue.push_item(later, BATCHES[0], 'b', 0, MAX_ITEM_COUNT), Ok(()));
-        assert_eq!(queue.pop_item(later), Some('a'));
-        assert_eq!(queue.push_item(later, BATCHES[1], 'x', 0, MAX_ITEM_COUNT), Ok(()));
+    fn release_slots(&mut self, queued: &QueuedRequest) {
+        let client = self.clients.get_mut(&queued.request.authorization.client);
+        let forwarded =
+            queued.get_forwarder().and_then(|node_id| self.forwarded_slot_counts.get_mut(&node_id));
+        let counts =
+            [client.map(|client| &mut client.slot_count), forwarded, Some(&mut self.slot_count)];
+        counts.into_iter().flatten().for_each(|count| *count -= count_slots(&queued.request));
     }
 
-    /// S6
-    #[test]
-    fn bounds_item_count_and_payload_bytes() {
-        for (payload_bytes, expected_count) in [(0, MAX_ITEM_COUNT), (MAX_PAYLOAD_BYTES / 8, 8)] {
-            let mut queue = BatchQueue::default();
-            let accepted = (0..2 * MAX_ITEM_COUNT).filter(|_| {
-                queue.push_item(START, BATCHES[0], (), payload_bytes, MAX_ITEM_COUNT).is_ok()
-            });
-            assert_eq!(accepted.count(), expected_count);
+    pub(super) fn check_invariants(&self) -> InvariantResult {
+        let sum_slots = |is_counted: &dyn Fn(&QueuedRequest) -> bool| -> usize {
+            let turns = self.clients.values().flat_map(|client| &client.turns);
+            let counted = turns.flat_map(Turns::list_items).filter(|queued| is_counted(queued));
+            counted.map(|queued| count_slots(&queued.request)).sum()
+        };
+        for (node_id, slot_count) in &self.forwarded_slot_counts {
+            let expected = sum_slots(&|queued| queued.get_forwarder() == Some(*node_id));
+            require_equal("forwarded_slot_counts", *slot_count, expected)?;
         }
+        for (key, client) in &self.clients {
+            let expected = sum_slots(&|queued| queued.request.authorization.client == *key);
+            require_equal("a client's slot_count", client.slot_count, expected)?;
+        }
+        require_equal("the queue's slot_count", self.slot_count, sum_slots(&|_| true))
     }
 }

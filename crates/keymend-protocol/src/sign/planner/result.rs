@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
+use keymend_crypto::THRESHOLD;
+
 use super::Planner;
-use super::attempt::Attempt;
+use super::attempt::{Attempt, Phase};
 use super::coordinator::{Coordination, Outcome};
 use crate::api::{RequestError, SignatureOutput};
 use crate::sign::interface::{Aggregate, AggregateError};
 use crate::sign::{AttemptId, Refusal};
-use crate::{Context, NodeId};
+use crate::{Context, Counter, NodeId};
 
 /// The delay before a failed quorum is tried again. Other quorums are tried at once.
 const RETRY_DELAY: Duration = Duration::from_millis(4);
@@ -19,14 +21,9 @@ const MAX_LISTED_VERSIONS: usize = 16;
 /// How long the signers of a failure that identified nobody rank behind the others.
 const FAILURE_SUSPICION: Duration = Duration::from_secs(10);
 
-impl Coordination {
-    /// Removes an attempt of which `signer` is a member.
-    fn remove_attempt(&mut self, attempt_id: AttemptId, signer: NodeId) -> Option<Attempt> {
-        let offset = self.attempts.iter().position(|Attempt { id, version, peers, .. }| {
-            let own_id = version.record.get_holder(version.share.get_index());
-            *id == attempt_id && (signer == own_id || peers.contains(&signer))
-        })?;
-        Some(self.attempts.remove(offset))
+impl Attempt {
+    fn has_all_holders(&self) -> bool {
+        self.method.get_signer_count() > THRESHOLD
     }
 }
 
@@ -39,71 +36,46 @@ impl Planner {
         attempt_id: AttemptId,
         reason: Refusal,
     ) {
-        self.update_coordination(
-            context,
-            attempt_id.signing_id,
-            |planner, context, coordination| {
-                let attempt = coordination.remove_attempt(attempt_id, sender)?;
-                let (now, peers, method) = (context.get_now(), attempt.peers, attempt.method);
-                planner.fail_attempt(context, coordination, attempt);
-                coordination.is_overloaded = reason == Refusal::Busy;
-                let holder = coordination.history.get_holder(sender);
-                match reason {
-                    Refusal::Rejected(error) if sender == context.id => {
-                        return Some(Outcome::Failed(error));
-                    }
-                    Refusal::Rejected(RequestError { code, .. }) => {
-                        holder.exclusion = Some(format!("refused with the code {code:?}"))
-                    }
-                    Refusal::VersionMissing(mut versions) => {
-                        context.get_health(sender).is_recovered &= !versions.is_empty();
-                        versions.truncate(MAX_LISTED_VERSIONS);
-                        holder.versions = Some(versions);
-                        holder.strike_count += 1;
-                    }
-                    Refusal::Busy => holder.strike_count += 1,
-                    Refusal::UnknownNonce => {
-                        holder.strike_count += 1;
-                        planner.schemes.discard_preparation(
-                            method,
-                            coordination.target.get_scheme(),
-                            sender,
-                        );
-                    }
-                    Refusal::PeerUnavailable => {
-                        peers.into_iter().for_each(|peer| {
-                            coordination.history.get_holder(peer).strike_count += 1
-                        });
-                        return None;
-                    }
-                    Refusal::CheckFailed => {
-                        planner.blame_pair(context, coordination, peers);
-                        return None;
-                    }
-                }
-                context.get_health(sender).avoid_until(now + REFUSAL_PENALTY);
+        let Some((mut coordination, attempt)) = self.take_attempt(context, attempt_id, sender)
+        else {
+            return;
+        };
+        context.add_count(Counter::SignerRefusals(reason.get_label()), 1);
+        coordination.record_failure(context, &attempt);
+        coordination.is_overloaded = reason == Refusal::Busy;
+        if reason == Refusal::UnknownNonce {
+            self.schemes.discard_preparation(
+                attempt.method,
+                coordination.target.get_scheme(),
+                sender,
+            );
+        }
+        let outcome = match reason {
+            Refusal::Rejected(error) if sender == context.id => Some(Outcome::Failed(error)),
+            reason => {
+                coordination.record_refusal(context, &attempt, sender, reason);
                 None
-            },
-        );
+            }
+        };
+        self.continue_coordination(context, coordination, outcome);
     }
 
     /// Retries, at once, the attempts that still need something from `peer_id`.
     pub(super) fn abort_attempts_with(&mut self, context: &mut Context, peer_id: NodeId) {
         let attempts = self.coordinations.values().flat_map(|coordination| &coordination.attempts);
         let attempt_ids: Vec<_> = attempts
-            .filter(|attempt| attempt.peers.contains(&peer_id) && !attempt.is_aggregating)
+            .filter(|attempt| {
+                attempt.peers.contains(&peer_id) && attempt.phase != Phase::Aggregating
+            })
             .map(|attempt| attempt.id)
             .collect();
         for attempt_id in attempt_ids {
-            self.update_coordination(
-                context,
-                attempt_id.signing_id,
-                |planner, context, coordination| {
-                    let attempt = coordination.remove_attempt(attempt_id, peer_id)?;
-                    planner.fail_attempt(context, coordination, attempt);
-                    None
-                },
-            );
+            if let Some((mut coordination, attempt)) =
+                self.take_attempt(context, attempt_id, peer_id)
+            {
+                coordination.record_failure(context, &attempt);
+                self.continue_coordination(context, coordination, None);
+            }
         }
     }
 
@@ -114,72 +86,142 @@ impl Planner {
         attempt_id: AttemptId,
         result: Result<Aggregate, AggregateError>,
     ) {
-        self.update_coordination(
-            context,
-            attempt_id.signing_id,
-            |planner, context, coordination| {
-                let attempt = coordination.remove_attempt(attempt_id, context.id)?;
-                let (peers, record) = (attempt.peers, attempt.version.record.clone());
-                match result {
-                    Ok(Aggregate { signature, recovery_id, unrecorded_part }) => {
-                        planner.close_attempt(context, attempt);
-                        peers
-                            .into_iter()
-                            .for_each(|peer| context.get_health(peer).clear_suspicion());
-                        let recorded = unrecorded_part.map_or(Ok(()), |event| {
-                            context.record_release(&coordination.request, event)
-                        });
-                        let output = SignatureOutput {
-                            signature,
-                            recovery_id,
-                            descriptor: record.descriptor.clone(),
-                        };
-                        Some(
-                            recorded.map_or_else(Outcome::Failed, |()| {
-                                Outcome::Signed(Box::new(output))
-                            }),
-                        )
-                    }
-                    Err(AggregateError(culprits)) => {
-                        planner.fail_attempt(context, coordination, attempt);
-                        if culprits.is_empty() {
-                            planner.blame_pair(context, coordination, peers);
-                        }
-                        for (index, problem) in culprits {
-                            let culprit = record.get_holder(index);
-                            coordination.history.get_holder(culprit).exclusion =
-                                Some("sent an invalid part".into());
-                            context.penalize_peer(
-                                culprit,
-                                format!("key_id {}: {problem}", record.key_id),
-                            );
-                        }
-                        None
-                    }
+        let Some((mut coordination, mut attempt)) =
+            self.take_attempt(context, attempt_id, context.id)
+        else {
+            return;
+        };
+        let outcome = match result {
+            Ok(Aggregate { signature, recovery_id, unrecorded_part }) => {
+                self.record_success(context, &coordination, &mut attempt);
+                let recorded = unrecorded_part
+                    .map_or(Ok(()), |event| context.record_release(&coordination.request, event));
+                let output = SignatureOutput {
+                    signature,
+                    recovery_id,
+                    descriptor: attempt.record.descriptor.clone(),
+                };
+                Some(recorded.map_or_else(Outcome::Failed, |()| Outcome::Signed(Box::new(output))))
+            }
+            Err(AggregateError(culprits)) => {
+                coordination.record_failure(context, &attempt);
+                if culprits.is_empty() {
+                    coordination.blame_signers(context, &attempt);
                 }
-            },
+                for (index, problem) in culprits {
+                    let culprit = attempt.record.get_holder(index);
+                    coordination.history.get_holder(culprit).exclusion =
+                        Some("sent an invalid part".into());
+                    context.penalize_peer(
+                        culprit,
+                        format!("key_id {}: {problem}", coordination.key_id),
+                    );
+                }
+                None
+            }
+        };
+        self.continue_coordination(context, coordination, outcome);
+    }
+
+    /// Closes an attempt of which `signer` is a member, and takes its request out of the map.
+    fn take_attempt(
+        &mut self,
+        context: &mut Context,
+        attempt_id: AttemptId,
+        signer: NodeId,
+    ) -> Option<(Box<Coordination>, Attempt)> {
+        let mut attempts = self.coordinations.get(&attempt_id.signing_id)?.attempts.iter();
+        let offset = attempts.position(|attempt| {
+            attempt.id == attempt_id && (signer == context.id || attempt.peers.contains(&signer))
+        })?;
+        let mut coordination = self.coordinations.remove(&attempt_id.signing_id)?;
+        let attempt = coordination.attempts.remove(offset);
+        self.close_attempt(context, &attempt);
+        Some((coordination, attempt))
+    }
+
+    fn record_success(
+        &mut self,
+        context: &mut Context,
+        coordination: &Coordination,
+        winner: &mut Attempt,
+    ) {
+        let now = context.get_now();
+        winner.token.take().into_iter().for_each(|token| self.budget.refund_token(token));
+        for peer in &winner.peers {
+            let health = context.get_health(*peer);
+            health.clear_suspicion();
+            if winner.has_all_holders() {
+                health.set_reliable(now, true);
+            }
+        }
+        // A holder that answers probes but withholds its part must not cost every request a hedge.
+        for overtaken in coordination
+            .attempts
+            .iter()
+            .filter(|attempt| attempt.is_overdue && attempt.has_all_holders())
+        {
+            let bystanders = overtaken.peers.iter().filter(|peer| !winner.peers.contains(peer));
+            let awaited = self.schemes.list_awaited(context, overtaken.method, overtaken.id);
+            let is_attributed = bystanders.clone().any(|peer| awaited.contains(peer));
+            for peer in bystanders.filter(|peer| !is_attributed || awaited.contains(peer)) {
+                context.get_health(*peer).set_reliable(now, false);
+            }
+        }
+        let duration = coordination.own_delay + (now - winner.created_at);
+        self.record_session(
+            context,
+            coordination,
+            duration.saturating_sub(winner.bound_network_time(context)),
         );
+        self.get_window(coordination).record_session_time(duration);
+    }
+}
+
+impl Coordination {
+    fn record_failure(&mut self, context: &Context, attempt: &Attempt) {
+        (self.has_failure, self.history.has_culprit) = (true, true);
+        self.history.delay_quorum(context.get_now(), &attempt.peers, RETRY_DELAY);
     }
 
-    fn fail_attempt(
+    fn record_refusal(
         &mut self,
         context: &mut Context,
-        coordination: &mut Coordination,
-        attempt: Attempt,
+        attempt: &Attempt,
+        sender: NodeId,
+        reason: Refusal,
     ) {
-        coordination.has_failure = true;
-        coordination.history.delay_pair(context.get_now(), attempt.peers, RETRY_DELAY);
-        self.close_attempt(context, attempt);
+        let holder = self.history.get_holder(sender);
+        match reason {
+            Refusal::NotLinked => return self.history.exclude_quorum(&attempt.peers),
+            Refusal::PeerUnavailable => {
+                return attempt
+                    .peers
+                    .iter()
+                    .for_each(|peer| self.history.get_holder(*peer).strike_count += 1);
+            }
+            Refusal::CheckFailed => return self.blame_signers(context, attempt),
+            Refusal::Rejected(RequestError { code, .. }) => {
+                holder.exclusion = Some(format!("refused with the code {code:?}"))
+            }
+            Refusal::VersionMissing(mut versions) => {
+                context.get_health(sender).is_recovered &= !versions.is_empty();
+                versions.truncate(MAX_LISTED_VERSIONS);
+                holder.versions = Some(versions);
+                holder.strike_count += 1;
+            }
+            Refusal::Busy | Refusal::UnknownNonce => holder.strike_count += 1,
+        }
+        let deadline = context.get_now() + REFUSAL_PENALTY;
+        context.get_health(sender).avoid_until(deadline);
     }
 
-    fn blame_pair(
-        &mut self,
-        context: &mut Context,
-        coordination: &mut Coordination,
-        peers: [NodeId; 2],
-    ) {
-        let deadline = context.get_now() + FAILURE_SUSPICION;
-        coordination.history.record_unattributed(peers);
-        peers.into_iter().for_each(|peer| context.get_health(peer).suspect_until(deadline));
+    /// Notes a failure that identified nobody. If all holders signed, it says nothing about any.
+    fn blame_signers(&mut self, context: &mut Context, attempt: &Attempt) {
+        self.history.record_unattributed(&attempt.peers);
+        if !attempt.has_all_holders() {
+            let deadline = context.get_now() + FAILURE_SUSPICION;
+            attempt.peers.iter().for_each(|peer| context.get_health(*peer).suspect_until(deadline));
+        }
     }
 }

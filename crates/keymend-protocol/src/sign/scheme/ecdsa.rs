@@ -20,9 +20,7 @@ use crate::api::RequestError;
 use crate::encoding::hash_parts;
 use crate::entropy::Purpose;
 use crate::key::{HeldVersion, KeyRecord};
-use crate::sign::interface::{
-    Aggregate, AggregateError, AttemptPlan, Progress, Report, SIGNING_TIMEOUT,
-};
+use crate::sign::interface::{Aggregate, AggregateError, AttemptPlan, Progress, SIGNING_TIMEOUT};
 use crate::sign::signer::{build_signed_event, estimate_job_cost, get_arguments, verify_request};
 use crate::sign::{AttemptId, Proposal, Refusal, SessionId, SignMessage};
 use crate::{Context, Instant, NodeId};
@@ -230,7 +228,6 @@ impl Schemes {
         if self.ecdsa_sessions.contains_key(&id) {
             return;
         }
-        self.reports.push_back(Report::Proposed(coordinator, proposal.request.item.request_id));
         let is_full = self.get_peer(coordinator).session_count
             >= context.limits.ecdsa_sessions_per_peer
             || self.ecdsa_sessions.len() >= context.limits.ecdsa_sessions;

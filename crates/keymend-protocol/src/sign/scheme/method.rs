@@ -10,14 +10,31 @@ use crate::{Context, NodeId};
 
 /// A protocol that produces a signature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Method {
+pub enum Method {
+    /// FROST among any 3 holders.
     Frost,
+    /// ECDSA among any 3 holders.
     EcdsaThree,
 }
 
 impl Method {
+    /// Returns the value of the label `method` in the metrics.
+    pub fn get_label(self) -> &'static str {
+        match self {
+            Self::Frost => "frost",
+            Self::EcdsaThree => "ecdsa_three",
+        }
+    }
+
     pub(crate) fn supports_scheme(self, scheme: Scheme) -> bool {
         (self == Self::Frost) != (scheme == Scheme::EcdsaSecp256k1)
+    }
+
+    /// Returns the holders that sign, the coordinator included.
+    pub(crate) fn get_signer_count(self) -> usize {
+        match self {
+            Self::Frost | Self::EcdsaThree => keymend_crypto::THRESHOLD,
+        }
     }
 
     /// Returns the one-way delays between holders that an attempt takes.

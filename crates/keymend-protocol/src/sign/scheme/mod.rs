@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use keymend_crypto::Curve;
 
-pub(crate) use self::method::Method;
+pub use self::method::Method;
 use super::input::SigningResult;
 use super::interface::{Aggregate, AggregateError, Progress, Report, SignerSet};
 use super::{AttemptId, Proposal, Refusal, SessionId, SignMessage};
@@ -93,10 +93,7 @@ impl Schemes {
                 self.accept_setup_step(context, sender, generation, is_urgent, *step);
             }
             // The planner handles these.
-            SignMessage::Refusal { .. }
-            | SignMessage::Probe
-            | SignMessage::Announce(_)
-            | SignMessage::ProbeAck { .. } => {}
+            SignMessage::Refusal { .. } | SignMessage::Probe | SignMessage::ProbeAck { .. } => {}
         }
     }
 

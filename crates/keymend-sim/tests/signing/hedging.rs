@@ -1,6 +1,4 @@
-//! Prints the latency and the attempts per request of signing under faults, in virtual time.
-//!
-//! `cargo run -p keymend-sim --example hedging`
+//! S5: the latency and the attempts per request under faults, at 500 requests per second.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -12,39 +10,40 @@ use keymend_protocol::message::Message;
 use keymend_protocol::sign::SignMessage;
 use keymend_sim::{Cluster, ClusterOptions, FrameFaults};
 
-const REQUEST_COUNT: u32 = 1500;
+const REQUEST_COUNT: u32 = 600;
 
-/// One row of the output.
+#[derive(Debug)]
 struct Case {
-    name: &'static str,
     round_trip_ms: u64,
     /// Each frame is delayed by up to this long, as on a machine with a long run queue.
     max_jitter_ms: u64,
     /// The nodes that are paused in the middle of the run.
     paused_nodes: &'static [NodeId],
+    max_latency_ms: u128,
+    max_hedge_count: u32,
 }
 
-const TWO_NODES: &[NodeId] = &[NodeId(4), NodeId(5)];
-const CASES: [Case; 6] = [
-    Case { name: "local, 2 silent", round_trip_ms: 1, max_jitter_ms: 0, paused_nodes: TWO_NODES },
-    Case { name: "40 ms, 2 silent", round_trip_ms: 40, max_jitter_ms: 2, paused_nodes: TWO_NODES },
-    Case { name: "60 ms, 2 silent", round_trip_ms: 60, max_jitter_ms: 2, paused_nodes: TWO_NODES },
-    Case { name: "60 ms, healthy", round_trip_ms: 60, max_jitter_ms: 2, paused_nodes: &[] },
-    Case { name: "150 ms, healthy", round_trip_ms: 150, max_jitter_ms: 2, paused_nodes: &[] },
-    Case { name: "local, jitter 25 ms", round_trip_ms: 1, max_jitter_ms: 25, paused_nodes: &[] },
-];
-
-fn main() {
-    println!("{:<20} {:<16} {:>7} {:>7} {:>9}", "case", "scheme", "p50 ms", "max ms", "attempts");
-    for case in &CASES {
+#[test]
+fn bounds_latency_and_attempts() {
+    const TWO_NODES: &[NodeId] = &[NodeId(4), NodeId(5)];
+    for (round_trip_ms, max_jitter_ms, paused_nodes, max_latency_ms, max_hedge_count) in [
+        (1, 0, TWO_NODES, 50, 10),
+        (40, 2, TWO_NODES, 220, 70),
+        (60, 2, TWO_NODES, 300, 90),
+        (60, 2, &[], 135, 0),
+        (150, 2, &[], 315, 0),
+        (1, 25, &[], 150, 30),
+    ] {
+        let case =
+            Case { round_trip_ms, max_jitter_ms, paused_nodes, max_latency_ms, max_hedge_count };
         for scheme in [Scheme::Ed25519, Scheme::EcdsaSecp256k1] {
-            measure_case(case, scheme);
+            check_case(&case, scheme);
         }
     }
 }
 
-/// Sends 500 requests per second for one key to nodes 1 to 3.
-fn measure_case(case: &Case, scheme: Scheme) {
+/// Sends requests for one key to nodes 1 to 3.
+fn check_case(case: &Case, scheme: Scheme) {
     let link_delay = Duration::from_millis(case.round_trip_ms) / 2;
     let job_time = Duration::from_micros(100);
     let mut cluster = Cluster::start(ClusterOptions { link_delay, job_time, ..Default::default() });
@@ -77,11 +76,15 @@ fn measure_case(case: &Case, scheme: Scheme) {
     }
     let wait_for_latency = |handle| {
         let reply = cluster.wait_for_reply(handle);
-        reply.result.map_or(f64::INFINITY, |_| reply.latency.as_secs_f64() * 1e3)
+        reply.result.map(|_| reply.latency.as_millis()).unwrap()
     };
-    let mut latencies: Vec<_> = handles.into_iter().map(wait_for_latency).collect();
-    latencies.sort_by(f64::total_cmp);
-    let (median, max) = (latencies[latencies.len() / 2], latencies[latencies.len() - 1]);
-    let attempts = f64::from(proposal_count.get()) / f64::from(2 * REQUEST_COUNT);
-    println!("{:<20} {scheme:<16} {median:>7.1} {max:>7.1} {attempts:>9.3}", case.name);
+    // The first requests wait for the nonce pools to grow.
+    let latency_ms = handles.into_iter().skip(250).map(wait_for_latency).max().unwrap();
+    let attempt_count = proposal_count.get() / 2;
+    println!("{scheme} {case:?} {latency_ms} {attempt_count}");
+    assert!(latency_ms <= case.max_latency_ms, "{scheme}, {case:?}: {latency_ms} ms");
+    assert!(
+        attempt_count <= REQUEST_COUNT + case.max_hedge_count,
+        "{scheme}, {case:?}: {attempt_count} attempts"
+    );
 }

@@ -1,0 +1,56 @@
+//! The protocol's counters of signing as Prometheus metrics.
+
+use keymend_protocol::attempts::Cause;
+use keymend_protocol::{Counter, DropCause};
+use prometheus_client::metrics::counter::{self, ConstCounter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::registry::Registry;
+
+type CounterFamily = Family<Vec<(&'static str, &'static str)>, counter::Counter>;
+
+pub(crate) fn register_signing_metrics(registry: &mut Registry, counters: &[(Counter, u64)]) {
+    let [attempts, forwards, refusals, drops]: [CounterFamily; 4] = Default::default();
+    let mut queue_us = 0;
+    for &(counter, value) in counters {
+        let (family, labels) = match counter {
+            Counter::Attempts(method, cause) => {
+                (&attempts, vec![("method", method.get_label()), get_cause_label(cause)])
+            }
+            Counter::Forwards(cause) => (&forwards, vec![get_cause_label(cause)]),
+            Counter::SignerRefusals(reason) => (&refusals, vec![("reason", reason)]),
+            Counter::DroppedRequests(cause) => (&drops, vec![get_drop_label(cause)]),
+            Counter::QueueMicroseconds => {
+                queue_us = value;
+                continue;
+            }
+        };
+        family.get_or_create(&labels).inc_by(value);
+    }
+    registry.register("sign_attempts", "Signing attempts started as coordinator", attempts);
+    registry.register("forwarded_requests", "Requests sent to a holder", forwards);
+    registry.register("signer_refusals", "Attempts that a signer refused", refusals);
+    registry.register("dropped_requests", "Signing requests without capacity or time", drops);
+    let queue_time = ConstCounter::new(queue_us as f64 / 1e6);
+    registry.register("sign_queue_seconds", "Time that admitted requests were queued", queue_time);
+}
+
+fn get_cause_label(cause: Cause) -> (&'static str, &'static str) {
+    let value = match cause {
+        Cause::First => "first",
+        Cause::Failure => "failure",
+        Cause::Silence => "silence",
+        Cause::Slowness => "slowness",
+        Cause::Overload => "overload",
+    };
+    ("cause", value)
+}
+
+fn get_drop_label(cause: DropCause) -> (&'static str, &'static str) {
+    let value = match cause {
+        DropCause::QueueFull => "queue_full",
+        DropCause::Speculative => "speculative",
+        DropCause::QueueTimeout => "queue_timeout",
+        DropCause::Deadline => "deadline",
+    };
+    ("cause", value)
+}

@@ -1,0 +1,244 @@
+//! What an entry node concludes from the holders' answers. It trusts no single one.
+
+use keymend_crypto::THRESHOLD;
+
+use super::forward::Route;
+use super::{Answer, Routes, find_used_key, is_dealing};
+use crate::api::{ErrorCode, Operation, RequestError, Response};
+use crate::attempts::{Cause, Token};
+use crate::cluster::Holders;
+use crate::key::{KeyDetails, Stage};
+use crate::schedule::JobResult;
+use crate::{Context, KeyId, NodeId, Priority};
+
+/// The output of the job that verifies a holder's response.
+pub(crate) struct RoutingResult {
+    route_id: u64,
+    holder: NodeId,
+    token: Option<Token>,
+    /// Whether a correct holder's response could fail the verification here.
+    is_unverifiable: bool,
+    /// `None` if the response is invalid.
+    response: Option<Response>,
+}
+
+impl From<RoutingResult> for JobResult {
+    fn from(result: RoutingResult) -> Self {
+        Self::Routing(result)
+    }
+}
+
+impl Route {
+    /// S7: once 3 holders of one layout have lost their shares, the other 2 cannot sign.
+    fn find_loss_error(&self) -> Option<RequestError> {
+        let key_id = find_used_key(&self.request.item.operation)?;
+        let node_ids = self.placements.iter().find_map(|holders| {
+            let lost = self.unrecoverable.iter().filter(|node_id| holders.contains(node_id));
+            let node_ids: Vec<_> = lost.map(NodeId::to_string).collect();
+            (node_ids.len() >= THRESHOLD).then(|| node_ids.join(", "))
+        })?;
+        let message = format!(
+            "key_id {key_id} is unrecoverable: holders {node_ids} have lost their shares, and fewer than {THRESHOLD} remain"
+        );
+        Some(RequestError::new(ErrorCode::KeyUnrecoverable, message))
+    }
+
+    /// S7: records the verified `key` from `holder`, and returns whether it ends the request.
+    fn admit_key(&mut self, holder: NodeId, key: &KeyDetails) -> bool {
+        let is_read = matches!(self.request.item.operation, Operation::GetKey(_));
+        if is_read && key.is_unrecoverable() {
+            self.loss_report = Some(key.clone());
+            return false;
+        }
+        self.refuting_holders.insert(holder);
+        self.loss_report.is_none() || self.refuting_holders.len() >= THRESHOLD
+    }
+}
+
+impl Routes {
+    pub(super) fn handle_answer(
+        &mut self,
+        context: &mut Context,
+        holder: NodeId,
+        route_id: u64,
+        answer: Answer,
+    ) {
+        let Some(route) =
+            self.forwarded.get_mut(&route_id).filter(|route| route.awaited.contains_key(&holder))
+        else {
+            return;
+        };
+        let token = route.awaited.remove(&holder).flatten();
+        let is_overloaded =
+            matches!(&answer, Answer::Served(Err(error)) if error.code == ErrorCode::Overloaded);
+        let is_dealing = is_dealing(&route.request.item.operation);
+        match answer {
+            Answer::Served(Ok(response)) => {
+                return self.verify_response(context, holder, route_id, response, token);
+            }
+            // S7: one holder's word never means that a key does not exist.
+            Answer::Served(Err(error)) if error.code == ErrorCode::KeyNotFound => {}
+            Answer::Served(Err(error)) if error.code == ErrorCode::KeyUnrecoverable => {}
+            Answer::Served(Err(error)) => {
+                let agreeing_count =
+                    1 + route.errors.iter().filter(|other| other.code == error.code).count();
+                // L2: a dealing is not repeated elsewhere, but one holder's word is never final.
+                let ends_dealing = error.code.is_retryable()
+                    || (error.code == ErrorCode::CreationConflict
+                        && route.request.item.operation.get_key_id().is_none());
+                if (is_dealing && ends_dealing) || agreeing_count >= THRESHOLD {
+                    return self.finish_route(context, route_id, Err(error));
+                }
+                route.errors.push(error);
+            }
+            Answer::Unable => {}
+            Answer::Unrecoverable => {
+                route.unrecoverable.insert(holder);
+                if let Some(error) = route.find_loss_error() {
+                    return self.finish_route(context, route_id, Err(error));
+                }
+            }
+            Answer::Absent => {
+                route.absent.insert(holder);
+                let is_absent = |holders: &Holders| {
+                    holders.iter().filter(|holder| route.absent.contains(holder)).count()
+                        >= THRESHOLD
+                };
+                // S7: under another cluster state, the key can be with holders that were not asked.
+                let is_current = route.state_digest == context.cluster.get_digest();
+                if let Some(key_id) = route
+                    .request
+                    .item
+                    .operation
+                    .get_key_id()
+                    .filter(|_| is_current && route.placements.iter().all(is_absent))
+                {
+                    let key_id = *key_id;
+                    return self.search_retired_layouts(context, route_id, key_id);
+                }
+            }
+        }
+        self.ask_holders(
+            context,
+            route_id,
+            if is_overloaded { Cause::Overload } else { Cause::Failure },
+        );
+    }
+
+    /// S7: a restored disk can hold a key in a layout that was retired after its backup.
+    fn search_retired_layouts(&mut self, context: &mut Context, route_id: u64, key_id: KeyId) {
+        let Some(route) = self.forwarded.get(&route_id) else { return };
+        let mut holders = context.cluster.list_possible_former_holders(&key_id, &route.absent);
+        if holders.is_empty() {
+            let message = format!("key_id {key_id} does not exist");
+            return self.finish_route(
+                context,
+                route_id,
+                Err(RequestError::new(ErrorCode::KeyNotFound, message)),
+            );
+        }
+        holders.retain(|holder| {
+            *holder != context.id
+                && context.is_reachable(*holder)
+                && !route.awaited.contains_key(holder)
+        });
+        let Some(route) = self.forwarded.get_mut(&route_id) else { return };
+        if !std::mem::replace(&mut route.includes_retired_layouts, true) {
+            route.untried = holders.into_iter().collect();
+        }
+        self.ask_all_holders(context, route_id);
+    }
+
+    /// P1, P8: a holder's result is passed on only if the key ID or the request proves it.
+    fn verify_response(
+        &mut self,
+        context: &mut Context,
+        holder: NodeId,
+        route_id: u64,
+        response: Response,
+        token: Option<Token>,
+    ) {
+        let Some(route) = self.forwarded.get_mut(&route_id) else { return };
+        route.verifying_count += 1;
+        let (request, cluster_id) = (route.request.clone(), context.cluster.get_cluster_id());
+        let priority = if is_dealing(&request.item.operation) {
+            Priority::Background
+        } else {
+            Priority::Signing
+        };
+        let is_unverifiable = matches!(&response, Response::Key(key) if key.may_name_omitted_change(&context.cluster));
+        let check = match &response {
+            Response::Key(certified) if certified.certificate.get_stage() == Stage::Settled => {
+                context.prepare_certificate_check(certified).ok()
+            }
+            _ => None,
+        };
+        let verify = move || {
+            let is_valid = match (&request.item.operation, &response) {
+                (Operation::Sign(arguments), Response::Signature(output)) => {
+                    output.is_valid_for(cluster_id, arguments)
+                }
+                (Operation::GetKey(key_id) | Operation::RefreshKey(key_id), Response::Key(key)) => {
+                    key.record.key_id == *key_id
+                }
+                (Operation::CreateKey { namespace, scheme }, Response::Key(key)) => {
+                    let descriptor = &key.record.descriptor;
+                    (key.record.key_id.get_seed(), descriptor.namespace, descriptor.scheme)
+                        == (request.derive_seed(), *namespace, *scheme)
+                }
+                _ => false,
+            };
+            let is_certified = || check.is_some_and(|check| check.verify_signatures().is_ok());
+            (is_valid && (matches!(response, Response::Signature(_)) || is_certified()))
+                .then_some(response)
+        };
+        context.start_job(priority, move || RoutingResult {
+            route_id,
+            holder,
+            token,
+            is_unverifiable,
+            response: verify(),
+        });
+    }
+
+    pub(crate) fn handle_result(&mut self, context: &mut Context, result: RoutingResult) {
+        let RoutingResult { route_id, holder, token, is_unverifiable, response } = result;
+        if response.is_none() && !is_unverifiable {
+            context
+                .report_misbehavior(holder, "its result for a forwarded request does not verify");
+        }
+        let Some(route) = self.forwarded.get_mut(&route_id) else { return };
+        route.verifying_count -= 1;
+        let Some(mut response) = response else {
+            return self.ask_holders(context, route_id, Cause::Failure);
+        };
+        if let Response::Key(key) = &mut response {
+            *key = key.resolve_status(&context.cluster);
+            if !route.admit_key(holder, key) {
+                return self.ask_all_holders(context, route_id);
+            }
+        }
+        token.into_iter().for_each(|token| self.budget.refund_token(token));
+        self.finish_route(context, route_id, Ok(response));
+    }
+
+    /// Returns an unrefuted `loss_report`, or a retryable error, because fewer than 3 holders agree.
+    pub(super) fn fail_route(&mut self, context: &mut Context, route_id: u64) {
+        let Some(route) = self.forwarded.get(&route_id) else { return };
+        if let Some(key) = route.loss_report.clone() {
+            return self.finish_route(context, route_id, Ok(Response::Key(key)));
+        }
+        let message = route
+            .errors
+            .last()
+            .map_or("no holder of the key can serve the request at present", |error| {
+                &error.message
+            });
+        let is_overloaded = route.errors.iter().any(|error| error.code == ErrorCode::Overloaded);
+        let error = RequestError::new(
+            if is_overloaded { ErrorCode::Overloaded } else { ErrorCode::Unavailable },
+            message,
+        );
+        self.finish_route(context, route_id, Err(error));
+    }
+}

@@ -1,0 +1,103 @@
+//! How many requests of one protocol a coordinator has in progress (S6).
+
+use std::time::Duration;
+
+use super::Protocol;
+
+/// A delay can have other causes than load, and a smaller window would turn those into an overload.
+const MIN_SIZE: f32 = 16.0;
+
+/// A window that keeps the delay of sessions near a target, so that an overload waits in the
+/// coordinator's queue, where it can be ordered and refused, and not at the signers.
+pub(super) struct Window {
+    protocol: Protocol,
+    /// The difference from [`Self::get_initial_size`].
+    offset: f32,
+    /// The median round trip to the cell peers.
+    pub(super) round_trip: Duration,
+    pub(super) used_slot_count: usize,
+    /// The smoothed duration of recent sessions.
+    pub(super) session_time: Duration,
+}
+
+impl Window {
+    pub(super) fn new(protocol: Protocol) -> Self {
+        Self {
+            protocol,
+            offset: 0.0,
+            round_trip: Duration::ZERO,
+            used_slot_count: 0,
+            session_time: Duration::ZERO,
+        }
+    }
+
+    pub(super) fn has_free_slot(&self) -> bool {
+        (self.used_slot_count as f32) < self.get_size()
+    }
+
+    /// A request that has released its slots can exceed the window by half, or the queue would take
+    /// every slot before it.
+    pub(super) fn can_resume_request(&self) -> bool {
+        (self.used_slot_count as f32) < 1.5 * self.get_size()
+    }
+
+    /// Adapts to a session that still has its `slot_count` slots, and took `delay` longer than its
+    /// round trips.
+    pub(super) fn record_delay(&mut self, delay: Duration, target: Duration, slot_count: usize) {
+        let step = match self.has_free_slot() {
+            _ if delay > target => -0.5,
+            false if delay < target / 2 => 1.0,
+            false => 0.25,
+            // Nothing is known about a size that is not used.
+            true => -self.offset / 64.0,
+        };
+        let size = self.get_size() + step * slot_count as f32;
+        self.offset = size.clamp(MIN_SIZE, self.get_max_size()) - self.get_initial_size();
+    }
+
+    pub(super) fn record_session_time(&mut self, duration: Duration) {
+        self.session_time = (7 * self.session_time + duration) / 8;
+    }
+
+    fn get_size(&self) -> f32 {
+        (self.get_initial_size() + self.offset).clamp(MIN_SIZE, self.get_max_size())
+    }
+
+    /// A session occupies its slots for its round trips, so the size grows with them.
+    fn get_initial_size(&self) -> f32 {
+        let local_size = match self.protocol {
+            Protocol::Frost => 128.0,
+            Protocol::Ecdsa => 16.0,
+        };
+        (local_size + 2000.0 * self.round_trip.as_secs_f32()).min(self.get_max_size())
+    }
+
+    /// A full window fits a link's queue, and an idle signer's limits.
+    fn get_max_size(&self) -> f32 {
+        match self.protocol {
+            Protocol::Frost => 512.0,
+            Protocol::Ecdsa => 192.0,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// S6: each session in progress delays the others by `cost_ms`.
+    #[test]
+    fn converges_to_the_size_that_meets_the_target() {
+        for (cost_ms, expected_sizes) in
+            [(0, 192..=192), (1, 49..=51), (2, 24..=26), (100, 16..=16)]
+        {
+            let mut window = Window::new(Protocol::Ecdsa);
+            for _ in 0..1000 {
+                window.used_slot_count = window.get_size().ceil() as usize;
+                let delay = Duration::from_millis(cost_ms * window.used_slot_count as u64);
+                window.record_delay(delay, Duration::from_millis(50), 1);
+            }
+            assert!(expected_sizes.contains(&window.used_slot_count), "{cost_ms} ms");
+        }
+    }
+}

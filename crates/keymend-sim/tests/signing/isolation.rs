@@ -1,0 +1,111 @@
+//! S6: an overloaded client, key or node makes no other request late.
+
+use std::time::Duration;
+
+use keymend_crypto::Scheme;
+use keymend_crypto::identity::SigningKey;
+use keymend_protocol::api::Operation;
+use keymend_protocol::cluster::Record;
+use keymend_protocol::key::CertifiedRecord;
+use keymend_protocol::{NodeId, RequestHandle};
+use keymend_sim::{Cluster, ClusterOptions, create_sign_arguments};
+
+use crate::fixture::{DEADLINE, Fixture, JOB_TIME};
+
+/// Calls `send_load` each millisecond for 1.5 s, and requires a timely signature for the request
+/// that `send_victim` sends every 20 ms.
+fn check_victim(
+    cluster: &mut Cluster,
+    mut send_load: impl FnMut(&mut Cluster),
+    mut send_victim: impl FnMut(&mut Cluster) -> RequestHandle,
+) {
+    let mut handles = Vec::new();
+    for elapsed_ms in 0..1500 {
+        send_load(cluster);
+        handles.extend((elapsed_ms % 20 == 0).then(|| send_victim(cluster)));
+        cluster.run_for(Duration::from_millis(1));
+    }
+    for (index, handle) in handles.into_iter().enumerate() {
+        let reply = cluster.wait_for_reply(handle);
+        assert!(
+            reply.result.is_ok() && reply.latency < DEADLINE,
+            "request {index}: {:?}",
+            reply.latency
+        );
+    }
+}
+
+fn send_batch(
+    cluster: &mut Cluster,
+    node_id: NodeId,
+    client: &SigningKey,
+    key: &CertifiedRecord,
+    item_count: usize,
+) -> Vec<RequestHandle> {
+    let operations = vec![Operation::Sign(create_sign_arguments(key, [1; 32])); item_count];
+    let requests = cluster.create_batch(client, operations);
+    requests.into_iter().map(|request| cluster.send_request(node_id, request)).collect()
+}
+
+#[test]
+fn serves_a_second_client_of_an_overloaded_key() {
+    let Fixture { mut cluster, key, coordinator, .. } =
+        Fixture::with_job_time(Scheme::EcdsaSecp256k1, JOB_TIME);
+    let victim = SigningKey::generate(cluster.get_rng());
+    let mut record = cluster.get_cluster_state().get_clients().values().next().unwrap().clone();
+    record.public_key = victim.get_public_key();
+    cluster.publish_records(vec![Record::Client(record)]);
+    check_victim(
+        &mut cluster,
+        |cluster| (0..3).for_each(|_| _ = cluster.send_sign_request(coordinator, &key)),
+        |cluster| send_batch(cluster, coordinator, &victim, &key, 2)[1],
+    );
+}
+
+#[test]
+fn serves_single_requests_before_batches() {
+    let Fixture { mut cluster, key, coordinator, .. } =
+        Fixture::with_job_time(Scheme::EcdsaSecp256k1, JOB_TIME);
+    let client = cluster.get_client_key().clone();
+    check_victim(
+        &mut cluster,
+        |cluster| drop(send_batch(cluster, coordinator, &client, &key, 4)),
+        |cluster| cluster.send_sign_request(coordinator, &key),
+    );
+}
+
+/// The bottleneck of the hot key is the coordinator, or 3 of its other holders.
+#[test]
+fn serves_other_keys_beside_an_overloaded_one() {
+    for slow_holders in [0..1, 2..5] {
+        let mut cluster =
+            Cluster::start(ClusterOptions { node_count: 9, worker_count: 1, ..Default::default() });
+        let hot_key = cluster.create_key(Scheme::EcdsaSecp256k1);
+        let holders = hot_key.record.holders;
+        let has_fast_quorum = |key: &CertifiedRecord| {
+            key.record.holders.contains(&holders[0]) && !key.record.holders.contains(&holders[2])
+        };
+        let mut keys = std::iter::repeat_with(|| cluster.create_key(Scheme::EcdsaSecp256k1));
+        let other_key = keys.find(has_fast_quorum).unwrap();
+        cluster.wait_until_ready();
+        cluster.run_for(Duration::from_secs(2));
+        holders[slow_holders].iter().for_each(|holder| cluster.set_job_time(*holder, 3 * JOB_TIME));
+        check_victim(
+            &mut cluster,
+            |cluster| _ = cluster.send_sign_request(holders[0], &hot_key),
+            |cluster| cluster.send_sign_request(holders[0], &other_key),
+        );
+    }
+}
+
+/// The batch takes 3 s, which exceeds the wait after which a call without a turn is refused.
+#[test]
+fn signs_every_item_of_a_long_batch_with_one_attempt() {
+    let mut fixture = Fixture::with_job_time(Scheme::EcdsaSecp256k1, JOB_TIME);
+    let client = fixture.cluster.get_client_key().clone();
+    for handle in send_batch(&mut fixture.cluster, fixture.coordinator, &client, &fixture.key, 1000)
+    {
+        fixture.cluster.wait_for_reply(handle).result.unwrap();
+    }
+    assert!(fixture.count_attempts() <= 1010, "{}", fixture.count_attempts());
+}
