@@ -133,7 +133,7 @@ fn encode_changes(sample: &mut SampleCluster) -> Result<Vec<Vec<u8>>> {
     let cluster = &mut sample.cluster;
     let known = cluster.list_changes();
     let state = cluster.get_cluster_state();
-    let rotation = SignedChange::new(&state.propose_rotation(state.get_operators().clone()));
+    let rotation = state.create_proposal(&state.propose_rotation(state.get_operators().clone()), 1);
     let status = state.propose_key_status(sample.keys[0].record.key_id, KeyStatus::Disabled);
     cluster.sign_records(vec![status, state.propose_move_rate(10)]);
     let added = cluster.add_node();

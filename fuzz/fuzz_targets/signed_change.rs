@@ -34,9 +34,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| SAMPLE.with(|SampleCluster { cluster,
         assert!(was_known || state.clone().merge_changes(&[change]).accepted.is_empty());
     }
     let Ok(body) = str::from_utf8(input) else { return };
-    let mut change = SignedChange { body: body.into(), approvals: Default::default() };
+    let mut change = SignedChange::from_body(body.into());
     if change.parse_body().is_ok() {
         cluster.get_operator_keys()[..2].iter().for_each(|key| change.add_approval(key));
+        change.add_submission(&cluster.get_operator_keys()[0], 0);
         merge_change(state, change);
     }
 }));

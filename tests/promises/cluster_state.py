@@ -21,7 +21,8 @@ class ClusterState:
     def __init__(self, history: History) -> None:
         [idle] = history.get_events("idle")
         bodies = [json.loads(change["body"]) for change in idle["changes"]]
-        records = [r for body in bodies for r in body.get("records", {}).get("records", [])]
+        changes = [body.get("change", body) for body in bodies]
+        records = [r for change in changes for r in change.get("records", {}).get("records", [])]
         self.layouts = {r["layout"]["number"]: r["layout"] for r in records if "layout" in r}
         self._incarnations = {}
         for incarnation in (r["incarnation"] for r in records if "incarnation" in r):

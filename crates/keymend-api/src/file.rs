@@ -23,7 +23,6 @@ pub const KEY_FILE_HEADER: &str = "# keymend private key";
 ///
 /// This is the content of `cluster.json` and the body of `GET` and `POST /v1/cluster`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
 pub struct ClusterFile {
     /// The digest of the genesis change.
     pub cluster_id: ClusterId,
@@ -83,10 +82,17 @@ impl ClusterFile {
         let describe_error = |source| FileError::Write { path: path.as_ref().into(), source };
         let path = fs::canonicalize(&path).map_err(describe_error)?;
         let file = LockedFile::open(&path).map_err(describe_error)?;
-        let mut stored = Self::load_unlocked(&path)?.verify_loaded(&path)?;
+        let mut previous = Self::load_unlocked(&path)?;
+        let mut stored = previous.verify_loaded(&path)?;
+        // C3: a later release may share the file, and accept changes that this one skips.
+        previous
+            .changes
+            .retain(|change| !stored.get_changes().contains_key(&change.compute_digest()));
         let mut outcome = stored.merge_changes(&Self::from_state(state).changes);
         if !outcome.accepted.is_empty() {
-            file.write_json(&Self::from_state(&stored).encode_text())?;
+            let mut merged = Self::from_state(&stored);
+            merged.changes.extend(previous.changes);
+            file.write_json(&merged.encode_text())?;
         }
         let refusal = outcome.refused.pop();
         refusal.map_or(Ok(()), |(_, source)| Err(FileError::ConflictingCluster { path, source }))

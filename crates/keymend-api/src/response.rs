@@ -343,7 +343,9 @@ impl From<RequestError> for ErrorBody {
 
 impl From<ErrorBody> for RequestError {
     fn from(body: ErrorBody) -> Self {
-        Self::new(body.code, body.message)
+        // C3: an unknown code follows `retryable`.
+        let is_transient = body.code == ErrorCode::Unknown && body.retryable;
+        Self::new(if is_transient { ErrorCode::Unavailable } else { body.code }, body.message)
     }
 }
 

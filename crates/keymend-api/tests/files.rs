@@ -47,7 +47,7 @@ fn key_file_accepts_ordinary_variants_and_never_shows_its_content() {
 fn cluster_file_is_verified_against_its_cluster_id() {
     let operators =
         OperatorSet::new(1, [SigningKey::from_seed(&[1; 32]).get_public_key()]).unwrap();
-    let genesis = SignedChange::new(&Change::Genesis { nonce: [0; 16], operators });
+    let genesis = SignedChange::encode_change(None, &Change::Genesis { nonce: [0; 16], operators });
     let file =
         ClusterFile { cluster_id: ClusterId(genesis.compute_digest().0), changes: vec![genesis] };
     let directory = tempfile::tempdir().unwrap();
@@ -59,4 +59,26 @@ fn cluster_file_is_verified_against_its_cluster_id() {
 
     ClusterFile { cluster_id: ClusterId([0; 16]), ..file }.save(&path).unwrap();
     assert!(matches!(ClusterFile::load_state(&path), Err(FileError::InvalidCluster { .. })));
+}
+
+/// C3
+#[test]
+fn merge_keeps_a_change_that_only_a_later_release_accepts() {
+    let operator = SigningKey::from_seed(&[1; 32]);
+    let operators = OperatorSet::new(1, [operator.get_public_key()]).unwrap();
+    let mut state = keymend_protocol::cluster::ClusterState::create_cluster([0; 16], operators);
+    let change = state.sign_change(&state.propose_records(Vec::new()), [&operator], 0);
+    let later =
+        SignedChange::from_body(change.body.replace(r#""node":"0."#, r#""node":"99."#).into());
+    let mut file = serde_json::json!(ClusterFile::from_state(&state));
+    file["changes"].as_array_mut().unwrap().push(serde_json::json!(later));
+    file["comment"] = "a field of a later release".into();
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("cluster.json");
+    fs::write(&path, file.to_string()).unwrap();
+
+    state.merge_changes(std::slice::from_ref(&change));
+    ClusterFile::merge_into(&path, &state).unwrap();
+    let saved = ClusterFile::load(&path).unwrap().changes;
+    assert!(saved.contains(&later) && saved.contains(&change));
 }

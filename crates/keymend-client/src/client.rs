@@ -218,6 +218,10 @@ impl Client {
 
     /// T4: signs `items` as one batch.
     pub(crate) fn sign_items(&self, items: Vec<Item>) -> Result<Vec<Request>> {
+        // C3
+        if let Some(version) = self.get_cluster_state().get_min_versions().find_client_upgrade() {
+            return Err(Error::UpgradeRequired(version.clone()));
+        }
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let expires_at_ms = (now + self.timeout + MAX_CLOCK_SKEW).as_millis() as u64;
         let authorization =

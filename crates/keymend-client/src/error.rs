@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use keymend_protocol::NodeId;
 use keymend_protocol::api::{ErrorCode, RequestError};
 use keymend_protocol::cluster::{ChangeError, Holders};
+use keymend_protocol::{NodeId, VERSION, Version};
 
 /// The result of a call.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -42,6 +42,8 @@ pub enum Error {
     MissingLayout,
     #[error("the operation needs a client key")]
     MissingClientKey,
+    #[error("the cluster state needs a client of version {0} or later; this is {own}", own = *VERSION)]
+    UpgradeRequired(Version),
 }
 
 impl Error {
@@ -61,6 +63,7 @@ impl Error {
             Self::InvalidChange(_)
             | Self::UnknownNode(_)
             | Self::MissingLayout
+            | Self::UpgradeRequired(_)
             | Self::MissingClientKey => false,
             _ => true,
         }

@@ -176,7 +176,7 @@ impl Call<'_> {
             EffectiveStatus::Enabled => "Enabled",
             EffectiveStatus::Disabled => "Disabled",
             EffectiveStatus::PendingDestruction | EffectiveStatus::Destroyed => "PendingDeletion",
-            EffectiveStatus::Unrecoverable => "Unavailable",
+            EffectiveStatus::Unrecoverable | EffectiveStatus::Unknown => "Unavailable",
         };
         let mut metadata = describe_key_spec(spec);
         for (name, value) in [
@@ -208,6 +208,7 @@ fn require_enabled(key_id: KeyId, status: EffectiveStatus) -> Result<()> {
         EffectiveStatus::PendingDestruction => (Exception::KmsInvalidState, "pending deletion"),
         EffectiveStatus::Destroyed => (Exception::NotFound, "destroyed"),
         EffectiveStatus::Unrecoverable => (Exception::KmsInvalidState, "unrecoverable"),
+        EffectiveStatus::Unknown => (Exception::KmsInvalidState, "in an unknown state"),
     };
     Err(exception.with_message(format!("key {key_id} is {state}")))
 }

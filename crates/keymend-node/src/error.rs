@@ -5,6 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
+use keymend_protocol::cluster::ChangeError;
 use keymend_protocol::key::EntryError;
 use keymend_protocol::{KeyId, NodeId};
 use keymend_store::StoreError;
@@ -45,6 +46,12 @@ pub enum NodeError {
         /// Why the entry cannot be used.
         cause: EntryError,
     },
+    /// The stored cluster state is intact, but this release cannot use all of it (C1).
+    #[error(
+        "cannot use the cluster state in the data directory ({0}); nothing was changed. Start the \
+         release that wrote it"
+    )]
+    InvalidStoredState(ChangeError),
     /// A listening socket could not be bound.
     #[error("cannot listen on {parameter} = {address}: {cause}")]
     Listen {
@@ -76,5 +83,11 @@ pub enum NodeError {
 impl NodeError {
     pub(crate) fn from_file(parameter: &'static str, path: &Path, cause: impl Display) -> Self {
         Self::File { parameter, path: path.to_owned(), cause: cause.to_string() }
+    }
+}
+
+impl From<ChangeError> for NodeError {
+    fn from(error: ChangeError) -> Self {
+        Self::InvalidStoredState(error)
     }
 }

@@ -1,7 +1,11 @@
 //! The interface through which HTTP handlers reach the event loop.
 
+use std::sync::Arc;
+
 use keymend_protocol::api::{ErrorCode, KeyPresence, NodeStatus, Request, RequestError, Response};
-use keymend_protocol::cluster::{ChangeCursor, ChangePage, MergeOutcome, SignedChange};
+use keymend_protocol::cluster::{
+    ChangeCursor, ChangePage, ClusterState, MergeOutcome, OperatorChain, SignedChange,
+};
 use keymend_protocol::{ClusterId, KeyId};
 use tokio::sync::oneshot;
 
@@ -11,6 +15,9 @@ use crate::driver::{Event, EventSender};
 pub(crate) type BatchResults = Vec<Result<Response, RequestError>>;
 /// Receives the outcome of a merge once it is durable.
 pub(crate) type MergeReply = oneshot::Sender<Result<MergeOutcome, RequestError>>;
+
+/// The node's cluster state, and the operator chain under which an upload continues.
+pub(crate) type UploadSnapshot = (Arc<ClusterState>, OperatorChain);
 
 /// A cheaply cloneable reference to a running node.
 ///
@@ -32,6 +39,7 @@ pub(crate) enum Command {
         reply: oneshot::Sender<ChangePage>,
     },
     GetOmittedChanges(oneshot::Sender<Vec<SignedChange>>),
+    GetUploadSnapshot(Option<u64>, oneshot::Sender<Result<UploadSnapshot, RequestError>>),
     StageChanges(
         Option<u64>,
         Vec<SignedChange>,
@@ -86,6 +94,14 @@ impl NodeHandle {
         max_bytes: usize,
     ) -> Result<ChangePage, RequestError> {
         self.call_node(|reply| Command::ReadChanges { start, max_bytes, reply }).await
+    }
+
+    /// Returns what another thread needs to verify the next page of an upload.
+    pub(crate) async fn get_upload_snapshot(
+        &self,
+        upload_id: Option<u64>,
+    ) -> Result<UploadSnapshot, RequestError> {
+        self.call_node(|reply| Command::GetUploadSnapshot(upload_id, reply)).await?
     }
 
     /// Verifies and keeps one page of an upload, and returns the `upload_id` of the next.

@@ -203,7 +203,12 @@ fn register_status_metrics(registry: &mut Registry, status: &NodeStatus) {
     }
     registry.register("alarms", "Alarms raised", ConstCounter::new(status.alarm_count));
 
-    let states = [NodeState::AwaitingApproval, NodeState::Merging, NodeState::Serving];
+    let states = [
+        NodeState::AwaitingApproval,
+        NodeState::Merging,
+        NodeState::Serving,
+        NodeState::UpgradeRequired,
+    ];
     let states = states.map(|state| (get_variant_name(state), usize::from(state == status.state)));
     registry.register("state", "1 for the node's state", create_gauges("state", states));
     let faults = NodeFault::ALL

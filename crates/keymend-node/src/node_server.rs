@@ -62,7 +62,7 @@ impl NodeServer {
         let (store, entries) = load_entries(&directory, thread_count)?;
         let entries: Vec<_> =
             entries.into_iter().map(|(key_id, entry)| (key_id, Arc::new(entry))).collect();
-        let (cluster_store, cluster) = ClusterStore::load_state(&directory, file_state);
+        let (cluster_store, cluster) = ClusterStore::load_state(&directory, file_state)?;
 
         let (events, receiver) = EventSender::create_channel();
         let handle = NodeHandle::new(cluster.get_cluster_id(), events.clone());
@@ -111,6 +111,7 @@ impl NodeServer {
         let metrics_listener = config.metrics_listen.map(bind_metrics).transpose()?;
         tracing::info!(
             %node_id,
+            version = %*keymend_protocol::VERSION,
             cluster_id = %handle.get_cluster_id(),
             public_key,
             key_count,

@@ -26,6 +26,42 @@ pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
     postcard::to_vec(value).expect("protocol types have no unsupported serde shapes")
 }
 
+/// C1: decodes JSON, and fails on a field that `T` would ignore.
+pub fn decode_json_strictly<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> serde_json::Result<T> {
+    let (mut deserializer, mut unknown_field) = (serde_json::Deserializer::from_slice(bytes), None);
+    let value = serde_ignored::deserialize(&mut deserializer, |path| {
+        unknown_field.get_or_insert_with(|| path.to_string());
+    })?;
+    deserializer.end()?;
+    match unknown_field {
+        Some(path) => Err(serde_json::Error::custom(format!("unknown field {path:?}"))),
+        None => Ok(value),
+    }
+}
+
+/// C3: implements serde for enums with `#[serde(remote = "Self")]`, so that JSON which matches no
+/// variant becomes `Unknown`. `#[serde(other)]` does that only for variants without fields.
+macro_rules! implement_open_enum {
+    ($($name:ty),*) => {$(
+        impl Serialize for $name {
+            fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                Self::serialize(self, serializer)
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                if !deserializer.is_human_readable() {
+                    return Self::deserialize(deserializer);
+                }
+                let value = serde_json::Value::deserialize(deserializer)?;
+                Ok(Self::deserialize(value).unwrap_or(Self::Unknown))
+            }
+        }
+    )*};
+}
+pub(crate) use implement_open_enum;
+
 /// A value that is a fixed number of bytes.
 pub trait ByteArray<const N: usize> {
     /// Wraps `bytes`.

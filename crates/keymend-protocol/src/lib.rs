@@ -41,6 +41,7 @@ pub mod settle;
 pub mod sign;
 mod sweep;
 mod time;
+mod version;
 
 pub use action::{
     Action, Alarm, AuditEvent, Completion, Job, LinkId, Priority, RequestHandle, WriteId,
@@ -58,3 +59,4 @@ pub use limits::Limits;
 pub use link::LinkInfo;
 pub use node::{Node, NodeConfig};
 pub use time::{Instant, Time};
+pub use version::{VERSION, Version};

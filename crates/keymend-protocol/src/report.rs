@@ -25,6 +25,8 @@ impl Node {
         };
         NodeStatus {
             cluster_id: self.cluster.get_cluster_id(),
+            version: Some(crate::VERSION.clone()),
+            required_version: self.cluster.get_min_versions().find_node_upgrade().cloned(),
             node_id: self.id,
             incarnation: self
                 .incarnation
@@ -111,7 +113,7 @@ impl Node {
                 }
                 KeyState::Abandoned => status.abandoned += count,
                 KeyState::Unrecoverable => status.unrecoverable += count,
-                KeyState::Recovered | KeyState::Moved => {}
+                KeyState::Recovered | KeyState::Moved | KeyState::Unknown => {}
             }
         }
         status

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::{fmt, io};
 
@@ -15,7 +16,7 @@ use crate::file::{
     create_private_directory, is_same_file, list_directory, lock_file, restore_directory,
     write_atomically,
 };
-use crate::header::{FileHeader, HEADER_LENGTH};
+use crate::header::{DIRECTORY_FORMAT_VERSION, FileHeader, HEADER_LENGTH};
 use crate::watched_file::FileStamp;
 use crate::{SealingKey, StoreError};
 
@@ -34,7 +35,9 @@ pub struct DataDirectory {
     pub(crate) share_cipher: Cipher,
     pub(crate) lock: Arc<File>,
     identity_cipher: Cipher,
+    /// In the format of this release, which the file has once `has_current_format` is true.
     identity_content: Vec<u8>,
+    has_current_format: AtomicBool,
     /// D2: the stamp of each small file when it was last read or written; `None` if it was absent.
     expected_stamps: Mutex<BTreeMap<&'static str, Option<FileStamp>>>,
 }
@@ -59,11 +62,7 @@ impl DataDirectory {
             }
         }
         let header = FileHeader::new(cluster_id, node_id, sealing_key);
-        let mut content = header.encode();
-        content.resize(HEADER_LENGTH + SEAL_OVERHEAD + incarnation_seed.len(), 0);
-        let (header_bytes, sealed_seed) = content.split_at_mut(HEADER_LENGTH);
-        let cipher = derive_identity_cipher(&header, sealing_key);
-        cipher.seal_message(header_bytes, incarnation_seed, sealed_seed);
+        let content = seal_identity(header, sealing_key, incarnation_seed);
         write_atomically(&path.join(IDENTITY_FILE_NAME), &content)?;
         Self::open_locked(path, header, sealing_key, lock)
     }
@@ -91,11 +90,13 @@ impl DataDirectory {
             .map(|name| (name, FileStamp::read(&path.join(name))));
         let expected_stamps = Mutex::new(stamps.collect());
         let identity = IdentityFile::read(path)?;
+        let incarnation_seed = Box::new(identity.unseal_seed(&header, sealing_key)?);
         Ok(Self {
             path: path.to_owned(),
-            incarnation_seed: Box::new(identity.unseal_seed(&header, sealing_key)?),
             identity_cipher: derive_identity_cipher(&header, sealing_key),
-            identity_content: identity.content,
+            identity_content: seal_identity(header, sealing_key, &incarnation_seed),
+            has_current_format: (identity.header.format_version == DIRECTORY_FORMAT_VERSION).into(),
+            incarnation_seed,
             expected_stamps,
             header,
             share_cipher: derive_share_cipher(&header, sealing_key),
@@ -113,6 +114,15 @@ impl DataDirectory {
         &self.incarnation_seed
     }
 
+    /// C1: makes earlier releases refuse this directory. Calls must not overlap with other writes.
+    pub fn raise_format(&self) -> Result<(), StoreError> {
+        if !self.has_current_format.load(Ordering::Relaxed) {
+            self.write_file(IDENTITY_FILE_NAME, &self.identity_content)?;
+            self.has_current_format.store(true, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
     /// Returns a part of the cluster state, or `None` if it is absent, damaged or unreadable.
     pub fn read_cluster_state(&self, part: ClusterStatePart) -> Option<Vec<u8>> {
         let content = fs::read(self.path.join(part.get_file_name())).ok()?;
@@ -128,6 +138,7 @@ impl DataDirectory {
         part: ClusterStatePart,
         state: &[u8],
     ) -> Result<(), StoreError> {
+        self.raise_format()?;
         let content = [&self.header.encode(), &blake3::hash(state).as_bytes()[..], state].concat();
         self.write_file(part.get_file_name(), &content)
     }
@@ -216,11 +227,16 @@ impl IdentityFile {
         }
     }
 
+    fn check_header(&self, expected: &FileHeader) -> Result<(), StoreError> {
+        let format_version = self.header.format_version.clamp(1, DIRECTORY_FORMAT_VERSION);
+        self.header.check_matches(&expected.with_format(format_version), &self.path)
+    }
+
     /// Returns whether this file belongs to another incarnation than that of `directory`.
     fn is_foreign_to(&self, directory: &DataDirectory) -> bool {
         let (header_bytes, sealed_seed) = self.content.split_at(HEADER_LENGTH);
         let seed = directory.identity_cipher.unseal_message(header_bytes, sealed_seed);
-        self.header.check_matches(&directory.header, &self.path).is_err()
+        self.check_header(&directory.header).is_err()
             || seed.is_some_and(|seed| seed.as_slice() != directory.get_incarnation_seed())
     }
 
@@ -229,13 +245,22 @@ impl IdentityFile {
         expected_header: &FileHeader,
         sealing_key: &SealingKey,
     ) -> Result<Zeroizing<[u8; 32]>, StoreError> {
-        self.header.check_matches(expected_header, &self.path)?;
+        self.check_header(expected_header)?;
         let (header_bytes, sealed_seed) = self.content.split_at(HEADER_LENGTH);
         derive_identity_cipher(&self.header, sealing_key)
             .unseal_message(header_bytes, sealed_seed)
             .and_then(|seed| seed.as_slice().try_into().ok().map(Zeroizing::new))
             .ok_or_else(|| StoreError::DamagedIdentity { path: self.path.clone() })
     }
+}
+
+/// Returns the content of an identity file.
+fn seal_identity(header: FileHeader, sealing_key: &SealingKey, seed: &[u8; 32]) -> Vec<u8> {
+    let mut content = header.with_format(DIRECTORY_FORMAT_VERSION).encode();
+    content.resize(HEADER_LENGTH + SEAL_OVERHEAD + seed.len(), 0);
+    let (header_bytes, sealed_seed) = content.split_at_mut(HEADER_LENGTH);
+    derive_identity_cipher(&header, sealing_key).seal_message(header_bytes, seed, sealed_seed);
+    content
 }
 
 pub(crate) fn derive_share_cipher(header: &FileHeader, sealing_key: &SealingKey) -> Cipher {

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use crate::{FORMAT_VERSION, MAX_VALUE_LENGTH};
+use crate::MAX_VALUE_LENGTH;
 
 /// A refused or failed storage operation.
 #[derive(Debug, thiserror::Error)]
@@ -61,7 +61,7 @@ pub enum StoreError {
         actual: u32,
     },
     /// Another release wrote the file in a format that this one cannot read.
-    #[error("{path} has format version {version}; this release supports version {FORMAT_VERSION}")]
+    #[error("{path} has format version {version}, which needs a later release")]
     UnsupportedFormat {
         /// The file.
         path: PathBuf,

@@ -6,6 +6,9 @@ use crate::{SealingKey, StoreError};
 
 /// The version of the file formats that this release reads and writes.
 pub const FORMAT_VERSION: u32 = 1;
+/// C1: the format version of the identity file, which stands for the whole directory. It rises
+/// whenever the directory can hold something that the previous release would ignore.
+pub const DIRECTORY_FORMAT_VERSION: u32 = 2;
 
 pub(crate) const HEADER_LENGTH: usize = 64;
 const MAGIC: &[u8; 8] = b"keymend\0";
@@ -26,6 +29,10 @@ impl FileHeader {
         let subkey = sealing_key.derive_subkey("key check", cluster_id, node_id);
         let key_check = *subkey.first_chunk().expect("a subkey has 32 bytes");
         Self { format_version: FORMAT_VERSION, cluster_id, node_id, key_check }
+    }
+
+    pub(crate) fn with_format(self, format_version: u32) -> Self {
+        Self { format_version, ..self }
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {

@@ -30,7 +30,7 @@ mod watched_file;
 
 pub use directory::{ClusterStatePart, DataDirectory};
 pub use error::StoreError;
-pub use header::FORMAT_VERSION;
+pub use header::{DIRECTORY_FORMAT_VERSION, FORMAT_VERSION};
 pub use sealing_key::{SealingKey, SealingKeyError};
 pub use shares::{
     DamageReport, MAX_VALUE_LENGTH, OpenReport, RecordKey, SHARE_FILE_NAME, ScrubReport,

@@ -5,10 +5,10 @@ use std::time::UNIX_EPOCH;
 
 use keymend_api::{ClusterFile, read_key_file, write_key_file};
 use keymend_crypto::identity::{PublicKey, SigningKey};
+use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{
-    Change, ClusterState, Grant, NodeRecord, OperatorSet, Permission, Record, SignedChange,
+    ClusterState, Grant, NodeRecord, OperatorSet, Permission, Record, SignedChange,
 };
-use keymend_protocol::{ClusterId, NodeId};
 
 use crate::TestbedError;
 
@@ -39,9 +39,7 @@ impl Operators {
         let operators =
             OperatorSet::new(APPROVAL_THRESHOLD, keys.iter().map(SigningKey::get_public_key))
                 .expect("the threshold is below the operator count");
-        let genesis = SignedChange::new(&Change::Genesis { nonce: rand::random(), operators });
-        let state = ClusterState::from_changes(ClusterId(genesis.compute_digest().0), &[genesis])
-            .expect("the cluster ID is the digest of the genesis");
+        let state = ClusterState::create_cluster(rand::random(), operators);
         let client_key = generate_key();
         let grants = Permission::ALL.map(|permission| Grant { namespace: None, permission });
         let client =
@@ -109,11 +107,11 @@ impl Operators {
         self.sign_records(records)
     }
 
-    /// Approves `records` as one change, and merges it into the state.
+    /// Approves and submits `records` as one change, and merges it into the state.
     pub fn sign_records(&mut self, records: Vec<Record>) -> Result<SignedChange, TestbedError> {
-        let cluster_id = self.state.get_cluster_id();
-        let mut change = SignedChange::new(&Change::Records { cluster_id, records });
-        self.keys[..APPROVAL_THRESHOLD].iter().for_each(|key| change.add_approval(key));
+        let (change, keys) =
+            (self.state.propose_records(records), &self.keys[..APPROVAL_THRESHOLD]);
+        let change = self.state.sign_change(&change, keys, get_unix_time_ms());
         match self.state.merge_changes(std::slice::from_ref(&change)).refused.pop() {
             Some((_, error)) => Err(error.into()),
             None => Ok(change),
@@ -141,7 +139,7 @@ impl Operators {
     }
 
     fn propose_incarnations(&self, public_keys: &[(NodeId, PublicKey)]) -> Vec<Record> {
-        let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let now_ms = get_unix_time_ms();
         public_keys
             .iter()
             .map(|(node_id, key)| self.state.propose_incarnation(*node_id, *key, now_ms))
@@ -151,4 +149,8 @@ impl Operators {
 
 fn get_key_path(directory: &Path, index: usize) -> PathBuf {
     directory.join(format!("operator-{}.key", index + 1))
+}
+
+fn get_unix_time_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

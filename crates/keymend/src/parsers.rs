@@ -50,7 +50,12 @@ pub fn parse_rate(text: &str) -> Result<f64> {
 pub fn parse_address(text: &str) -> Result<String> {
     let address = text.trim().to_ascii_lowercase();
     let is_host_name = |host: &str| {
-        !host.is_empty()
+        // The resolver would read 127.0.1.010 as 127.0.1.8, and 127.3.7 as 127.3.0.7.
+        let is_number = |label: &str| match label.strip_prefix("0x") {
+            Some(digits) => digits.bytes().all(|byte| byte.is_ascii_hexdigit()),
+            None => label.bytes().all(|byte| byte.is_ascii_digit()),
+        };
+        !host.split('.').all(is_number)
             && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte))
     };
     let is_valid = match address.parse::<std::net::SocketAddr>() {
@@ -93,6 +98,10 @@ mod tests {
             "https://host:1",
             ":1",
             "::1:1",
+            "127.000.001.010:1",
+            "10.0.2.777:1",
+            "127.3.7:1",
+            "0x7f.1:1",
         ] {
             assert!(parse_address(text).is_err(), "{text}");
         }

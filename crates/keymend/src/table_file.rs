@@ -82,12 +82,13 @@ fn parse_table<T>(
             let record = records.next()?.ok()?;
             let columns: Vec<_> = record.iter().map(normalize_name).collect();
             if columns.iter().any(|name| name == schema.required[0]) {
-                return Some((titles, columns, records));
+                return Some((delimiter, titles, columns, records));
             }
             titles.push(record);
         }
     };
-    let Some((titles, columns, records)) = [b',', b';', b'\t'].into_iter().find_map(find_header)
+    let Some((delimiter, titles, columns, records)) =
+        [b',', b';', b'\t'].into_iter().find_map(find_header)
     else {
         bail!("expected a header row with the columns {}", schema.required.join(","));
     };
@@ -103,6 +104,19 @@ fn parse_table<T>(
             let is_unnamed = |index: &usize| columns.get(*index).is_none_or(String::is_empty);
             if let Some(index) = (0..record.len()).filter(has_value).find(is_unnamed) {
                 bail!("column {} has a value but no name in the header row", index + 1);
+            }
+            // An unclosed quote makes one value of all lines up to the next quote.
+            let continues_as_row =
+                |value: &str| {
+                    value.lines().skip(1).filter(|line| !line.trim().is_empty()).any(|line| {
+                        line.split(char::from(delimiter)).count() >= schema.required.len()
+                    })
+                };
+            if let Some(index) = record.iter().position(continues_as_row) {
+                bail!(
+                    "the quoted value in column {} contains further rows; close its quote",
+                    index + 1
+                );
             }
             parse_row(&Row { columns: &columns, record: &record })
         };
@@ -176,6 +190,8 @@ mod tests {
             ("node_id,zone\n1,a\nx,b", "row 2 below the header: node_id: invalid digit"),
             ("node_id,zone\n1,a,b", "column 3 has a value but no name"),
             ("node_id,zone\n1,a\n#N/A,b", "starts like a spreadsheet error"),
+            ("node_id,zone\n1,\"a\n2,b\n", "column 2 contains further rows"),
+            ("node_id,zone\n1,\"a\n2,\"b\"\n3,c", "column 2 contains further rows"),
             ("node_id,zone\n,a", "node_id is empty"),
         ] {
             let message = format!("{:#}", parse_text(text).unwrap_err());

@@ -1,11 +1,14 @@
 """The merge of cluster state gives the same results as the Rust implementation (T6, T7)."""
 
 import json
+import tomllib
 from pathlib import Path
 from typing import Any
 
 import pytest
 
+from keymend import Client, UpgradeRequiredError
+from keymend._change import VERSION, parse_version
 from keymend.cluster import ClusterState
 
 TESTS_DIRECTORY = Path(__file__).parents[3] / "tests"
@@ -20,6 +23,7 @@ def describe_state(state: ClusterState) -> dict[str, Any]:
         "nodes": {str(n): [node.api_address, current.get(n)] for n, node in state.nodes.items()},
         "incarnations": sorted(digest.hex() for digest in state.incarnations),
         "active_layouts": [layout.layout_id.digest.hex() for layout in state.active_layouts],
+        "required_version": state.required_version,
     }
 
 
@@ -39,3 +43,43 @@ def test_accepts_the_history_of_release_0_1_0() -> None:
     state.merge_changes(expected.encode_file()["changes"])
     assert describe_state(state) == describe_state(expected)
     assert len(state.current_incarnations) == 5
+
+
+def build_cluster_file(case_name: str) -> dict[str, Any]:
+    [case] = [case for case in CASES if case["name"] == case_name]
+    return {"cluster_id": case["cluster_id"], "changes": case["changes"]}
+
+
+def test_accepts_the_history_of_commit_04cd142() -> None:
+    path = TESTS_DIRECTORY / "fixtures" / "format-1-04cd142" / "cluster" / "cluster.json"
+    state = ClusterState.from_file(path)
+    assert state.encode_file() == json.loads(path.read_text())
+    assert len(state.current_incarnations) == 5
+
+
+def test_keeps_the_changes_of_a_later_release_and_skips_their_unknown_content() -> None:
+    """C3."""
+    cluster_file = build_cluster_file("unknown content")
+    state = ClusterState(cluster_file)
+    assert (state.key_statuses, state.required_version) == ({"00" * 40: "disabled"}, None)
+    saved = state.encode_file()["changes"]
+    assert all(change in saved for change in cluster_file["changes"])
+
+
+def test_sends_nothing_if_a_change_needs_a_newer_client(tmp_path: Path) -> None:
+    """C3."""
+    (tmp_path / "cluster.json").write_text(json.dumps(build_cluster_file("newer client")))
+    (tmp_path / "client.key").write_text("11" * 32)
+    with (
+        Client.from_files(tmp_path / "cluster.json", tmp_path / "client.key") as client,
+        pytest.raises(UpgradeRequiredError, match=r"version 99\.0\.0"),
+    ):
+        client.get_key("00" * 40)
+
+
+def test_has_the_version_of_the_workspace_and_orders_versions() -> None:
+    """C2."""
+    manifest = tomllib.loads((TESTS_DIRECTORY.parent / "Cargo.toml").read_text())
+    assert manifest["workspace"]["package"]["version"] == VERSION
+    versions = ["0.2.0-alpha", "0.2.0-alpha.2", "0.2.0-alpha.10", "0.2.0-beta", "0.2.0", "0.10.0"]
+    assert sorted(versions[::-1], key=parse_version) == versions

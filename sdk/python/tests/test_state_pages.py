@@ -14,18 +14,19 @@ from keymend.errors import VerificationError
 
 def sign_large_change(cluster, sequence):
     """Submit a change of about 600 KB, so that two of them exceed a page."""
-    cluster_id = json.loads((cluster.directory / "cluster.json").read_text())["cluster_id"]
     # A record without grants is a revocation, which adds 1,000,000 to the sequence number.
     client = {"public_key": hashlib.sha256(bytes([sequence])).hexdigest(), "sequence": 1_000_000}
     records = [{"client": {**client, "name": str(sequence) * 600_000, "grants": []}}]
-    body = json.dumps({"records": {"cluster_id": cluster_id, "records": records}})
     path = cluster.directory / f"large-{sequence}.json"
-    path.write_text(json.dumps({"body": body, "approvals": []}))
+    cluster.run_keymend("layout", "set-rate", "1", "--propose", path)
+    body = json.loads(json.loads(path.read_text())["body"])
+    body["change"]["records"]["records"] = records
+    path.write_text(json.dumps({"body": json.dumps(body), "approvals": []}))
     digest = cluster.run_keymend("proposal", "show", path)["digest"]
     for number in (1, 2):
         key = cluster.directory / f"operator-{number}.key"
         cluster.run_keymend("proposal", "approve", path, "--digest", digest, "--operator-key", key)
-    cluster.run_keymend("proposal", "submit", path)
+    cluster.run_keymend("proposal", "submit", path, "--operator-key", key)
 
 
 def test_merges_a_state_of_several_pages(cluster, tmp_path, monkeypatch):

@@ -121,3 +121,50 @@ async fn merges_all_pages_together_and_ends_a_download_that_repeats_a_page() {
         assert!(page_count.get() <= 3);
     }
 }
+
+/// C3
+#[tokio::test]
+async fn signs_after_a_change_of_a_later_release_unless_that_needs_a_newer_client() {
+    let cluster = MockCluster::start().await;
+    let (client, state) = (cluster.create_client(), cluster.get_state());
+    let body = state.create_proposal(&state.propose_records(Vec::new()), 1).body;
+    let mut body = body.replace("[]", r#"[{"fence_zone":"zone-1"}]"#);
+    for (reader, needs_upgrade) in [("node", false), ("client", true)] {
+        body = body.replace(&format!(r#""{reader}":"0."#), &format!(r#""{reader}":"99."#));
+        let mut change = keymend_protocol::cluster::SignedChange::from_body(body.as_str().into());
+        change.add_approval(&derive_key("operator", 1));
+        change.add_submission(&derive_key("operator", 1), 0);
+        assert_eq!(client.merge_changes(&[change]).accepted.len(), 1);
+        match client.sign(cluster.build_arguments(1, b"").0).await {
+            Ok(_) => assert!(!needs_upgrade),
+            Err(error) => {
+                assert!(needs_upgrade && matches!(error, Error::UpgradeRequired(_)), "{error}")
+            }
+        }
+    }
+}
+
+/// C3
+#[test]
+fn unknown_error_code_follows_retryable() {
+    for retryable in [false, true] {
+        let error =
+            serde_json::json!({ "code": "frozen", "retryable": retryable, "message": "text" });
+        let body = serde_json::to_vec(&serde_json::json!({ "error": error })).unwrap();
+        let response = http::Response::builder().status(409).body(body).unwrap();
+        let error = crate::exchange::check_status(&response).unwrap_err();
+        assert_eq!((error.is_retryable(), error.to_string()), (retryable, "text".into()));
+    }
+}
+
+/// C3
+#[test]
+fn unknown_key_status_is_not_resolved_to_enabled() {
+    use keymend_protocol::key::{Claim, EffectiveStatus};
+    let state = build_state(&vec![String::new(); NODE_COUNT as usize]);
+    let descriptor = build_descriptor(&state, &derive_key("key", 1));
+    let record = build_record(&state, descriptor, keymend_protocol::Seed([0; 16]));
+    let mut key = certify_record(&state, record, Claim::Prepare);
+    key.status = EffectiveStatus::Unknown;
+    assert_eq!(key.resolve_status(&state).status, EffectiveStatus::Unknown);
+}

@@ -39,7 +39,7 @@ pub(super) fn build_operators(operator_number: u64) -> OperatorSet {
 }
 
 pub(super) fn approve_change(change: &Change, operator_number: u64) -> SignedChange {
-    let mut signed = SignedChange::new(change);
+    let mut signed = SignedChange::encode_change(None, change);
     signed.add_approval(&derive_key("operator", operator_number));
     signed
 }
@@ -69,8 +69,10 @@ pub(super) fn build_layout_without(number: u32, drained: &[NodeId]) -> Record {
 
 /// Node `n` listens at `addresses[n - 1]`.
 pub(super) fn build_state(addresses: &[String]) -> ClusterState {
-    let genesis =
-        SignedChange::new(&Change::Genesis { nonce: [0; 16], operators: build_operators(1) });
+    let genesis = SignedChange::encode_change(
+        None,
+        &Change::Genesis { nonce: [0; 16], operators: build_operators(1) },
+    );
     let cluster_id = ClusterId(genesis.compute_digest().0);
     let mut records = vec![build_layout(1)];
     for (node_id, address) in (1..).map(NodeId).zip(addresses) {

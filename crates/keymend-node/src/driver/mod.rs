@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use keymend_protocol::api::{ErrorCode, NodeFault, NodeState, NodeStatus, RequestError};
-use keymend_protocol::cluster::{MergeOutcome, SignedChange};
+use keymend_protocol::cluster::{ClusterState, MergeOutcome, SignedChange};
 use keymend_protocol::message::Frame;
 use keymend_protocol::{
     Action, AuditEvent, Completion, Job, LinkId, LinkInfo, Node, NodeId, WriteId,
@@ -50,6 +50,8 @@ pub(crate) struct Driver {
     requests: PendingRequests,
     /// Merges that wait until the cluster state is durable.
     pending_merges: Vec<(MergeOutcome, MergeReply)>,
+    /// A copy of the cluster state, so that a request does not cost one.
+    cluster_snapshot: Option<Arc<ClusterState>>,
     /// The writes of this turn.
     writes: Vec<(WriteId, Write)>,
     /// Reused for each read.
@@ -83,6 +85,7 @@ impl Driver {
             services,
             pacer: Pacer::new(Instant::now()),
             pending_merges: Vec::new(),
+            cluster_snapshot: None,
             writes: Vec::new(),
             frames: Vec::new(),
             unix_ms: 0,
@@ -213,6 +216,13 @@ impl Driver {
             Command::GetOmittedChanges(reply) => {
                 let omitted = self.node.get_cluster_state().list_omitted_changes();
                 drop(reply.send(omitted.map(|(_, change)| change.clone()).collect()));
+            }
+            Command::GetUploadSnapshot(upload_id, reply) => {
+                let state = self.node.get_cluster_state();
+                self.cluster_snapshot.take_if(|copy| copy.get_digest() != state.get_digest());
+                let copy = self.cluster_snapshot.get_or_insert_with(|| state.clone().into());
+                let chain = self.node.clone_upload_chain(upload_id);
+                drop(reply.send(chain.map(|chain| (Arc::clone(copy), chain))));
             }
             Command::StageChanges(upload_id, changes, reply) => {
                 drop(reply.send(self.node.stage_changes(upload_id, &changes)));

@@ -8,14 +8,14 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use keymend_api::{
     ClusterFile, ClusterPage, ClusterQuery, STATE_PAGE_BYTES, UploadPage, UploadReceipt,
-    format_entity_tag, quote_value,
+    decode_json, format_entity_tag, quote_value,
 };
-use keymend_protocol::ClusterId;
 use keymend_protocol::api::{KeyPresence, NodeStatus};
 use keymend_protocol::cluster::{ChangeCursor, ChangePage, MergeOutcome};
 
 use super::error::{HttpError, Json, JsonResult};
-use super::extract::{Body, PathKeyId, Query};
+use super::extract::{PathKeyId, Query, RawBody};
+use super::upload::{describe_refusal, verify_page};
 use crate::NodeHandle;
 
 /// Returns this node's status, with its clock in the `Date` header.
@@ -94,9 +94,13 @@ pub(super) async fn get_omitted_changes(State(node): State<NodeHandle>) -> JsonR
 )]
 pub(super) async fn submit_changes(
     State(node): State<NodeHandle>,
-    Body(ClusterFile { cluster_id, changes }): Body<ClusterFile>,
+    RawBody(body): RawBody,
 ) -> Result<StatusCode, HttpError> {
-    check_cluster_id(&node, cluster_id)?;
+    let decode_page = move || {
+        let ClusterFile { cluster_id, changes } = decode_json(&body)?;
+        Ok(UploadPage { cluster_id, changes, upload_id: None, is_last: true })
+    };
+    let changes = verify_page(&node, decode_page).await?.changes;
     check_outcome(&node.submit_changes(changes).await?)?;
     Ok(StatusCode::NO_CONTENT)
 }
@@ -110,9 +114,10 @@ pub(super) async fn submit_changes(
 )]
 pub(super) async fn upload_page(
     State(node): State<NodeHandle>,
-    Body(UploadPage { cluster_id, changes, upload_id, is_last }): Body<UploadPage>,
+    RawBody(body): RawBody,
 ) -> JsonResult<UploadReceipt> {
-    check_cluster_id(&node, cluster_id)?;
+    let UploadPage { changes, upload_id, is_last, .. } =
+        verify_page(&node, move || decode_json(&body)).await?;
     let (upload_id, outcome) = node.stage_changes(upload_id, changes).await?;
     check_outcome(&outcome)?;
     if is_last {
@@ -121,16 +126,6 @@ pub(super) async fn upload_page(
     Ok(Json(UploadReceipt { upload_id }))
 }
 
-fn check_cluster_id(node: &NodeHandle, cluster_id: ClusterId) -> Result<(), HttpError> {
-    let expected_id = node.get_cluster_id();
-    if cluster_id == expected_id {
-        return Ok(());
-    }
-    let message = format!("cluster_id {cluster_id} differs from this node's, {expected_id}");
-    Err(HttpError::new(StatusCode::BAD_REQUEST, message))
-}
-
 fn check_outcome(outcome: &MergeOutcome) -> Result<(), HttpError> {
-    let Some((digest, error)) = outcome.refused.first() else { return Ok(()) };
-    Err(HttpError::new(StatusCode::BAD_REQUEST, format!("change {digest} was refused: {error}")))
+    outcome.refused.first().map_or(Ok(()), |refusal| Err(describe_refusal(refusal)))
 }

@@ -49,6 +49,7 @@ impl From<RequestError> for HttpError {
             | ErrorCode::KeyUnrecoverable => StatusCode::CONFLICT,
             ErrorCode::Overloaded => StatusCode::TOO_MANY_REQUESTS,
             ErrorCode::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            ErrorCode::Unknown => StatusCode::BAD_GATEWAY,
         };
         Self { status, error }
     }

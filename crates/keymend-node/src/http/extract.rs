@@ -1,5 +1,6 @@
 //! Extractors whose rejections are JSON errors that name the field.
 
+use axum::body::Bytes;
 use axum::extract::{FromRequest, FromRequestParts, Path, Request};
 use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
@@ -61,6 +62,17 @@ pub(super) struct Body<T>(pub(super) T);
 impl<S: Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
     type Rejection = HttpError;
 
+    async fn from_request(request: Request, state: &S) -> Result<Self, HttpError> {
+        Ok(Self(decode_json(&RawBody::from_request(request, state).await?.0)?))
+    }
+}
+
+/// The bytes of the body.
+pub(super) struct RawBody(pub(super) Bytes);
+
+impl<S: Sync> FromRequest<S> for RawBody {
+    type Rejection = HttpError;
+
     async fn from_request(request: Request, _: &S) -> Result<Self, HttpError> {
         // A derivation path in the query would otherwise be ignored, and another key would sign.
         if let Some(query) = request.uri().query().filter(|query| !query.is_empty()) {
@@ -69,7 +81,7 @@ impl<S: Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
             return Err(HttpError::new(StatusCode::BAD_REQUEST, message));
         }
         match Limited::new(request.into_body(), MAX_BODY_BYTES).collect().await {
-            Ok(body) => Ok(Self(decode_json(&body.to_bytes())?)),
+            Ok(body) => Ok(Self(body.to_bytes())),
             Err(error) if error.is::<LengthLimitError>() => Err(HttpError::new(
                 StatusCode::PAYLOAD_TOO_LARGE,
                 format!("the body exceeds the limit of {MAX_BODY_BYTES} bytes"),

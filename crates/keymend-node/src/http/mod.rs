@@ -7,6 +7,7 @@ mod keys;
 mod openapi;
 #[cfg(test)]
 mod tests;
+mod upload;
 
 use axum::Router;
 use axum::routing::{get, post};

@@ -292,3 +292,47 @@ async fn bad_authorization_headers_are_refused() {
         );
     }
 }
+
+/// S6
+#[tokio::test]
+async fn event_loop_receives_only_new_changes_whose_signatures_are_all_valid() {
+    use keymend_protocol::cluster::{ClusterState, MergeOutcome, OperatorSet, SignedChange};
+    let operator = SigningKey::from_seed(&[1; 32]);
+    let operators = OperatorSet::new(1, [operator.get_public_key()]).unwrap();
+    let state = std::sync::Arc::new(ClusterState::create_cluster([0; 16], operators));
+    let sign_rate = |rate| {
+        let change = state.propose_records(vec![state.propose_move_rate(rate)]);
+        state.sign_change(&change, [&operator], 0)
+    };
+    let (valid, genesis) = (sign_rate(1), state.list_stored_changes().remove(0));
+    let invalid = SignedChange { body: sign_rate(2).body, ..valid.clone() };
+    for path in ["/v1/cluster", "/v1/cluster/pages"] {
+        for (changes, expected) in [
+            ([&valid, &invalid, &genesis], None),
+            ([&valid, &valid, &genesis], Some(vec![valid.clone()])),
+        ] {
+            let (sender, mut events) = EventSender::create_channel();
+            let cluster_id = state.get_cluster_id();
+            let body = json!({ "cluster_id": cluster_id, "changes": changes, "is_last": false });
+            let request = axum::http::Request::post(path).body(Body::from(body.to_string()));
+            let call = create_router(NodeHandle::new(cluster_id, sender)).call(request.unwrap());
+            let (response, mut received) = (tokio::spawn(call), None);
+            while let Some(Event::Command(command)) = events.recv().await {
+                match command {
+                    Command::GetUploadSnapshot(_, reply) => {
+                        drop(reply.send(Ok((state.clone(), state.clone_chain()))));
+                    }
+                    Command::SubmitChanges(changes, reply) => {
+                        received = reply.send(Ok(MergeOutcome::default())).ok().and(Some(changes));
+                    }
+                    Command::StageChanges(_, changes, reply) => {
+                        received = reply.send(Ok(Default::default())).ok().and(Some(changes));
+                    }
+                    _ => {}
+                }
+            }
+            assert_eq!(response.await.unwrap().unwrap().status().is_success(), expected.is_some());
+            assert_eq!(received, expected, "{path}");
+        }
+    }
+}

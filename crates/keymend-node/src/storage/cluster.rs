@@ -3,8 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use keymend_protocol::cluster::{Approval, Change, ClusterState, SignedChange};
+use keymend_protocol::cluster::{Approval, Change, ChangeError, ClusterState, SignedChange};
+use keymend_protocol::encoding::decode_json_strictly;
 use keymend_store::{ClusterStatePart, DataDirectory, StoreError};
+
+use crate::NodeError;
 
 /// The size of the recent changes beyond which they become part of the base.
 const MAX_RECENT_BYTES: usize = 32 * 1024;
@@ -17,32 +20,44 @@ pub(crate) struct ClusterStore {
 
 impl ClusterStore {
     /// Merges the state of the cluster file into the stored state, and stores the result.
-    pub fn load_state(directory: &DataDirectory, file_state: ClusterState) -> (Self, ClusterState) {
-        let read_changes = |part| -> Vec<SignedChange> {
+    ///
+    /// C1: a damaged file is like an old disk (T3), but an intact one is never skipped or overwritten.
+    pub fn load_state(
+        directory: &DataDirectory,
+        file_state: ClusterState,
+    ) -> Result<(Self, ClusterState), NodeError> {
+        let read_changes = |part| -> Result<Vec<SignedChange>, ChangeError> {
             let bytes = directory.read_cluster_state(part);
-            bytes.and_then(|bytes| serde_json::from_slice(&bytes).ok()).unwrap_or_default()
+            Ok(bytes.map_or(Ok(Vec::new()), |bytes| decode_json_strictly(&bytes))?)
         };
-        let (base, file_changes) =
-            (read_changes(ClusterStatePart::Base), list_changes(&file_state));
+        let (base, recent) =
+            (read_changes(ClusterStatePart::Base)?, read_changes(ClusterStatePart::Recent)?);
+        let file_changes = list_changes(&file_state);
         // T6: the stored state goes first, because it pins the newest link of the operator chain.
-        let (mut state, base) =
-            match ClusterState::from_stored_changes(file_state.get_cluster_id(), &base) {
-                Ok(state) => (state, base),
-                Err(_) => (file_state, Vec::new()),
-            };
-        state.merge_changes(&read_changes(ClusterStatePart::Recent));
+        let mut state = match base.as_slice() {
+            [] => file_state,
+            base => ClusterState::from_stored_changes(file_state.get_cluster_id(), base)?,
+        };
+        // The file of recent changes can predate a rotation, so only a parse error matters.
+        let mut errors = state.merge_changes(&recent).refused.into_iter().map(|(_, error)| error);
+        if let Some(error) = errors.find(|error| matches!(error, ChangeError::Malformed(_))) {
+            return Err(error.into());
+        }
         let outcome = state.merge_submission(&file_changes);
         for (change, error) in outcome.refused {
             tracing::warn!(%change, %error, "ignored a change of the cluster file");
         }
         let mut store = Self { base_approvals: index_approvals(&base) };
         // The cluster file still holds the new changes, so a full disk need not prevent the start.
-        if (store.base_approvals.is_empty() || !outcome.accepted.is_empty())
-            && let Err(error) = store.write_state(directory, &state.list_stored_changes())
-        {
+        let result = if store.base_approvals.is_empty() || !outcome.accepted.is_empty() {
+            store.write_state(directory, &state.list_stored_changes())
+        } else {
+            directory.raise_format()
+        };
+        if let Err(error) = result {
             tracing::error!(%error, "cannot store the cluster state");
         }
-        (store, state)
+        Ok((store, state))
     }
 
     /// D2: writes both files again, whatever they contain.
@@ -109,7 +124,8 @@ mod tests {
 
     fn create_directory(operator: &SigningKey) -> (tempfile::TempDir, DataDirectory, ClusterState) {
         let operators = OperatorSet::new(1, [operator.get_public_key()]).unwrap();
-        let genesis = SignedChange::new(&Change::Genesis { nonce: [0; 16], operators });
+        let genesis =
+            SignedChange::encode_change(None, &Change::Genesis { nonce: [0; 16], operators });
         let cluster_id = ClusterId(genesis.compute_digest().0);
         let file_state = ClusterState::from_changes(cluster_id, &[genesis]).unwrap();
         let path = tempfile::tempdir().unwrap();
@@ -121,9 +137,37 @@ mod tests {
     }
 
     fn approve_change(change: &Change, operators: &[&SigningKey]) -> [SignedChange; 1] {
-        let mut signed = SignedChange::new(change);
+        let mut signed = SignedChange::encode_change(None, change);
         operators.iter().for_each(|operator| signed.add_approval(operator));
         [signed]
+    }
+
+    /// C1
+    #[test]
+    fn stored_change_with_unknown_content_is_neither_skipped_nor_overwritten() {
+        let operator = SigningKey::from_seed(&[1; 32]);
+        for part in [ClusterStatePart::Base, ClusterStatePart::Recent] {
+            for is_in_body in [true, false] {
+                let (_path, directory, file_state) = create_directory(&operator);
+                ClusterStore::load_state(&directory, file_state.clone()).unwrap();
+                let change = file_state.propose_records(vec![file_state.propose_move_rate(1)]);
+                let [mut signed] = approve_change(&change, &[]);
+                if is_in_body {
+                    signed.body =
+                        signed.body.replace(r#"{"sequence"#, r#"{"a":1,"sequence"#).into();
+                }
+                signed.add_approval(&operator);
+                let mut changes = serde_json::json!([list_changes(&file_state)[0], signed]);
+                if !is_in_body {
+                    changes[1]["a"] = 1.into();
+                }
+                let bytes = serde_json::to_vec(&changes).unwrap();
+                directory.write_cluster_state(part, &bytes).unwrap();
+                let result = ClusterStore::load_state(&directory, file_state);
+                assert!(matches!(result, Err(NodeError::InvalidStoredState(_))), "{part:?}");
+                assert_eq!(directory.read_cluster_state(part), Some(bytes));
+            }
+        }
     }
 
     /// T6
@@ -140,7 +184,7 @@ mod tests {
             if is_in_base {
                 base_state.merge_changes(&approve_change(&change, &[&old_operator]));
             }
-            let (mut store, mut state) = ClusterStore::load_state(&directory, base_state);
+            let (mut store, mut state) = ClusterStore::load_state(&directory, base_state).unwrap();
             for (changes, expected_sequence, omitted_count) in [
                 (approve_change(&change, &[&old_operator]), 1, 0),
                 (approve_change(&rotation, &[&old_operator, &new_operator]), 0, 1),
@@ -148,7 +192,7 @@ mod tests {
             ] {
                 assert_eq!(state.merge_changes(&changes).refused, []);
                 store.write_state(&directory, &state.list_stored_changes()).unwrap();
-                let (_, loaded) = ClusterStore::load_state(&directory, file_state.clone());
+                let (_, loaded) = ClusterStore::load_state(&directory, file_state.clone()).unwrap();
                 let expected = MoveRate { sequence: expected_sequence, keys_per_second: 1 };
                 assert_eq!(loaded.get_move_rate(), expected);
                 assert_eq!(loaded.list_omitted_changes().count(), omitted_count);
@@ -161,15 +205,17 @@ mod tests {
         let operator = SigningKey::from_seed(&[1; 32]);
         let (_path, directory, file_state) = create_directory(&operator);
         let cluster_id = file_state.get_cluster_id();
-        let (mut store, mut state) = ClusterStore::load_state(&directory, file_state.clone());
+        let (mut store, mut state) =
+            ClusterStore::load_state(&directory, file_state.clone()).unwrap();
         for sequence in 1..=12 {
             // About 10 KB per change.
             let records = vec![Record::MoveRate(MoveRate { sequence, keys_per_second: 1 }); 200];
-            let mut change = SignedChange::new(&Change::Records { cluster_id, records });
+            let mut change =
+                SignedChange::encode_change(None, &Change::Records { cluster_id, records });
             change.add_approval(&operator);
             state.merge_changes(&[change]);
             store.write_state(&directory, &state.list_stored_changes()).unwrap();
-            let (_, loaded) = ClusterStore::load_state(&directory, file_state.clone());
+            let (_, loaded) = ClusterStore::load_state(&directory, file_state.clone()).unwrap();
             assert_eq!(
                 (loaded.get_digest(), loaded.get_move_rate().sequence),
                 (state.get_digest(), sequence)

@@ -18,10 +18,10 @@ use keymend_protocol::api::{
     sign_batch,
 };
 use keymend_protocol::cluster::{
-    Cell, Change, ClientRecord, ClusterState, Grant, Incarnation, Layout, Member, NodeRecord,
-    OperatorSet, Permission, Record, SignedChange,
+    Cell, ClientRecord, ClusterState, Grant, Incarnation, Layout, Member, NodeRecord, OperatorSet,
+    Permission, Record, SignedChange,
 };
-use keymend_protocol::{ClusterId, KeyId, NodeId, RequestId};
+use keymend_protocol::{KeyId, NodeId, RequestId};
 use keymend_store::SealingKey;
 use tempfile::TempDir;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -90,10 +90,8 @@ impl TestCluster {
     pub fn new() -> Self {
         let (operator, client) = (SigningKey::from_seed(&[1; 32]), SigningKey::from_seed(&[2; 32]));
         let operators = OperatorSet::new(1, [operator.get_public_key()]).unwrap();
-        let genesis = SignedChange::new(&Change::Genesis { nonce: rand::random(), operators });
-        let cluster_id = ClusterId(genesis.compute_digest().0);
         let mut cluster = Self {
-            state: ClusterState::from_changes(cluster_id, &[genesis]).unwrap(),
+            state: ClusterState::create_cluster(rand::random(), operators),
             configs: BTreeMap::new(),
             nodes: BTreeMap::new(),
             operator,
@@ -172,10 +170,7 @@ impl TestCluster {
     }
 
     pub fn sign_records(&self, records: Vec<Record>) -> SignedChange {
-        let cluster_id = self.state.get_cluster_id();
-        let mut change = SignedChange::new(&Change::Records { cluster_id, records });
-        change.add_approval(&self.operator);
-        change
+        self.state.sign_change(&self.state.propose_records(records), [&self.operator], 0)
     }
 
     /// Adds `records` to the cluster file.

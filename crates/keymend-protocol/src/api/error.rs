@@ -48,6 +48,9 @@ pub enum ErrorCode {
     Unavailable,
     /// Three holders have lost their shares of the key and cannot repair them (S7).
     KeyUnrecoverable,
+    /// A final error that only a later release knows (C3).
+    #[serde(other)]
+    Unknown,
 }
 
 impl ErrorCode {

@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 
 use crate::cluster::Holders;
 use crate::key::{CertifiedRecord, Stage, VersionId};
-use crate::{BootId, ChangeDigest, ClusterId, KeyId, NodeId, RecordDigest, StateDigest};
+use crate::{BootId, ChangeDigest, ClusterId, KeyId, NodeId, RecordDigest, StateDigest, Version};
 
 /// A node's status. It names no key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -19,6 +19,14 @@ pub struct NodeStatus {
     pub cluster_id: ClusterId,
     /// The node.
     pub node_id: NodeId,
+    /// The node's release (C2). Releases before 0.2.0-alpha.1 report none.
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub version: Option<Version>,
+    /// The release that the node's cluster state needs, if that is newer than `version` (C1).
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub required_version: Option<Version>,
     /// The node's incarnation number, once it is approved.
     pub incarnation: Option<u64>,
     /// Whether the node serves requests.
@@ -93,6 +101,11 @@ impl NodeStatus {
                 }))
             }
             NodeState::Fenced => Some("state is fenced".into()),
+            NodeState::UpgradeRequired => Some(format!(
+                "state is upgrade_required; the cluster state needs version {}",
+                self.required_version.as_ref().map_or("unknown".into(), Version::to_string)
+            )),
+            NodeState::Unknown => Some("state is unknown to this release".into()),
             NodeState::Serving if !is_complete => Some(format!(
                 "recovery is incomplete: {pending} pending keys, {blocked} blocked keys, {} unheard peers",
                 unheard_peers.len()
@@ -138,6 +151,10 @@ pub enum NodeFault {
     /// Audit events wait in memory, because writes fail or take over 3 s. The node still signs.
     #[error("writes to the audit log are stalled")]
     AuditStalled,
+    /// A value that only a later release knows (C3).
+    #[error("it has a fault that is unknown to this release")]
+    #[serde(other)]
+    Unknown,
 }
 
 impl NodeFault {
@@ -182,6 +199,11 @@ pub enum NodeState {
     Serving,
     /// A newer incarnation replaced this one, or the node was removed (T2).
     Fenced,
+    /// The cluster state has a change that needs a newer release (C1).
+    UpgradeRequired,
+    /// A value that only a later release knows (C3).
+    #[serde(other)]
+    Unknown,
 }
 
 /// What a starting node needs before it serves (T3).
@@ -305,6 +327,7 @@ pub enum KeyPresence {
     /// The node has compared its inventory with 3 other holders, and none has the key (S7).
     Absent,
     /// Neither is certain at present.
+    #[serde(other)]
     Unknown,
 }
 
@@ -342,7 +365,7 @@ pub struct VersionReport {
 
 /// How a node's versions of a key compare with those of the other holders (R6).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
+#[serde(remote = "Self", rename_all = "snake_case")]
 pub enum KeyState {
     /// The node has heard from 3 other holders and durably holds every version that they show.
     Recovered,
@@ -356,11 +379,13 @@ pub enum KeyState {
     Unrecoverable,
     /// The key has moved to other nodes.
     Moved,
+    /// A value that only a later release knows (C3).
+    Unknown,
 }
 
 /// Why a key's repair cannot finish at present.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
+#[serde(remote = "Self", rename_all = "snake_case")]
 pub enum BlockReason {
     /// An answer from this holder is needed, and it is unreachable.
     HolderUnreachable(NodeId),
@@ -372,4 +397,8 @@ pub enum BlockReason {
     CommitmentCheckFailed,
     /// The store failed to write the share.
     WriteFailed,
+    /// A value that only a later release knows (C3).
+    Unknown,
 }
+
+crate::encoding::implement_open_enum!(KeyState, BlockReason);

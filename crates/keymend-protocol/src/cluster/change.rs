@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use keymend_crypto::identity::{PublicKey, Signature, SigningKey};
-use serde::{Deserialize, Serialize};
+use serde::ser::SerializeStruct;
+use serde::{Deserialize, Serialize, Serializer};
 use utoipa::ToSchema;
 
 use super::Record;
@@ -16,7 +17,7 @@ const MAX_OPERATOR_COUNT: usize = 64;
 
 /// A change of the cluster state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case", deny_unknown_fields)]
+#[serde(rename_all = "snake_case")]
 pub enum Change {
     /// The first change. Its digest is the cluster ID, which authenticates it without approvals.
     Genesis {
@@ -98,6 +99,17 @@ impl OperatorSet {
         Ok(())
     }
 
+    /// T10: checks that an operator of this set submitted `change`, and returns the time it signed.
+    pub(super) fn verify_submission(&self, change: &SignedChange) -> Result<u64, ChangeError> {
+        let is_valid = |submission: &SubmissionSignature| {
+            let message = change.get_submission_message(submission.submitted_at_ms);
+            self.keys.contains(&submission.operator)
+                && submission.operator.verify_signature(&message, &submission.signature).is_ok()
+        };
+        let submission = change.submission.filter(is_valid).ok_or(ChangeError::NotSubmitted)?;
+        Ok(submission.submitted_at_ms)
+    }
+
     /// Returns the operators of this set whose approvals of `change` verify.
     pub fn list_approvers(&self, change: &SignedChange) -> impl Iterator<Item = PublicKey> {
         let message = change.get_signed_message();
@@ -110,7 +122,6 @@ impl OperatorSet {
 }
 
 #[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 struct OperatorSetText {
     threshold: usize,
     keys: Vec<String>,
@@ -135,20 +146,53 @@ impl TryFrom<OperatorSetText> for OperatorSet {
     }
 }
 
-/// A change as exact JSON text, with the approvals collected so far.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
+/// A change as exact JSON text, with the signatures collected so far.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize, ToSchema)]
 pub struct SignedChange {
-    /// The JSON encoding of a [`Change`]. Approvals cover these bytes, so JSON needs no canonical form.
+    /// The JSON encoding of a header and a change. Signatures cover these bytes, so JSON needs no
+    /// canonical form.
     #[schema(value_type = String)]
     pub body: Arc<str>,
     /// The operators' signatures.
     pub approvals: Vec<Approval>,
+    /// Absent in a proposal, in a genesis, and in a change without a header.
+    #[serde(default)]
+    pub submission: Option<SubmissionSignature>,
+}
+
+/// JSON omits an absent `submission`, so that earlier releases can still read their own changes.
+impl Serialize for SignedChange {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let has_submission = self.submission.is_some() || !serializer.is_human_readable();
+        let mut fields =
+            serializer.serialize_struct("SignedChange", 2 + usize::from(has_submission))?;
+        fields.serialize_field("body", &self.body)?;
+        fields.serialize_field("approvals", &self.approvals)?;
+        if has_submission {
+            fields.serialize_field("submission", &self.submission)?;
+        }
+        fields.end()
+    }
+}
+
+/// The signature with which one operator puts an approved change into effect (T10).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SubmissionSignature {
+    /// The operator's key.
+    #[serde(with = "hex_array")]
+    #[schema(value_type = String, format = "hex")]
+    pub operator: PublicKey,
+    /// The operator's clock, in milliseconds since the Unix epoch.
+    pub submitted_at_ms: u64,
+    /// Covers the label `keymend/1/submission`, a zero byte, the SHA-256 hash of the labelled body,
+    /// and `submitted_at_ms` as 8 big-endian bytes.
+    #[serde(with = "hex_array")]
+    #[schema(value_type = String, format = "hex")]
+    pub signature: Signature,
 }
 
 /// One operator's signature of a change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
 pub struct Approval {
     /// The operator's key.
     #[serde(with = "hex_array")]
@@ -161,12 +205,9 @@ pub struct Approval {
 }
 
 impl SignedChange {
-    /// Encodes `change`, without approvals.
-    pub fn new(change: &Change) -> Self {
-        Self {
-            body: serde_json::to_string(change).expect("a change has only string keys").into(),
-            approvals: Vec::new(),
-        }
+    /// Wraps `body`, without signatures.
+    pub fn from_body(body: Arc<str>) -> Self {
+        Self { body, approvals: Vec::new(), submission: None }
     }
 
     /// Adds the approval of `operator`, or replaces its earlier one.
@@ -179,16 +220,24 @@ impl SignedChange {
         self.approvals.push(approval);
     }
 
-    /// Decodes the body. This checks no approval.
-    pub fn parse_body(&self) -> Result<Change, ChangeError> {
-        // S6: anyone who relays a change can append approvals, and nodes store and spread them.
+    /// T10: adds the signature with which `operator` submits this change.
+    pub fn add_submission(&mut self, operator: &SigningKey, submitted_at_ms: u64) {
+        self.submission = Some(SubmissionSignature {
+            operator: operator.get_public_key(),
+            submitted_at_ms,
+            signature: operator.sign_message(&self.get_submission_message(submitted_at_ms)),
+        });
+    }
+
+    /// S6: anyone who relays a change can append approvals, and nodes store and spread them.
+    pub(super) fn check_approval_count(&self) -> Result<(), ChangeError> {
         if self.approvals.len() > MAX_OPERATOR_COUNT {
             return Err(ChangeError::Malformed(format!(
                 "it has {} approvals; the limit is {MAX_OPERATOR_COUNT}",
                 self.approvals.len()
             )));
         }
-        serde_json::from_str(&self.body).map_err(|error| ChangeError::Malformed(error.to_string()))
+        Ok(())
     }
 
     /// Returns the keys whose approvals verify.
@@ -212,6 +261,11 @@ impl SignedChange {
     fn get_signed_message(&self) -> Vec<u8> {
         [b"keymend/1/approval\0".as_slice(), &self.hash_body::<32>()].concat()
     }
+
+    fn get_submission_message(&self, submitted_at_ms: u64) -> Vec<u8> {
+        let label = b"keymend/1/submission\0".as_slice();
+        [label, &self.hash_body::<32>(), &submitted_at_ms.to_be_bytes()].concat()
+    }
 }
 
 /// Why a change was refused.
@@ -234,6 +288,14 @@ pub enum ChangeError {
         "the rotation has the form of release 0.1.0, and its new quorum has approved neither it nor another change"
     )]
     UnprovenRotation,
+    #[error("no current operator has submitted the change; use `keymend proposal submit`")]
+    NotSubmitted,
+    #[error("submitted_at_ms {submitted_at_ms} is not before expires_at_ms {expires_at_ms}")]
+    Expired { submitted_at_ms: u64, expires_at_ms: u64 },
+    #[error(
+        "the change was not proposed under the current operators, whom change {current} named; propose it again"
+    )]
+    OutdatedProposal { current: ChangeDigest },
     #[error("node_id {node_id} already has an incarnation {number} with another public key")]
     TiedIncarnation { node_id: NodeId, number: u64 },
     #[error("the cluster's genesis change is missing")]

@@ -21,7 +21,6 @@ pub type Holders = [NodeId; HOLDER_COUNT];
 
 /// An immutable assignment of nodes to cells and zones.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct Layout {
     /// Starts at 1 and increases with each change.
     pub number: u32,
@@ -31,7 +30,6 @@ pub struct Layout {
 
 /// A group of nodes that contains all holders of its keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct Cell {
     /// Stable across layouts, so that keys stay in their cell.
     pub cell_id: u32,
@@ -41,7 +39,6 @@ pub struct Cell {
 
 /// A node in a cell.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct Member {
     /// The node.
     pub node_id: NodeId,
@@ -53,7 +50,6 @@ pub struct Member {
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
 )]
-#[serde(deny_unknown_fields)]
 pub struct LayoutId {
     /// The layout's number.
     pub number: u32,

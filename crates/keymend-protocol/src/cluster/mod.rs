@@ -1,5 +1,7 @@
 //! Cluster state: operator-signed records that every node and client verifies and merges.
 
+mod body;
+mod chain;
 mod change;
 mod key_risk;
 mod layout;
@@ -13,7 +15,9 @@ mod state;
 mod submission;
 mod view;
 
-pub use change::{Approval, Change, ChangeError, OperatorSet, SignedChange};
+pub use body::{ChangeHeader, MinVersions};
+pub use chain::OperatorChain;
+pub use change::{Approval, Change, ChangeError, OperatorSet, SignedChange, SubmissionSignature};
 pub use key_risk::KeyRisk;
 pub use layout::{
     Cell, Holders, Layout, LayoutId, MAX_CELL_SIZE, MAX_HOLDERS_PER_ZONE, Member, Placement,
@@ -21,6 +25,7 @@ pub use layout::{
 };
 pub use paging::{ChangeCursor, ChangePage};
 pub use planner::{estimate_moved_fraction, plan_layout};
+pub use proposal::DEFAULT_PROPOSAL_LIFETIME;
 pub use record::{
     ClientRecord, Grant, Incarnation, KeyStatus, KeyStatusRecord, MoveRate, NodeRecord, Permission,
     Record, StateConfirmation,

@@ -63,6 +63,7 @@ impl Restrictions {
             | Record::AcceptKeyLoss(_)
             | Record::AcceptKeyRisk(_)
             | Record::Adopt(_)
+            | Record::AdoptedHeader(_)
             | Record::Lift(_) => {}
         }
     }

@@ -1,22 +1,83 @@
-//! Builds the records that supersede those of a cluster state, for operators to approve.
+//! Builds the changes and records that follow a cluster state, for operators to approve.
 
-use keymend_crypto::identity::PublicKey;
+use std::time::Duration;
+
+use keymend_crypto::identity::{PublicKey, SigningKey};
 
 use super::{
-    Change, ChangeError, ClientRecord, ClusterState, Grant, Incarnation, KeyStatus,
-    KeyStatusRecord, Member, MoveRate, NodeRecord, Record, SignedChange, plan_layout,
+    Change, ChangeError, ChangeHeader, ClientRecord, ClusterState, Grant, Incarnation, KeyStatus,
+    KeyStatusRecord, Member, MoveRate, NodeRecord, OperatorSet, Record, SignedChange, plan_layout,
 };
-use crate::{KeyId, NodeId};
+use crate::{ClusterId, KeyId, NodeId};
 
-/// P10: what a revocation or a disabling adds to the sequence number. Other records add 1, so those
-/// from a cluster state that lacks the restriction rank below it.
+/// T10: the time within which a proposal must be submitted, unless its proposer chooses another.
+pub const DEFAULT_PROPOSAL_LIFETIME: Duration = Duration::from_hours(7 * 24);
+/// P10: what a revocation, a disabling or a removal adds to the sequence number. Other records add
+/// less, so those from a cluster state that lacks the restriction rank below it.
 const RESTRICTION_STEP: u64 = 1_000_000;
+/// Likewise for a record that takes away some of a client's permissions. It grants the others, so
+/// it must rank below a revocation.
+const NARROWING_STEP: u64 = 1_000;
 
 impl ClusterState {
+    /// Returns the state of a new cluster. `nonce` separates clusters with the same `operators`.
+    pub fn create_cluster(nonce: [u8; 16], operators: OperatorSet) -> Self {
+        let change = Change::Genesis { nonce, operators };
+        let min_versions = change.get_min_versions();
+        let header = ChangeHeader { min_versions, operator_link: None, expires_at_ms: 0 };
+        let genesis = SignedChange::encode_change(Some(&header), &change);
+        Self::from_changes(ClusterId(genesis.compute_digest().0), &[genesis])
+            .expect("the cluster ID is the digest of the genesis")
+    }
+
+    /// T10: encodes `change` for the current operators, who must submit it before `expires_at_ms`.
+    pub fn create_proposal(&self, change: &Change, expires_at_ms: u64) -> SignedChange {
+        let (min_versions, operator_link) =
+            (change.get_min_versions(), Some(self.get_operator_link()));
+        let header = ChangeHeader { min_versions, operator_link, expires_at_ms };
+        SignedChange::encode_change(Some(&header), change)
+    }
+
+    /// Returns `change`, approved by all `operators` and submitted by the first at `unix_ms`.
+    pub fn sign_change<'a>(
+        &self,
+        change: &Change,
+        operators: impl IntoIterator<Item = &'a SigningKey>,
+        unix_ms: u64,
+    ) -> SignedChange {
+        let mut signed =
+            self.create_proposal(change, unix_ms + DEFAULT_PROPOSAL_LIFETIME.as_millis() as u64);
+        for operator in operators {
+            signed.add_approval(operator);
+            if signed.submission.is_none() {
+                signed.add_submission(operator, unix_ms);
+            }
+        }
+        signed
+    }
+
+    /// Wraps `records` in a change of this cluster.
+    pub fn propose_records(&self, records: Vec<Record>) -> Change {
+        Change::Records { cluster_id: self.get_cluster_id(), records }
+    }
+
+    /// Returns a rotation to `operators` that carries every current change forward.
+    pub fn propose_rotation(&self, operators: OperatorSet) -> Change {
+        let digests = self.get_changes().keys().copied();
+        Change::Rotation {
+            cluster_id: self.get_cluster_id(),
+            previous: self.get_operator_link(),
+            operators,
+            carried: digests.filter(|digest| !self.get_operator_chain().contains(digest)).collect(),
+            requires_new_quorum: true,
+        }
+    }
+
     /// Returns `node` with the next sequence number of its node ID.
     pub fn propose_node(&self, node: NodeRecord) -> Record {
         let previous = self.get_nodes().get(&node.node_id).map_or(0, |node| node.sequence);
-        Record::Node(NodeRecord { sequence: previous + 1, ..node })
+        let step = if node.removed { RESTRICTION_STEP } else { 1 };
+        Record::Node(NodeRecord { sequence: previous + step, ..node })
     }
 
     /// Returns the record that makes `public_key` the current incarnation of `node_id`.
@@ -61,9 +122,15 @@ impl ClusterState {
         name: String,
         grants: Vec<Grant>,
     ) -> Record {
-        let previous = self.get_clients().get(&public_key).map_or(0, |client| client.sequence);
-        let step = if grants.is_empty() { RESTRICTION_STEP } else { 1 };
-        Record::Client(ClientRecord { public_key, sequence: previous + step, name, grants })
+        let previous = self.get_clients().get(&public_key);
+        let sequence = previous.map_or(0, |client| client.sequence);
+        let mut client = ClientRecord { public_key, sequence, name, grants };
+        client.sequence += match previous {
+            _ if client.grants.is_empty() => RESTRICTION_STEP,
+            Some(previous) if !client.has_all_permissions_of(previous) => NARROWING_STEP,
+            _ => 1,
+        };
+        Record::Client(client)
     }
 
     /// Returns the record that sets the status of `key_id`.
@@ -88,7 +155,12 @@ impl SignedChange {
         let Change::Records { records, .. } = self.parse_body()? else {
             return Err(ChangeError::Malformed("only a change of records can be adopted".into()));
         };
-        Ok([Record::Adopt(self.compute_digest())].into_iter().chain(records).collect())
+        let header = self.parse_header()?.map(Record::AdoptedHeader);
+        Ok([Record::Adopt(self.compute_digest())]
+            .into_iter()
+            .chain(header)
+            .chain(records)
+            .collect())
     }
 
     /// T6: returns the record with which the new quorum lifts this omitted change.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use keymend_crypto::identity::PublicKey;
 use serde::{Deserialize, Serialize};
 
-use super::{KeyRisk, Layout, LayoutId};
+use super::{ChangeHeader, KeyRisk, Layout, LayoutId};
 use crate::encoding::{hash_parts, hex_array};
 use crate::{BootId, ChangeDigest, IncarnationDigest, KeyId, Namespace, NodeId, StateDigest};
 
@@ -34,6 +34,8 @@ pub enum Record {
     AcceptKeyLoss(NodeId),
     /// Ends the restrictions of an omitted change, whose records follow in the same change (T6).
     Adopt(ChangeDigest),
+    /// Follows [`Self::Adopt`], so that approvers can compute its digest. It has no effect on the state.
+    AdoptedHeader(ChangeHeader),
     /// Ends the restrictions of the omitted change with this body, which approvers must see (T6).
     Lift(Arc<str>),
     /// Like `AcceptKeyLoss`, but only up to these limits (T8).
@@ -42,7 +44,6 @@ pub enum Record {
 
 /// The operators' word that a process has the newest cluster state. It affects no other process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct StateConfirmation {
     /// The node.
     pub node_id: NodeId,
@@ -54,7 +55,6 @@ pub struct StateConfirmation {
 
 /// Where a node runs. The highest `sequence` per node wins; in a tie, removal wins.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct NodeRecord {
     /// The subject.
     pub node_id: NodeId,
@@ -72,7 +72,6 @@ pub struct NodeRecord {
 
 /// One disk of a node. The highest (`number`, `proposed_at_ms`, `public_key`) per node is current.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct Incarnation {
     /// The subject.
     pub node_id: NodeId,
@@ -102,7 +101,6 @@ fn is_zero(value: &u64) -> bool {
 
 /// The limit on moves. The highest `sequence` wins; in a tie, the lower rate wins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct MoveRate {
     /// Orders the records.
     pub sequence: u64,
@@ -112,7 +110,6 @@ pub struct MoveRate {
 
 /// A client's permissions. The highest `sequence` per key wins; a tie keeps only what both grant.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct ClientRecord {
     /// The subject, which is also the client ID.
     #[serde(with = "hex_array")]
@@ -134,6 +131,11 @@ impl ClientRecord {
         })
     }
 
+    /// Returns whether this record grants everything that `other` does.
+    pub fn has_all_permissions_of(&self, other: &Self) -> bool {
+        other.grants.iter().all(|grant| self.has_permission(grant.permission, grant.namespace))
+    }
+
     /// Restricts this record to what `other` also grants.
     pub(super) fn intersect_grants(&mut self, other: &Self) {
         let is_common = |grant: &&Grant| {
@@ -151,7 +153,6 @@ impl ClientRecord {
 
 /// One permission in one namespace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct Grant {
     /// `None` grants the permission in all namespaces.
     pub namespace: Option<Namespace>,
@@ -183,7 +184,6 @@ impl Permission {
 /// A key's status. The highest `sequence` per key wins. In a tie, the more restrictive status wins,
 /// but a destruction always loses (T7).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct KeyStatusRecord {
     /// The subject.
     pub key_id: KeyId,

@@ -1,16 +1,17 @@
 //! The merged view of a set of signed changes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use keymend_crypto::identity::PublicKey;
 
+use super::chain::ParsedChange;
 use super::omission::Restrictions;
 use super::submission::Submission;
 use super::view::RecordView;
 use super::{
-    Change, ChangeError, ClientRecord, Incarnation, KeyStatus, KeyStatusRecord, LayoutId, MoveRate,
-    NodeRecord, OperatorSet, Placement, SignedChange,
+    Change, ChangeError, ClientRecord, Incarnation, KeyStatus, KeyStatusRecord, LayoutId,
+    MinVersions, MoveRate, NodeRecord, OperatorChain, OperatorSet, Placement, SignedChange,
 };
 use crate::encoding::hash_parts;
 use crate::{ChangeDigest, ClusterId, IncarnationDigest, KeyId, NodeId, StateDigest};
@@ -24,37 +25,18 @@ const DEFAULT_MOVE_RATE: MoveRate = MoveRate { sequence: 0, keys_per_second: 50 
 /// omitted changes do: they are the ones that arrived before the rotation that omits them (T6).
 #[derive(Clone, Debug)]
 pub struct ClusterState {
-    cluster_id: ClusterId,
     digest: StateDigest,
     changes: BTreeMap<ChangeDigest, SignedChange>,
-    /// The genesis and the rotations, oldest first.
-    operator_chain: Vec<ChangeDigest>,
-    /// The content of each element of `operator_chain`.
-    links: Vec<OperatorLink>,
+    chain: OperatorChain,
+    /// Of the valid changes and the unresolved omitted ones.
+    min_versions: MinVersions,
     records: RecordView,
     /// Includes the adopted and lifted ones, because a later rotation can omit that decision too.
     omitted: BTreeMap<ChangeDigest, SignedChange>,
     restrictions: Restrictions,
 }
 
-/// The genesis or a rotation.
-#[derive(Clone, Debug)]
-struct OperatorLink {
-    operators: OperatorSet,
-    carried: BTreeSet<ChangeDigest>,
-    /// Whether this or an earlier rotation needed its new quorum. Every later one then does.
-    requires_new_quorum: bool,
-}
-
-impl OperatorLink {
-    fn authorize_change(
-        &self,
-        digest: &ChangeDigest,
-        signed: &SignedChange,
-    ) -> Result<(), ChangeError> {
-        if self.carried.contains(digest) { Ok(()) } else { self.operators.verify_approvals(signed) }
-    }
-}
+type Refusal<'a> = (&'a SignedChange, ChangeError);
 
 /// The effect of [`ClusterState::merge_changes`].
 #[derive(Clone, Debug, Default)]
@@ -66,13 +48,15 @@ pub struct MergeOutcome {
 }
 
 impl ClusterState {
-    /// Builds the state of `cluster_id` from `changes` in any order. Every change must be valid.
+    /// Builds the state of `cluster_id` from `changes` in any order. Every change must be valid,
+    /// unless it is of a later release, which may have further ways to authorize one (C3).
     pub fn from_changes(
         cluster_id: ClusterId,
         changes: &[SignedChange],
     ) -> Result<Self, ChangeError> {
-        let mut state = Self::from_genesis(cluster_id, changes)?;
-        state.merge_changes(changes).refused.pop().map_or(Ok(state), |(_, error)| Err(error))
+        let (state, mut refused) = Self::merge_with_genesis(cluster_id, changes)?;
+        refused.retain(|(signed, _)| signed.get_min_versions().find_node_upgrade().is_none());
+        refused.pop().map_or(Ok(state), |(_, error)| Err(error))
     }
 
     /// Builds the state from the result of [`Self::list_stored_changes`], on a node's own disk.
@@ -80,12 +64,13 @@ impl ClusterState {
         cluster_id: ClusterId,
         changes: &[SignedChange],
     ) -> Result<Self, ChangeError> {
-        let mut state = Self::from_genesis(cluster_id, changes)?;
-        let mut refused = BTreeMap::from_iter(state.merge_changes(changes).refused);
-        for signed in changes {
-            let digest = signed.compute_digest();
-            let Some(error) = refused.remove(&digest) else { continue };
-            if !state.links.iter().any(|link| link.authorize_change(&digest, signed).is_ok()) {
+        let (mut state, refused) = Self::merge_with_genesis(cluster_id, changes)?;
+        for (signed, error) in refused {
+            let (digest, mut links) = (signed.compute_digest(), state.chain.links.iter());
+            // C1: only a change that this release has applied can be an omitted one.
+            if matches!(error, ChangeError::Malformed(_))
+                || !links.any(|link| link.authorize_change(&digest, signed).is_ok())
+            {
                 return Err(error);
             }
             state.omitted.insert(digest, signed.clone());
@@ -94,29 +79,30 @@ impl ClusterState {
         Ok(state)
     }
 
-    fn from_genesis(cluster_id: ClusterId, changes: &[SignedChange]) -> Result<Self, ChangeError> {
+    /// Returns the state of the valid ones among `changes`, and the others.
+    fn merge_with_genesis(
+        cluster_id: ClusterId,
+        changes: &[SignedChange],
+    ) -> Result<(Self, Vec<Refusal<'_>>), ChangeError> {
         let digest = ChangeDigest(cluster_id.0);
         let genesis = changes
             .iter()
             .find(|change| change.compute_digest() == digest)
             .ok_or(ChangeError::MissingGenesis)?;
-        let Change::Genesis { operators, .. } = genesis.parse_body()? else {
-            return Err(ChangeError::MissingGenesis);
-        };
-        Ok(Self {
-            cluster_id,
+        let mut state = Self {
             digest: StateDigest([0; 16]),
             changes: BTreeMap::from([(digest, genesis.clone())]),
-            operator_chain: vec![digest],
-            links: vec![OperatorLink {
-                operators,
-                carried: BTreeSet::new(),
-                requires_new_quorum: false,
-            }],
+            chain: OperatorChain::from_genesis(genesis)?,
+            min_versions: genesis.get_min_versions(),
             records: RecordView::default(),
             omitted: BTreeMap::new(),
             restrictions: Restrictions::default(),
-        })
+        };
+        let mut errors = BTreeMap::from_iter(state.merge_changes(changes).refused);
+        let refused = changes.iter().filter_map(|signed| {
+            errors.remove(&signed.compute_digest()).map(|error| (signed, error))
+        });
+        Ok((state, refused.collect()))
     }
 
     /// Verifies and applies the new ones among `changes`, in any order. They may be of any age.
@@ -147,31 +133,20 @@ impl ClusterState {
         submission: Option<&Submission<'_>>,
     ) -> MergeOutcome {
         let mut outcome = MergeOutcome::default();
-        let mut pending = BTreeMap::new();
+        let mut pending = Vec::new();
         for signed in changes {
             let digest = signed.compute_digest();
             if !self.changes.contains_key(&digest) {
                 match signed.parse_body() {
-                    Ok(change) => drop(pending.insert((digest, pending.len()), (signed, change))),
+                    Ok(change) => pending.push((digest, signed, change)),
                     Err(error) => outcome.refused.push((digest, error)),
                 }
             }
         }
-        // Rotations go first, in chain order, because they decide which other changes are valid.
-        while !pending.is_empty() {
-            let is_next_rotation = |change: &Change| matches!(change, Change::Rotation { previous, .. } if *previous == self.get_operator_link());
-            let rotation = pending
-                .iter()
-                .find(|(_, (_, change))| is_next_rotation(change))
-                .map(|(key, _)| *key);
-            let ready = rotation
-                .and_then(|key| pending.remove_entry(&key))
-                .map_or_else(|| std::mem::take(&mut pending), |entry| [entry].into());
-            for ((digest, _), (signed, change)) in ready {
-                if self.changes.contains_key(&digest) {
-                    continue;
-                }
-                match self.apply_change(digest, signed, change, submission) {
+        self.chain.sort_changes(&mut pending);
+        for (digest, signed, change) in pending {
+            if !self.changes.contains_key(&digest) {
+                match self.apply_change((digest, signed, change), submission) {
                     Ok(()) => outcome.accepted.push(signed.clone()),
                     Err(error) => outcome.refused.push((digest, error)),
                 }
@@ -191,83 +166,49 @@ impl ClusterState {
 
     fn apply_change(
         &mut self,
-        digest: ChangeDigest,
-        signed: &SignedChange,
-        change: Change,
+        parsed: ParsedChange<'_>,
         submission: Option<&Submission<'_>>,
     ) -> Result<(), ChangeError> {
-        let actual = match &change {
-            Change::Genesis { .. } => ClusterId(digest.0),
-            Change::Rotation { cluster_id, .. } | Change::Records { cluster_id, .. } => *cluster_id,
-        };
-        if actual != self.cluster_id {
-            return Err(ChangeError::WrongCluster { expected: self.cluster_id, actual });
-        }
-        self.verify_change(&digest, signed, &change)?;
+        let mut chain = self.chain.clone();
+        chain.admit_change(&parsed)?;
+        let (digest, signed, change) = parsed;
         if let Some(submission) = submission {
             submission.check_change(&change, &self.records.newest_incarnations)?;
         }
         match change {
             Change::Genesis { .. } => {}
-            Change::Rotation { operators, carried, requires_new_quorum, .. } => {
-                self.rotate_operators(
-                    digest,
-                    OperatorLink { operators, carried, requires_new_quorum },
-                );
-            }
+            Change::Rotation { .. } => self.rotate_operators(chain),
             Change::Records { records, .. } => self.records.apply_records(records)?,
         }
+        self.min_versions.raise_to(signed.get_min_versions());
         self.omitted.remove(&digest);
         self.changes.insert(digest, signed.clone());
         Ok(())
     }
 
-    fn verify_change(
-        &self,
-        digest: &ChangeDigest,
-        signed: &SignedChange,
-        change: &Change,
-    ) -> Result<(), ChangeError> {
-        let link = self.get_newest_link();
-        let Change::Rotation { previous, operators, requires_new_quorum, .. } = change else {
-            return link.authorize_change(digest, signed);
-        };
-        // T6: the chain never forks.
-        if *previous != self.get_operator_link() {
-            return Err(ChangeError::Fork {
-                previous: *previous,
-                current: self.get_operator_link(),
-            });
-        }
-        link.operators.verify_approvals(signed)?;
-        // T6: only the history of release 0.1.0 lacks the approvals of the new quorum.
-        if *requires_new_quorum || link.requires_new_quorum {
-            operators.verify_approvals(signed).map_err(|_| ChangeError::TooFewNewApprovals {
-                approval_count: operators.list_approvers(signed).count(),
-                threshold: operators.get_threshold(),
-            })?;
-        }
-        Ok(())
-    }
-
     /// T6: retired operators authorize only the changes that the rotation carries forward.
-    fn rotate_operators(&mut self, digest: ChangeDigest, mut link: OperatorLink) {
-        link.requires_new_quorum |= self.get_newest_link().requires_new_quorum;
+    fn rotate_operators(&mut self, chain: OperatorChain) {
+        let link = chain.get_newest_link();
         let is_omitted = |digest: &ChangeDigest, signed: &mut SignedChange| {
-            !self.operator_chain.contains(digest) && link.authorize_change(digest, signed).is_err()
+            !chain.digests.contains(digest) && link.authorize_change(digest, signed).is_err()
         };
         self.omitted.extend(self.changes.extract_if(.., is_omitted));
-        self.operator_chain.push(digest);
-        self.links.push(link);
+        self.chain = chain;
         self.rebuild_records();
     }
 
     fn rebuild_records(&mut self) {
-        self.records = RecordView::default();
+        (self.records, self.min_versions) = Default::default();
         for signed in self.changes.values() {
+            self.min_versions.raise_to(signed.get_min_versions());
             if let Ok(Change::Records { records, .. }) = signed.parse_body() {
                 self.records.apply_records(records).expect("these records were applied before");
             }
+        }
+        // C1: an omitted change still forbids, also with what this release does not know.
+        for signed in self.restrictions.digests.iter().filter_map(|digest| self.omitted.get(digest))
+        {
+            self.min_versions.raise_to(signed.get_min_versions());
         }
     }
 
@@ -282,30 +223,24 @@ impl ClusterState {
         self.restrictions.restrict_view(&mut self.records);
     }
 
-    fn get_newest_link(&self) -> &OperatorLink {
-        self.links.last().expect("the chain starts with the genesis")
-    }
-
-    /// Returns a rotation to `operators` that carries every current change forward.
-    pub fn propose_rotation(&self, operators: OperatorSet) -> Change {
-        let carried = self
-            .changes
-            .keys()
-            .filter(|digest| !self.operator_chain.contains(digest))
-            .copied()
-            .collect();
-        Change::Rotation {
-            cluster_id: self.cluster_id,
-            previous: self.get_operator_link(),
-            operators,
-            carried,
-            requires_new_quorum: true,
-        }
-    }
-
     /// Returns the cluster ID.
     pub fn get_cluster_id(&self) -> ClusterId {
-        self.cluster_id
+        self.chain.get_cluster_id()
+    }
+
+    /// Returns the oldest releases that may act on this state (C1, C3).
+    pub fn get_min_versions(&self) -> &MinVersions {
+        &self.min_versions
+    }
+
+    /// T10: returns whether an approved proposal of an earlier release would still take effect.
+    pub fn accepts_old_proposals(&self) -> bool {
+        !self.chain.get_newest_link().requires_header
+    }
+
+    /// Returns a copy of the operator chain, which can verify changes on another thread.
+    pub fn clone_chain(&self) -> OperatorChain {
+        self.chain.clone()
     }
 
     /// Returns a digest that is equal on two nodes exactly when their changes are.
@@ -346,17 +281,17 @@ impl ClusterState {
 
     /// Returns the current operators.
     pub fn get_operators(&self) -> &OperatorSet {
-        &self.get_newest_link().operators
+        &self.chain.get_newest_link().operators
     }
 
     /// Returns the digest of the change that named the current operators.
     pub fn get_operator_link(&self) -> ChangeDigest {
-        *self.operator_chain.last().expect("the chain starts with the genesis")
+        self.chain.get_newest_link().digest
     }
 
     /// Returns the digests of the genesis and the rotations, oldest first.
     pub fn get_operator_chain(&self) -> &[ChangeDigest] {
-        &self.operator_chain
+        &self.chain.digests
     }
 
     /// Returns the newest record of every node, removed ones included.
@@ -439,6 +374,8 @@ impl ClusterState {
     pub fn is_key_destroyed(&self, key_id: &KeyId, unix_ms: u64) -> bool {
         (self.records.key_statuses.get(key_id))
             .filter(|record| record.status == KeyStatus::Destroyed)
+            // C1: an unknown record could be a cancellation.
+            .filter(|_| self.min_versions.find_node_upgrade().is_none())
             .filter(|_| !self.restrictions.protected_keys.contains(key_id))
             .and_then(|record| record.sequence.checked_sub(1))
             .and_then(|sequence| self.records.waiting_periods.get(&(*key_id, sequence)))

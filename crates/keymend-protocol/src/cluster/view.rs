@@ -67,8 +67,9 @@ impl RecordView {
                 Record::Client(client) => self.apply_client(client),
                 Record::KeyStatus(record) => self.apply_key_status(record),
                 Record::Adopt(digest) => drop(self.resolved_changes.insert(digest)),
+                Record::AdoptedHeader(_) => {}
                 Record::Lift(body) => {
-                    let lifted = SignedChange { body, approvals: Vec::new() };
+                    let lifted = SignedChange::from_body(body);
                     self.resolved_changes.insert(lifted.compute_digest());
                     if let Ok(Change::Records { records, .. }) = lifted.parse_body() {
                         let placements = records.into_iter().filter_map(|record| match record {

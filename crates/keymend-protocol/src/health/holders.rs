@@ -82,7 +82,8 @@ impl Node {
         holders.filter(|holder| !excluded.contains(holder)).count() < THRESHOLD
     }
 
-    /// Returns whether this node, or each of 3 other holders, has failed to repair `key_id` for good.
+    /// Returns whether this node, or each of 3 other holders, has failed to repair `key_id` for good
+    /// or is removed.
     ///
     /// The answer can be seconds old. A request fails only on 3 holders' answers to it (S7).
     pub fn is_key_unrecoverable(&self, key_id: &KeyId) -> bool {
@@ -93,6 +94,13 @@ impl Node {
                     condition.shares == ShareState::CompleteExceptUnrecoverable
                 })
         };
+        // The holders of a version that has moved are removed too, but they are in no active layout.
+        let is_removed = |holder: NodeId| {
+            let mut layouts = self.cluster.get_active_layouts();
+            self.cluster.is_removed(holder)
+                && layouts.any(|layout| layout.find_cell(holder).is_some())
+        };
+        let has_lost_share = |holder: &&NodeId| has_lost_share(holder) || is_removed(**holder);
         self.reconciler.is_unrecoverable(key_id)
             || self.find_current_record(key_id).is_some_and(|record| {
                 record.holders.iter().filter(has_lost_share).count() >= THRESHOLD

@@ -23,6 +23,9 @@ pub enum EffectiveStatus {
     Destroyed,
     /// A holder reports that fewer than 3 shares remain.
     Unrecoverable,
+    /// A value that only a later release knows (C3).
+    #[serde(other)]
+    Unknown,
 }
 
 impl From<KeyStatus> for EffectiveStatus {
@@ -64,9 +67,12 @@ impl KeyDetails {
     /// Takes the operators' status from `cluster`, which they signed, instead of from the sender.
     ///
     /// T6: the sender's `disabled` stands, because an omitted change never reaches `cluster`.
+    /// C3: so does a status that this release does not know.
     pub fn resolve_status(&self, cluster: &ClusterState) -> Self {
         let mut key = Self::new(self.certified.clone(), cluster, self.is_unrecoverable());
-        if (key.status, self.status) == (EffectiveStatus::Enabled, EffectiveStatus::Disabled) {
+        if key.status == EffectiveStatus::Enabled
+            && matches!(self.status, EffectiveStatus::Disabled | EffectiveStatus::Unknown)
+        {
             key.status = self.status;
         }
         key

@@ -128,7 +128,7 @@ impl Node {
                 NodeState::Serving => node.handle_tick(),
                 // T3: its own repair does not wait.
                 NodeState::Merging => node.reconciler.exchange_inventories(&mut node.context),
-                NodeState::AwaitingApproval | NodeState::Fenced => {}
+                _ => {}
             }
             node.start_heartbeats();
         });

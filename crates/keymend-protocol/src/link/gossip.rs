@@ -109,21 +109,28 @@ impl Node {
 
     /// Merges the `changes` that arrived on `link_id`.
     ///
-    /// T6, T7: anyone can open a link, so until its changes authenticate the link, they are a
-    /// submission. A node without an approval authenticates no link, and must learn the history.
+    /// T10: anyone can open a link, so they are a submission until this node's own state approves
+    /// the link's key. That includes a node that awaits its approval, since it spreads them later.
     pub(super) fn merge_peer_changes(
         &mut self,
         link_id: LinkId,
         changes: &[SignedChange],
     ) -> MergeOutcome {
-        if self.incarnation.is_some() && !self.is_link_authenticated(link_id) {
+        if !self.is_link_key_approved(link_id) {
             let outcome = self.submit_changes(changes);
-            if !self.is_link_authenticated(link_id) {
+            if !self.is_link_key_approved(link_id) {
                 return outcome;
             }
         }
         let outcome = self.cluster.merge_changes(changes);
         self.publish_merge(outcome)
+    }
+
+    fn is_link_key_approved(&self, link_id: LinkId) -> bool {
+        let Some(link) = self.links.links.get(&link_id) else { return false };
+        let current =
+            link.claim.and_then(|claim| self.cluster.get_current_incarnation(claim.node_id));
+        current.is_some_and(|(incarnation, _)| incarnation.public_key == link.public_key)
     }
 
     fn publish_merge(&mut self, outcome: MergeOutcome) -> MergeOutcome {
@@ -203,9 +210,14 @@ impl Node {
             .get_incarnations()
             .values()
             .any(|other| other.node_id == self.id && other.public_key == public_key);
+        let needs_upgrade = self.cluster.get_min_versions().find_node_upgrade().is_some();
         self.state = match (self.state, current) {
             (NodeState::Fenced, _) => return,
-            (NodeState::AwaitingApproval, Some(_)) => NodeState::Merging,
+            // C1
+            (_, Some(_)) if needs_upgrade => NodeState::UpgradeRequired,
+            (NodeState::AwaitingApproval | NodeState::UpgradeRequired, Some(_)) => {
+                NodeState::Merging
+            }
             (state, Some(_)) => state,
             // T2
             (_, None) if was_approved && self.cluster.get_nodes().contains_key(&self.id) => {
@@ -220,6 +232,9 @@ impl Node {
         }
         if self.state == NodeState::Fenced {
             return self.actions.push_back(Action::Exit);
+        }
+        if self.state == NodeState::UpgradeRequired {
+            self.announce_condition();
         }
         self.erase_destroyed_keys();
         self.dial_permanent_peers();

@@ -13,7 +13,7 @@ use std::time::Duration;
 use rand::RngExt;
 
 use crate::api::{ErrorCode, RequestError};
-use crate::cluster::{ClusterState, MergeOutcome, SignedChange};
+use crate::cluster::{ClusterState, MergeOutcome, OperatorChain, SignedChange};
 use crate::{ChangeDigest, Instant, Node};
 
 /// The pages are dropped when no other follows for this long.
@@ -144,6 +144,19 @@ impl Node {
         }
         staging.uploads.insert(upload_id, (pages, now));
         Ok((upload_id, outcome))
+    }
+
+    /// Returns the operator chain under which the next page of an upload must be valid.
+    pub fn clone_upload_chain(
+        &self,
+        upload_id: Option<u64>,
+    ) -> Result<OperatorChain, RequestError> {
+        let Some(id) = upload_id.filter(|id| *id != EMPTY_UPLOAD_ID) else {
+            return Ok(self.cluster.clone_chain());
+        };
+        let Staging { uploads, pools, .. } = &self.gossip.staging;
+        let pool = uploads.get(&id).and_then(|(pages, _)| pools.get(&pages.operator_link));
+        Ok(pool.ok_or_else(|| reject_upload(id))?.chain.clone_chain())
     }
 
     /// Returns the changes of an upload, for [`Self::submit_changes`].

@@ -54,7 +54,38 @@ fn build_directed_cases() -> Vec<Value> {
     let lifting = sign_records(vec![fencing.propose_lift()], &[4, 5]);
     let removal = sign_records(vec![create_node(2, true)], &[1, 2]);
     let retirement = Record::RetireLayout(initial.get_newest_layout().unwrap().get_id());
+    let upgrade =
+        submit_change(&initial, &initial.propose_rotation(create_operators([1, 2, 3])), &[1, 2]);
+    let replacement = initial.propose_records(vec![create_incarnation(3, 3)]);
+    let outdated = submit_change(&initial, &replacement, &[1, 2]);
+    let upgraded = merge_into_copy(&[bootstrap.clone(), upgrade.clone()]);
     let cases = [
+        (
+            "invalid submissions",
+            proposals::list_invalid_submissions(&initial)
+                .into_iter()
+                .map(|(change, _)| change)
+                .collect(),
+        ),
+        (
+            "proposals from before a rotation to the same operators",
+            vec![
+                upgrade.clone(),
+                fencing.clone(),
+                outdated,
+                follow_in_old_form(&upgrade, &[1, 2, 7, 8]),
+                submit_change(&upgraded, &replacement, &[2, 3]),
+            ],
+        ),
+        (
+            "rotation without a submission",
+            vec![
+                SignedChange { submission: None, ..upgrade },
+                submit_change(&initial, &rotation, &[4, 5, 1, 2]),
+            ],
+        ),
+        ("unknown content", releases::list_later_changes(&initial).into()),
+        ("newer client", vec![releases::sign_unknown_content(&initial, ["99.0.0"; 2])]),
         ("fork", vec![approved.clone(), fork]),
         (
             "rotation without the new quorum",

@@ -23,7 +23,10 @@ fn history_of_release_0_1_0_keeps_its_effect_and_its_encoding() {
     assert!(state.is_key_destroyed(&"ab".repeat(40).parse().unwrap(), u64::MAX));
     // An adoption repeats the records, and its approvers compare their digest.
     for change in changes {
-        assert_eq!(SignedChange::new(&change.parse_body().unwrap()).body, change.body);
+        assert_eq!(
+            SignedChange::encode_change(None, &change.parse_body().unwrap()).body,
+            change.body
+        );
     }
 }
 

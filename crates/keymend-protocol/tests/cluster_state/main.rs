@@ -1,10 +1,12 @@
-//! The merge of operator-signed changes (T1, T5, T6, T7).
+//! The merge of operator-signed changes (T1, T5, T6, T7, T10, C1 to C3).
 
 #![allow(clippy::unwrap_used, reason = "a failed unwrap fails the test")]
 
 mod conformance;
 mod history;
 mod order;
+mod proposals;
+mod releases;
 mod rotation;
 mod ties;
 
@@ -24,17 +26,24 @@ fn create_operators(seeds: [u8; 3]) -> OperatorSet {
         .expect("2 of 3 is valid")
 }
 
+/// Returns a cluster that an earlier release created, so that it accepts changes of either form.
 fn create_state(nonce: u8) -> ClusterState {
-    let genesis = SignedChange::new(&Change::Genesis {
-        nonce: [nonce; 16],
-        operators: create_operators([1, 2, 3]),
-    });
+    let genesis = SignedChange::encode_change(
+        None,
+        &Change::Genesis { nonce: [nonce; 16], operators: create_operators([1, 2, 3]) },
+    );
     ClusterState::from_changes(ClusterId(genesis.compute_digest().0), &[genesis])
         .expect("the genesis is valid")
 }
 
+/// Returns `change` with a header, submitted by the first of `operators`.
+fn submit_change(state: &ClusterState, change: &Change, operators: &[u8]) -> SignedChange {
+    state.sign_change(change, &Vec::from_iter(operators.iter().copied().map(create_key)), 0)
+}
+
+/// Returns `change` in the form of the earlier releases, without a header.
 fn approve_change(change: &Change, operators: &[u8]) -> SignedChange {
-    let mut signed = SignedChange::new(change);
+    let mut signed = SignedChange::encode_change(None, change);
     operators.iter().for_each(|seed| signed.add_approval(&create_key(*seed)));
     signed
 }

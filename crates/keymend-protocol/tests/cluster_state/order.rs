@@ -59,7 +59,11 @@ pub fn draw_history(rng: &mut ChaCha12Rng) -> Vec<SignedChange> {
             change = earlier_state.propose_rotation(create_operators(*seeds));
             signers.extend(&seeds[..2]);
         }
-        let change = approve_change(&change, &signers);
+        let change = if state.accepts_old_proposals() && rng.random() {
+            approve_change(&change, &signers)
+        } else {
+            submit_change(&state, &change, &signers)
+        };
         if history.iter().all(|other: &SignedChange| other.body != change.body) {
             assert_eq!(state.merge_changes(std::slice::from_ref(&change)).refused, []);
             history.push(change);
@@ -90,6 +94,7 @@ pub fn describe_routing(state: &ClusterState) -> Value {
         "nodes": BTreeMap::from_iter(nodes),
         "incarnations": Vec::from_iter(state.get_incarnations().keys()),
         "active_layouts": Vec::from_iter(state.get_active_layouts().map(|layout| layout.get_id().digest)),
+        "required_version": state.get_min_versions().find_client_upgrade(),
     })
 }
 
@@ -145,7 +150,7 @@ fn order_of_arrival_affects_only_the_restrictions_of_omitted_changes() {
             let lifting =
                 Change::Records { cluster_id: state.get_cluster_id(), records: records.collect() };
             let lifting =
-                [approve_change(&lifting, &OPERATORS[state.get_operator_chain().len() - 1])];
+                [submit_change(&state, &lifting, &OPERATORS[state.get_operator_chain().len() - 1])];
             let mut expected = reference.clone();
             state.merge_changes(&lifting);
             expected.merge_changes(&lifting);

@@ -1,7 +1,7 @@
 //! Operator actions whose proposals can wait while other changes pass them (T6, T7).
 
 use keymend_crypto::identity::SigningKey;
-use keymend_protocol::cluster::{Change, KeyStatus, Record, SignedChange};
+use keymend_protocol::cluster::{KeyStatus, Record, SignedChange};
 use keymend_protocol::{KeyId, Node};
 
 use super::Cluster;
@@ -15,12 +15,11 @@ pub struct RotationProposal {
 }
 
 impl Cluster {
-    /// Signs `records` as one change, which no state contains yet: a proposal file.
+    /// Signs `records` as one change, which no state contains yet. It has a submission signature,
+    /// like a change that was submitted to an offline cluster file (T10).
     pub fn approve_records(&self, records: Vec<Record>) -> SignedChange {
-        let cluster_id = self.operators.state.get_cluster_id();
-        let mut change = SignedChange::new(&Change::Records { cluster_id, records });
-        self.operators.keys[..APPROVAL_COUNT].iter().for_each(|key| change.add_approval(key));
-        change
+        let (state, keys) = (&self.operators.state, &self.operators.keys[..APPROVAL_COUNT]);
+        state.sign_change(&state.propose_records(records), keys, self.get_unix_ms())
     }
 
     /// Merges the proposal `change` into the operators' state, and submits that to every running
@@ -80,10 +79,8 @@ impl Cluster {
     pub fn propose_rotation(&mut self) -> RotationProposal {
         let keys = [(); 3].map(|()| SigningKey::generate(&mut self.rng));
         let rotation = self.operators.state.propose_rotation(create_operator_set(&keys));
-        let mut change = SignedChange::new(&rotation);
-        for signers in [&self.operators.keys, &keys] {
-            signers[..APPROVAL_COUNT].iter().for_each(|key| change.add_approval(key));
-        }
+        let signers = self.operators.keys[..APPROVAL_COUNT].iter().chain(&keys[..APPROVAL_COUNT]);
+        let change = self.operators.state.sign_change(&rotation, signers, self.get_unix_ms());
         RotationProposal { change, keys }
     }
 

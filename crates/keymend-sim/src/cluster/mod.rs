@@ -59,6 +59,8 @@ pub struct ClusterOptions {
     pub limits: Limits,
     /// The mode of every node, unless [`Cluster::set_ecdsa_mode`] overrides it.
     pub ecdsa_mode: EcdsaMode,
+    /// Whether an earlier release created the cluster, so that changes need no header (T10).
+    pub has_old_genesis: bool,
 }
 
 impl Default for ClusterOptions {
@@ -75,6 +77,7 @@ impl Default for ClusterOptions {
             max_repair_rate: None,
             limits: Limits::default(),
             ecdsa_mode: EcdsaMode::default(),
+            has_old_genesis: false,
         }
     }
 }
@@ -111,7 +114,7 @@ impl Cluster {
             ecdsa_modes: BTreeMap::new(),
             network: network::Network::default(),
             clients: client::Clients::new(&mut rng),
-            operators: operator::Operators::new(&mut rng),
+            operators: operator::Operators::new(&mut rng, options.has_old_genesis),
             recording: None,
             options,
             rng,

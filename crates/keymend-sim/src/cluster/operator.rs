@@ -1,12 +1,11 @@
 //! What the operators do: the bootstrap, approvals and layout changes.
 
 use keymend_crypto::identity::SigningKey;
-use keymend_protocol::ClusterId;
-use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{
     Cell, Change, ClusterState, Grant, Layout, Member, NodeRecord, OperatorSet, Permission, Record,
     SignedChange,
 };
+use keymend_protocol::{ClusterId, NodeId};
 use rand::{CryptoRng, RngExt};
 
 use super::{Cluster, Disk};
@@ -21,12 +20,16 @@ pub(super) struct Operators {
 }
 
 impl Operators {
-    pub(super) fn new(rng: &mut impl CryptoRng) -> Self {
+    pub(super) fn new(rng: &mut impl CryptoRng, has_old_genesis: bool) -> Self {
         let keys = [(); 3].map(|()| SigningKey::generate(rng));
         let operators = create_operator_set(&keys);
-        let genesis = SignedChange::new(&Change::Genesis { nonce: rng.random(), operators });
-        let state = ClusterState::from_changes(ClusterId(genesis.compute_digest().0), &[genesis])
-            .expect("a genesis authenticates itself");
+        let mut state = ClusterState::create_cluster(rng.random(), operators.clone());
+        if has_old_genesis {
+            let genesis = Change::Genesis { nonce: [0; 16], operators };
+            let genesis = SignedChange::encode_change(None, &genesis);
+            state = ClusterState::from_changes(ClusterId(genesis.compute_digest().0), &[genesis])
+                .expect("a genesis authenticates itself");
+        }
         Self { keys, state }
     }
 }

@@ -356,12 +356,13 @@ fn outdated_rotation_does_not_revive_a_fenced_incarnation() {
 /// T6
 #[test]
 fn node_refuses_a_submitted_rotation_without_the_new_quorum_and_accepts_a_stored_one() {
-    let mut cluster = Cluster::with_node_count(5);
+    let mut cluster =
+        Cluster::start(ClusterOptions { has_old_genesis: true, ..Default::default() });
     let lost_keys = [7, 8].map(|byte| SigningKey::from_seed(&[byte; 32]).get_public_key());
     let operators = OperatorSet::new(2, lost_keys).unwrap();
     let mut rotation = cluster.get_cluster_state().propose_rotation(operators.clone());
     let mut submit_rotation = |rotation: &Change| {
-        let mut signed = SignedChange::new(rotation);
+        let mut signed = SignedChange::encode_change(None, rotation);
         cluster.get_operator_keys().iter().for_each(|key| signed.add_approval(key));
         let changes = [signed.clone()];
         let outcome = cluster.with_node(NodeId(1), |node| node.submit_changes(&changes));
@@ -400,7 +401,7 @@ fn node_refuses_a_submitted_rotation_without_the_new_quorum_and_accepts_a_stored
 #[test]
 fn uploaded_page_adds_no_rotation_without_the_new_quorum_to_a_pull() {
     let limits = Limits { state_page_bytes: 1, ..Limits::default() };
-    let options = ClusterOptions { node_count: 5, limits, ..ClusterOptions::default() };
+    let options = ClusterOptions { has_old_genesis: true, limits, ..ClusterOptions::default() };
     let (mut cluster, puller) = (Cluster::start(options), NodeId(1));
     cluster.partition_nodes(&[puller]);
     let rate = cluster.get_cluster_state().propose_move_rate(1);
@@ -414,7 +415,7 @@ fn uploaded_page_adds_no_rotation_without_the_new_quorum_to_a_pull() {
     if let Change::Rotation { requires_new_quorum, .. } = &mut rotation {
         *requires_new_quorum = false;
     }
-    let mut old_form = SignedChange::new(&rotation);
+    let mut old_form = SignedChange::encode_change(None, &rotation);
     cluster.get_operator_keys().iter().for_each(|key| old_form.add_approval(key));
     cluster.with_node(puller, |node| node.stage_changes(None, &[old_form])).unwrap();
     cluster.heal_partitions();

@@ -15,6 +15,7 @@ mod links;
 mod lying_peers;
 mod moves;
 mod omissions;
+mod proposals;
 mod recovery;
 mod regressions;
 mod repair;

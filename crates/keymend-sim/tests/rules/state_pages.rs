@@ -111,14 +111,15 @@ fn pages_cross_a_rotation_and_a_network_that_loses_and_reorders_frames() {
     publish_changes(&mut cluster, 20);
     let operator = keymend_crypto::identity::SigningKey::from_seed(&[9; 32]);
     let operators = keymend_protocol::cluster::OperatorSet::new(1, [operator.get_public_key()]);
-    let state = cluster.get_cluster_state();
-    let mut changes = vec![SignedChange::new(&state.propose_rotation(operators.unwrap()))];
-    cluster.get_operator_keys().iter().for_each(|key| changes[0].add_approval(key));
+    let mut state = cluster.get_cluster_state().clone();
+    let signers = cluster.get_operator_keys().iter().chain([&operator]);
+    let mut changes =
+        vec![state.sign_change(&state.propose_rotation(operators.unwrap()), signers, 0)];
+    state.merge_changes(&changes);
     changes.extend((100..120).map(|sequence| {
         let records = vec![Record::MoveRate(MoveRate { sequence, keys_per_second: 50 })];
-        SignedChange::new(&Change::Records { cluster_id: state.get_cluster_id(), records })
+        state.sign_change(&state.propose_records(records), [&operator], 0)
     }));
-    changes.iter_mut().for_each(|change| change.add_approval(&operator));
     cluster.submit_changes(NodeId(2), &changes);
     cluster.run_for(5 * SECOND);
     let expected = cluster.get_node(NodeId(2)).get_cluster_state().clone();
@@ -210,10 +211,11 @@ fn frame_has_at_most_the_changes_of_a_page() {
         Frame::decode(&bytes).is_ok()
     };
     let cluster_id = keymend_protocol::ClusterId([0; 16]);
-    let smallest = SignedChange::new(&Change::Records { cluster_id, records: Vec::new() });
+    let smallest =
+        SignedChange::encode_change(None, &Change::Records { cluster_id, records: Vec::new() });
     let change_count = Limits::default().state_page_bytes / smallest.body.len();
     assert!(decode_frame(smallest, change_count));
-    assert!(!decode_frame(SignedChange { body: "".into(), approvals: Vec::new() }, 10_000));
+    assert!(!decode_frame(SignedChange::from_body("".into()), 10_000));
 }
 
 /// The node accepts an abandoned rotation, and then refuses its peers' rotation and status change.

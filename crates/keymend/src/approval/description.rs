@@ -45,10 +45,13 @@ pub fn describe_change(change: &Change, state: &ClusterState) -> Vec<String> {
 
 /// Describes a change that another one names, indented.
 fn quote_change(signed: &SignedChange, state: &ClusterState) -> Vec<String> {
-    let lines = match signed.parse_body() {
+    let mut lines = match signed.parse_body() {
         Ok(change) => describe_change(&change, state),
         Err(_) => vec!["It is malformed.".into()],
     };
+    if signed.get_min_versions().find_node_upgrade().is_some() {
+        lines.push("It may have further effects, which only a later release can show.".into());
+    }
     lines.iter().map(|line| format!("  {line}")).collect()
 }
 
@@ -77,8 +80,9 @@ fn describe_record(record: &Record, state: &ClusterState) -> Vec<String> {
     let line = match record {
         Record::Layout(layout) => return describe_layout(layout, state),
         Record::Adopt(digest) => format!("Adopt the omitted change {digest}, with these effects:"),
+        Record::AdoptedHeader(_) => return Vec::new(),
         Record::Lift(body) => {
-            let lifted = SignedChange { body: body.clone(), approvals: Vec::new() };
+            let lifted = SignedChange::from_body(body.clone());
             let title = format!(
                 "Lift the omitted change {}. What it forbids is PERMITTED again, and keys that \
                  depend on its layouts, nodes or cancellations can be LOST. It said:",
@@ -95,11 +99,9 @@ fn describe_record(record: &Record, state: &ClusterState) -> Vec<String> {
             )
         }
         Record::Incarnation(incarnation) => {
-            let previous = state
-                .get_current_incarnation(incarnation.node_id)
-                .filter(|(previous, _)| previous != incarnation);
-            let fencing = previous
-                .map(|(previous, _)| format!(" Incarnation {} is fenced.", previous.number));
+            // The approver's cluster file may lack the incarnation that is fenced.
+            let fencing = (incarnation.number > 1)
+                .then(|| format!(" Incarnation {} is fenced.", incarnation.number - 1));
             let proposal_time = (incarnation.proposed_at_ms > 0)
                 .then(|| format!(", proposed at {}", format_timestamp(incarnation.proposed_at_ms)));
             format!(

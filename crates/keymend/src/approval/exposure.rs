@@ -76,9 +76,7 @@ fn restricts_all_keys(record: &Record, previous: &ClusterState) -> bool {
         Record::Client(client) => {
             client.sequence > 1 && {
                 previous.get_clients().get(&client.public_key).is_none_or(|old| {
-                    old.sequence >= client.sequence
-                        || (old.grants.iter())
-                            .any(|grant| !client.has_permission(grant.permission, grant.namespace))
+                    old.sequence >= client.sequence || !client.has_all_permissions_of(old)
                 })
             }
         }
@@ -133,13 +131,14 @@ mod tests {
         let operator = SigningKey::from_seed(&[1; 32]);
         let public_key = operator.get_public_key();
         let operators = OperatorSet::new(1, [public_key]).unwrap();
-        let genesis = SignedChange::new(&Change::Genesis { nonce: [0; 16], operators });
+        let genesis =
+            SignedChange::encode_change(None, &Change::Genesis { nonce: [0; 16], operators });
         let cluster_id = ClusterId(genesis.compute_digest().0);
         let build_change = |record| Change::Records { cluster_id, records: vec![record] };
         let members =
             [1, 2, 3, 4, 5].map(|id| Member { node_id: NodeId(id), zone: id.to_string() });
         let layout = Record::Layout(plan_layout(None, &members).unwrap());
-        let mut signed = SignedChange::new(&build_change(layout));
+        let mut signed = SignedChange::encode_change(None, &build_change(layout));
         signed.add_approval(&operator);
         let state = ClusterState::from_changes(cluster_id, &[genesis, signed]).unwrap();
 

@@ -3,6 +3,7 @@
 //! A command builds a [`Change`] from the merged state of the reachable nodes. The change is either
 //! approved at once with local keys, or written to a proposal file that collects approvals offline.
 
+mod delivery;
 mod description;
 mod exposure;
 mod fencing;
@@ -10,20 +11,26 @@ mod preconditions;
 mod proposal;
 mod rotation;
 mod session;
+mod versions;
+mod withheld;
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
 use keymend_api::WriteMode;
-use keymend_protocol::cluster::{Change, ClusterState, Record, SignedChange};
+use keymend_protocol::cluster::{Change, ClusterState, DEFAULT_PROPOSAL_LIFETIME, Record};
 
+pub use self::delivery::check_delivery;
 pub use self::description::describe_grants;
-pub use self::preconditions::{check_against_state, get_unix_time_ms};
+pub use self::preconditions::{check_against_state, check_expiry, get_unix_time_ms};
 pub use self::proposal::{ChangeReport, add_approval, read_proposal, write_proposal};
 pub use self::rotation::check_omissions;
-pub use self::session::{Session, check_delivery};
+pub use self::session::Session;
+pub use self::versions::check_own_version;
 use crate::context::Context;
+use crate::parsers::parse_duration;
 
 /// What happens to the change that a command builds.
 #[derive(Debug, Args)]
@@ -35,6 +42,9 @@ pub struct ApprovalArguments {
     /// Write the change to a new proposal file instead of submitting it
     #[arg(long, value_name = "FILE")]
     propose: Option<PathBuf>,
+    /// The time within which the change must be submitted [default: 7d]
+    #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
+    expires_in: Option<Duration>,
     /// Only describe the change
     #[arg(long, conflicts_with = "propose")]
     dry_run: bool,
@@ -63,12 +73,12 @@ impl ApprovalArguments {
     /// Describes `change`, writes it to the proposal file, or submits it.
     pub async fn apply_change(&self, session: &Session<'_>, change: Change) -> Result<()> {
         let state = session.get_state();
-        let mut signed = SignedChange::new(&change);
-        for path in &self.operator_key {
-            add_approval(&mut signed, &state, path)?;
-        }
+        let lifetime_ms = self.expires_in.unwrap_or(DEFAULT_PROPOSAL_LIFETIME).as_millis() as u64;
+        let mut signed = state.create_proposal(&change, get_unix_time_ms() + lifetime_ms);
+        let keys = self.operator_key.iter().map(|path| add_approval(&mut signed, &state, path));
+        let keys = keys.collect::<Result<Vec<_>>>()?;
         if !self.dry_run && self.propose.is_none() {
-            return session.submit_change(signed).await;
+            return session.submit_change(signed, &keys).await;
         }
         session.check_change(&change)?;
         // T8: `--offline` defers this to the submission, which `--accept-key-loss` would not guard.

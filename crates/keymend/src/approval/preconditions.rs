@@ -7,7 +7,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use keymend_protocol::cluster::{
-    Change, ClientRecord, ClusterState, KeyStatus, KeyStatusRecord, NodeRecord, Record,
+    Change, ClientRecord, ClusterState, Incarnation, KeyStatus, KeyStatusRecord, NodeRecord,
+    Record, SignedChange,
 };
 
 use super::description::format_timestamp;
@@ -19,6 +20,14 @@ use crate::survey::Survey;
 /// Returns the milliseconds since the Unix epoch.
 pub fn get_unix_time_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+/// T10: refuses a proposal whose expiry has passed.
+pub fn check_expiry(signed: &SignedChange) -> Result<()> {
+    let expires_at_ms = signed.parse_header()?.map_or(u64::MAX, |header| header.expires_at_ms);
+    let message = format!("the proposal expired at {}", format_timestamp(expires_at_ms));
+    ensure!(get_unix_time_ms() < expires_at_ms, Failure::Refused(message));
+    Ok(())
 }
 
 /// Checks that `change` follows directly from `state`. This needs no network.
@@ -50,7 +59,7 @@ pub fn check_against_state(change: &Change, state: &ClusterState) -> Result<()> 
     problem.map_or(Ok(()), |problem| Err(Failure::Refused(problem).into()))
 }
 
-/// L4: checks that no key remains in the layouts that `change` retires.
+/// L4: checks that no key remains in the layouts that `change` retires, or on the nodes that it removes.
 pub(super) fn check_against_nodes(
     change: &Change,
     state: &ClusterState,
@@ -58,6 +67,9 @@ pub(super) fn check_against_nodes(
 ) -> Result<()> {
     let Change::Records { records, .. } = change else { return Ok(()) };
     for record in records {
+        if let Some(problem) = find_removal_problem(record, records, state) {
+            return Err(Failure::Refused(problem).into());
+        }
         let Record::RetireLayout(layout_id) = record else { continue };
         let blockers = match survey {
             Some(survey) => state.list_retirement_blockers(*layout_id, &survey.statuses),
@@ -74,11 +86,21 @@ pub(super) fn check_against_nodes(
 }
 
 /// P10: an outdated cluster file can lack a revocation, which a higher sequence number would undo.
-///
 /// A client's first record precedes every revocation.
+///
+/// T10: the file can also lack a node, which any approval of that node ID could fence.
 pub(super) fn check_offline_submission(change: &Change) -> Result<()> {
     let Change::Records { records, .. } = change else { return Ok(()) };
     for record in records {
+        if let Record::Incarnation(Incarnation { node_id, .. }) = record {
+            ensure!(
+                records.contains(&Record::AcceptKeyLoss(*node_id)),
+                Failure::Refused(format!(
+                    "--offline cannot ask the nodes whether node_id {node_id} is in use, so its \
+                     approval needs --accept-key-loss"
+                ))
+            );
+        }
         let Record::Client(client) = record else { continue };
         ensure!(
             client.sequence == 1 || client.grants.is_empty(),
@@ -126,19 +148,14 @@ fn find_problem(record: &Record, records: &[Record], state: &ClusterState) -> Op
         | Record::ConfirmState(_)
         | Record::AcceptKeyLoss(_)
         | Record::AcceptKeyRisk(_)
+        | Record::AdoptedHeader(_)
         | Record::Lift(_) => return None,
     };
     if expected != *record {
         return Some(describe_staleness(&subject));
     }
     match record {
-        Record::Node(NodeRecord { node_id, removed: true, .. }) => {
-            let mut remaining = state
-                .get_active_layouts()
-                .filter(|layout| !records.contains(&Record::RetireLayout(layout.get_id())));
-            let layout = remaining.find(|layout| layout.find_cell(*node_id).is_some())?;
-            Some(format!("node {node_id} is still in layout {}", layout.get_id().number))
-        }
+        Record::Node(_) => find_removal_problem(record, records, state),
         Record::Incarnation(incarnation) => {
             let other = state
                 .get_incarnations()
@@ -155,6 +172,19 @@ fn find_problem(record: &Record, records: &[Record], state: &ClusterState) -> Op
         Record::Client(client) if !client.grants.is_empty() => find_name_problem(client, state),
         _ => None,
     }
+}
+
+fn find_removal_problem(
+    record: &Record,
+    records: &[Record],
+    state: &ClusterState,
+) -> Option<String> {
+    let Record::Node(NodeRecord { node_id, removed: true, .. }) = record else { return None };
+    let mut remaining = state
+        .get_active_layouts()
+        .filter(|layout| !records.contains(&Record::RetireLayout(layout.get_id())));
+    let layout = remaining.find(|layout| layout.find_cell(*node_id).is_some())?;
+    Some(format!("node {node_id} is still in layout {}", layout.get_id().number))
 }
 
 /// A name selects at most one active client. Duplicates that exist can still change permissions.
@@ -226,6 +256,8 @@ mod tests {
         let build_status = |node_id| NodeStatus {
             cluster_id: state.get_cluster_id(),
             node_id,
+            version: Some(keymend_protocol::VERSION.clone()),
+            required_version: None,
             incarnation: Some(1),
             state: NodeState::Serving,
             is_ready: true,
@@ -255,6 +287,27 @@ mod tests {
             .for_each(|id| modify_status(survey.statuses.get_mut(&NodeId(*id)).unwrap()));
         let old_layout = state.get_active_layouts().last().unwrap().get_id();
         state.list_retirement_blockers(old_layout, &survey.statuses).is_empty()
+    }
+
+    /// C2
+    #[test]
+    fn old_node_holds_back_a_change_unless_that_restricts() {
+        let (state, _) = build_cluster();
+        let public_key = *state.get_clients().keys().next().unwrap();
+        let changes = [
+            state.propose_records(vec![state.propose_move_rate(1)]),
+            state.propose_records(vec![state.propose_client(public_key, "a".into(), Vec::new())]),
+            state.propose_rotation(state.get_operators().clone()),
+        ];
+        for (old_count, expected) in [(0, [true; 3]), (1, [false, true, true]), (10, [false; 3])] {
+            let (_, mut survey) = build_cluster();
+            survey.statuses.values_mut().take(old_count).for_each(|status| status.version = None);
+            let is_accepted = |change| {
+                let signed = state.create_proposal(change, 0);
+                super::super::versions::check_node_versions(&signed, Some(&survey)).is_ok()
+            };
+            assert_eq!(changes.each_ref().map(is_accepted), expected, "old_count {old_count}");
+        }
     }
 
     /// L4

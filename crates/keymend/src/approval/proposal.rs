@@ -5,12 +5,14 @@ use std::{fmt, fs};
 
 use anyhow::{Context, Result, ensure};
 use keymend_api::{WriteMode, read_key_file, write_file};
+use keymend_crypto::identity::SigningKey;
 use keymend_protocol::ChangeDigest;
 use keymend_protocol::cluster::{Change, ClusterState, OperatorSet, SignedChange};
 use serde::Serialize;
 
-use super::description::describe_change;
-use super::session::Delivery;
+use super::check_own_version;
+use super::delivery::Delivery;
+use super::description::{describe_change, format_timestamp};
 
 /// A change in plain words, with its approvals.
 #[derive(Debug, Serialize)]
@@ -18,6 +20,8 @@ pub struct ChangeReport {
     /// Identifies the change.
     pub digest: ChangeDigest,
     effects: Vec<String>,
+    /// T10: absent in a proposal of an earlier release.
+    expires_at_ms: Option<u64>,
     #[serde(flatten)]
     approvals: Approvals,
     /// T6: the approvals of the operators that a rotation names.
@@ -45,9 +49,14 @@ impl ChangeReport {
                 .collect(),
             threshold: operators.get_threshold(),
         };
+        let mut effects = describe_change(&change, state);
+        if let Some(version) = signed.get_min_versions().find_client_upgrade() {
+            effects.push(format!("STOP every client that is older than version {version}."));
+        }
         Ok(Self {
             digest: signed.compute_digest(),
-            effects: describe_change(&change, state),
+            effects,
+            expires_at_ms: signed.parse_header()?.map(|header| header.expires_at_ms),
             approvals: list_approvals(state.get_operators()),
             new_operators: get_new_operators(&change).map(list_approvals),
             delivery: None,
@@ -59,6 +68,9 @@ impl fmt::Display for ChangeReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(formatter, "Change {}", self.digest)?;
         self.effects.iter().try_for_each(|effect| writeln!(formatter, "  {effect}"))?;
+        if let Some(expires_at_ms) = self.expires_at_ms.filter(|_| self.delivery.is_none()) {
+            writeln!(formatter, "Expires at {}", format_timestamp(expires_at_ms))?;
+        }
         write!(formatter, "Approvals: {}", self.approvals)?;
         if let Some(approvals) = &self.new_operators {
             write!(formatter, "Approvals by the new operators: {approvals}")?;
@@ -82,12 +94,12 @@ fn get_new_operators(change: &Change) -> Option<&OperatorSet> {
 }
 
 /// Approves `signed` with the key at `key_path`, which must belong to a current operator or to
-/// a new operator of a rotation.
+/// a new operator of a rotation. Returns that key.
 pub fn add_approval(
     signed: &mut SignedChange,
     state: &ClusterState,
     key_path: &Path,
-) -> Result<()> {
+) -> Result<SigningKey> {
     let key = read_key_file(key_path).context("--operator-key")?;
     let change = signed.parse_body()?;
     let mut operator_sets = get_new_operators(&change).into_iter().chain([state.get_operators()]);
@@ -98,14 +110,17 @@ pub fn add_approval(
         if get_new_operators(&change).is_some() { " or one of --operator" } else { "" }
     );
     signed.add_approval(&key);
-    Ok(())
+    Ok(key)
 }
 
 /// Reads a proposal file.
 pub fn read_proposal(path: &Path) -> Result<SignedChange> {
     let text = fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
-    serde_json::from_str(text.trim_start_matches('\u{feff}'))
-        .with_context(|| format!("{path:?} is not a proposal file"))
+    let signed: SignedChange = serde_json::from_str(text.trim_start_matches('\u{feff}'))
+        .with_context(|| format!("{path:?} is not a proposal file"))?;
+    check_own_version(&signed)?;
+    // T10: a proposal file never keeps a submission signature.
+    Ok(SignedChange { submission: None, ..signed })
 }
 
 /// Writes a proposal file.

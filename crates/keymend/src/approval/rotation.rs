@@ -14,14 +14,13 @@ use crate::survey::Survey;
 
 /// Returns the changes of `state` that would lose their validity if `change` is a rotation.
 pub(super) fn list_omissions(change: &Change, state: &ClusterState) -> Vec<ChangeDigest> {
-    let Change::Rotation { previous, operators, carried, .. } = change else { return Vec::new() };
-    let is_omitted = |(digest, signed): &(&ChangeDigest, &SignedChange)| {
+    let Change::Rotation { previous, carried, .. } = change else { return Vec::new() };
+    let is_omitted = |digest: &ChangeDigest| {
         *previous == state.get_operator_link()
             && !carried.contains(digest)
             && !state.get_operator_chain().contains(digest)
-            && operators.verify_approvals(signed).is_err()
     };
-    state.get_changes().iter().filter(is_omitted).map(|(digest, _)| *digest).collect()
+    state.get_changes().keys().copied().filter(is_omitted).collect()
 }
 
 /// Refuses a rotation that omits changes of `state`.
@@ -64,7 +63,11 @@ pub(super) fn find_adoption_problem(
     digest: ChangeDigest,
     records: &[Record],
 ) -> Option<String> {
-    let adopted = SignedChange::new(&Change::Records { cluster_id, records: records.to_vec() });
+    let (header, records) = match records {
+        [Record::AdoptedHeader(header), records @ ..] => (Some(header), records.to_vec()),
+        records => (None, records.to_vec()),
+    };
+    let adopted = SignedChange::encode_change(header, &Change::Records { cluster_id, records });
     (adopted.compute_digest() != digest)
         .then(|| format!("the records differ from those of the adopted change {digest}"))
 }

@@ -1,26 +1,25 @@
 //! The exchange of cluster state between an operator and the nodes.
 
-use std::collections::BTreeMap;
-use std::fmt;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
-use futures_util::future::join_all;
-use keymend_client::{Client, Error};
+use anyhow::{Context as _, Result, ensure};
+use keymend_client::Client;
+use keymend_crypto::identity::SigningKey;
 use keymend_protocol::NodeId;
-use keymend_protocol::api::NodeStatus;
 use keymend_protocol::cluster::{Change, ClusterState, Record, SignedChange};
-use serde::Serialize;
 
 use super::exposure::Exposure;
 use super::fencing::{Assessments, check_fencing};
-use super::preconditions::{check_against_nodes, check_against_state, check_offline_submission};
+use super::preconditions::{
+    check_against_nodes, check_against_state, check_expiry, check_offline_submission,
+};
 use super::rotation::{check_reported_omissions, is_reported_adoption};
-use super::{ChangeReport, check_omissions};
+use super::versions::check_node_versions;
+use super::withheld::is_restriction;
+use super::{ChangeReport, check_delivery, check_omissions, get_unix_time_ms};
 use crate::context::Context;
 use crate::failure::Failure;
-use crate::output::format_list;
-use crate::survey::{Survey, get_live_node};
+use crate::survey::Survey;
 
 /// An operator's view of the cluster.
 pub struct Session<'a> {
@@ -32,7 +31,7 @@ pub struct Session<'a> {
     /// Whether a rotation may omit changes of the merged state (T6).
     pub allows_omissions: bool,
     /// The merged state at the time of the survey.
-    initial_state: Arc<ClusterState>,
+    pub(super) initial_state: Arc<ClusterState>,
     pub(super) assessments: Assessments,
 }
 
@@ -43,14 +42,7 @@ impl<'a> Session<'a> {
         let client = context.create_anonymous_client()?;
         let state = client.get_cluster_state();
         if is_offline || state.get_nodes().is_empty() {
-            return Ok(Self {
-                context,
-                client,
-                survey: None,
-                allows_omissions: false,
-                assessments: Assessments::default(),
-                initial_state: state,
-            });
+            return Ok(Self::new(context, client, None));
         }
         let survey = Survey::collect(&client).await;
         if let (true, Some((node_id, error))) =
@@ -67,14 +59,19 @@ impl<'a> Session<'a> {
             // This must not hold back a revocation. A command that saves again fails after its delivery.
             context.output.print_note(format_args!("warning: {error:#}"));
         }
-        Ok(Self {
+        Ok(Self::new(context, client, Some(survey)))
+    }
+
+    pub(super) fn new(context: &'a Context, client: Client, survey: Option<Survey>) -> Self {
+        let initial_state = client.get_cluster_state();
+        Self {
             context,
-            initial_state: client.get_cluster_state(),
             client,
-            survey: Some(survey),
+            survey,
             allows_omissions: false,
+            initial_state,
             assessments: Assessments::default(),
-        })
+        }
     }
 
     /// Returns the merged state.
@@ -84,20 +81,34 @@ impl<'a> Session<'a> {
 
     /// Wraps `records` in a change of this cluster.
     pub fn build_change(&self, records: Vec<Record>) -> Change {
-        Change::Records { cluster_id: self.get_state().get_cluster_id(), records }
+        self.get_state().propose_records(records)
     }
 
     /// Adds `signed` to the cluster file and sends it to the nodes. Repeating this is harmless.
-    pub async fn submit_change(&self, signed: SignedChange) -> Result<()> {
+    ///
+    /// T10: the first current operator among `keys` signs the submission.
+    pub async fn submit_change(&self, mut signed: SignedChange, keys: &[SigningKey]) -> Result<()> {
         let (state, change) = (self.get_state(), signed.parse_body()?);
         let mut report = ChangeReport::new(&signed, &state)?;
         let mut save_result = Ok(());
+        let withheld = self.find_withheld_changes().await;
+        // Any other change could build on a withheld one. A restriction needs only its operators.
+        let has_operators =
+            |kept: ClusterState| kept.get_operator_link() == state.get_operator_link();
+        if !(is_restriction(&change) && withheld.exclude_from(&state).is_none_or(has_operators)) {
+            withheld.require_none()?;
+        } else if let Err(error) = withheld.require_none() {
+            self.context.output.print_note(format_args!("warning: {error}"));
+        }
         if !state.get_changes().contains_key(&report.digest) {
+            check_expiry(&signed)?;
+            check_node_versions(&signed, self.survey.as_ref())?;
             self.check_change(&change)?;
             check_fencing(self, &change).await?;
             if self.survey.is_none() && !state.get_nodes().is_empty() {
                 check_offline_submission(&change)?;
             }
+            sign_submission(&mut signed, &state, keys)?;
             check_length(&signed)?;
             // The cluster file must not gain a change that the nodes refuse.
             let changes = [signed];
@@ -108,7 +119,7 @@ impl<'a> Session<'a> {
             // A cluster file that cannot be written must not hold back a revocation.
             save_result = self.context.save_state(&self.get_state());
         }
-        let delivery = report.delivery.insert(self.deliver_state().await);
+        let delivery = report.delivery.insert(self.deliver_state(&withheld).await);
         let lacking = delivery.not_stored.keys().copied().collect();
         delivery.exposure = Exposure::assess(&change, &state, &lacking);
         // A node that the change approves, moves or drains is expected to be down.
@@ -123,45 +134,6 @@ impl<'a> Session<'a> {
         let result = check_delivery(delivery.not_stored.keys().filter(is_required));
         self.context.output.print_report(&report)?;
         save_result.and(result)
-    }
-
-    /// Sends the changes that each reachable node may lack, and reports who has stored them (T3).
-    pub async fn deliver_state(&self) -> Delivery {
-        let Some(survey) = &self.survey else { return Delivery::default() };
-        let state = self.get_state();
-        let submit_missing = async |(node_id, status): (&NodeId, &NodeStatus)| {
-            let is_current = status.stored_state_digest == self.initial_state.get_digest();
-            let is_missing =
-                |digest| !is_current || !self.initial_state.get_changes().contains_key(digest);
-            let missing = state.get_changes().iter().filter(|(digest, _)| is_missing(digest));
-            self.client
-                .submit_changes_to(*node_id, missing.map(|(_, change)| change.clone()).collect())
-                .await
-        };
-        let mut delivery = Delivery { not_stored: survey.errors.clone(), ..Delivery::default() };
-        let submissions = survey.statuses.iter().map(submit_missing);
-        let results: Vec<_> = survey.statuses.keys().zip(join_all(submissions).await).collect();
-        let refusal = results.iter().find_map(|(node_id, result)| match result {
-            Err(Error::Refused(error)) if !error.code.is_retryable() => Some((node_id, error)),
-            _ => None,
-        });
-        if let Some((node_id, error)) = refusal {
-            self.context.output.print_note(format_args!(
-                "warning: node {node_id} refuses a change of the cluster file: {:?}. If no node \
-                 stores it, start no node with this file, and replace the file with a copy that \
-                 lacks that change",
-                error.message
-            ));
-        }
-        for (node_id, result) in results {
-            match result {
-                Ok(_) => delivery.stored.push(*node_id),
-                Err(error) => drop(delivery.not_stored.insert(*node_id, error.to_string())),
-            }
-        }
-        // A removed node learns of its removal from its former peers.
-        delivery.not_stored.retain(|node_id, _| get_live_node(&state, *node_id).is_ok());
-        delivery
     }
 
     /// Checks the preconditions of `change`, except T8.
@@ -181,25 +153,26 @@ impl<'a> Session<'a> {
     }
 }
 
+/// A proposal of an earlier release has no header, and takes no submission signature.
+fn sign_submission(
+    signed: &mut SignedChange,
+    state: &ClusterState,
+    keys: &[SigningKey],
+) -> Result<()> {
+    if signed.parse_header()?.is_some() {
+        let operators = state.get_operators().get_keys();
+        let key = (keys.iter().find(|key| operators.contains(&key.get_public_key())))
+            .context("the submission needs the --operator-key of one current operator")?;
+        signed.add_submission(key, get_unix_time_ms());
+    }
+    Ok(())
+}
+
 /// A change that no body can carry would stay in the cluster file, and fail every later delivery.
 fn check_length(signed: &SignedChange) -> Result<()> {
     let (length, limit) = (serde_json::to_vec(signed)?.len(), keymend_api::MAX_BODY_BYTES - 1024);
     let message = format!("the change has {length} bytes; the limit is {limit}, so split it");
     ensure!(length <= limit, Failure::Refused(message));
-    Ok(())
-}
-
-/// Fails if there are `missing` nodes.
-pub fn check_delivery<'a>(missing: impl Iterator<Item = &'a NodeId>) -> Result<()> {
-    let missing: Vec<_> = missing.collect();
-    ensure!(
-        missing.is_empty(),
-        Failure::Incomplete(format!(
-            "nodes {} have not stored the cluster state; they receive it from their peers when they \
-             return, and `keymend cluster sync` checks again",
-            format_list(missing)
-        ))
-    );
     Ok(())
 }
 
@@ -219,30 +192,4 @@ fn names_node(change: &Change, node_id: NodeId) -> bool {
         Record::Incarnation(incarnation) => incarnation.node_id == node_id,
         _ => false,
     })
-}
-
-/// Which nodes have stored the cluster state durably.
-#[derive(Debug, Default, Serialize)]
-pub struct Delivery {
-    stored: Vec<NodeId>,
-    /// The error of each other node.
-    pub not_stored: BTreeMap<NodeId, String>,
-    /// Present if the change is restrictive, and a node lacks it.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    exposure: Option<Exposure>,
-}
-
-impl fmt::Display for Delivery {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match (self.stored.len(), self.not_stored.len()) {
-            (0, 0) => write!(formatter, "Saved in the cluster file; no node was contacted."),
-            (count, 0) => write!(formatter, "Stored by all {count} nodes."),
-            (count, _) => write!(
-                formatter,
-                "Stored by {count} nodes. Node IDs that have not stored it: {}.",
-                format_list(self.not_stored.keys())
-            ),
-        }?;
-        self.exposure.iter().try_for_each(|exposure| write!(formatter, "\n{exposure}"))
-    }
 }

@@ -8,7 +8,7 @@ use keymend_api::ClusterFile;
 use keymend_protocol::ChangeDigest;
 use keymend_protocol::cluster::{Change, KeyStatus, Record, SignedChange};
 
-use crate::approval::{ApprovalArguments, Session};
+use crate::approval::{ApprovalArguments, Session, check_own_version};
 use crate::context::Context;
 use crate::failure::Failure;
 
@@ -30,7 +30,9 @@ pub struct OmissionArguments {
 impl OmissionArguments {
     pub async fn adopt_change(self, context: &Context) -> Result<()> {
         let session = self.approval.open_session(context).await?;
-        let adoption = self.find_change(&session).await?.propose_adoption()?;
+        let omitted = self.find_change(&session).await?;
+        check_own_version(&omitted)?;
+        let adoption = omitted.propose_adoption()?;
         // T8 applies to an adopted approval as to any other.
         let mut records = Vec::new();
         if self.accept_key_loss {

@@ -3,15 +3,15 @@
 use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context as _, Result, ensure};
 use clap::Subcommand;
-use keymend_api::WriteMode;
+use keymend_api::{WriteMode, read_key_file};
 use keymend_protocol::ChangeDigest;
 use keymend_protocol::cluster::SignedChange;
 
 use crate::approval::{
-    ChangeReport, Session, add_approval, check_against_state, check_omissions, read_proposal,
-    write_proposal,
+    ChangeReport, Session, add_approval, check_against_state, check_expiry, check_omissions,
+    read_proposal, write_proposal,
 };
 use crate::context::Context;
 use crate::failure::Failure;
@@ -42,6 +42,9 @@ pub enum Command {
         /// The proposal file, or several copies of it with different approvals
         #[arg(required = true)]
         files: Vec<PathBuf>,
+        /// The private key of the operator who submits it
+        #[arg(long, value_name = "FILE")]
+        operator_key: Option<PathBuf>,
         /// Update only the cluster file
         #[arg(long)]
         offline: bool,
@@ -60,12 +63,13 @@ impl Command {
             Self::Approve { file, operator_key, digest, allow_omissions } => {
                 approve_proposal(context, &file, &operator_key, digest, allow_omissions)
             }
-            Self::Submit { files, offline, allow_omissions } => {
+            Self::Submit { files, operator_key, offline, allow_omissions } => {
                 let signed = merge_copies(&files)?;
+                let key = operator_key.map(read_key_file).transpose().context("--operator-key")?;
                 context.run_until_interrupted(async {
                     let mut session = Session::open(context, offline).await?;
                     session.allows_omissions = allow_omissions;
-                    session.submit_change(signed).await
+                    session.submit_change(signed, key.as_slice()).await
                 })
             }
         }
@@ -81,6 +85,7 @@ fn approve_proposal(
 ) -> Result<()> {
     let (state, mut signed) = (context.load_state()?, read_proposal(file)?);
     let change = signed.parse_body()?;
+    check_expiry(&signed)?;
     check_against_state(&change, &state)?;
     if !allows_omissions {
         check_omissions(&change, &state)?;

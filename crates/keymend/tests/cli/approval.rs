@@ -84,9 +84,14 @@ fn collects_approvals_from_separate_copies() {
     );
     approve_proposal(&workspace, "a.proposal", 1);
     approve_proposal(&workspace, "b.proposal", 3);
-    workspace.expect_error(1, "proposal submit a.proposal", "needs 2");
+    workspace.expect_error(
+        1,
+        "proposal submit --operator-key operator-1.key a.proposal",
+        "needs 2",
+    );
     for _ in 0..2 {
-        workspace.run_command("proposal submit a.proposal b.proposal");
+        workspace
+            .run_command("proposal submit --operator-key operator-1.key a.proposal b.proposal");
         assert_eq!(list_clients(&workspace).len(), 1);
     }
 }
@@ -112,7 +117,11 @@ fn shows_an_altered_proposal_as_it_is_and_drops_its_approvals() {
         report["digest"].as_str().unwrap()
     );
     workspace.expect_error(1, &approve, "has the digest");
-    workspace.expect_error(1, "proposal submit a.proposal", "0 valid approvals");
+    workspace.expect_error(
+        1,
+        "proposal submit --operator-key operator-1.key a.proposal",
+        "0 valid approvals",
+    );
 }
 
 #[test]
@@ -125,7 +134,11 @@ fn refuses_a_proposal_that_a_later_change_has_superseded() {
     workspace.run_command(&enroll);
     workspace.run_command(&enroll);
     // The nodes would store this revocation, and it would have no effect.
-    workspace.expect_error(1, "proposal submit revoke.proposal", "history of client \"wallet\"");
+    workspace.expect_error(
+        1,
+        "proposal submit --operator-key operator-1.key revoke.proposal",
+        "history of client \"wallet\"",
+    );
 }
 
 /// T6
@@ -141,7 +154,11 @@ fn rotation_carries_every_change_and_retires_the_old_keys() {
     workspace.run_command(&enroll);
     workspace.run_command(&format!("{rotate} --propose rotate.proposal"));
     workspace.run_command(&format!("client revoke wallet {APPROVAL}"));
-    workspace.expect_error(1, "proposal submit rotate.proposal", "the rotation omits the changes");
+    workspace.expect_error(
+        1,
+        "proposal submit --operator-key operator-1.key rotate.proposal",
+        "the rotation omits the changes",
+    );
 
     workspace.run_command(&rotate);
     assert_eq!(list_clients(&workspace)[0]["grants"], serde_json::json!([]));
@@ -170,5 +187,9 @@ fn destroys_a_key_only_after_its_waiting_period() {
     std::thread::sleep(std::time::Duration::from_secs(1));
     workspace.run_command(&format!("key destroy {key} --propose destroy.proposal"));
     workspace.run_command(&format!("key enable {key}"));
-    workspace.expect_error(1, "proposal submit destroy.proposal", "history of key");
+    workspace.expect_error(
+        1,
+        "proposal submit --operator-key operator-1.key destroy.proposal",
+        "history of key",
+    );
 }

@@ -75,16 +75,29 @@ async fn approval_that_leaves_fewer_than_three_shares_needs_a_signed_option() {
     for option in ["--dry-run", "--propose refused.json", APPROVAL] {
         workspace.expect_error(1, &format!("{approve} {option}"), REFUSAL);
     }
-    workspace.expect_error(1, "proposal submit early.json", REFUSAL);
-    workspace.expect_error(1, "proposal submit offline.json", REFUSAL);
-    workspace.expect_error(1, "proposal submit early.json --offline", "cannot ask the nodes");
-    workspace.expect_error(1, "proposal submit early.json --client-key absent", "may leave keys");
+    workspace.expect_error(1, "proposal submit --operator-key operator-1.key early.json", REFUSAL);
+    workspace.expect_error(
+        1,
+        "proposal submit --operator-key operator-1.key offline.json",
+        REFUSAL,
+    );
+    workspace.expect_error(
+        1,
+        "proposal submit --operator-key operator-1.key early.json --offline",
+        "cannot ask the nodes",
+    );
+    workspace.expect_error(
+        1,
+        "proposal submit --operator-key operator-1.key early.json --client-key absent",
+        "may leave keys",
+    );
     assert_eq!(workspace.read_file("cluster.json"), cluster_file);
 
     workspace.run_command(&format!("{approve} {APPROVAL} --propose late.json --accept-key-loss"));
     assert!(workspace.run_command("proposal show late.json").contains("ACCEPT THE OUTAGE"));
     assert!(!workspace.run_command("proposal show early.json").contains("ACCEPT"));
-    let (report, warning) = workspace.run_with_code(4, "proposal submit late.json");
+    let (report, warning) =
+        workspace.run_with_code(4, "proposal submit --operator-key operator-1.key late.json");
     assert!(report.contains("Incarnation 1 is fenced") && warning.contains(REFUSAL), "{warning}");
 }
 

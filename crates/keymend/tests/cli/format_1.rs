@@ -1,14 +1,14 @@
-//! Every release must run the cluster that `tests/fixtures/format-1` contains.
+//! Every release must run the clusters that 0.1.0 and commit 04cd142 wrote to `tests/fixtures`.
 
 use std::fs;
 use std::process::{Child, Command, Stdio};
 
 use serde_json::Value;
 
-use crate::support::{APPROVAL, Workspace, select_loopback_prefix};
+use crate::support::{APPROVAL, Workspace, select_loopback_prefix, wait_until};
 
-const DIRECTORY: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures/format-1/cluster");
+const DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures");
+const FIXTURES: [&str; 2] = ["format-1", "format-1-04cd142"];
 const NODE_IDS: [u32; 5] = [1, 2, 3, 4, 5];
 const KEY_COUNT: usize = 9;
 
@@ -22,10 +22,10 @@ impl Drop for NodeProcess {
 }
 
 /// Copies the fixture with private file modes, which Git does not store.
-fn copy_fixture() -> Workspace {
+fn copy_fixture(name: &str) -> Workspace {
     let workspace = Workspace::new();
     let mut command = Command::new("sh");
-    command.args(["-c", r#"umask 077 && cp -R "$0"/. ."#, DIRECTORY]);
+    command.args(["-c", r#"umask 077 && cp -R "$0"/. ."#, &format!("{DIRECTORY}/{name}/cluster")]);
     assert!(command.current_dir(workspace.get_directory()).status().unwrap().success());
     workspace
 }
@@ -92,7 +92,15 @@ fn verify_audit_log(workspace: &Workspace, node_id: u32) -> Value {
 
 #[test]
 fn nodes_load_every_share_change_and_audit_line() {
-    let workspace = copy_fixture();
+    FIXTURES.map(copy_fixture).into_iter().for_each(check_upgrade);
+}
+
+/// Returns the field that 0.1.0 and 04cd142 compare with 1 before they open a data directory.
+fn read_directory_format(workspace: &Workspace, node_id: u32) -> u8 {
+    fs::read(workspace.get_path(&format!("node-{node_id}/data/identity"))).unwrap()[8]
+}
+
+fn check_upgrade(workspace: Workspace) {
     for node_id in NODE_IDS {
         let expected = workspace.read_file(&format!("node-{node_id}/expected-audit.json"));
         assert_fields(&verify_audit_log(&workspace, node_id), &expected.parse().unwrap());
@@ -117,15 +125,44 @@ fn nodes_load_every_share_change_and_audit_line() {
     ));
     workspace.run_command("proposal submit enroll.proposal");
     workspace.run_command("key list --namespace default --client-key proposed.key");
+
+    // T10: the upgrade ends with a rotation, which carries every earlier change.
+    assert!(workspace.run_command("cluster status").contains("keymend operator rotate"));
+    let state = keymend_api::ClusterFile::load_state(workspace.get_path("cluster.json")).unwrap();
+    let operators = state.get_operators().get_keys().iter().map(|key| const_hex::encode(key.0));
+    let operators = operators.collect::<Vec<_>>().join(" --operator ");
+    workspace.run_command(&format!("operator rotate --operator {operators} {APPROVAL}"));
+    let status = workspace.run_json("cluster status --wait 5m");
+    assert_fields(&status, &serde_json::json!({ "needs_rotation": false, "is_healthy": true }));
+    workspace.run_command("key list --namespace default --client-key stored.key");
     drop(nodes);
     for node_id in NODE_IDS {
         verify_audit_log(&workspace, node_id);
     }
 }
 
+/// C1
+#[test]
+fn first_start_makes_earlier_releases_refuse_the_data_directory() {
+    for workspace in FIXTURES.map(copy_fixture) {
+        let config = workspace.read_file("node-1/node.toml");
+        workspace
+            .write_file("node-1/node.toml", config.replace("127.0.99.", &select_loopback_prefix()));
+        assert_eq!(read_directory_format(&workspace, 1), 1);
+        let _node = start_node(&workspace, 1);
+        let config =
+            keymend_node::Config::load_file(workspace.get_path("node-1/node.toml")).unwrap();
+        wait_until("the node listens", || std::net::TcpStream::connect(config.api_listen).is_ok());
+        assert!(read_directory_format(&workspace, 1) > 1);
+    }
+}
+
 #[test]
 fn stored_shares_can_be_repaired_and_refreshed() {
-    let workspace = copy_fixture();
+    FIXTURES.map(copy_fixture).into_iter().for_each(check_repair_and_refresh);
+}
+
+fn check_repair_and_refresh(workspace: Workspace) {
     for node_id in [1, 2] {
         fs::remove_file(workspace.get_path(&format!("node-{node_id}/data/shares"))).unwrap();
     }

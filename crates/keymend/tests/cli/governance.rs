@@ -33,7 +33,9 @@ fn build_approval(workspace: &Workspace, name: &str) -> String {
 }
 
 fn submit_from_outdated_file(workspace: &Workspace, proposal: &str) {
-    workspace.run_command(&format!("--cluster outdated.json proposal submit {proposal} --offline"));
+    workspace.run_command(&format!(
+        "--cluster outdated.json proposal submit --operator-key operator-1.key {proposal} --offline"
+    ));
     workspace.run_command("--cluster outdated.json cluster sync");
 }
 
@@ -69,7 +71,11 @@ async fn outdated_rotation_keeps_a_revocation_until_the_new_quorum_decides() {
         let report = workspace.run_json(&format!("client revoke {name} {APPROVAL}"));
         report["digest"].as_str().unwrap().to_owned()
     });
-    workspace.expect_error(1, "proposal submit r.proposal", "do not propose another one");
+    workspace.expect_error(
+        1,
+        "proposal submit --operator-key operator-1.key r.proposal",
+        "do not propose another one",
+    );
     let description = workspace.run_command("proposal show r.proposal");
     assert!(description.contains(&format!("OMIT change {stolen}")), "{description}");
 
@@ -84,7 +90,7 @@ async fn outdated_rotation_keeps_a_revocation_until_the_new_quorum_decides() {
     workspace.expect_error(2, &format!("operator adopt {stolen} {APPROVAL}"), "not a current");
     workspace.run_command(&format!("operator adopt {stolen} --propose adopt.proposal"));
     [5, 6].into_iter().for_each(|index| approve_proposal(&workspace, "adopt.proposal", index));
-    workspace.run_command("proposal submit adopt.proposal");
+    workspace.run_command("proposal submit --operator-key operator-5.key adopt.proposal");
     let description = workspace.run_command(&format!("operator lift {mistaken} {NEW_APPROVAL}"));
     assert!(description.contains("Revoke the client \"mistaken\""), "{description}");
     workspace.expect_error(1, &build_signing("stolen"), "is revoked");
@@ -100,7 +106,8 @@ async fn key_that_an_omitted_change_disables_shows_no_address() {
     let rotation = build_rotation(&workspace);
     workspace.run_command(&format!("{rotation} {APPROVAL} {NEW_APPROVAL} --propose r.proposal"));
     workspace.run_command(&format!("key disable {key_id} {APPROVAL}"));
-    workspace.run_command("proposal submit r.proposal --allow-omissions");
+    workspace
+        .run_command("proposal submit --operator-key operator-1.key r.proposal --allow-omissions");
     let key = workspace.run_json(&format!("key show {key_id}"));
     assert_eq!((&key["status"], &key["addresses"]), (&json!("disabled"), &json!({})));
     assert!(workspace.run_command("key list").ends_with(" disabled"));
@@ -118,7 +125,11 @@ async fn omitted_approval_is_refused_across_a_restart_and_serves_once_adopted() 
     cluster.replace_node(node_id).await.unwrap();
     workspace.run_command("cluster status --wait 5m");
     // The CLI refuses the omitted incarnation too, so that node confirms nothing.
-    workspace.expect_error(4, "proposal submit r.proposal --allow-omissions", "nodes 5 have not");
+    workspace.expect_error(
+        4,
+        "proposal submit --operator-key operator-1.key r.proposal --allow-omissions",
+        "nodes 5 have not",
+    );
 
     let omitted = workspace.run_json("node status 1")["omitted_changes"].clone();
     let digest = omitted[0].as_str().unwrap();
@@ -147,7 +158,9 @@ async fn adoption_of_an_approval_is_checked_like_a_fencing() {
     let rotation = build_rotation(&workspace);
     workspace.run_command(&format!("{rotation} {APPROVAL} {NEW_APPROVAL} --propose r.proposal"));
     workspace.write_file("offline.json", workspace.read_file("cluster.json"));
-    workspace.run_command("--cluster offline.json proposal submit r.proposal --offline");
+    workspace.run_command(
+        "--cluster offline.json proposal submit --operator-key operator-1.key r.proposal --offline",
+    );
     let report = workspace.run_json(&build_approval(&workspace, "replacement"));
     let digest = report["digest"].as_str().unwrap();
 
@@ -157,8 +170,9 @@ async fn adoption_of_an_approval_is_checked_like_a_fencing() {
     workspace.expect_error(1, &format!("{adoption} {NEW_APPROVAL}"), "--accept-key-loss");
     workspace
         .run_command(&format!("{adoption} --accept-key-loss --propose a.proposal {NEW_APPROVAL}"));
-    let report =
-        workspace.run_command("--cluster offline.json proposal submit a.proposal --offline");
+    let report = workspace.run_command(
+        "--cluster offline.json proposal submit --operator-key operator-5.key a.proposal --offline",
+    );
     assert!(report.contains("ACCEPT THE LOSS") && report.contains(digest), "{report}");
 }
 
@@ -185,7 +199,8 @@ async fn omitted_retirement_is_adopted_without_the_removed_nodes() {
     let rotation = build_rotation(&workspace);
     workspace.run_command(&format!("{rotation} {APPROVAL} {NEW_APPROVAL} --propose r.proposal"));
     let report = workspace.run_json(&format!("layout retire {APPROVAL}"));
-    workspace.run_command("proposal submit r.proposal --allow-omissions");
+    workspace
+        .run_command("proposal submit --operator-key operator-1.key r.proposal --allow-omissions");
     workspace.expect_error(1, &format!("layout retire {NEW_APPROVAL}"), "adopt or lift");
     let digest = report["digest"].as_str().unwrap();
     workspace.run_command(&format!("operator adopt {digest} {NEW_APPROVAL}"));
@@ -203,14 +218,19 @@ fn adoption_shows_only_the_records_of_the_omitted_change() {
     workspace.write_file("earlier.json", workspace.read_file("cluster.json"));
     let adoption = format!("operator adopt {digest} {NEW_APPROVAL}");
     workspace.expect_error(1, &adoption, "is valid");
-    workspace.run_command("proposal submit r.proposal --allow-omissions");
+    workspace
+        .run_command("proposal submit --operator-key operator-1.key r.proposal --allow-omissions");
     assert!(list_clients(&workspace).is_empty());
 
     workspace.expect_error(1, &adoption, "--from-file");
     workspace.run_command(&format!("{adoption} --from-file earlier.json --propose a.proposal"));
     workspace.write_file("b.proposal", workspace.read_file("a.proposal").replace("read", "create"));
-    workspace.expect_error(1, "proposal submit b.proposal", "differ from those of the adopted");
-    workspace.run_command("proposal submit a.proposal");
+    workspace.expect_error(
+        1,
+        "proposal submit --operator-key operator-5.key b.proposal",
+        "differ from those of the adopted",
+    );
+    workspace.run_command("proposal submit --operator-key operator-5.key a.proposal");
     assert_eq!(list_clients(&workspace).len(), 1);
 }
 
@@ -224,9 +244,13 @@ fn rotation_needs_the_approvals_of_its_new_quorum() {
     approve_proposal(&workspace, "r.proposal", 5);
     let description = workspace.run_command("proposal show r.proposal");
     assert!(description.contains("new operators: 1 of the required 2"), "{description}");
-    workspace.expect_error(1, "proposal submit r.proposal", "needs 2");
+    workspace.expect_error(
+        1,
+        "proposal submit --operator-key operator-1.key r.proposal",
+        "needs 2",
+    );
     approve_proposal(&workspace, "r.proposal", 6);
-    workspace.run_command("proposal submit r.proposal");
+    workspace.run_command("proposal submit --operator-key operator-1.key r.proposal");
     workspace.run_command(&format!("layout set-rate 1 {NEW_APPROVAL}"));
 }
 
@@ -251,7 +275,9 @@ fn schedule_that_shortens_the_waiting_period_says_so() {
         ));
         let description = workspace.run_command(&format!("proposal show {period}.proposal"));
         assert_eq!(description.contains("SHORTENS"), is_shorter, "{description}");
-        workspace.run_command(&format!("proposal submit {period}.proposal"));
+        workspace.run_command(&format!(
+            "proposal submit --operator-key operator-1.key {period}.proposal"
+        ));
     }
 }
 

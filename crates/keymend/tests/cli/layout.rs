@@ -53,10 +53,15 @@ async fn moves_keys_to_a_new_node_and_off_a_dead_one_under_load() {
         // T8: a proposal from before the drain is checked against the present counts.
         // It retires only layout 1, whose nodes may start to count up to a second after the added one.
         wait_until("a node of layout 1 has counted", || {
-            let (_, error) = workspace.run_with_code(1, "proposal submit retire.json");
+            let (_, error) = workspace
+                .run_with_code(1, "proposal submit --operator-key operator-1.key retire.json");
             error.contains("keys that await a move")
         });
-        workspace.expect_error(1, "proposal submit retire.json --offline", "cannot ask the nodes");
+        workspace.expect_error(
+            1,
+            "proposal submit --operator-key operator-1.key retire.json --offline",
+            "cannot ask the nodes",
+        );
         workspace.run_command(&format!("layout set-rate 5 {APPROVAL}"));
         workspace.run_command("layout status --watch");
         workspace.run_command(&retire);

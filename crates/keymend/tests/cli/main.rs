@@ -18,6 +18,7 @@ mod layout;
 mod local;
 mod operations;
 mod process;
+mod proposals;
 mod replacement;
 mod stale_state;
 mod support;

@@ -78,14 +78,26 @@ async fn submission_is_refused_beyond_the_limits_that_the_approvers_signed() {
     for node_id in [2, 3] {
         cluster.kill_node(NodeId(node_id)).await.unwrap();
     }
-    workspace.expect_error(1, "proposal submit riskless.json", "20 keys wait for nodes 2, 3");
+    workspace.expect_error(
+        1,
+        "proposal submit --operator-key operator-1.key riskless.json",
+        "20 keys wait for nodes 2, 3",
+    );
     let report = workspace.run_command(&format!("{propose} limited.json"));
     assert!(report.contains("0 keys are lost, and 20 keys wait for nodes 2, 3"), "{report}");
     for option in ["--offline", "--client-key absent"] {
-        workspace.expect_error(1, &format!("proposal submit limited.json {option}"), "may leave");
+        workspace.expect_error(
+            1,
+            &format!("proposal submit --operator-key operator-1.key limited.json {option}"),
+            "may leave",
+        );
     }
     cluster.kill_node(NodeId(4)).await.unwrap();
-    workspace.expect_error(1, "proposal submit limited.json", "wait for nodes 2, 3, 4");
+    workspace.expect_error(
+        1,
+        "proposal submit --operator-key operator-1.key limited.json",
+        "wait for nodes 2, 3, 4",
+    );
 
     cluster.restart_node(NodeId(4)).await.unwrap();
     for node_id in [2, 3] {
@@ -96,7 +108,11 @@ async fn submission_is_refused_beyond_the_limits_that_the_approvers_signed() {
         let (_, message) = workspace.run_with_code(1, &format!("{approve} --dry-run"));
         message.contains("20 keys are lost")
     });
-    workspace.expect_error(1, "proposal submit limited.json", "the approvers accepted only");
+    workspace.expect_error(
+        1,
+        "proposal submit --operator-key operator-1.key limited.json",
+        "the approvers accepted only",
+    );
     workspace.run_command(&format!("{propose} lost.json"));
-    workspace.run_command("proposal submit lost.json");
+    workspace.run_command("proposal submit --operator-key operator-1.key lost.json");
 }

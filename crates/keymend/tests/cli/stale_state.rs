@@ -73,7 +73,7 @@ async fn operators_confirm_a_minority_and_see_what_the_others_can_still_sign() {
             "proposal approve confirmation.json --digest {digest} --operator-key {operator}"
         ));
     }
-    workspace.run_command("proposal submit confirmation.json");
+    workspace.run_command("proposal submit --operator-key operator-1.key confirmation.json");
     assert_eq!(workspace.run_json("node status 1")["state"], "serving");
 
     let (output, _) = workspace.run_with_code(4, &format!("client revoke testbed {APPROVAL}"));
@@ -83,7 +83,8 @@ async fn operators_confirm_a_minority_and_see_what_the_others_can_still_sign() {
         .propose_key_status(key_id.parse().unwrap(), KeyStatus::Disabled);
     let change = cluster.sign_records(vec![record]).await.unwrap();
     workspace.write_file("disable.json", serde_json::to_vec(&change).unwrap());
-    let (output, _) = workspace.run_with_code(4, "proposal submit disable.json");
+    let (output, _) =
+        workspace.run_with_code(4, "proposal submit --operator-key operator-1.key disable.json");
     assert!(output.ends_with(&format!("can still sign with:\n  {key_id}")), "{output}");
 }
 

@@ -13,6 +13,7 @@ from keymend.errors import (
     RefusedError,
     RequestTimeoutError,
     UnreachableError,
+    UpgradeRequiredError,
     VerificationError,
 )
 from keymend.identity import ClientKey
@@ -35,5 +36,6 @@ __all__ = [
     "Signature",
     "Taproot",
     "UnreachableError",
+    "UpgradeRequiredError",
     "VerificationError",
 ]

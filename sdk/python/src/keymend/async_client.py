@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequen
 from concurrent.futures import Executor
 from typing import Self, TypeVar
 
+from keymend._change import VERSION
 from keymend._dealing_reports import DealingReports
 from keymend._dispatch import Call, Dispatch, Pacing, build_groups
 from keymend._encoding import Json, hash_parts
@@ -31,6 +32,7 @@ from keymend.errors import (
     RefusedError,
     RequestTimeoutError,
     UnreachableError,
+    UpgradeRequiredError,
 )
 from keymend.identity import ClientKey
 from keymend.keys import Key, Scheme, Signature, SignRequest, Taproot
@@ -189,6 +191,10 @@ class AsyncClient:
         return self._select_holders(self._transport.state.active_layouts[0], seed) if seed else ()
 
     def _sign_items(self, items: list[Item[T]]) -> tuple[str, list[bytes]]:
+        if version := self._transport.state.required_version:
+            raise UpgradeRequiredError(
+                f"the cluster state needs a client of version {version} or later; this is {VERSION}"
+            )
         expires_at_ms = int(1000 * (time.time() + self._timeout_s + _MAX_CLOCK_SKEW_S))
         return self._client_key.sign_batch(
             self._transport.state.cluster_id, expires_at_ms, [item.item_hash for item in items]

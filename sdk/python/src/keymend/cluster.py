@@ -5,16 +5,14 @@ import copy
 import json
 import os
 from collections.abc import Iterable
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from keymend._change import Change, is_later_release, parse_version
 from keymend._encoding import (
     KEY_ID_BYTES,
     Json,
     hash_parts,
-    is_valid_ed25519,
-    label_parts,
     parse_hex,
     reject_malformed,
     require,
@@ -23,7 +21,6 @@ from keymend.errors import InvalidInputError, VerificationError
 from keymend.keys import KeyStatus
 from keymend.placement import Layout, LayoutId
 
-_MAX_APPROVAL_COUNT = 64
 # In a tie, the later one wins (T7).
 _STATUS_ORDER: list[KeyStatus] = ["destroyed", "enabled", "disabled", "pending_destruction"]
 
@@ -58,66 +55,17 @@ class Incarnation(NamedTuple):
         return hash_parts("incarnation", *parts)[:16]
 
 
-@dataclass(frozen=True)
-class _Change:
-    digest: bytes
-    kind: str
-    content: Json
-    signed_message: bytes
-    approvals: dict[bytes, bytes]
-    body: str
-
-    @classmethod
-    def from_json(cls, signed: Json) -> "_Change":
-        if len(signed["approvals"]) > _MAX_APPROVAL_COUNT:
-            raise ValueError(f"a change has more than {_MAX_APPROVAL_COUNT} approvals")
-        body_hash = hash_parts("change", signed["body"].encode())
-        [(kind, content)] = json.loads(signed["body"]).items()
-        approvals = {
-            parse_hex("operator", approval["operator"], 32): parse_hex(
-                "signature", approval["signature"], 64
-            )
-            for approval in signed["approvals"]
-        }
-        return cls(
-            body_hash[:16],
-            kind,
-            content,
-            label_parts("approval", body_hash),
-            approvals,
-            signed["body"],
-        )
-
-    def encode_json(self) -> Json:
-        """Return the signed change, without any other field that a node added."""
-        approvals = [
-            {"operator": operator.hex(), "signature": signature.hex()}
-            for operator, signature in self.approvals.items()
-        ]
-        return {"body": self.body, "approvals": approvals}
-
-    def is_approved_under(self, link: "_Change") -> bool:
-        """T1: enough distinct operators of the genesis or rotation `link` signed this change."""
-        operators = link.content["operators"]
-        keys = {parse_hex("operator", key, 32) for key in operators["keys"]}
-        approval_count = sum(
-            is_valid_ed25519(key, self.signed_message, self.approvals[key])
-            for key in keys & self.approvals.keys()
-        )
-        return bool(approval_count >= operators["threshold"] >= 1)
-
-
-def _find_records(changes: Iterable[_Change], kind: str) -> list[Any]:
+def _find_records(changes: Iterable[Change], kind: str) -> list[Any]:
     changes = (change for change in changes if change.kind == "records")
     return [r[kind] for change in changes for r in change.content["records"] if kind in r]
 
 
-def _list_incarnations(changes: Iterable[_Change]) -> list[Incarnation]:
+def _list_incarnations(changes: Iterable[Change]) -> list[Incarnation]:
     """Return the approvals in ascending order, so that the last one of each node wins."""
     return sorted(map(Incarnation.from_json, _find_records(changes, "incarnation")))
 
 
-def _select_nodes(changes: list[_Change]) -> dict[int, NodeRecord]:
+def _select_nodes(changes: list[Change]) -> dict[int, NodeRecord]:
     """T7: the addresses that came with an abandoned approval lose against all others."""
     approval_times = {(i.node_id, i.number): i.proposed_at_ms for i in _list_incarnations(changes)}
     ranked = []
@@ -133,11 +81,13 @@ def _select_nodes(changes: list[_Change]) -> dict[int, NodeRecord]:
     return {node_id: node for node_id, _, node in sorted(ranked)}
 
 
-def _select_key_statuses(changes: list[_Change]) -> dict[str, KeyStatus]:
+def _select_key_statuses(changes: list[Change]) -> dict[str, KeyStatus]:
     ranked = []
     for body in _find_records(changes, "key_status"):
         # A status with a field is an object with one member.
         status: Any = body["status"] if isinstance(body["status"], str) else min(body["status"])
+        # C3: an unknown status disables its key.
+        status = status if status in _STATUS_ORDER else "disabled"
         key_id = parse_hex("key_id", body["key_id"], KEY_ID_BYTES).hex()
         ranked.append((body["sequence"], _STATUS_ORDER.index(status), key_id))
     return {key_id: _STATUS_ORDER[rank] for _, rank, key_id in sorted(ranked)}
@@ -154,14 +104,20 @@ class ClusterState:
         layouts: Every layout, retired ones included.
         active_layouts: The layouts that can contain keys, newest first.
         key_statuses: The status of each key for which a valid change sets one, by key ID.
+        required_version: The release that the state needs, if that is newer than this SDK (C3).
         path: The file that the state was read from. A client adds newer changes to it (T6).
     """
 
     def __init__(self, cluster_file: Json) -> None:
-        """Verify the content of a cluster file. Every change in it must be valid."""
+        """Verify the content of a cluster file.
+
+        Every change must be valid, unless it is of a later release, which may have further ways to
+        authorize one (C3).
+        """
         with reject_malformed("the cluster file", InvalidInputError):
             self.cluster_id = parse_hex("cluster_id", cluster_file["cluster_id"], 16)
-            changes = [_Change.from_json(signed) for signed in cluster_file["changes"]]
+            changes = [Change.from_json(signed) for signed in cluster_file["changes"]]
+            later = {c.digest: c for c in changes if is_later_release(c.get_min_version("node"))}
         by_digest = {change.digest: change for change in changes}
         genesis = by_digest.get(self.cluster_id)
         if genesis is None or genesis.kind != "genesis":
@@ -170,11 +126,12 @@ class ClusterState:
         self._operator_link = genesis
         self._requires_new_quorum = False
         self._carried: set[bytes] = set()
-        self._omitted: dict[bytes, _Change] = {}
+        self._omitted: dict[bytes, Change] = {}
         self._changes = {genesis.digest: genesis}
         self._rebuild_records()
         self._merge_parsed(changes)
-        if refused := by_digest.keys() - self._changes.keys():
+        self._skipped = {d: change for d, change in later.items() if d not in self._changes}
+        if refused := by_digest.keys() - self._changes.keys() - later.keys():
             raise InvalidInputError(f"change {min(refused).hex()} of the cluster file is invalid")
 
     @classmethod
@@ -187,26 +144,27 @@ class ClusterState:
         return state
 
     def encode_file(self) -> Json:
-        """Return the content of a cluster file with every valid change."""
-        changes = [self._changes[digest].encode_json() for digest in sorted(self._changes)]
+        """Return the content of a cluster file with every valid change and every skipped one."""
+        kept = self._skipped | self._changes
+        changes = [kept[digest].encode_json() for digest in sorted(kept)]
         return {"cluster_id": self.cluster_id.hex(), "changes": changes}
 
     def merge_changes(self, signed_changes: Iterable[Json]) -> None:
         """Apply the valid ones among `signed_changes`, in any order."""
         with reject_malformed("the cluster state"):
-            changes = [_Change.from_json(signed) for signed in signed_changes]
+            changes = [Change.from_json(signed) for signed in signed_changes]
         self._merge_parsed(changes)
 
     def compute_digest(self) -> bytes:
         """Return a digest that is equal for two states exactly when their changes are."""
         return hash_parts("state", *sorted(self._changes))[:16]
 
-    def _merge_parsed(self, changes: list[_Change]) -> None:
+    def _merge_parsed(self, changes: list[Change]) -> None:
         if new := [change for change in changes if change.digest not in self._changes]:
             self._accept_changes(new)
             self._rebuild_records()
 
-    def _accept_changes(self, new: list[_Change]) -> None:
+    def _accept_changes(self, new: list[Change]) -> None:
         # Rotations go first, because they decide which other changes are valid.
         while rotation := next((c for c in new if self._is_valid(c, "rotation")), None):
             self._operator_link = self._changes[rotation.digest] = rotation
@@ -218,7 +176,7 @@ class ClusterState:
                     self._omitted[digest] = self._changes.pop(digest)
         self._changes |= {c.digest: c for c in new if self._is_valid(c, "records")}
 
-    def _is_valid(self, change: _Change, kind: str) -> bool:
+    def _is_valid(self, change: Change, kind: str) -> bool:
         with contextlib.suppress(VerificationError), reject_malformed("a change"):
             content, link = change.content, self._operator_link
             if change.kind != kind or parse_hex("id", content["cluster_id"], 16) != self.cluster_id:
@@ -227,15 +185,18 @@ class ClusterState:
                 # T6: the chain never forks.
                 is_next = parse_hex("previous", content["previous"], 16) == link.digest
                 # T6: only the history of release 0.1.0 lacks the approvals of the new quorum.
-                is_history = not (self._requires_new_quorum or content.get("requires_new_quorum"))
-                quorums = [link] if is_history else [link, change]
-                return is_next and all(map(change.is_approved_under, quorums))
-            if change.digest in self._carried or change.is_approved_under(link):
+                has_new_form = change.header or content.get("requires_new_quorum")
+                quorums = [link, change] if has_new_form or self._requires_new_quorum else [link]
+                is_approved = is_next and all(map(change.is_approved_under, quorums))
+                return is_approved and change.is_submitted_under(link)
+            if change.digest in self._carried or (
+                change.is_approved_under(link) and change.is_submitted_under(link)
+            ):
                 # Like a node, refuse the whole change if one of its layouts is invalid.
                 return all(Layout(r["layout"]) for r in content["records"] if "layout" in r)
         return False
 
-    def _list_unresolved_omissions(self) -> list[_Change]:
+    def _list_unresolved_omissions(self) -> list[Change]:
         """T6: the changes that a rotation omitted here, and that nobody has adopted or lifted."""
         changes = self._changes.values()
         resolved = {parse_hex("adopt", digest, 16) for digest in _find_records(changes, "adopt")}
@@ -244,6 +205,9 @@ class ClusterState:
 
     def _rebuild_records(self) -> None:
         changes, omitted = list(self._changes.values()), self._list_unresolved_omissions()
+        versions = (change.get_min_version("client") for change in changes + omitted)
+        min_version = max(versions, key=parse_version)
+        self.required_version = min_version if is_later_release(min_version) else None
         # T6: an omitted change grants nothing, but its removals and fencings stay in force.
         removed = {body["node_id"] for body in _find_records(omitted, "node") if body["removed"]}
         fencings = {item.node_id: item for item in _list_incarnations(omitted)}
@@ -280,12 +244,12 @@ class PageCollector:
         self._verifier = copy.copy(state)
         self._verifier._changes = dict(state._changes)
         self._verifier._omitted = {}
-        self._collected: dict[bytes, _Change] = {}
+        self._collected: dict[bytes, Change] = {}
 
     def add_page(self, signed_changes: Iterable[Json]) -> int:
         """Keep the valid changes, of which one must be new, and return the new ones' length."""
         verifier = self._verifier
-        page = [_Change.from_json(signed) for signed in signed_changes]
+        page = [Change.from_json(signed) for signed in signed_changes]
         verifier._accept_changes([c for c in page if c.digest not in verifier._changes])
         new = {
             change.digest: verifier._changes[change.digest]

@@ -36,3 +36,9 @@ class VerificationError(KeymendError):
 
 class RequestTimeoutError(KeymendError, TimeoutError):
     """The call had no result within its timeout."""
+
+
+class UpgradeRequiredError(KeymendError):
+    """The cluster state needs a newer release of this SDK. Nothing was sent."""
+
+    retryable = False

@@ -7,8 +7,9 @@ mod status;
 
 use anyhow::{Result, ensure};
 use clap::Subcommand;
-use keymend_protocol::cluster::{Change, ClusterState, SignedChange};
-use keymend_protocol::{ClusterId, NodeId};
+use keymend_api::ClusterFile;
+use keymend_protocol::NodeId;
+use keymend_protocol::cluster::ClusterState;
 use serde_json::json;
 
 use super::operator::OperatorArguments;
@@ -23,7 +24,11 @@ pub enum Command {
     /// Print the keys' redundancy, the recoveries, and the nodes that need attention
     Status(status::Arguments),
     /// Exchange cluster state between the cluster file and every node
-    Sync,
+    Sync {
+        /// Delete the changes that no reachable node has and that fail their checks from the file
+        #[arg(long)]
+        discard_withheld: bool,
+    },
     /// Check reachability, round trips, clocks and cluster state on all nodes
     Preflight,
     /// Check that every key keeps 3 live, verified holders without these nodes
@@ -39,27 +44,37 @@ impl Command {
         match self {
             Self::Init(operators) => create_cluster(context, operators),
             Self::Status(arguments) => arguments.run(context).await,
-            Self::Sync => {
-                let session = Session::open(context, false).await?;
-                let delivery = session.deliver_state().await;
-                context.output.print_report(&delivery)?;
-                context.save_state(&session.get_state())?;
-                check_delivery(delivery.not_stored.keys())
-            }
+            Self::Sync { discard_withheld } => sync_cluster(context, discard_withheld).await,
             Self::Preflight => preflight::check_cluster(context).await,
             Self::CanStop { node_ids } => can_stop::check_nodes(context, node_ids).await,
         }
     }
 }
 
+async fn sync_cluster(context: &Context, discards_withheld: bool) -> Result<()> {
+    let session = Session::open(context, false).await?;
+    let withheld = session.find_withheld_changes().await;
+    let delivery = session.deliver_state(&withheld).await;
+    context.output.print_report(&delivery)?;
+    context.save_state(&session.get_state())?;
+    match withheld.exclude_from(&session.get_state()) {
+        Some(state) if discards_withheld => {
+            // The client must not add the changes again afterwards.
+            session.client.update_cluster_file().await;
+            ClusterFile::from_state(&state).save(&context.cluster)?;
+            context.output.print_note(format_args!("Discarded. {}.", withheld.describe_reasons()));
+            // The nodes that those changes fenced are reachable only now.
+            return Box::pin(sync_cluster(context, false)).await;
+        }
+        _ => withheld.require_none()?,
+    }
+    check_delivery(delivery.not_stored.keys())
+}
+
 fn create_cluster(context: &Context, operators: OperatorArguments) -> Result<()> {
     ensure!(!context.cluster.exists(), "--cluster {:?} already exists", context.cluster);
-    let genesis = SignedChange::new(&Change::Genesis {
-        nonce: rand::random(),
-        operators: operators.into_set()?,
-    });
-    let cluster_id = ClusterId(genesis.compute_digest().0);
-    let state = ClusterState::from_changes(cluster_id, &[genesis])?;
-    keymend_api::ClusterFile::from_state(&state).save(&context.cluster)?;
+    let state = ClusterState::create_cluster(rand::random(), operators.into_set()?);
+    let cluster_id = state.get_cluster_id();
+    ClusterFile::from_state(&state).save(&context.cluster)?;
     context.output.print_result(&json!({ "cluster_id": cluster_id }), cluster_id)
 }

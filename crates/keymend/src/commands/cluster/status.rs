@@ -52,6 +52,10 @@ struct ClusterReport {
     has_converged: bool,
     node_count: usize,
     ready_count: usize,
+    /// The number of reachable nodes with each version (C2).
+    versions: BTreeMap<String, usize>,
+    /// Whether the upgrade still needs its rotation of the operators (T10).
+    needs_rotation: bool,
     active_layouts: Vec<u32>,
     /// The element at index `n` counts the keys with `n` live, verified holders.
     keys_by_holder_count: [usize; HOLDER_COUNT + 1],
@@ -129,6 +133,10 @@ impl ClusterReport {
             status.alarm_age_ms.is_some_and(|age_ms| age_ms < RECENT_ALARM_MS)
                 || status.peers.iter().any(|peer| peer.is_renewal_overdue)
         };
+        let mut versions = BTreeMap::new();
+        for version in statuses().map(|status| status.version.as_ref()) {
+            *versions.entry(version.map_or("0.1".into(), ToString::to_string)).or_default() += 1;
+        }
         Self {
             cluster_id: state.get_cluster_id(),
             is_healthy: has_converged
@@ -136,6 +144,8 @@ impl ClusterReport {
             has_converged,
             node_count,
             ready_count,
+            versions,
+            needs_rotation: state.accepts_old_proposals(),
             active_layouts: state
                 .get_active_layouts()
                 .map(|layout| layout.get_id().number)
@@ -255,10 +265,18 @@ impl fmt::Display for ClusterReport {
                 ),
             ),
             ("nodes", format!("{} of {} ready", self.ready_count, self.node_count)),
+            ("versions", format_list(self.versions.keys())),
             ("layout numbers", format_list(&self.active_layouts)),
             ("keys", self.describe_keys()),
         ]);
         writeln!(formatter, "{summary}")?;
+        if self.needs_rotation {
+            writeln!(
+                formatter,
+                "\nAnyone can still post a proposal that an earlier release approved. To end that, \
+                 run `keymend operator rotate`, even with the same operators."
+            )?;
+        }
         if !self.recoveries.is_empty() {
             let rows = self.recoveries.iter().map(|(node_id, recovery)| {
                 let reasons = recovery

@@ -24,6 +24,9 @@ pub enum Command {
     AddNodes {
         /// A CSV file with the columns node_id, zone, peer_address, api_address and public_key
         file: PathBuf,
+        /// Approve the nodes offline, although that could fence others with the same node IDs
+        #[arg(long)]
+        accept_key_loss: bool,
         #[command(flatten)]
         approval: ApprovalArguments,
     },
@@ -55,9 +58,12 @@ pub enum Command {
 impl Command {
     pub async fn run(self, context: &Context) -> Result<()> {
         match self {
-            Self::AddNodes { file, approval } => {
+            Self::AddNodes { file, accept_key_loss, approval } => {
                 let list = read_node_list(&file)?;
-                change_layout(context, &approval, |state| list.propose_addition(state)).await
+                change_layout(context, &approval, |state| {
+                    list.propose_addition(state, accept_key_loss)
+                })
+                .await
             }
             Self::Drain { node_ids, approval } => {
                 change_layout(context, &approval, |state| propose_drain(state, &node_ids)).await

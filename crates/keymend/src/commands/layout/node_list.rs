@@ -52,19 +52,28 @@ impl NodeList {
     /// Returns the records of the nodes that the newest layout lacks, and then the next layout.
     ///
     /// The list may repeat current members unchanged, so one file can describe the whole cluster.
-    pub fn propose_addition(self, state: &ClusterState) -> Result<Vec<Record>> {
+    pub fn propose_addition(
+        self,
+        state: &ClusterState,
+        accepts_key_loss: bool,
+    ) -> Result<Vec<Record>> {
         let (mut records, mut added) = (Vec::new(), Vec::new());
         for (node, public_key) in self.0 {
             let node_id = node.node_id;
             match state.get_nodes().get(&node_id) {
-                None => records.extend([
-                    state.propose_node(node.clone()),
-                    state.propose_incarnation(node_id, public_key, get_unix_time_ms()),
-                ]),
+                None => {
+                    records.push(state.propose_node(node.clone()));
+                    records.push(state.propose_incarnation(
+                        node_id,
+                        public_key,
+                        get_unix_time_ms(),
+                    ));
+                    records.extend(accepts_key_loss.then_some(Record::AcceptKeyLoss(node_id)));
+                }
                 Some(known) => {
                     ensure!(
                         !known.removed,
-                        "node_id {node_id} was removed; delete its row, and give a new host a new node ID"
+                        "node_id {node_id} was removed; delete its row, or readmit the ID with `keymend node approve`"
                     );
                     // A list that predates a replacement still has the node's earlier key.
                     let has_same_key = state

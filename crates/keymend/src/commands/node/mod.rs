@@ -1,5 +1,6 @@
 //! `keymend node`.
 
+mod approve;
 mod confirm;
 mod erase_damage;
 mod host;
@@ -8,18 +9,16 @@ mod status;
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::{Args, Subcommand};
-use keymend_crypto::identity::PublicKey;
 use keymend_node::Config;
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{ClusterState, NodeRecord, Record};
 pub use status::{NodeReport, describe_block_reason, watch_recovery};
 
-use crate::approval::{ApprovalArguments, get_unix_time_ms};
+use crate::approval::ApprovalArguments;
 use crate::context::Context;
-use crate::failure::Failure;
-use crate::parsers::{parse_address, parse_node_id, parse_public_key};
+use crate::parsers::{parse_address, parse_node_id};
 use crate::survey::get_live_node;
 
 #[derive(Debug, Subcommand)]
@@ -39,28 +38,8 @@ pub enum Command {
     },
     /// Check this host's configuration, file permissions and fsync latency
     Preflight(ConfigArguments),
-    /// Approve a blank replacement of a node, and fence its earlier incarnations
-    Approve {
-        /// The node
-        #[arg(value_parser = parse_node_id)]
-        node_id: NodeId,
-        /// The public key that `node init` printed on the new host
-        #[arg(long, value_parser = parse_public_key)]
-        public_key: PublicKey,
-        #[command(flatten)]
-        addresses: AddressArguments,
-        /// Show the progress of the recovery until it is complete
-        #[arg(long, conflicts_with_all = ["propose", "dry_run", "offline"])]
-        watch: bool,
-        /// Replace the node although its current incarnation still answers
-        #[arg(long)]
-        fence_running: bool,
-        /// Replace the node although keys are left with fewer than 3 shares; approvers sign how many
-        #[arg(long)]
-        accept_key_loss: bool,
-        #[command(flatten)]
-        approval: ApprovalArguments,
-    },
+    /// Approve a blank replacement of a node, also of a removed one, and fence its earlier incarnations
+    Approve(approve::Arguments),
     /// Merge the shares of a fenced disk or a backup into this host's stopped node
     Salvage(salvage::Arguments),
     /// Erase the damaged records and set-aside files that this host's stopped node retains
@@ -117,53 +96,14 @@ impl Command {
             Self::Preflight(arguments) => {
                 host::check_host(context, &Config::load_file(arguments.config)?)
             }
-            Self::Approve {
-                node_id,
-                public_key,
-                addresses,
-                watch,
-                fence_running,
-                accept_key_loss,
-                approval,
-            } => {
-                context.run_until_interrupted(async {
-                    let session = approval.open_session(context).await?;
-                    let state = session.get_state();
-                    // A mistyped node ID would otherwise fence a healthy node for good.
-                    let survey = session.survey.as_ref();
-                    ensure!(
-                        fence_running
-                            || survey.is_none_or(|survey| !survey.statuses.contains_key(&node_id)),
-                        Failure::Refused(format!(
-                            "the approved incarnation of node_id {node_id} still answers; check \
-                             the ID, and stop that node or pass --fence-running"
-                        ))
-                    );
-                    let mut records = addresses.propose_update(&state, node_id)?;
-                    records.push(state.propose_incarnation(
-                        node_id,
-                        public_key,
-                        get_unix_time_ms(),
-                    ));
-                    if accept_key_loss {
-                        records.extend(session.propose_risk_acceptance(&records).await);
-                    }
-                    let result =
-                        approval.apply_change(&session, session.build_change(records)).await;
-                    let is_approved = session.get_state().get_digest() != state.get_digest();
-                    if watch && is_approved {
-                        context.output.print_report(
-                            &watch_recovery(&session.client, node_id, context.output).await?,
-                        )?;
-                    }
-                    result
-                })
-            }
+            Self::Approve(arguments) => context.run_until_interrupted(arguments.run(context)),
             Self::EraseDamage(arguments) => arguments.run(context),
             Self::Salvage(arguments) => arguments.run(context),
-            Self::SetAddress { node_id, addresses, approval } => context.run_until_interrupted(
-                approval.apply_records(context, |state| addresses.propose_update(state, node_id)),
-            ),
+            Self::SetAddress { node_id, addresses, approval } => {
+                context.run_until_interrupted(approval.apply_records(context, |state| {
+                    Ok(addresses.propose_update(state, get_live_node(state, node_id)?))
+                }))
+            }
             Self::Confirm(arguments) => context.run_until_interrupted(arguments.run(context)),
             Self::Status(arguments) => context.run_until_interrupted(arguments.run(context)),
         }
@@ -171,16 +111,17 @@ impl Command {
 }
 
 impl AddressArguments {
-    /// Returns the node's new record, if an address is given.
-    fn propose_update(self, state: &ClusterState, node_id: NodeId) -> Result<Vec<Record>> {
-        let node = get_live_node(state, node_id)?.clone();
-        if self.peer_address.is_none() && self.api_address.is_none() {
-            return Ok(Vec::new());
+    /// Returns the new record of `node`, if an address is given or the node is removed.
+    fn propose_update(&self, state: &ClusterState, node: &NodeRecord) -> Vec<Record> {
+        if self.peer_address.is_none() && self.api_address.is_none() && !node.removed {
+            return Vec::new();
         }
-        Ok(vec![state.propose_node(NodeRecord {
-            peer_address: self.peer_address.unwrap_or(node.peer_address),
-            api_address: self.api_address.unwrap_or(node.api_address),
+        let node = node.clone();
+        vec![state.propose_node(NodeRecord {
+            removed: false,
+            peer_address: self.peer_address.clone().unwrap_or(node.peer_address),
+            api_address: self.api_address.clone().unwrap_or(node.api_address),
             ..node
-        })])
+        })]
     }
 }

@@ -126,6 +126,7 @@ pub fn describe_block_reason(reason: BlockReason) -> String {
         BlockReason::VersionLacksHelpers => "fewer than 3 holders have the version".into(),
         BlockReason::HelperRefused(node_id) => format!("helper {node_id} refused"),
         BlockReason::CommitmentCheckFailed => "the commitment check failed".into(),
+        BlockReason::Unknown => "a reason that is unknown to this release".into(),
         BlockReason::WriteFailed => "the share could not be stored".into(),
     }
 }
@@ -149,6 +150,7 @@ impl fmt::Display for NodeReport {
         let completion = if recovery.is_complete { "complete" } else { "incomplete" };
         formatter.write_str(&format_fields([
             ("node", node_id.to_string()),
+            ("version", self.0.version.as_ref().map_or("0.1".into(), ToString::to_string)),
             ("incarnation", incarnation.map_or("not approved".into(), |number| number.to_string())),
             (
                 "state",

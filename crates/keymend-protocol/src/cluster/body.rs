@@ -1,0 +1,137 @@
+//! The text that operators sign: a header whose encoding is frozen, and the change (T10, C1 to C3).
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use super::{Change, ChangeError, Grant, KeyStatus, Record, SignedChange};
+use crate::encoding::decode_json_strictly;
+use crate::{ChangeDigest, VERSION, Version};
+
+/// The first release that reads a header.
+const FIRST_HEADER_VERSION: &str = "0.2.0-alpha.1";
+
+/// What every release from 0.2.0-alpha.1 on can read of every change. Earlier changes have none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeHeader {
+    /// The releases that can act on the change.
+    pub min_versions: MinVersions,
+    /// The genesis or rotation whose operators approve and submit the change. A genesis has none.
+    pub operator_link: Option<ChangeDigest>,
+    /// The change must be submitted before this Unix time. A genesis has 0.
+    pub expires_at_ms: u64,
+}
+
+/// The oldest releases that may act on a change or a cluster state.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MinVersions {
+    /// C1: the first release that knows every field and record. An older node does not serve.
+    pub node: Version,
+    /// C3: an older client would be misled if it skipped what it does not know.
+    pub client: Version,
+}
+
+impl Default for MinVersions {
+    fn default() -> Self {
+        Self { node: Version::new(0, 0, 0), client: Version::new(0, 0, 0) }
+    }
+}
+
+impl MinVersions {
+    /// Returns `node` if it is newer than this release.
+    pub fn find_node_upgrade(&self) -> Option<&Version> {
+        Some(&self.node).filter(|version| **version > *VERSION)
+    }
+
+    /// Returns `client` if it is newer than this release.
+    pub fn find_client_upgrade(&self) -> Option<&Version> {
+        Some(&self.client).filter(|version| **version > *VERSION)
+    }
+
+    pub(super) fn raise_to(&mut self, other: Self) {
+        self.node = other.node.max(self.node.clone());
+        self.client = other.client.max(self.client.clone());
+    }
+}
+
+impl Change {
+    /// Returns the versions for the header. A later release raises them for each field or record
+    /// that it adds, but never for a fencing, revocation, disabling or rotation (C2).
+    pub fn get_min_versions(&self) -> MinVersions {
+        let version: Version = FIRST_HEADER_VERSION.parse().expect("the constant is a version");
+        MinVersions { node: version.clone(), client: version }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Body<H, C> {
+    header: H,
+    change: C,
+}
+
+#[derive(Deserialize)]
+struct BodyPrefix {
+    header: Option<ChangeHeader>,
+}
+
+impl SignedChange {
+    /// Encodes `change`, without approvals. Only earlier releases wrote changes without a `header`.
+    pub fn encode_change(header: Option<&ChangeHeader>, change: &Change) -> Self {
+        let body = match header {
+            Some(header) => serde_json::to_string(&Body { header, change }),
+            None => serde_json::to_string(change),
+        };
+        Self::from_body(body.expect("a change has only string keys").into())
+    }
+
+    /// Decodes the header, if the body has one.
+    pub fn parse_header(&self) -> Result<Option<ChangeHeader>, ChangeError> {
+        Ok(serde_json::from_str::<BodyPrefix>(&self.body)?.header)
+    }
+
+    /// Returns the versions in the header, or the lowest ones if there is no valid header.
+    pub fn get_min_versions(&self) -> MinVersions {
+        self.parse_header().ok().flatten().map(|header| header.min_versions).unwrap_or_default()
+    }
+
+    /// Decodes the body. This checks no signature.
+    ///
+    /// If the header needs a newer node, the result lacks what this release does not know (C3).
+    /// In any other change, that is an error (C1).
+    pub fn parse_body(&self) -> Result<Change, ChangeError> {
+        self.check_approval_count()?;
+        let bytes = self.body.as_bytes();
+        Ok(match self.parse_header()? {
+            None => decode_json_strictly(bytes)?,
+            Some(header) if header.min_versions.find_node_upgrade().is_none() => {
+                decode_json_strictly::<Body<ChangeHeader, Change>>(bytes)?.change
+            }
+            Some(_) => {
+                let mut change = serde_json::from_slice::<Body<ChangeHeader, Value>>(bytes)?.change;
+                if let Some(Value::Array(records)) = change.pointer_mut("/records/records") {
+                    records.retain_mut(keep_known_content);
+                }
+                Change::deserialize(change)?
+            }
+        })
+    }
+}
+
+/// C3: an unknown permission grants nothing, and an unknown status disables its key. Returns
+/// whether this release knows the type of `record`.
+fn keep_known_content(record: &mut Value) -> bool {
+    if let Some(Value::Array(grants)) = record.pointer_mut("/client/grants") {
+        grants.retain(|grant| Grant::deserialize(grant).is_ok());
+    }
+    if let Some(status) = record.pointer_mut("/key_status/status")
+        && KeyStatus::deserialize(&*status).is_err()
+    {
+        *status = "disabled".into();
+    }
+    Record::deserialize(&*record).is_ok()
+}
+
+impl From<serde_json::Error> for ChangeError {
+    fn from(error: serde_json::Error) -> Self {
+        Self::Malformed(error.to_string())
+    }
+}

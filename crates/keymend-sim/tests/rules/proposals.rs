@@ -1,0 +1,122 @@
+//! T10: abandoned proposals and outdated cluster files. C1: the changes of a later release.
+
+use keymend_crypto::Scheme;
+use keymend_crypto::identity::SigningKey;
+use keymend_protocol::NodeId;
+use keymend_protocol::api::{ErrorCode, NodeState};
+use keymend_protocol::cluster::SignedChange;
+use keymend_sim::{Cluster, Disk};
+
+use crate::support::*;
+
+/// Returns the disk of a spare host, and the approval of its key as `node_id`.
+fn approve_spare_host(
+    cluster: &mut Cluster,
+    node_id: NodeId,
+    unix_ms: u64,
+) -> (Disk, SignedChange) {
+    let identity = SigningKey::generate(cluster.get_rng());
+    let state = cluster.get_cluster_state();
+    let record = state.propose_incarnation(node_id, identity.get_public_key(), unix_ms);
+    let disk = Disk { identity, changes: cluster.list_changes(), entries: Default::default() };
+    (disk, cluster.approve_records(vec![record]))
+}
+
+#[track_caller]
+fn assert_all_nodes_have_the_operators_state(cluster: &Cluster) {
+    assert_eq!(cluster.list_running_nodes(), cluster.list_nodes());
+    for node_id in cluster.list_nodes() {
+        let digest = cluster.get_node(node_id).get_stored_digest();
+        assert_eq!(digest, cluster.get_cluster_state().get_digest(), "node {node_id}");
+    }
+}
+
+/// T10
+#[test]
+fn abandoned_proposal_files_have_no_effect_even_from_a_corrupt_node() {
+    let (mut cluster, key, ..) = start_with_key(5);
+    let proposals =
+        [approve_spare_host(&mut cluster, NodeId(1), 0).1, cluster.propose_rotation().change]
+            .map(|change| SignedChange { submission: None, ..change });
+    for proposal in proposals {
+        cluster.submit_changes(NodeId(5), std::slice::from_ref(&proposal));
+        let sent = record_messages(&mut cluster, move |sender, _, message| {
+            let changes = vec![proposal.clone()];
+            let push = keymend_protocol::link::LinkMessage::Changes { page: None, changes };
+            (sender == NodeId(5)).then(|| *message = keymend_protocol::message::Message::Link(push))
+        });
+        cluster.run_for(2 * SECOND);
+        assert!(!sent.borrow().is_empty());
+        drop_messages(&mut cluster, |_, _, _| false);
+        cluster.run_for(10 * SECOND);
+        assert_all_nodes_have_the_operators_state(&cluster);
+    }
+    cluster.sign_with_key(NodeId(1), &key).unwrap();
+}
+
+/// T10: an outdated file has approved a spare host as node 1, which the cluster refuses (T7).
+#[test]
+fn replacement_takes_no_history_from_a_host_that_its_state_does_not_approve() {
+    let (mut cluster, key, ..) = start_with_key(5);
+    let later_ms = cluster.get_unix_ms() + 3_600_000;
+    let (mut spare_disk, abandoned) = approve_spare_host(&mut cluster, NodeId(1), later_ms);
+    spare_disk.changes.push(abandoned);
+    cluster.replace_node(NodeId(1));
+    cluster.wait_until_ready();
+
+    cluster.start_blank_node(NodeId(5));
+    cluster.start_copy(NodeId(1), &spare_disk);
+    cluster.run_for(30 * SECOND);
+    cluster.approve_node(NodeId(5));
+    cluster.run_for(30 * SECOND);
+    assert_all_nodes_have_the_operators_state(&cluster);
+    cluster.sign_with_key(NodeId(1), &key).unwrap();
+}
+
+#[test]
+fn key_with_three_removed_holders_is_unrecoverable() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    for (removed_count, holder) in (1..).zip(&holders[..3]) {
+        cluster.remove_node(*holder);
+        cluster.run_for(5 * SECOND);
+        assert_eq!(cluster.get_node(holders[4]).is_key_unrecoverable(&key_id), removed_count == 3);
+    }
+}
+
+/// C1
+#[test]
+fn node_stores_and_spreads_a_change_of_a_later_release_and_stops_serving() {
+    let (mut cluster, key, ..) = start_with_key(5);
+    let rotation = cluster.propose_rotation();
+    let body = cluster.approve_records(Vec::new()).body;
+    let body = body.replace(r#""node":"0."#, r#""node":"99."#).replace("[]", r#"["fence_all"]"#);
+    let mut later = SignedChange::from_body(body.into());
+    cluster.get_operator_keys().iter().for_each(|operator| later.add_approval(operator));
+    cluster.submit_changes(NodeId(1), std::slice::from_ref(&later));
+    cluster.sign_with_key(NodeId(1), &key).expect("a change without a submission has no effect");
+
+    cluster.crash_node(NodeId(5));
+    later.add_submission(&cluster.get_operator_keys()[0], 0);
+    cluster.submit_changes(NodeId(1), &[later]);
+    cluster.run_for(SECOND);
+    [1, 5].into_iter().for_each(|node_id| cluster.restart_node(NodeId(node_id)));
+    cluster.publish_records(vec![cluster.get_cluster_state().propose_move_rate(7)]);
+    cluster.run_for(10 * SECOND);
+    cluster.sync_operators();
+    assert_all_nodes_have_the_operators_state(&cluster);
+    for node_id in cluster.list_nodes() {
+        let status = cluster.get_node(node_id).get_status();
+        assert_eq!((status.state, status.is_ready), (NodeState::UpgradeRequired, false));
+        assert_eq!(status.required_version.unwrap().major, 99);
+        let result = cluster.sign_with_key(node_id, &key);
+        assert_eq!(get_error_code(result), Some(ErrorCode::Unavailable));
+    }
+
+    // The operators can take the change back without the later release.
+    cluster.publish_rotation(rotation);
+    cluster.lift_omitted_changes();
+    cluster.wait_until_ready();
+    cluster.sign_with_key(NodeId(1), &key).unwrap();
+    let ecdsa_key = cluster.create_key(Scheme::EcdsaSecp256k1);
+    cluster.sign_with_key(NodeId(5), &ecdsa_key).unwrap();
+}

@@ -1,0 +1,104 @@
+//! The delivery of the merged cluster state to the nodes (T3).
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use anyhow::{Result, ensure};
+use futures_util::future::join_all;
+use keymend_client::{Client, Error};
+use keymend_protocol::NodeId;
+use keymend_protocol::api::NodeStatus;
+use serde::Serialize;
+
+use super::Session;
+use super::exposure::Exposure;
+use super::withheld::WithheldChanges;
+use crate::failure::Failure;
+use crate::output::format_list;
+use crate::survey::get_live_node;
+
+impl Session<'_> {
+    /// Sends the changes that each reachable node may lack, and reports who has stored them.
+    pub async fn deliver_state(&self, withheld: &WithheldChanges) -> Delivery {
+        let Some(survey) = &self.survey else { return Delivery::default() };
+        // A client sends its whole state to a node that refuses a part of it.
+        let client = match withheld.exclude_from(&self.get_state()) {
+            Some(state) => Client::new(state, None, self.context.get_client_options()),
+            None => self.client.clone(),
+        };
+        let state = client.get_cluster_state();
+        let submit_missing = async |(node_id, status): (&NodeId, &NodeStatus)| {
+            let is_current = status.stored_state_digest == self.initial_state.get_digest();
+            let is_missing =
+                |digest| !is_current || !self.initial_state.get_changes().contains_key(digest);
+            let missing = state.get_changes().iter().filter(|(digest, _)| is_missing(digest));
+            client
+                .submit_changes_to(*node_id, missing.map(|(_, change)| change.clone()).collect())
+                .await
+        };
+        let mut delivery = Delivery { not_stored: survey.errors.clone(), ..Delivery::default() };
+        let submissions = survey.statuses.iter().map(submit_missing);
+        let results: Vec<_> = survey.statuses.keys().zip(join_all(submissions).await).collect();
+        let refusal = results.iter().find_map(|(node_id, result)| match result {
+            Err(Error::Refused(error)) if !error.code.is_retryable() => Some((node_id, error)),
+            _ => None,
+        });
+        if let Some((node_id, error)) = refusal {
+            self.context.output.print_note(format_args!(
+                "warning: node {node_id} refuses a change of the cluster file: {:?}. If no node \
+                 stores it, start no node with this file, and replace the file with a copy that \
+                 lacks that change",
+                error.message
+            ));
+        }
+        for (node_id, result) in results {
+            match result {
+                Ok(_) => delivery.stored.push(*node_id),
+                Err(error) => drop(delivery.not_stored.insert(*node_id, error.to_string())),
+            }
+        }
+        // A removed node learns of its removal from its former peers.
+        delivery.not_stored.retain(|node_id, _| get_live_node(&state, *node_id).is_ok());
+        delivery
+    }
+}
+
+/// Fails if there are `missing` nodes.
+pub fn check_delivery<'a>(missing: impl Iterator<Item = &'a NodeId>) -> Result<()> {
+    let missing: Vec<_> = missing.collect();
+    ensure!(
+        missing.is_empty(),
+        Failure::Incomplete(format!(
+            "nodes {} have not stored the cluster state; they receive it from their peers when they \
+             return, and `keymend cluster sync` checks again",
+            format_list(missing)
+        ))
+    );
+    Ok(())
+}
+
+/// Which nodes have stored the cluster state durably.
+#[derive(Debug, Default, Serialize)]
+pub struct Delivery {
+    stored: Vec<NodeId>,
+    /// The error of each other node.
+    pub not_stored: BTreeMap<NodeId, String>,
+    /// Present if the change is restrictive, and a node lacks it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) exposure: Option<Exposure>,
+}
+
+impl fmt::Display for Delivery {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match (self.stored.len(), self.not_stored.len()) {
+            (0, 0) => write!(formatter, "Saved in the cluster file; no node was contacted."),
+            (count, 0) => write!(formatter, "Stored by all {count} nodes."),
+            (count, _) => write!(
+                formatter,
+                "Stored by {count} nodes. Node IDs that have not stored it: {}.",
+                format_list(self.not_stored.keys())
+            ),
+        }?;
+        self.exposure.iter().try_for_each(|exposure| write!(formatter, "\n{exposure}"))
+    }
+}

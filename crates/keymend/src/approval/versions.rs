@@ -1,0 +1,52 @@
+//! C1, C2: an operator signs only what this command and the nodes fully understand.
+
+use anyhow::{Result, bail, ensure};
+use keymend_protocol::cluster::{Change, Record, SignedChange};
+use keymend_protocol::{VERSION, Version};
+
+use super::withheld::is_restriction;
+use crate::failure::Failure;
+use crate::output::format_list;
+use crate::survey::Survey;
+
+/// The version of every release whose status has none.
+const UNREPORTED_VERSION: Version = Version::new(0, 1, 0);
+
+/// Refuses a change of a later release, whose description would omit effects.
+pub fn check_own_version(signed: &SignedChange) -> Result<()> {
+    if let Some(version) = signed.get_min_versions().find_node_upgrade() {
+        let own_version = &*VERSION;
+        bail!("the change needs keymend {version} or later; this command is {own_version}");
+    }
+    Ok(())
+}
+
+/// Refuses `signed` if a reachable node is too old for it.
+///
+/// A corrupt node can report any version, so only all nodes together hold back a fencing, a
+/// revocation, a disabling or a rotation.
+pub(super) fn check_node_versions(signed: &SignedChange, survey: Option<&Survey>) -> Result<()> {
+    let Some(Survey { statuses, .. }) = survey else { return Ok(()) };
+    let min_version = signed.get_min_versions().node;
+    let old_nodes: Vec<_> = (statuses.iter())
+        .filter(|(_, status)| status.version.clone().unwrap_or(UNREPORTED_VERSION) < min_version)
+        .map(|(node_id, _)| node_id)
+        .collect();
+    let is_urgent = match &signed.parse_body()? {
+        change @ Change::Records { records, .. } => {
+            let is_fencing =
+                |record: &Record| matches!(record, Record::Incarnation(new) if new.number > 1);
+            is_restriction(change) || records.iter().any(is_fencing)
+        }
+        _ => true,
+    };
+    ensure!(
+        old_nodes.is_empty() || (is_urgent && old_nodes.len() < statuses.len()),
+        Failure::Refused(format!(
+            "the change needs keymend {min_version}, and nodes {} run an earlier release; upgrade \
+             them, or use the `keymend` command of their release",
+            format_list(&old_nodes)
+        ))
+    );
+    Ok(())
+}

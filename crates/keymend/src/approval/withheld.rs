@@ -1,0 +1,115 @@
+//! T10: a change that only the cluster file has may have waited there while others passed it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, bail};
+use keymend_client::Client;
+use keymend_protocol::ChangeDigest;
+use keymend_protocol::cluster::{Change, ClusterState, KeyStatus, Record, SignedChange};
+
+use super::Session;
+use super::fencing::check_fencing;
+use super::preconditions::{check_against_nodes, check_expiry};
+use crate::failure::Failure;
+use crate::survey::Survey;
+
+/// The changes of the cluster file that must not be delivered, each with the reason.
+#[derive(Default)]
+pub struct WithheldChanges(BTreeMap<ChangeDigest, String>);
+
+impl WithheldChanges {
+    /// Fails if there is any.
+    pub fn require_none(&self) -> Result<()> {
+        if self.0.is_empty() {
+            return Ok(());
+        }
+        bail!(Failure::Refused(format!(
+            "the cluster file has changes that no reachable node has, and that were not delivered. \
+             {}. If they were abandoned, run `keymend cluster sync --discard-withheld`. If the \
+             nodes lost them in a restore, start the nodes with this file",
+            self.describe_reasons()
+        )))
+    }
+
+    /// Names each change with its reason.
+    pub fn describe_reasons(&self) -> String {
+        let reasons = self.0.iter().map(|(digest, reason)| format!("Change {digest}: {reason}"));
+        reasons.collect::<Vec<_>>().join(". ")
+    }
+
+    /// Returns `state` without these changes and those that need them, unless there are none.
+    pub fn exclude_from(&self, state: &ClusterState) -> Option<ClusterState> {
+        (!self.0.is_empty()).then(|| {
+            let changes = state.get_changes().iter();
+            let kept = changes.filter(|(digest, _)| !self.0.contains_key(digest));
+            let mut reduced = copy_genesis(state);
+            reduced.merge_changes(&Vec::from_iter(kept.map(|(_, signed)| signed.clone())));
+            reduced
+        })
+    }
+}
+
+fn copy_genesis(state: &ClusterState) -> ClusterState {
+    let genesis = state.get_changes()[&state.get_operator_chain()[0]].clone();
+    ClusterState::from_changes(state.get_cluster_id(), &[genesis]).expect("it was verified before")
+}
+
+/// Returns whether `change` only revokes clients and disables keys. Nothing holds those back.
+pub(super) fn is_restriction(change: &Change) -> bool {
+    let Change::Records { records, .. } = change else { return false };
+    records.iter().all(|record| match record {
+        Record::Client(client) => client.grants.is_empty(),
+        Record::KeyStatus(key) => key.status == KeyStatus::Disabled,
+        _ => false,
+    })
+}
+
+impl Session<'_> {
+    /// Repeats the checks of expiry, L4 and T8 for each change that no reachable node has.
+    pub async fn find_withheld_changes(&self) -> WithheldChanges {
+        let mut withheld = WithheldChanges::default();
+        let Some(nodes) = self.open_node_session().await else { return withheld };
+        for (digest, signed) in self.initial_state.get_changes() {
+            if !nodes.get_state().get_changes().contains_key(digest)
+                && let Err(error) = nodes.check_undelivered_change(signed).await
+            {
+                withheld.0.insert(*digest, format!("{error:#}"));
+            }
+        }
+        withheld
+    }
+
+    /// Returns a session with only the nodes' changes, unless one node has all of the cluster file's.
+    async fn open_node_session(&self) -> Option<Self> {
+        let statuses = &self.survey.as_ref()?.statuses;
+        let mut unread_states: BTreeSet<_> =
+            statuses.values().map(|status| status.stored_state_digest).collect();
+        if unread_states.contains(&self.initial_state.get_digest()) {
+            return None;
+        }
+        let mut state = copy_genesis(&self.initial_state);
+        for (node_id, status) in statuses {
+            if unread_states.contains(&status.stored_state_digest)
+                && let Ok(file) = self.client.fetch_cluster_state(*node_id).await
+                && let Ok(node_state) = file.to_state()
+            {
+                // A node that sends another state than it reported does not speak for its peers.
+                unread_states.remove(&node_state.get_digest());
+                state.merge_changes(&file.changes);
+            }
+        }
+        let client = Client::new(state, None, self.context.get_client_options());
+        let survey = Survey::collect(&client).await;
+        Some(Self::new(self.context, client, Some(survey)))
+    }
+
+    async fn check_undelivered_change(&self, signed: &SignedChange) -> Result<()> {
+        let change = signed.parse_body()?;
+        if is_restriction(&change) {
+            return Ok(());
+        }
+        check_expiry(signed)?;
+        check_against_nodes(&change, &self.get_state(), self.survey.as_ref())?;
+        check_fencing(self, &change).await
+    }
+}
