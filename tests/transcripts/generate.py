@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from curves import ED25519, SECP256K1
+from five_holders import sign_with_five_holders
 from oblivious import run_setup
 from sharing import create_key, repair_share, reshare_key
 from signing import Setups, sign_digest
@@ -20,6 +21,11 @@ def generate_transcripts() -> Iterator[tuple[str, Transcript]]:
         yield f"sharing-{curve.name}.txt", transcript
 
     key = create_key(Transcript(), SECP256K1)
+    transcript = Transcript()
+    sign_with_five_holders(transcript, "five/root", key, [], 1)
+    sign_with_five_holders(transcript, "five/child", key, [7, 2**31 - 1], 4)
+    yield "ecdsa-five-holders.txt", transcript
+
     transcript = Transcript()
     setups: Setups = {}
     # Each signer initiates one setup and responds in another.

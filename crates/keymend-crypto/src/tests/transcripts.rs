@@ -118,6 +118,8 @@ macro_rules! compare_fields {
     }};
 }
 
+mod five_holder;
+
 fn get_curve_name(curve: Curve) -> &'static str {
     match curve {
         Curve::Ed25519 => "ed25519",
