@@ -27,6 +27,7 @@ pub(crate) enum Purpose {
     EcdsaRound1,
     EcdsaRound2,
     ProcessKey,
+    TripleSeeds,
 }
 
 impl EntropySource {

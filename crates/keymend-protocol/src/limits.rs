@@ -63,6 +63,8 @@ pub struct Limits {
     pub ecdsa_sessions_per_peer: usize,
     /// ECDSA sessions of all coordinators.
     pub ecdsa_sessions: usize,
+    /// Five-holder sessions that one peer can open here. Each takes less than 1 KB besides its request.
+    pub five_holder_sessions_per_peer: usize,
     /// Requests that this node has forwarded to a holder.
     pub forwarded_requests: usize,
     /// Requests that wait for the verification of their client's signature.
@@ -86,6 +88,8 @@ pub struct Limits {
     pub link_lifetime: Duration,
     /// No ECDSA setup is used for longer (S9).
     pub ecdsa_setup_lifetime: Duration,
+    /// No triple seed is kept for longer (S8). Its owner replaces it within 10/11 of this time.
+    pub triple_seed_lifetime: Duration,
 }
 
 impl Default for Limits {
@@ -116,6 +120,7 @@ impl Default for Limits {
             coordinated_signatures: 8192,
             ecdsa_sessions_per_peer: 384,
             ecdsa_sessions: 1024,
+            five_holder_sessions_per_peer: 2048,
             forwarded_requests: 2 * MAX_BATCH_SIZE,
             unverified_requests: 2 * MAX_BATCH_SIZE,
             open_listings: 32,
@@ -127,6 +132,7 @@ impl Default for Limits {
             state_page_bytes: 256 * 1024,
             link_lifetime: Duration::from_secs(3600),
             ecdsa_setup_lifetime: Duration::from_secs(3590),
+            triple_seed_lifetime: Duration::from_secs(660),
         }
     }
 }

@@ -20,6 +20,10 @@ define_rare_states!(
     SignatureReturned,
     /// It did so while a holder of the key was unrecovered.
     SignatureDuringRecovery,
+    /// An honest holder released a fragment of the five-holder protocol (S8).
+    FiveHolderFragmentSent,
+    /// An honest holder aborted an attempt of that protocol.
+    FiveHolderAttemptAborted,
     /// A listing of several pages had every key.
     KeysListedInPages,
     /// A repeated creation request returned the same key.

@@ -17,9 +17,9 @@ use keymend_protocol::message::{Frame, Message};
 use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_protocol::settle::{SettleMessage, Step};
 use keymend_protocol::sign::{Refusal, SetupStep, SignMessage};
-use keymend_protocol::{NodeId, RecordDigest};
+use keymend_protocol::{EcdsaMode, NodeId, RecordDigest};
 
-use crate::{Cluster, Verdict, create_sign_arguments};
+use crate::{Cluster, ClusterOptions, Verdict, create_sign_arguments};
 
 /// A cluster of 6 nodes with one key of each scheme. Every start yields the same IDs.
 pub struct SampleCluster {
@@ -32,7 +32,11 @@ pub struct SampleCluster {
 impl SampleCluster {
     /// Starts the nodes and creates the keys.
     pub fn start() -> Self {
-        let mut cluster = Cluster::with_node_count(6);
+        let mut cluster = Cluster::start(ClusterOptions {
+            node_count: 6,
+            ecdsa_mode: EcdsaMode::Compact,
+            ..Default::default()
+        });
         let schemes = [Scheme::Ed25519, Scheme::Bip340, Scheme::EcdsaSecp256k1];
         let keys = schemes.map(|scheme| cluster.create_key(scheme));
         Self { cluster, keys }
@@ -83,6 +87,8 @@ impl SampleCluster {
             }
             Verdict::Deliver
         });
+        // The nodes distribute their triple seeds.
+        self.cluster.run_for(Duration::from_secs(3));
         for node_id in self.cluster.list_nodes() {
             for operation in self.list_operations() {
                 let request = self.cluster.create_request(operation);
@@ -91,6 +97,12 @@ impl SampleCluster {
         }
         let backup = self.cluster.snapshot_disk(NodeId(1));
         self.cluster.replace_node(NodeId(2));
+        // Without one of its holders, the ECDSA key signs with three.
+        let [coordinator, .., stopped] = self.keys[2].record.holders;
+        self.cluster.run_for(Duration::from_secs(5));
+        self.cluster.crash_node(stopped);
+        self.cluster.sign_with_key(coordinator, &self.keys[2]).expect("4 holders are up");
+        self.cluster.restart_node(stopped);
         self.cluster.run_for(Duration::from_secs(5));
         for key in &self.keys {
             self.cluster.refresh_key(NodeId(3), key.record.key_id).expect("all holders are up");

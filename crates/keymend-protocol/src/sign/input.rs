@@ -11,6 +11,8 @@ use crate::{Node, NodeId};
 pub(crate) enum SigningTimer {
     /// The request with this signing ID may need another attempt.
     Coordination(u64),
+    /// Updates of triple seeds may be due.
+    Seeds,
     /// Queued requests may have expired.
     Queue,
 }
@@ -65,6 +67,11 @@ impl Node {
     pub(crate) fn maintain_signing(&mut self) {
         let is_recovered = self.reconciler.is_recovery_complete(&self.context);
         self.signing.handle_tick(&mut self.context, is_recovered);
+    }
+
+    /// Counts the triple seeds that this node can sign with (S8), the replaced ones included.
+    pub fn count_triple_seeds(&self) -> usize {
+        self.signing.schemes.count_triple_seeds()
     }
 
     pub(crate) fn can_sign_with(&self, peer_id: NodeId) -> bool {

@@ -9,6 +9,7 @@ use keymend_crypto::frost::{NonceCommitment, SignatureShare};
 use keymend_crypto::{Curve, Quorum, THRESHOLD};
 use serde::{Deserialize, Serialize};
 
+use super::five_holder::FiveHolderMessage;
 use crate::api::{Request, RequestError};
 use crate::{NodeId, Priority, RecordDigest};
 
@@ -34,6 +35,8 @@ pub enum SignMessage {
     EcdsaFragment { attempt_id: AttemptId, fragment: Box<Fragment> },
     /// The coordinator no longer needs an ECDSA session.
     EcdsaCancel { attempt_id: AttemptId },
+    /// ECDSA by all five holders, and its seeds.
+    FiveHolder(FiveHolderMessage),
     /// The sender will not contribute to an attempt.
     Refusal { attempt_id: AttemptId, reason: Refusal },
     /// Asks for [`Self::ProbeAck`], to learn whether the recipient is silent (S5).
@@ -53,6 +56,7 @@ impl SignMessage {
             {
                 Priority::Background
             }
+            Self::FiveHolder(message) => message.get_priority(),
             _ => Priority::Signing,
         }
     }

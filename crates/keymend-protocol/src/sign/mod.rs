@@ -15,3 +15,4 @@ pub(crate) use input::{SigningResult, SigningTimer};
 pub use message::{AttemptId, FrostStart, Proposal, Refusal, SessionId, SetupStep, SignMessage};
 pub(crate) use planner::Planner;
 pub use scheme::Method;
+pub use scheme::five_holder;

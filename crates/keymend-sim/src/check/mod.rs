@@ -6,6 +6,7 @@
 mod client;
 mod dealing;
 mod durability;
+mod five_holder;
 mod governance;
 mod liveness;
 mod secrecy;
@@ -20,6 +21,7 @@ use keymend_protocol::api::{BlockReason, KeyState};
 use keymend_protocol::key::{CertifiedRecord, Stage};
 use keymend_protocol::{Alarm, AuditEvent, KeyId, Node, NodeId, RecordDigest};
 
+pub(crate) use self::five_holder::list_triple_seeds;
 pub(crate) use self::liveness::check_key_convergence;
 use crate::cluster::Observation;
 use crate::node_set::NodeSet;
@@ -61,6 +63,7 @@ pub(crate) struct Checker {
     pub(crate) coverage: Coverage,
     requests: client::Requests,
     dealings: dealing::DealingHistory,
+    five_holder: five_holder::FiveHolderHistory,
     /// Whether [`Self::find_fatal_loss`] may have another answer than last time.
     is_durability_outdated: bool,
     /// The same for [`Self::check_removed_disks`].
@@ -145,6 +148,7 @@ impl Checker {
                 let is_zombie = cluster.get_machine_id(node_id) != machine_id;
                 self.coverage.mark_if(RareState::ZombieSentFrame, is_zombie);
                 self.check_commitment_round((node_id, machine_id), *recipient, frame)?;
+                self.check_five_holder_frame(node_id, (*recipient, *recipient_machine), frame)?;
                 self.check_frame(cluster, machine_id, (*recipient, *recipient_machine), frame)
             }
             Observation::CommitmentReceived { dealer, dealing_id } => {

@@ -66,10 +66,11 @@ impl Checker {
     }
 
     /// P3: no frame of the whole run contains a share or a full key, in either byte order.
+    /// S8: none contains a triple seed, outside the fields that deliver it.
     ///
     /// This runs last, because a frame can precede the write that shows the secret to the checks.
     pub(crate) fn check_transcript(&self, transcript: &[u8]) -> CheckResult {
-        let mut secrets = BTreeSet::new();
+        let mut secrets: BTreeSet<_> = self.five_holder.seeds.keys().copied().collect();
         for history in self.keys.values().flat_map(|key| key.versions.values()) {
             let shares = history.shares.iter().flatten().map(|share| *share.expose_bytes());
             for mut secret in shares.chain(reconstruct_key(history)) {
@@ -82,7 +83,7 @@ impl Checker {
         require!(
             offset.is_none(),
             "P3",
-            "the frames contain a share or a key at offset {offset:?}"
+            "the frames contain a share, a key or a triple seed at offset {offset:?}"
         );
         Ok(())
     }
@@ -143,7 +144,8 @@ mod tests {
             let key = reconstruct_key(history).unwrap();
             let share = *history.shares[4].as_ref().unwrap().expose_bytes();
             assert_eq!(checker.check_transcript(&[7; 100]), Ok(()));
-            for secret in [key, share] {
+            checker.five_holder.seeds.entry([8; 32]).or_default();
+            for secret in [key, share, [8; 32]] {
                 let transcript = [&[7; 9][..], &secret].concat();
                 assert_eq!(checker.check_transcript(&transcript).unwrap_err().rule, "P3");
             }

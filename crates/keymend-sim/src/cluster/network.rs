@@ -237,7 +237,7 @@ impl Cluster {
         bytes.clear();
         frame.encode_into(&mut bytes);
         if let Some(recording) = &mut self.recording {
-            recording.transcript.extend_from_slice(&bytes);
+            recording.append_frame(&frame, &bytes);
         }
         self.record_observation(
             machine_id,

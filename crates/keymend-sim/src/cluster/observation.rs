@@ -38,7 +38,21 @@ pub(crate) enum Observation {
 #[derive(Default)]
 pub(super) struct Recording {
     observations: Vec<(MachineId, Observation)>,
-    pub(super) transcript: Vec<u8>,
+    transcript: Vec<u8>,
+}
+
+impl Recording {
+    /// Appends the encoding `bytes` of `frame`, without the first copy of each seed that it delivers.
+    pub(super) fn append_frame(&mut self, frame: &Frame, mut bytes: &[u8]) {
+        for delivered in crate::check::list_triple_seeds(frame) {
+            let seed = delivered.seed.expose_bytes();
+            let offset = bytes.array_windows().position(|window| window == seed);
+            let (head, tail) = bytes.split_at(offset.expect("a frame contains its seeds in order"));
+            self.transcript.extend_from_slice(head);
+            bytes = &tail[seed.len()..];
+        }
+        self.transcript.extend_from_slice(bytes);
+    }
 }
 
 impl Cluster {

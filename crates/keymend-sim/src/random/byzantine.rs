@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use keymend_crypto::dealing::deal_random_secret;
+use keymend_crypto::ecdsa::five_holder::TripleSeed;
 use keymend_crypto::{Curve, Quorum, SecretScalar, ShareIndex};
 use keymend_protocol::api::{ErrorCode, Operation, Payload, RequestError, Response};
 use keymend_protocol::deal::{DealMessage, Plan, Purpose, Reason};
@@ -13,6 +14,7 @@ use keymend_protocol::reconcile::{KeyView, ReconcileMessage, VersionList};
 use keymend_protocol::repair::{Contribution, RepairMessage};
 use keymend_protocol::route::{Answer, RouteMessage};
 use keymend_protocol::settle::{SettleMessage, Step};
+use keymend_protocol::sign::five_holder::FiveHolderMessage;
 use keymend_protocol::sign::{Proposal, SignMessage};
 use keymend_protocol::{KeyId, NodeId, RecordDigest};
 use rand::RngExt;
@@ -95,6 +97,9 @@ impl ByzantineNodes {
             Message::Deal(DealMessage::Start(_))
             | Message::Settle(SettleMessage { step: Step::Store(_) | Step::Confirm(_), .. })
             | Message::Sign(SignMessage::FrostStart(_) | SignMessage::EcdsaStart { .. })
+            | Message::Sign(SignMessage::FiveHolder(
+                FiveHolderMessage::Start(_) | FiveHolderMessage::SeedUpdate(_),
+            ))
             | Message::Route(RouteMessage::Forward { .. })
             | Message::Repair(RepairMessage::Request { .. })
                 if self.recorded_frames.len() < MAX_RECORDED_FRAMES =>
@@ -113,6 +118,9 @@ impl ByzantineNodes {
                 self.edit_proposal(&mut start.proposal)
             }
             Message::Sign(SignMessage::EcdsaStart { proposal, .. }) => self.edit_proposal(proposal),
+            Message::Sign(SignMessage::FiveHolder(message)) => {
+                self.edit_five_holder_message(message)
+            }
             Message::Sign(SignMessage::FrostShare { share, .. }) => share.0[15] ^= 1,
             Message::Route(RouteMessage::Answer { answer, .. }) => self.edit_answer(answer),
             Message::Deal(message) => self.edit_deal_message(message),
@@ -128,7 +136,27 @@ impl ByzantineNodes {
         }
     }
 
-    fn edit_proposal(&mut self, proposal: &mut Proposal) {
+    fn edit_five_holder_message(&mut self, message: &mut FiveHolderMessage) {
+        match (message, self.rng.random_range(0..4)) {
+            (FiveHolderMessage::Start(start), 0) => self.edit_proposal(&mut start.proposal),
+            (FiveHolderMessage::Start(start), 1) => start.seed_ids.rotate_left(1),
+            // A replay then repeats a context under another session ID.
+            (FiveHolderMessage::Start(start), _) => start.proposal.attempt_id.number += 1,
+            (FiveHolderMessage::Point { nonce, .. }, 0) => nonce.context[0] ^= 1,
+            (FiveHolderMessage::Point { nonce, .. }, _) => nonce.point.0[0] ^= 1,
+            (FiveHolderMessage::Fragment { fragment, .. }, _) => fragment.numerator[31] ^= 1,
+            (FiveHolderMessage::SeedCursor { cursor, .. }, 0) => cursor.generation += 1,
+            // Each member gets another seed.
+            (FiveHolderMessage::SeedUpdate(update), 0) => {
+                for delivered in &mut update.seeds {
+                    delivered.seed = Arc::new(TripleSeed::generate(&mut self.rng));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn edit_proposal<S>(&mut self, proposal: &mut Proposal<S>) {
         if let Operation::Sign(arguments) = &mut Arc::make_mut(&mut proposal.request).item.operation
         {
             arguments.payload = match arguments.payload {

@@ -59,5 +59,8 @@ pub(super) fn draw_limits(rng: &mut impl Rng, probability: f64) -> Limits {
             *lifetime = Duration::from_secs(choose(rng, &[8, 30]));
         }
     }
+    // Both ECDSA protocols get tiny limits together.
+    limits.five_holder_sessions_per_peer = limits.ecdsa_sessions_per_peer;
+    limits.triple_seed_lifetime = limits.triple_seed_lifetime.min(limits.ecdsa_setup_lifetime);
     limits
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use keymend_crypto::{Scheme, USES_STAND_IN_ARITHMETIC};
+use keymend_protocol::EcdsaMode;
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
@@ -108,8 +109,14 @@ impl Profile {
         use Activity::*;
         let (node_count, cell_count) =
             choose(rng, &[(5, 1), (5, 1), (5, 1), (6, 1), (6, 1), (7, 1), (10, 2)]);
+        let seed: u64 = rng.random();
         let options = ClusterOptions {
-            seed: rng.random(),
+            seed,
+            ecdsa_mode: if seed.is_multiple_of(4) {
+                EcdsaMode::Baseline
+            } else {
+                EcdsaMode::Compact
+            },
             node_count,
             cell_count,
             link_delay: Duration::from_micros(choose(rng, &[100, 500, 5_000, 30_000])),

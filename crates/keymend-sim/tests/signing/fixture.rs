@@ -61,8 +61,11 @@ impl Fixture {
     }
 
     pub fn with_delay(scheme: Scheme, link_delay: Duration) -> Self {
-        let mut cluster =
-            Cluster::start(ClusterOptions { link_delay, worker_count: 1, ..Default::default() });
+        Self::with_options(scheme, ClusterOptions { link_delay, ..Default::default() })
+    }
+
+    pub fn with_options(scheme: Scheme, options: ClusterOptions) -> Self {
+        let mut cluster = Cluster::start(ClusterOptions { worker_count: 1, ..options });
         let (messages, proposal_count) = (Rc::default(), Rc::default());
         install_hook(&mut cluster, &messages, &proposal_count, |_, _, _| true);
         let key = cluster.create_key(scheme);

@@ -4,6 +4,7 @@
 
 mod cheating;
 mod faults;
+mod five_holder;
 mod fixture;
 mod hedging;
 mod isolation;

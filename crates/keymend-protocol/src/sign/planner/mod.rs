@@ -39,7 +39,7 @@ const MAX_REPORTED_QUEUE_LENGTH: usize = 64;
 
 /// A node's signing state.
 pub(crate) struct Planner {
-    schemes: Schemes,
+    pub(super) schemes: Schemes,
     /// By [`Protocol`].
     lanes: [Lane; 2],
     coordinations: BTreeMap<u64, Box<Coordination>>,
@@ -115,6 +115,7 @@ impl Planner {
 
     pub(crate) fn handle_timer(&mut self, context: &mut Context, timer: SigningTimer) {
         match timer {
+            SigningTimer::Seeds => self.schemes.handle_seed_timer(context),
             SigningTimer::Queue => self.expire_requests(context),
             SigningTimer::Coordination(signing_id) => self.resume_coordination(context, signing_id),
         }
@@ -175,7 +176,7 @@ impl Planner {
 
     /// Called each second while serving, when serving starts, and when a scheme's first key arrives.
     pub(crate) fn handle_tick(&mut self, context: &mut Context, is_recovered: bool) {
-        self.schemes.handle_tick(context);
+        self.schemes.handle_tick(context, is_recovered);
         self.update_warm_up(context, is_recovered);
         let peer_ids: Vec<_> = context.links.get_cell_peers().iter().copied().collect();
         let mut round_trips: Vec<_> = peer_ids

@@ -161,11 +161,14 @@ impl Planner {
             .iter()
             .filter(|attempt| attempt.is_overdue && attempt.has_all_holders())
         {
-            let bystanders = overtaken.peers.iter().filter(|peer| !winner.peers.contains(peer));
-            let awaited = self.schemes.list_awaited(context, overtaken.method, overtaken.id);
-            let is_attributed = bystanders.clone().any(|peer| awaited.contains(peer));
-            for peer in bystanders.filter(|peer| !is_attributed || awaited.contains(peer)) {
-                context.get_health(*peer).set_reliable(now, false);
+            if let Phase::Proposed(_) = overtaken.phase {
+                let awaited = self.schemes.list_awaited(context, overtaken.method, overtaken.id);
+                awaited
+                    .into_iter()
+                    .for_each(|peer| context.get_health(peer).set_reliable(now, false));
+            } else {
+                // Any holder can stall another in a later round, so none of them is blamed.
+                self.schemes.record_five_holder_stall(context, overtaken.record.holders);
             }
         }
         let duration = coordination.own_delay + (now - winner.created_at);

@@ -94,7 +94,7 @@ impl Planner {
         let mut best: Option<(Rank, Choice)> = None;
         let mut fallback = Selection::Impossible;
         for version in entry.get_committed() {
-            let methods = self.schemes.list_methods(version);
+            let methods = self.schemes.list_methods(version, coordination.id);
             let method = *methods.last().expect("every scheme has a method for 3 signers");
             let (candidates, silent_count) =
                 self.list_candidates(context, version, method, history);

@@ -15,6 +15,8 @@ pub enum Method {
     Frost,
     /// ECDSA among any 3 holders.
     EcdsaThree,
+    /// ECDSA among all 5 holders (S8).
+    EcdsaFive,
 }
 
 impl Method {
@@ -23,6 +25,7 @@ impl Method {
         match self {
             Self::Frost => "frost",
             Self::EcdsaThree => "ecdsa_three",
+            Self::EcdsaFive => "ecdsa_five",
         }
     }
 
@@ -34,6 +37,7 @@ impl Method {
     pub(crate) fn get_signer_count(self) -> usize {
         match self {
             Self::Frost | Self::EcdsaThree => keymend_crypto::THRESHOLD,
+            Self::EcdsaFive => keymend_crypto::HOLDER_COUNT,
         }
     }
 
@@ -42,16 +46,22 @@ impl Method {
         match self {
             Self::Frost => 2,
             Self::EcdsaThree => 4,
+            Self::EcdsaFive => 3,
         }
     }
 }
 
 impl Schemes {
-    /// Returns the methods that can sign with `version`, the preferred one first. The last needs
-    /// only 3 signers.
-    pub(crate) fn list_methods(&self, version: &HeldVersion) -> &'static [Method] {
+    /// Returns the methods that can sign with `version` for the request `signing_id`, the preferred
+    /// one first. The last needs only 3 signers.
+    pub(crate) fn list_methods(&self, version: &HeldVersion, signing_id: u64) -> &'static [Method] {
         match version.record.descriptor.scheme {
             Scheme::Ed25519 | Scheme::Bip340 => &[Method::Frost],
+            Scheme::EcdsaSecp256k1
+                if self.five_holder.is_preferred(&version.record, signing_id) =>
+            {
+                &[Method::EcdsaFive, Method::EcdsaThree]
+            }
             Scheme::EcdsaSecp256k1 => &[Method::EcdsaThree],
         }
     }
@@ -67,6 +77,7 @@ impl Schemes {
         match method {
             Method::Frost => !self.get_commitment_pool(signer, scheme.get_curve()).is_empty(),
             Method::EcdsaThree => signer == context.id || self.find_setup(signer).is_some(),
+            Method::EcdsaFive => true,
         }
     }
 
@@ -85,6 +96,7 @@ impl Schemes {
                 self.replenish_commitments(context, signer, scheme.get_curve());
             }
             Method::EcdsaThree => self.expedite_setup(context, signer),
+            Method::EcdsaFive => {}
         }
     }
 
@@ -103,6 +115,7 @@ impl Schemes {
     ) -> Option<Start> {
         match plan.method {
             Method::Frost => self.start_frost_attempt(context, plan),
+            Method::EcdsaFive => self.start_five_holder_attempt(context, plan),
             Method::EcdsaThree => {
                 self.start_ecdsa_attempt(context, plan);
                 Some(Start::Computing)
@@ -120,6 +133,7 @@ impl Schemes {
         match method {
             Method::Frost => drop(self.frost_attempts.remove(&attempt_id)),
             Method::EcdsaThree => self.close_ecdsa_attempt(context, attempt_id),
+            Method::EcdsaFive => self.five_holder.close_attempt(attempt_id),
         }
     }
 
@@ -135,6 +149,7 @@ impl Schemes {
                 self.frost_attempts.get(&attempt_id).map(|attempt| attempt.list_awaited())
             }
             Method::EcdsaThree => self.list_awaited_ecdsa(context, attempt_id),
+            Method::EcdsaFive => self.five_holder.list_awaited(attempt_id),
         };
         awaited.unwrap_or_default()
     }

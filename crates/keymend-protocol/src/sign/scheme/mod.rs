@@ -3,7 +3,9 @@
 //! A scheme runs the attempts that the planner starts, and answers other coordinators. It decides
 //! no retry and calls nothing in the planner: it queues [`Report`]s.
 
+mod early;
 mod ecdsa;
+pub mod five_holder;
 mod frost;
 mod method;
 mod nonce;
@@ -36,6 +38,7 @@ pub(crate) struct Schemes {
     peers: BTreeMap<NodeId, peer::Peer>,
     /// The pools that have received commitments, and may have waiting requests.
     refilled_pools: BTreeSet<(NodeId, Curve)>,
+    five_holder: five_holder::FiveHolderState,
     frost_attempts: BTreeMap<AttemptId, Box<frost::FrostAttempt>>,
     ecdsa_attempts: BTreeMap<AttemptId, Box<ecdsa::EcdsaAttempt>>,
     ecdsa_sessions: BTreeMap<SessionId, Box<ecdsa::Session>>,
@@ -49,6 +52,7 @@ pub(crate) struct Schemes {
 /// The output of a scheme's job.
 #[allow(clippy::large_enum_variant, reason = "a job's result is boxed as a whole")]
 pub(crate) enum SchemeResult {
+    FiveHolder(five_holder::FiveHolderResult),
     Nonces(nonce::NonceBatch),
     FrostShare(frost::ShareResult),
     Setup(setup::SetupResult),
@@ -69,6 +73,9 @@ impl Schemes {
             }
             SignMessage::Nonces { curve, first_id, commitments } => {
                 self.accept_commitments(context, sender, curve, first_id, commitments);
+            }
+            SignMessage::FiveHolder(message) => {
+                self.handle_five_holder_message(context, sender, message)
             }
             SignMessage::FrostStart(start) => self.sign_frost_share(context, sender, *start),
             SignMessage::FrostShare { attempt_id, share } => {
@@ -99,6 +106,7 @@ impl Schemes {
 
     pub(super) fn handle_result(&mut self, context: &mut Context, result: SchemeResult) {
         match result {
+            SchemeResult::FiveHolder(result) => self.handle_five_holder_result(context, result),
             SchemeResult::Nonces(batch) => self.send_commitments(context, batch),
             SchemeResult::FrostShare(result) => self.release_frost_share(context, result),
             SchemeResult::Setup(result) => self.finish_setup_job(context, result),
@@ -115,7 +123,7 @@ impl Schemes {
 
     /// Counts the sessions that hold a secret of an unfinished attempt.
     pub(super) fn count_sessions(&self) -> usize {
-        self.ecdsa_sessions.len()
+        self.ecdsa_sessions.len() + self.five_holder.count_sessions()
     }
 
     pub(super) fn get_backlog(&self) -> Duration {

@@ -63,7 +63,8 @@ impl Schemes {
     }
 
     /// Called each second while serving, when serving starts, and when a scheme's first key arrives.
-    pub(crate) fn handle_tick(&mut self, context: &mut Context) {
+    pub(crate) fn handle_tick(&mut self, context: &mut Context, is_recovered: bool) {
+        self.five_holder.handle_tick(context, is_recovered);
         self.expire_ecdsa_sessions(context);
         self.renew_setups(context);
     }
@@ -91,6 +92,7 @@ impl Schemes {
     /// Ends every session and attempt that includes `peer_id`, for every key.
     pub(super) fn abort_sessions_with(&mut self, context: &mut Context, peer_id: NodeId) {
         self.abort_ecdsa_sessions_with(context, peer_id);
+        self.five_holder.handle_peer_lost(context, peer_id);
         self.reports.push_back(Report::PeerLost(peer_id));
     }
 
@@ -105,6 +107,7 @@ impl Schemes {
 
     /// S9: erases every nonce and open session, including the nonces that jobs are generating.
     pub(crate) fn erase_secrets(&mut self, context: &mut Context) {
+        self.five_holder.erase_seeds();
         for peer_id in self.peers.keys().copied().collect::<Vec<_>>() {
             let serial = self.allocate_serial();
             let process = &mut self.get_peer(peer_id).process;

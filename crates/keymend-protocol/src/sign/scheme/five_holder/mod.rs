@@ -1,0 +1,167 @@
+//! ECDSA by all five holders, on triple seeds (S8). `docs/ecdsa-five-holders.md` specifies it.
+//!
+//! A signature takes 3 one-way delays: the proposal with the coordinator's nonce point, the other
+//! holders' nonce points, and their fragments.
+
+mod coordinator;
+mod holder;
+mod message;
+mod replay;
+mod round;
+mod seed;
+
+use std::collections::BTreeMap;
+
+use keymend_crypto::ecdsa::Fragment;
+use keymend_crypto::ecdsa::five_holder::{AwaitingPoints, NonceMessage, RoundError};
+
+pub use self::message::{AllHolders, FiveHolderMessage, FiveHolderStart};
+pub use self::seed::{DeliveredSeed, MemberPair, SeedCursor, SeedUpdate};
+use super::early::EarlyMessages;
+use super::{SchemeResult, Schemes};
+use crate::api::RequestError;
+use crate::cluster::Holders;
+use crate::sign::interface::{Aggregate, AggregateError};
+use crate::sign::{AttemptId, SigningResult};
+use crate::{Context, Instant, NodeId};
+
+/// The state of the protocol. None of it is ever stored.
+#[derive(Default)]
+pub(super) struct FiveHolderState {
+    seeds: seed::Seeds,
+    used_contexts: replay::UsedContexts,
+    /// The attempts that this node coordinates.
+    attempts: BTreeMap<AttemptId, Box<coordinator::Attempt>>,
+    /// S8: numbers those attempts, so this process never proposes a context twice.
+    sequence: u64,
+    /// The sessions of the other coordinators, by coordinator.
+    sessions: BTreeMap<NodeId, BTreeMap<AttemptId, Box<holder::Session>>>,
+    early_points: BTreeMap<NodeId, EarlyMessages<NonceMessage, 1024>>,
+    /// The holder sets, each in ascending order, that use the fallback until the given time.
+    suspensions: BTreeMap<Holders, Instant>,
+    /// The same, for those whose attempt has stalled rather than failed.
+    stalls: BTreeMap<Holders, Instant>,
+}
+
+/// The output of a job.
+pub(crate) enum FiveHolderResult {
+    Seeds(Vec<seed::NewSeed>),
+    CoordinatorPoint(AttemptId, Result<AwaitingPoints, RoundError>),
+    Aggregate(AttemptId, Holders, Box<Result<Aggregate, AggregateError>>),
+    HolderPoint(holder::SessionHandle, Result<Result<AwaitingPoints, RoundError>, RequestError>),
+    Fragment(holder::SessionHandle, Result<Fragment, RoundError>),
+}
+
+impl From<FiveHolderResult> for SigningResult {
+    fn from(result: FiveHolderResult) -> Self {
+        SchemeResult::FiveHolder(result).into()
+    }
+}
+
+impl Schemes {
+    pub(super) fn handle_five_holder_message(
+        &mut self,
+        context: &mut Context,
+        sender: NodeId,
+        message: FiveHolderMessage,
+    ) {
+        match message {
+            FiveHolderMessage::Start(start) => {
+                self.join_five_holder_session(context, sender, &start)
+            }
+            FiveHolderMessage::Point { session_id, nonce }
+                if session_id.coordinator == context.id =>
+            {
+                self.accept_response(context, sender, session_id.attempt_id, *nonce);
+            }
+            FiveHolderMessage::Point { session_id, nonce } => {
+                self.accept_point(context, sender, session_id, *nonce);
+            }
+            FiveHolderMessage::Fragment { attempt_id, fragment } => {
+                self.accept_five_holder_fragment(context, sender, attempt_id, *fragment);
+            }
+            FiveHolderMessage::Abort { attempt_id } => {
+                self.accept_abort(context, sender, attempt_id)
+            }
+            FiveHolderMessage::SeedCursor { cursor, needs_reply } => {
+                self.five_holder.seeds.accept_cursor(context, sender, cursor, needs_reply);
+            }
+            FiveHolderMessage::SeedUpdate(update) => {
+                self.five_holder.seeds.accept_update(context, sender, *update);
+            }
+        }
+    }
+
+    pub(super) fn handle_five_holder_result(
+        &mut self,
+        context: &mut Context,
+        result: FiveHolderResult,
+    ) {
+        match result {
+            FiveHolderResult::Seeds(seeds) => {
+                self.five_holder.seeds.finish_generation(context, seeds)
+            }
+            FiveHolderResult::CoordinatorPoint(attempt_id, result) => {
+                self.send_five_holder_proposals(context, attempt_id, result);
+            }
+            FiveHolderResult::Aggregate(attempt_id, holders, result) => {
+                self.finish_five_holder_attempt(context, attempt_id, holders, result);
+            }
+            FiveHolderResult::HolderPoint(handle, result) => {
+                self.send_point(context, handle, result)
+            }
+            FiveHolderResult::Fragment(handle, result) => {
+                self.release_five_holder_fragment(context, handle, result);
+            }
+        }
+    }
+
+    pub(crate) fn count_triple_seeds(&self) -> usize {
+        self.five_holder.seeds.table.count_seeds()
+    }
+
+    pub(crate) fn handle_seed_timer(&mut self, context: &mut Context) {
+        self.five_holder.seeds.handle_timer(context);
+    }
+}
+
+impl FiveHolderState {
+    pub(super) fn handle_tick(&mut self, context: &mut Context, is_recovered: bool) {
+        let now = context.get_now();
+        // S8: a context is forgotten only after its seeds.
+        self.seeds.handle_tick(context, is_recovered);
+        self.used_contexts.remove_expired_windows(now);
+        // P6: a coordinator that gives up sends nothing.
+        for sessions in self.sessions.values_mut() {
+            sessions.retain(|_, session| now < session.expires_at);
+        }
+        self.early_points.values_mut().for_each(|points| points.expire_messages(now));
+        self.suspensions.retain(|_, ends_at| now < *ends_at);
+        self.stalls.retain(|_, ends_at| now < *ends_at);
+    }
+
+    /// Ends the sessions with a peer that has lost its link, or has restarted.
+    pub(super) fn handle_peer_lost(&mut self, context: &mut Context, peer_id: NodeId) {
+        self.seeds.review_peer(context, peer_id);
+        self.early_points.remove(&peer_id);
+        for (coordinator, sessions) in &mut self.sessions {
+            sessions.retain(|attempt_id, session| {
+                let is_lost = session.peers.contains(&peer_id);
+                if is_lost && *coordinator != peer_id {
+                    context
+                        .send(*coordinator, FiveHolderMessage::Abort { attempt_id: *attempt_id });
+                }
+                !is_lost
+            });
+        }
+    }
+
+    /// S9: erases every seed. The caller ends the sessions.
+    pub(super) fn erase_seeds(&mut self) {
+        self.seeds.erase_all();
+    }
+
+    pub(super) fn count_sessions(&self) -> usize {
+        self.attempts.len() + self.sessions.values().map(BTreeMap::len).sum::<usize>()
+    }
+}

@@ -1,0 +1,230 @@
+//! The distribution, replacement and erasure of triple seeds (S8).
+//!
+//! Each node subscribes to every cell peer and to itself. As an owner, its `publisher` sends seeds
+//! and IDs to its subscribers, whose `table` stores them.
+
+mod message;
+mod publisher;
+mod table;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keymend_crypto::Scheme;
+use keymend_crypto::ecdsa::five_holder::{Process, SeedId};
+use rand::RngExt;
+
+pub use self::message::{DeliveredSeed, MemberPair, SeedCursor, SeedUpdate};
+pub(super) use self::publisher::NewSeed;
+use self::publisher::SeedPublisher;
+use self::table::SeedTable;
+use super::{FiveHolderMessage, FiveHolderResult};
+use crate::api::NodeState;
+use crate::entropy::Purpose;
+use crate::sign::SigningTimer;
+use crate::sign::scheme::SchemeResult;
+use crate::{BootId, Context, EcdsaMode, IncarnationDigest, Instant, NodeId, Priority};
+
+/// The changes of this period share one update per subscriber, so the message count does not grow
+/// with the number of nodes that return together.
+const BATCH_DELAY: Duration = Duration::from_millis(200);
+/// R9: one slice of about 1 ms examines this many entries, and the next follows after this delay.
+const ENTRIES_PER_SLICE: usize = 4096;
+const SLICE_DELAY: Duration = Duration::from_millis(5);
+
+/// The seeds that this process holds or distributes. None of them is ever stored.
+#[derive(Default)]
+pub(super) struct Seeds {
+    pub(super) table: SeedTable,
+    publisher: SeedPublisher,
+    /// The current incarnation of each cell peer, and its latest process that had a link.
+    peers: BTreeMap<NodeId, (Option<IncarnationDigest>, Option<BootId>)>,
+    /// R9: a node subscribes only after its recovery, so seeds never compete with its repair.
+    is_active: bool,
+    renews_at: Instant,
+    /// The subscribers that the current round of updates has yet to serve.
+    round: Vec<NodeId>,
+    has_timer: bool,
+    has_job: bool,
+}
+
+pub(super) fn build_process(node_id: NodeId, boot_id: BootId) -> Process {
+    Process { node_id: node_id.0, boot_id: boot_id.0 }
+}
+
+/// Returns the ID of a seed for the processes that its `owner` named.
+fn compute_seed_id(owner: (NodeId, BootId), delivered: &DeliveredSeed) -> SeedId {
+    let DeliveredSeed { members, boot_ids, seed } = delivered;
+    let processes = [owner, (members[0], boot_ids[0]), (members[1], boot_ids[1])];
+    seed.compute_id(processes.map(|(node_id, boot_id)| build_process(node_id, boot_id)))
+}
+
+/// Returns the boot ID of this node, or that of its authenticated link with `node_id`.
+pub(super) fn find_boot_id(context: &Context, node_id: NodeId) -> Option<BootId> {
+    if node_id == context.id { Some(context.boot_id) } else { context.links.get_boot_id(node_id) }
+}
+
+impl Seeds {
+    /// Erases what has expired, and repeats the questions that have no answer.
+    pub(super) fn handle_tick(&mut self, context: &mut Context, is_recovered: bool) {
+        self.table.erase_expired_seeds(context.get_now());
+        self.is_active |= is_recovered
+            && context.ecdsa_mode == EcdsaMode::Compact
+            && context.state == NodeState::Serving
+            && context.keys.has_scheme(Scheme::EcdsaSecp256k1);
+        if !self.is_active {
+            return;
+        }
+        let cell_peers = context.links.get_cell_peers().clone();
+        let departed = self.peers.keys().filter(|peer_id| !cell_peers.contains(peer_id));
+        for peer_id in departed.copied().collect::<Vec<_>>() {
+            self.peers.remove(&peer_id);
+            self.erase_member(peer_id, None);
+        }
+        cell_peers.iter().for_each(|peer_id| self.review_peer(context, *peer_id));
+        for node_id in cell_peers.into_iter().chain([context.id]) {
+            // A question follows the update in its queue, so a slow link causes no repetition.
+            if self.publisher.needs_cursor(node_id) && context.is_responsive(node_id) {
+                self.send_cursor(context, node_id, true);
+            }
+        }
+        if !self.has_timer {
+            self.publish_changes(context);
+        }
+    }
+
+    /// S8: erases the seeds of `peer_id` if it has restarted or has been fenced.
+    pub(super) fn review_peer(&mut self, context: &Context, peer_id: NodeId) {
+        if !self.is_active || peer_id == context.id {
+            return;
+        }
+        let incarnation =
+            context.cluster.get_current_incarnation(peer_id).map(|(_, digest)| digest);
+        let boot_id = context.links.get_boot_id(peer_id);
+        let known = self.peers.entry(peer_id).or_insert((incarnation, None));
+        if known.0 != incarnation || (boot_id.is_some() && boot_id != known.1) {
+            *known = (incarnation, boot_id);
+            self.erase_member(peer_id, boot_id);
+        }
+    }
+
+    fn erase_member(&mut self, node_id: NodeId, kept_boot_id: Option<BootId>) {
+        self.table.erase_member(node_id, kept_boot_id);
+        self.publisher.remove_subscriber(node_id);
+    }
+
+    /// S9: erases every seed. The next tick opens new subscriptions.
+    pub(super) fn erase_all(&mut self) {
+        self.table.erase_all();
+        self.publisher.remove_all_subscribers();
+    }
+
+    pub(super) fn accept_cursor(
+        &mut self,
+        context: &mut Context,
+        sender: NodeId,
+        cursor: SeedCursor,
+        needs_reply: bool,
+    ) {
+        let Some(boot_id) = self.identify_sender(context, sender) else { return };
+        self.publisher.record_cursor(sender, boot_id, cursor);
+        if needs_reply {
+            self.send_cursor(context, sender, false);
+        }
+        self.start_timer(context, BATCH_DELAY);
+    }
+
+    pub(super) fn accept_update(
+        &mut self,
+        context: &mut Context,
+        sender: NodeId,
+        mut update: SeedUpdate,
+    ) {
+        let Some(boot_id) = self.identify_sender(context, sender) else { return };
+        // S6: bounds the seeds of one owner by the number of cell peers.
+        update.seeds.retain(|DeliveredSeed { members, .. }| {
+            let is_cell_peer = |member| context.links.get_cell_peers().contains(member);
+            sender == context.id
+                || (members.contains(&context.id) && members.iter().any(is_cell_peer))
+        });
+        let expires_at = context.get_now() + context.limits.triple_seed_lifetime;
+        self.table.apply_update((sender, boot_id), update, expires_at);
+        self.send_cursor(context, sender, false);
+    }
+
+    /// Returns the process of `sender`, unless this node takes no part in the distribution.
+    fn identify_sender(&mut self, context: &Context, sender: NodeId) -> Option<BootId> {
+        self.review_peer(context, sender);
+        find_boot_id(context, sender).filter(|_| self.is_active)
+    }
+
+    fn send_cursor(&mut self, context: &mut Context, owner: NodeId, needs_reply: bool) {
+        let cursor = self.table.open_subscription(owner);
+        context.send(owner, FiveHolderMessage::SeedCursor { cursor, needs_reply });
+    }
+
+    pub(super) fn handle_timer(&mut self, context: &mut Context) {
+        self.has_timer = false;
+        self.publish_changes(context);
+    }
+
+    pub(super) fn finish_generation(&mut self, context: &mut Context, seeds: Vec<NewSeed>) {
+        self.has_job = false;
+        self.publisher.add_seeds(seeds);
+        self.start_timer(context, Duration::ZERO);
+    }
+
+    fn start_timer(&mut self, context: &mut Context, delay: Duration) {
+        if !std::mem::replace(&mut self.has_timer, true) {
+            context.start_timer(delay, SigningTimer::Seeds);
+        }
+    }
+
+    /// Sends one slice of the current round of updates, or of a new one.
+    fn publish_changes(&mut self, context: &mut Context) {
+        if self.round.is_empty() {
+            self.publisher.announce_delivered_seeds();
+            self.start_generation(context);
+            self.round = self.publisher.list_due_subscribers().collect();
+            if self.round.is_empty() {
+                return;
+            }
+        }
+        let update_count = 1 + ENTRIES_PER_SLICE / (1 + self.publisher.count_entries());
+        for node_id in self.round.drain(..update_count.min(self.round.len())) {
+            let boot_id = find_boot_id(context, node_id);
+            if let Some(update) = boot_id.and_then(|id| self.publisher.build_update(node_id, id)) {
+                context.send(node_id, FiveHolderMessage::SeedUpdate(Box::new(update)));
+            }
+        }
+        self.start_timer(context, if self.round.is_empty() { BATCH_DELAY } else { SLICE_DELAY });
+    }
+
+    /// Samples the missing seeds in a job, and all seeds if their replacement is due.
+    fn start_generation(&mut self, context: &mut Context) {
+        if self.has_job {
+            return;
+        }
+        let (now, lifetime) = (context.get_now(), context.limits.triple_seed_lifetime);
+        let is_renewal = now >= self.renews_at;
+        if is_renewal {
+            // Owners that started together replace their seeds at different times.
+            self.renews_at = now + context.rng.random_range(lifetime * 8 / 11..=lifetime * 10 / 11);
+        }
+        let cells: Vec<_> = (context.cluster.get_active_layouts())
+            .filter_map(|placement| placement.find_cell(context.id))
+            .map(|cell| cell.members.iter().map(|member| member.node_id).collect())
+            .collect();
+        let triples = self.publisher.list_triples(context.id, &cells, is_renewal);
+        if triples.is_empty() {
+            return;
+        }
+        self.has_job = true;
+        let entropy = context.entropy.clone();
+        context.start_job(Priority::Background, move || {
+            let mut rng = entropy.create_generator(Purpose::TripleSeeds);
+            let seeds = triples.into_iter().map(|triple| NewSeed::generate(triple, &mut rng));
+            SchemeResult::FiveHolder(FiveHolderResult::Seeds(seeds.collect()))
+        });
+    }
+}
