@@ -2,11 +2,12 @@
 
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroU64, NonZeroUsize};
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, thread};
 
-use keymend_protocol::{EcdsaMode, NodeId};
+use keymend_protocol::{EcdsaMode, Limits, NodeId};
 use keymend_store::audit::{AUDIT_DIRECTORY_NAME, AuditOptions};
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +16,8 @@ use crate::NodeError;
 /// One event loop cannot keep more threads than this busy.
 const MAX_DEFAULT_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(8).expect("8 is not zero");
 const DEFAULT_SCRUB_INTERVAL_S: u32 = 3600;
+/// Below this range, a loaded node's own pacing would exceed the delay target of its windows.
+const LATENCY_TARGETS_MS: RangeInclusive<u32> = 100..=10_000;
 
 /// The settings of one node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +43,8 @@ pub struct Config {
     /// The ECDSA protocols that the node takes part in.
     #[serde(default)]
     pub ecdsa_mode: EcdsaMode,
+    /// The milliseconds within which a signature should reach its caller. It times hedges and queues.
+    pub latency_target_ms: Option<u32>,
     /// The most shares per second that this node repairs for itself. Unlimited by default.
     pub max_repair_rate: Option<NonZeroU32>,
     /// The seconds between two passes of the scrubber over the share file.
@@ -170,6 +175,7 @@ impl Config {
             worker_threads: None,
             arithmetic: Arithmetic::default(),
             ecdsa_mode: EcdsaMode::default(),
+            latency_target_ms: None,
             max_repair_rate: None,
             scrub_interval_s: None,
             tls_certificate: None,
@@ -191,6 +197,7 @@ impl Config {
         if config.audit.archive_command.as_ref().is_some_and(Vec::is_empty) {
             return Err(NodeError::InvalidConfig("audit.archive_command is empty".into()));
         }
+        config.get_limits()?;
         config.resolve_paths(path.parent().unwrap_or(path))?;
         Ok(config)
     }
@@ -217,6 +224,16 @@ impl Config {
         self.worker_threads.unwrap_or_else(|| get_core_count().min(MAX_DEFAULT_THREAD_COUNT))
     }
 
+    pub(crate) fn get_limits(&self) -> Result<Limits, NodeError> {
+        let Some(target_ms) = self.latency_target_ms else { return Ok(Limits::default()) };
+        if !LATENCY_TARGETS_MS.contains(&target_ms) {
+            let (min, max) = LATENCY_TARGETS_MS.into_inner();
+            let message = format!("latency_target_ms is {target_ms}; expected {min} to {max}");
+            return Err(NodeError::InvalidConfig(message));
+        }
+        Ok(Limits { latency_target: Duration::from_millis(target_ms.into()), ..Limits::default() })
+    }
+
     pub(crate) fn get_scrub_interval(&self) -> Duration {
         Duration::from_secs(self.scrub_interval_s.unwrap_or(DEFAULT_SCRUB_INTERVAL_S).into())
     }
@@ -241,5 +258,26 @@ impl Config {
             *path = base_directory.join(&path);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accepts_a_latency_target_only_within_its_range() {
+        let (address, key) =
+            (SocketAddr::from(([127, 0, 0, 1], 0)), SealingKeySource::File("k".into()));
+        let mut config = Config::new(NodeId(1), "c".into(), "d".into(), address, address, key);
+        for (setting, expected_ms) in
+            [(None, Some(300)), (Some(100), Some(100)), (Some(99), None), (Some(10_001), None)]
+        {
+            config.latency_target_ms = setting;
+            assert_eq!(
+                config.get_limits().ok().map(|limits| limits.latency_target.as_millis()),
+                expected_ms
+            );
+        }
     }
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use hyper_util::server::graceful::GracefulShutdown;
 use keymend_crypto::identity::SigningKey;
 use keymend_protocol::api::NodeState;
-use keymend_protocol::{EntropySource, Limits, Node, NodeConfig, NodeId};
+use keymend_protocol::{EntropySource, Node, NodeConfig, NodeId};
 use rand::Rng;
 use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
@@ -54,7 +54,7 @@ impl NodeServer {
     ///
     /// Panics outside a Tokio runtime.
     pub fn open(config: &Config) -> Result<Self, NodeError> {
-        let clock = Clock::new();
+        let (clock, limits) = (Clock::new(), config.get_limits()?);
         let (directory, file_state) = open_directory(config)?;
         let key = SigningKey::from_seed(directory.get_incarnation_seed());
         let acceptor = create_acceptor(config, &key)?;
@@ -97,7 +97,7 @@ impl NodeServer {
         let node_config = NodeConfig {
             node_id,
             max_repair_rate: config.max_repair_rate.map(u32::from),
-            limits: Limits::default(),
+            limits,
             ecdsa_mode: config.ecdsa_mode,
         };
         let time = clock.get_time(Instant::now());

@@ -27,7 +27,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 pub(crate) use self::clock::Clock;
 pub(crate) use self::event::{Event, EventSender};
 use self::pacing::Pacer;
-pub(crate) use self::pacing::pause_thread;
+pub(crate) use self::pacing::{pause_thread, record_wake_up};
 use self::requests::PendingRequests;
 use self::scheduler::Scheduler;
 use crate::handle::{Command, MergeReply};
@@ -126,11 +126,7 @@ impl Driver {
     /// Returns when the next turn is due at the latest.
     fn run_turn(&mut self, events: &mut Vec<Event>) -> Instant {
         let start = self.update_time();
-        self.pacer.record_turn(
-            start,
-            events.len() as u64,
-            self.services.metrics.received_bytes.get(),
-        );
+        self.pacer.record_turn(start);
         let is_audit_available = self.services.audit.is_available();
         self.node.set_audit_available(is_audit_available);
         let is_audit_stalled = self.services.audit.is_stalled();
@@ -334,7 +330,8 @@ impl Driver {
     fn run_jobs(&mut self) -> Instant {
         let start = self.update_time();
         let mut now = start;
-        while let Some(job) = self.scheduler.take_inline_job(now - start, self.pacer.get_interval())
+        while let Some(job) =
+            self.scheduler.take_inline_job(now - start, self.pacer.get_wake_interval())
         {
             let completion = job.run();
             let job_start = std::mem::replace(&mut now, self.update_time());
@@ -347,7 +344,7 @@ impl Driver {
 
     fn flush_outputs(&mut self, now: Instant) {
         loop {
-            let mut failures = self.links.flush_links(now);
+            let mut failures = self.links.flush_links(now, self.pacer.get_write_interval());
             if failures.is_empty() {
                 let is_authenticated = |link_id| self.node.is_link_authenticated(link_id);
                 let Some(link_id) = self.links.find_excess_link(is_authenticated) else { break };

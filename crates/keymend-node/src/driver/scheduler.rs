@@ -60,9 +60,8 @@ impl<J: Send + 'static, R: 'static> Scheduler<J, R> {
 
     /// Returns the next job for the event loop, which has spent `elapsed` on jobs in this turn.
     /// Jobs that will not fit into the turn start in the pool at once. A paced turn may use half its `interval`.
-    pub fn take_inline_job(&mut self, elapsed: Duration, interval: Option<Duration>) -> Option<J> {
-        let remaining_time =
-            interval.map_or(INLINE_BUDGET, |interval| interval / 2).checked_sub(elapsed)?;
+    pub fn take_inline_job(&mut self, elapsed: Duration, interval: Duration) -> Option<J> {
+        let remaining_time = INLINE_BUDGET.max(interval / 2).checked_sub(elapsed)?;
         let job = self.signing_jobs.pop_front()?;
         let fitting_count = remaining_time.div_duration_f32(self.mean_duration) as usize;
         if self.signing_jobs.len() > 2 * fitting_count {
@@ -123,7 +122,9 @@ mod tests {
             scheduler.add_job(priority, priority);
         }
         let mut inline_count = 0;
-        while let Some(job) = scheduler.take_inline_job(inline_count * INLINE_BUDGET / 10, None) {
+        while let Some(job) =
+            scheduler.take_inline_job(inline_count * INLINE_BUDGET / 10, Duration::ZERO)
+        {
             assert_eq!(job, Priority::Signing);
             inline_count += 1;
         }

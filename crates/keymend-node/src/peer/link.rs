@@ -54,9 +54,12 @@ impl Link {
 
     /// Returns the number of bytes that wait for the socket or for the rest of their frame.
     pub fn get_buffered_length(&self) -> usize {
-        self.reader.get_byte_count()
-            + self.signing_queue.get_byte_count()
-            + self.background_queue.get_byte_count()
+        self.reader.get_byte_count() + self.get_queued_length()
+    }
+
+    /// Returns the number of bytes in the send queues.
+    pub fn get_queued_length(&self) -> usize {
+        self.signing_queue.get_byte_count() + self.background_queue.get_byte_count()
     }
 
     /// Reads at most `buffer.len()` bytes, and passes each completed frame to `on_frame`.

@@ -36,7 +36,7 @@ pub(crate) struct LinkSet {
     links: BTreeMap<LinkId, LinkState>,
     opened_count: u64,
     unauthenticated_ids: BTreeSet<LinkId>,
-    /// Links to write at the end of this turn of the event loop.
+    /// Links to write at the end of this turn of the event loop, or of their write interval.
     urgent_ids: Vec<LinkId>,
     /// Links to write by the end of the coalescing window.
     deferred_ids: Vec<LinkId>,
@@ -52,6 +52,8 @@ struct LinkState {
     link: Link,
     waker: Waker,
     flush: Flush,
+    /// Until then, frames accumulate unless they fill a segment.
+    next_write_at: Instant,
 }
 
 /// When a link is written next, from the least to the most urgent.
@@ -96,7 +98,12 @@ impl LinkSet {
         crate::tap::record_link(link_id, &connection.public_key);
         let waker = Waker::from(Arc::new(LinkWaker(link_id, self.events.clone())));
         waker.wake_by_ref();
-        let state = LinkState { link: Link::new(connection), waker, flush: Flush::NotNeeded };
+        let state = LinkState {
+            link: Link::new(connection),
+            waker,
+            flush: Flush::NotNeeded,
+            next_write_at: Instant::now(),
+        };
         self.links.insert(link_id, state);
         self.unauthenticated_ids.insert(link_id);
         link_id
@@ -145,8 +152,13 @@ impl LinkSet {
         }
     }
 
-    /// Writes the links that are due, and returns those that failed.
-    pub fn flush_links(&mut self, now: Instant) -> Vec<(LinkId, io::Error)> {
+    /// Writes the links that are due, and returns those that failed. A link is not due again for
+    /// `write_interval`, so only a link with frequent frames delays any.
+    pub fn flush_links(
+        &mut self,
+        now: Instant,
+        write_interval: Duration,
+    ) -> Vec<(LinkId, io::Error)> {
         if now >= self.window_end {
             let window_count =
                 1 + (now - self.window_end).div_duration_f32(COALESCING_WINDOW) as usize;
@@ -159,22 +171,32 @@ impl LinkSet {
             self.urgent_ids.append(&mut self.deferred_ids);
         }
         let mut failures = Vec::new();
-        for link_id in self.urgent_ids.drain(..) {
-            let Some(state) = self.links.get_mut(&link_id) else { continue };
+        self.urgent_ids.retain(|&link_id| {
+            let state = self.links.get_mut(&link_id);
+            let Some(state) = state.filter(|state| state.flush != Flush::NotNeeded) else {
+                return false;
+            };
+            if now < state.next_write_at && state.link.get_queued_length() < SEGMENT_LENGTH {
+                return true;
+            }
             state.flush = match state.link.poll_send(&mut Context::from_waker(&state.waker)) {
                 Poll::Pending => Flush::Blocked,
                 Poll::Ready(result) => {
                     failures.extend(result.err().map(|error| (link_id, error)));
+                    state.next_write_at = now + write_interval;
                     Flush::NotNeeded
                 }
             };
-        }
+            false
+        });
         failures
     }
 
-    /// Returns when [`Self::flush_links`] is due for deferred frames.
+    /// Returns when [`Self::flush_links`] is due for the frames that wait.
     pub fn get_flush_deadline(&self) -> Option<Instant> {
-        (!self.deferred_ids.is_empty()).then_some(self.window_end)
+        let states = self.urgent_ids.iter().filter_map(|link_id| self.links.get(link_id));
+        let window_end = (!self.deferred_ids.is_empty()).then_some(self.window_end);
+        states.map(|state| state.next_write_at).chain(window_end).min()
     }
 
     /// Returns an unauthenticated link to drop, while those links exceed their limits (S6).
@@ -225,6 +247,7 @@ impl LinkSet {
 mod tests {
     use std::future::poll_fn;
 
+    use keymend_protocol::sign::SignMessage;
     use tokio::sync::mpsc::UnboundedReceiver;
 
     use super::super::connect::tests::{connect_pair, create_connector};
@@ -266,6 +289,27 @@ mod tests {
         {
             let message = receive_invalid_frame(length, is_authenticated).await;
             assert!(message.contains(&format!("{length} bytes")), "{message}");
+        }
+    }
+
+    #[tokio::test]
+    async fn writes_a_link_at_once_and_then_once_per_interval() {
+        let (mut links, _events) = create_link_set();
+        let (link_id, _receiver) = open_link(&mut links).await;
+        let frame =
+            Frame { state_tag: 0, load: Default::default(), message: SignMessage::Probe.into() };
+        let (start, interval) = (Instant::now(), Duration::from_millis(10));
+        for (elapsed_ms, expected_deadline) in [(0, None), (1, Some(start + interval)), (10, None)]
+        {
+            links.send_frame(link_id, &frame);
+            assert!(
+                links.flush_links(start + Duration::from_millis(elapsed_ms), interval).is_empty()
+            );
+            assert_eq!(links.get_flush_deadline(), expected_deadline);
+            assert_eq!(
+                links.links[&link_id].link.get_queued_length() > 0,
+                expected_deadline.is_some()
+            );
         }
     }
 

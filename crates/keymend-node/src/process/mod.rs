@@ -13,7 +13,7 @@ use tracing::Level;
 pub use self::limits::{LimitError, check_process_limits};
 use self::log_queue::LogQueue;
 pub use self::swap::{SwapProtection, protect_from_swap};
-use crate::driver::pause_thread;
+use crate::driver::{pause_thread, record_wake_up};
 use crate::{Config, LogFormat, LogLevel, NodeError, NodeServer};
 
 /// Runs a node on the calling thread until SIGTERM, SIGINT or SIGQUIT, or until it is fenced.
@@ -55,6 +55,7 @@ fn serve_node(config: &Config) -> Result<(), NodeError> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .on_thread_park(pause_thread)
+        .on_thread_unpark(record_wake_up)
         .build();
     let runtime = runtime.map_err(|cause| NodeError::System { operation: "start Tokio", cause })?;
     let result = runtime.block_on(async {
