@@ -68,7 +68,7 @@ Why 5 suffice: an honest voter lacks A and knows the newer layout, so it never p
 or a move needs 3 holders that have A committed, so an honest one. The first honest holder to commit A had it prepared without
 interruption, and never drops a committed share, so it cannot have voted.
 
-A second model review, by reading alone, found that this argument ends at the retirement. Neither sequence has a test or a fix:
+A second model review, by reading alone, found that this argument ends at the retirement. [stranded-creations.md](stranded-creations.md) has the fixes:
 
 - A retirement needs the counts of only 3 holders. The corrupt ones and the honest one that dropped A supply them, B needs no votes,
   and a later move of A checks no seed.

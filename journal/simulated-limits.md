@@ -50,6 +50,8 @@ Each has a directed test. The rate is that of the run in which it first appeared
 
 ## Errors of the checks
 
+Four of these corrections weakened a check too much; [stranded-creations.md](stranded-creations.md) has their replacements.
+
 | Failure | Correction |
 |---|---|
 | A key did not converge after it had used up a limit of 4 versions | Such a seed restarts its nodes with the real limit |

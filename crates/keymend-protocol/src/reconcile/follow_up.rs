@@ -1,5 +1,6 @@
 //! V3: what a holder does about versions that have not settled.
 
+use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
@@ -85,15 +86,28 @@ impl Reconciler {
         }
     }
 
-    /// V7: returns the highest certified refreshes of `key_id` that its holders have shown.
+    /// V7: returns each holder's highest committed refresh of `key_id`, which a plan must name.
     pub(crate) fn list_known_refreshes(
         &self,
         context: &Context,
         key_id: &KeyId,
     ) -> Vec<RecordDigest> {
-        let records = self.tasks.get(key_id).into_iter().flat_map(|task| &task.records);
-        let refreshes = records.rev().filter(|(_, known)| known.record.is_refresh());
-        refreshes.map(|(id, _)| id.digest).take(context.limits.committed_versions_per_key).collect()
+        let Some(task) = self.tasks.get(key_id) else { return Vec::new() };
+        let mut unnamed_holders: BTreeSet<_> =
+            task.views.keys().copied().chain([context.id]).collect();
+        let mut digests = Vec::new();
+        for (id, known) in task.records.iter().rev().filter(|(_, known)| known.record.is_refresh())
+        {
+            let mut holders = task.list_helpers(*id, known);
+            let held =
+                context.keys.get_latest(key_id).and_then(|entry| entry.find_committed(&id.digest));
+            holders.extend(held.map(|_| context.id));
+            if !unnamed_holders.is_disjoint(&holders) {
+                unnamed_holders = &unnamed_holders - &holders;
+                digests.push(id.digest);
+            }
+        }
+        digests
     }
 
     /// Returns whether `certified` is not known to lack the holders that it needs to settle.

@@ -1,7 +1,10 @@
 //! P6: a full queue or window delays work, and never stops it for good.
 
+use std::sync::Arc;
+
 use keymend_crypto::Scheme;
 use keymend_protocol::api::KeyState;
+use keymend_protocol::api::Operation;
 use keymend_protocol::deal::DealMessage;
 use keymend_protocol::key::Stage;
 use keymend_protocol::message::Message;
@@ -87,4 +90,34 @@ fn stalled_keys_take_turns() {
     });
     cluster.run_for(40 * SECOND);
     assert!(proposed.borrow().contains(&first) && proposed.borrow().contains(&key_ids[1]));
+}
+
+/// V3, V7: each of two holders refuses every plan that omits the refresh which it alone has committed.
+#[test]
+fn key_converges_when_its_holders_together_have_more_refreshes_than_the_limit() {
+    let limits = Limits { committed_versions_per_key: 1, ..Limits::default() };
+    let mut cluster =
+        Cluster::start(ClusterOptions { node_count: 5, limits, ..ClusterOptions::default() });
+    let key = cluster.create_key(Scheme::Ed25519);
+    let (key_id, holders) = (key.record.key_id, key.record.holders);
+    drop_messages(&mut cluster, |_, _, message| {
+        matches!(message, Message::Settle(_) | Message::Reconcile(_))
+    });
+    for holder in &holders[..2] {
+        let request = cluster.create_request(Operation::RefreshKey(key_id));
+        cluster.send_request(*holder, request);
+    }
+    cluster.run_for(SECOND);
+    // Further dealings can evict the prepared shares at any time.
+    for holder in holders {
+        let mut disk = cluster.snapshot_disk(holder);
+        let entry = Arc::make_mut(disk.entries.get_mut(&key_id).unwrap());
+        entry.versions.retain(|held| held.certificate.is_some());
+        cluster.restore_disk(holder, &disk);
+    }
+    let count_versions =
+        |cluster: &Cluster| holders.map(|holder| list_versions(cluster, holder, key_id).len());
+    assert_eq!(count_versions(&cluster), [2, 2, 1, 1, 1]);
+    cluster.clear_frame_hook();
+    cluster.wait_until("one version remains", |cluster| count_versions(cluster) == [1; 5]);
 }
