@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use keymend_protocol::{Completion, KeyId, LinkId, NodeId, WriteId};
+use keymend_protocol::{Completion, KeyId, LinkId, NodeId, Priority, WriteId};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
 use crate::handle::Command;
@@ -16,7 +16,7 @@ pub(crate) enum Event {
     /// A handshake finished. For an outgoing connection, names the dialed node.
     Connected(Box<Connection>, Option<NodeId>),
     DialFailed(NodeId),
-    JobsFinished(Vec<Completion>),
+    JobsFinished(Priority, Vec<Completion>),
     WritesFinished {
         /// Whether each write is durable, in the order of submission.
         outcomes: Vec<(WriteId, bool)>,

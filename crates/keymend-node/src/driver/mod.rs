@@ -1,35 +1,40 @@
 //! The event loop: one task that owns the [`Node`] and its links, and executes its actions.
 //!
 //! Each turn handles the queued events and due timers, runs jobs, and only then writes to sockets
-//! and wakes other threads, so that everything a turn produces shares those system calls.
+//! and wakes other threads, so that everything a turn produces shares those system calls. Then it
+//! runs at most one slice of background work.
 
+mod background;
 mod clock;
 mod event;
 mod pacing;
 mod requests;
 mod scheduler;
+mod status_log;
 
-use std::collections::BTreeSet;
+use std::future::ready;
 use std::io::{self, ErrorKind};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use keymend_protocol::api::{ErrorCode, NodeFault, NodeState, NodeStatus, RequestError};
+use keymend_protocol::api::{ErrorCode, NodeState, NodeStatus, RequestError};
 use keymend_protocol::cluster::{ClusterState, MergeOutcome, SignedChange};
 use keymend_protocol::message::Frame;
 use keymend_protocol::{
-    Action, AuditEvent, Completion, Job, LinkId, LinkInfo, Node, NodeId, WriteId,
+    Action, AuditEvent, Completion, Job, LinkId, LinkInfo, Node, NodeId, Priority, WriteId,
 };
 use tokio::sync::mpsc::UnboundedReceiver;
 
+use self::background::BackgroundInputs;
 pub(crate) use self::clock::Clock;
 pub(crate) use self::event::{Event, EventSender};
 use self::pacing::Pacer;
 pub(crate) use self::pacing::{pause_thread, record_wake_up};
 use self::requests::PendingRequests;
 use self::scheduler::Scheduler;
+use self::status_log::StatusLog;
 use crate::handle::{Command, MergeReply};
 use crate::metrics::Metrics;
 use crate::peer::{Connection, Connector, LinkSet};
@@ -47,6 +52,7 @@ pub(crate) struct Driver {
     links: LinkSet,
     scheduler: Scheduler<Job, Completion>,
     pacer: Pacer,
+    background: BackgroundInputs,
     requests: PendingRequests,
     /// Merges that wait until the cluster state is durable.
     pending_merges: Vec<(MergeOutcome, MergeReply)>,
@@ -57,9 +63,7 @@ pub(crate) struct Driver {
     /// Reused for each read.
     frames: Vec<Frame>,
     unix_ms: u64,
-    logged_state: Option<NodeState>,
-    logged_faults: BTreeSet<NodeFault>,
-    has_logged_overdue_renewal: bool,
+    status_log: StatusLog,
     is_stopping: bool,
 }
 
@@ -76,7 +80,8 @@ pub(crate) struct Services {
 impl Driver {
     pub fn new(node: Node, services: Services, worker_thread_count: usize) -> Self {
         let events = services.events.clone();
-        let deliver_completions = move |batch| events.send_event(Event::JobsFinished(batch));
+        let deliver_completions =
+            move |priority, batch| events.send_event(Event::JobsFinished(priority, batch));
         Self {
             node,
             links: LinkSet::new(services.events.clone(), Arc::clone(&services.metrics)),
@@ -84,14 +89,13 @@ impl Driver {
             requests: PendingRequests::new(Arc::clone(&services.metrics)),
             services,
             pacer: Pacer::new(Instant::now()),
+            background: BackgroundInputs::default(),
             pending_merges: Vec::new(),
             cluster_snapshot: None,
             writes: Vec::new(),
             frames: Vec::new(),
             unix_ms: 0,
-            logged_state: None,
-            logged_faults: BTreeSet::new(),
-            has_logged_overdue_renewal: false,
+            status_log: StatusLog::default(),
             is_stopping: false,
         }
     }
@@ -101,21 +105,26 @@ impl Driver {
     pub async fn run_loop(mut self, mut receiver: UnboundedReceiver<Event>) -> NodeState {
         let mut events = Vec::new();
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
+        let mut is_due = false;
         while !self.is_stopping {
             let has_expired = tokio::select! {
                 biased;
                 _ = receiver.recv_many(&mut events, MAX_EVENTS_PER_TURN) => false,
                 () = &mut timer => true,
+                // A timer would wait for the next millisecond.
+                () = ready(()), if is_due => false,
             };
-            let deadline = self.run_turn(&mut events).into();
+            let (now, deadline) = self.run_turn(&mut events);
+            is_due = deadline <= now;
             // Arming a timer can cost a system call, so a later deadline waits for the earlier one.
-            if has_expired || deadline < timer.deadline() {
-                timer.as_mut().reset(deadline);
+            if !is_due && (has_expired || deadline < timer.deadline().into_std()) {
+                timer.as_mut().reset(deadline.into());
             }
-            if !receiver.is_empty() {
+            if is_due || !receiver.is_empty() {
                 tokio::task::yield_now().await;
             }
         }
+        self.finish_writes();
         self.node.flush_audit_summaries(None);
         self.execute_actions();
         drop((receiver, self.requests, self.pending_merges));
@@ -123,8 +132,8 @@ impl Driver {
         self.node.get_state()
     }
 
-    /// Returns when the next turn is due at the latest.
-    fn run_turn(&mut self, events: &mut Vec<Event>) -> Instant {
+    /// Returns when the turn ended, and when the next is due at the latest.
+    fn run_turn(&mut self, events: &mut Vec<Event>) -> (Instant, Instant) {
         let start = self.update_time();
         self.pacer.record_turn(start);
         let is_audit_available = self.services.audit.is_available();
@@ -141,13 +150,17 @@ impl Driver {
         // Timers come after the sockets, so that a delayed turn does not take a peer for silent.
         self.node.handle_timeout();
         self.execute_actions();
-        let now = self.run_jobs();
+        let mut now = self.run_jobs();
         self.flush_outputs(now);
+        if self.get_slice_deadline().is_some_and(|deadline| deadline <= now) {
+            now = self.run_background_slice();
+        }
+        self.report_status(now);
 
         let node_deadline = self.node.get_next_timeout();
         let node_deadline = node_deadline.map(|time| self.services.clock.convert_instant(time));
-        let deadlines = node_deadline.into_iter().chain(self.links.get_flush_deadline());
-        deadlines.fold(now + MAX_SLEEP, Instant::min)
+        let deadlines = [node_deadline, self.links.get_flush_deadline(), self.get_slice_deadline()];
+        (now, deadlines.into_iter().flatten().fold(now + MAX_SLEEP, Instant::min))
     }
 
     fn update_time(&mut self) -> Instant {
@@ -164,16 +177,20 @@ impl Driver {
             Event::LinkReady(link_id) => self.receive_frames(link_id),
             Event::Connected(connection, dialed) => self.open_link(*connection, dialed),
             Event::DialFailed(node_id) => self.node.handle_dial_failed(node_id),
-            Event::JobsFinished(completions) => {
+            Event::JobsFinished(Priority::Signing, completions) => {
                 for completion in completions {
                     self.node.handle_completion(completion);
                 }
             }
+            Event::JobsFinished(Priority::Background, completions) => {
+                self.background.completions.extend(completions);
+            }
             Event::WritesFinished { outcomes, is_cluster_stored } => {
-                for (write_id, is_durable) in outcomes {
-                    self.node.handle_write_finished(write_id, is_durable);
+                self.background.write_outcomes.extend(outcomes);
+                if !is_cluster_stored {
+                    self.finish_writes();
+                    self.answer_merges(false);
                 }
-                self.answer_merges(is_cluster_stored);
             }
             Event::DamageRetained { mut key_ids, reply } => {
                 key_ids.retain(|key_id| self.node.can_erase_damage(key_id));
@@ -270,8 +287,12 @@ impl Driver {
     }
 
     fn drop_link(&mut self, link_id: LinkId, error: &io::Error) {
+        let is_authenticated = self.node.is_link_authenticated(link_id);
+        if is_authenticated {
+            self.status_log.expire_status();
+        }
         // Anyone can open a link, so only an approved peer's violation is a warning.
-        if error.kind() == ErrorKind::InvalidData && self.node.is_link_authenticated(link_id) {
+        if error.kind() == ErrorKind::InvalidData && is_authenticated {
             tracing::warn!(link_id = link_id.0, %error, "closed a link after an invalid frame");
         } else {
             tracing::debug!(link_id = link_id.0, %error, "link closed");
@@ -344,7 +365,8 @@ impl Driver {
 
     fn flush_outputs(&mut self, now: Instant) {
         loop {
-            let mut failures = self.links.flush_links(now, self.pacer.get_write_interval());
+            let mut failures =
+                self.links.flush_links(now, |priority| self.pacer.get_write_interval(priority));
             if failures.is_empty() {
                 let is_authenticated = |link_id| self.node.is_link_authenticated(link_id);
                 let Some(link_id) = self.links.find_excess_link(is_authenticated) else { break };
@@ -359,27 +381,17 @@ impl Driver {
         if !self.writes.is_empty() {
             self.services.store.submit_writes(std::mem::take(&mut self.writes));
         }
+    }
+
+    fn report_status(&mut self, now: Instant) {
         self.services.metrics.warmed_up.set((!self.node.is_warming_up()).into());
-        let faults = self.node.list_faults();
-        if faults != self.logged_faults {
-            match faults.is_empty() {
-                true => tracing::info!("the node has recovered from its faults"),
-                false => tracing::error!(?faults, "the node has faults"),
-            }
-            // R10: the audit log can be on the store's volume, and a holder needs it to sign.
-            if faults.difference(&self.logged_faults).any(|fault| fault.prevents_storing()) {
-                self.services.audit.request_probe();
-            }
-            self.logged_faults = faults;
+        let new_faults = self.status_log.log_faults(self.node.list_faults());
+        // R10: the audit log can be on the store's volume, and a holder needs it to sign.
+        if new_faults.iter().any(|fault| fault.prevents_storing()) {
+            self.services.audit.request_probe();
         }
-        let node_ids = self.node.get_overdue_renewals();
-        let is_overdue = !node_ids.is_empty();
-        if !std::mem::replace(&mut self.has_logged_overdue_renewal, is_overdue) && is_overdue {
-            tracing::error!(?node_ids, "cannot renew links, because new connections fail");
-        }
-        let state = self.node.get_state();
-        if self.logged_state.replace(state) != Some(state) {
-            tracing::info!(?state, "node state changed");
-        }
+        self.status_log.log_overdue_renewals(self.node.get_overdue_renewals());
+        self.status_log.log_state(self.node.get_state());
+        self.status_log.log_status(now, || self.node.get_status());
     }
 }

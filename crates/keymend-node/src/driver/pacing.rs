@@ -8,13 +8,21 @@ use std::ops::Range;
 use std::thread;
 use std::time::{Duration, Instant};
 
-/// The time constant of the busy share. A burst much shorter than this causes no waiting.
+use keymend_protocol::Priority;
+
+/// The time constant of the busy shares. A burst much shorter than this causes no waiting.
 const SMOOTHING_TIME: Duration = Duration::from_millis(100);
-/// The busy shares between which the write interval grows from zero to [`MAX_WRITE_INTERVAL`].
+/// The busy shares between which each interval grows from zero to its maximum.
 const PACED_SHARES: Range<f32> = 0.25..0.75;
 /// With [`MAX_WAKE_INTERVAL`], this stays below the time after which a peer counts as silent (S5).
 const MAX_WRITE_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_WAKE_INTERVAL: Duration = Duration::from_millis(4);
+/// Limits the wait of background work, for a write and for a slice.
+const MAX_BACKGROUND_INTERVAL: Duration = Duration::from_millis(30);
+/// R9: on a node that is not paced, signing waits for this much background work, and one handler.
+const MIN_SLICE_DURATION: Duration = Duration::from_micros(250);
+/// R9: at full load, the pause after a slice is this many times as long as the slice.
+const MAX_PAUSE_RATIO: f32 = 7.0;
 
 // The driver's task and the runtime's hooks run on the same thread.
 thread_local! {
@@ -27,39 +35,77 @@ thread_local! {
 /// Measures the share of time in which the thread is not parked, and derives the intervals from it.
 ///
 /// That is elapsed time, so it includes HTTP, and the wait for a core that something else occupies.
+/// Background work has its own share, so that it never makes signing wait (R9).
 pub(super) struct Pacer {
     measured_at: Instant,
-    busy_share: f32,
+    signing_share: f32,
+    background_share: f32,
+    /// The duration of the slices since `measured_at`.
+    background_time: Duration,
+    next_slice_at: Instant,
 }
 
 impl Pacer {
     pub fn new(now: Instant) -> Self {
-        Self { measured_at: now, busy_share: 0.0 }
+        Self {
+            measured_at: now,
+            signing_share: 0.0,
+            background_share: 0.0,
+            background_time: Duration::ZERO,
+            next_slice_at: now,
+        }
     }
 
     /// Records a turn of the event loop that starts at `now`.
     pub fn record_turn(&mut self, now: Instant) {
         add_busy_time(now);
         let elapsed = now - std::mem::replace(&mut self.measured_at, now);
-        if !elapsed.is_zero() {
-            let weight = elapsed.div_duration_f32(elapsed + SMOOTHING_TIME);
-            self.busy_share +=
-                weight * (BUSY_TIME.take().div_duration_f32(elapsed) - self.busy_share);
-        }
+        let update_share = |share: &mut f32, time: Duration| {
+            *share = (SMOOTHING_TIME.as_secs_f32() * *share + time.as_secs_f32())
+                / (SMOOTHING_TIME + elapsed).as_secs_f32();
+        };
+        let background_time = std::mem::take(&mut self.background_time);
+        update_share(&mut self.background_share, background_time);
+        update_share(&mut self.signing_share, BUSY_TIME.take().saturating_sub(background_time));
         RESUME_AT.set(RESUME_AT.get().or(Some(now + self.get_wake_interval())));
     }
 
-    /// Returns the least time between two writes of small frames to one link.
-    pub fn get_write_interval(&self) -> Duration {
-        let Range { start, end } = PACED_SHARES;
-        let level = ((self.busy_share - start) / (end - start)).clamp(0.0, 1.0);
-        MAX_WRITE_INTERVAL.mul_f32(level * level)
+    /// Records a slice of background work.
+    pub fn record_slice(&mut self, start: Instant, end: Instant) {
+        self.background_time += end - start;
+        let pause = scale_interval((end - start).mul_f32(MAX_PAUSE_RATIO), self.signing_share);
+        self.next_slice_at = end + pause.min(MAX_BACKGROUND_INTERVAL);
+    }
+
+    pub fn get_next_slice_time(&self) -> Instant {
+        self.next_slice_at
+    }
+
+    /// Returns the time after which a slice starts no further handler.
+    pub fn get_slice_duration(&self) -> Duration {
+        MIN_SLICE_DURATION.max(self.get_wake_interval() / 4)
+    }
+
+    /// Returns how long after a link's last write its small frames of `priority` wait.
+    pub fn get_write_interval(&self, priority: Priority) -> Duration {
+        match priority {
+            Priority::Signing => scale_interval(MAX_WRITE_INTERVAL, self.signing_share),
+            Priority::Background => {
+                scale_interval(MAX_BACKGROUND_INTERVAL, self.signing_share + self.background_share)
+            }
+        }
     }
 
     /// Returns the least time between two wake-ups.
     pub fn get_wake_interval(&self) -> Duration {
-        self.get_write_interval().min(MAX_WAKE_INTERVAL)
+        self.get_write_interval(Priority::Signing).min(MAX_WAKE_INTERVAL)
     }
+}
+
+fn scale_interval(max_interval: Duration, busy_share: f32) -> Duration {
+    let Range { start, end } = PACED_SHARES;
+    let level = ((busy_share - start) / (end - start)).clamp(0.0, 1.0);
+    max_interval.mul_f32(level * level)
 }
 
 fn add_busy_time(now: Instant) {
@@ -87,15 +133,41 @@ pub(crate) fn record_wake_up() {
 mod tests {
     use super::*;
 
-    /// Simulates a thread that is busy for `busy_us` of each millisecond.
-    fn run_turns(pacer: &mut Pacer, turn_count: u32, busy_us: u64) {
+    /// Simulates a thread that spends `signing_us` and `background_us` of each millisecond.
+    fn run_turns(pacer: &mut Pacer, turn_count: u32, signing_us: u64, background_us: u64) {
         for _ in 0..turn_count {
-            BUSY_SINCE.set(Some(pacer.measured_at));
-            add_busy_time(pacer.measured_at + Duration::from_micros(busy_us));
-            let now = pacer.measured_at + Duration::from_millis(1);
+            let [start, slice_start, slice_end, now] =
+                [0, signing_us, signing_us + background_us, 1000]
+                    .map(|offset_us| pacer.measured_at + Duration::from_micros(offset_us));
+            BUSY_SINCE.set(Some(start));
+            pacer.record_slice(slice_start, slice_end);
+            add_busy_time(slice_end);
             BUSY_SINCE.set(Some(now));
             RESUME_AT.set(None);
             pacer.record_turn(now);
+        }
+    }
+
+    /// R9
+    #[test]
+    fn background_load_delays_only_background_frames() {
+        let mut pacer = Pacer::new(Instant::now());
+        run_turns(&mut pacer, 1000, 100, 900);
+        assert_eq!(pacer.get_write_interval(Priority::Signing), Duration::ZERO);
+        assert!(pacer.get_write_interval(Priority::Background) > MAX_WRITE_INTERVAL);
+        assert_eq!(pacer.get_next_slice_time(), pacer.measured_at);
+    }
+
+    /// R9
+    #[test]
+    fn full_signing_load_leaves_background_work_a_small_share() {
+        let mut pacer = Pacer::new(Instant::now());
+        run_turns(&mut pacer, 1000, 1000, 0);
+        for (slice_ms, expected_pause_ms) in [(1, 7.0), (5000, 30.0)] {
+            let end = pacer.measured_at + Duration::from_millis(slice_ms);
+            pacer.record_slice(pacer.measured_at, end);
+            let pause = pacer.get_next_slice_time() - end;
+            assert_eq!((1000.0 * pause.as_secs_f32()).round(), expected_pause_ms);
         }
     }
 
@@ -105,8 +177,8 @@ mod tests {
         for (turn_count, busy_us, expected_level) in
             [(1000, 200, 0.0), (5, 1000, 0.0), (1000, 500, 0.25), (1000, 1000, 1.0), (200, 0, 0.0)]
         {
-            run_turns(&mut pacer, turn_count, busy_us);
-            let interval = pacer.get_write_interval();
+            run_turns(&mut pacer, turn_count, busy_us, 0);
+            let interval = pacer.get_write_interval(Priority::Signing);
             let level = interval.div_duration_f32(MAX_WRITE_INTERVAL);
             assert!((level - expected_level).abs() <= expected_level / 100.0, "{busy_us}: {level}");
             let pause = RESUME_AT.get().unwrap() - pacer.measured_at;

@@ -29,23 +29,31 @@ impl<J: Send + 'static, R: 'static> Scheduler<J, R> {
     pub fn new(
         max_thread_count: usize,
         run_job: fn(J) -> R,
-        deliver_results: impl Fn(Vec<R>) + Clone + Send + Sync + 'static,
+        deliver_results: impl Fn(Priority, Vec<R>) + Clone + Send + Sync + 'static,
     ) -> Self {
-        let create_pool = |thread_name, max_thread_count, nice_increment, batch_delay| {
+        let create_pool = |priority, max_thread_count, batch_delay| {
+            let (thread_name, nice_increment) = match priority {
+                Priority::Signing => ("signing", 0),
+                Priority::Background => ("background", BACKGROUND_NICE_INCREMENT),
+            };
             let options =
                 PoolOptions { thread_name, max_thread_count, nice_increment, batch_delay };
-            WorkerPool::new(options, run_job, deliver_results.clone())
+            let deliver_results = deliver_results.clone();
+            WorkerPool::new(options, run_job, move |results| deliver_results(priority, results))
         };
         Self {
             signing_jobs: VecDeque::new(),
             background_jobs: Vec::new(),
             mean_duration: Duration::from_micros(100),
-            signing_pool: create_pool("signing", max_thread_count, 0, Duration::from_micros(500)),
+            signing_pool: create_pool(
+                Priority::Signing,
+                max_thread_count,
+                Duration::from_micros(500),
+            ),
             background_pool: create_pool(
-                "background",
+                Priority::Background,
                 // R9: together, these threads must weigh less than the event loop.
                 (max_thread_count / 2).max(2).min(max_thread_count),
-                BACKGROUND_NICE_INCREMENT,
                 Duration::from_millis(2),
             ),
         }
@@ -105,7 +113,7 @@ mod tests {
             thread::sleep(Duration::from_millis(10));
             thread::current().id()
         };
-        let mut scheduler = Scheduler::new(8, run_job, move |batch| drop(sender.send(batch)));
+        let mut scheduler = Scheduler::new(8, run_job, move |_, batch| drop(sender.send(batch)));
         (0..100).for_each(|_| scheduler.add_job(Priority::Background, ()));
         scheduler.submit_remaining_jobs(|| false);
         let thread_ids: HashSet<_> = batches.iter().flatten().take(100).collect();
@@ -117,7 +125,7 @@ mod tests {
     fn runs_signing_jobs_inline_up_to_the_budget_and_background_jobs_never() {
         let (sender, batches) = mpsc::channel();
         let run_job = |priority| (priority, thread::current().name().unwrap().to_owned());
-        let mut scheduler = Scheduler::new(2, run_job, move |batch| drop(sender.send(batch)));
+        let mut scheduler = Scheduler::new(2, run_job, move |_, batch| drop(sender.send(batch)));
         for priority in [Priority::Background, Priority::Signing].repeat(100) {
             scheduler.add_job(priority, priority);
         }

@@ -1,11 +1,20 @@
 //! Frames on a byte stream: a 32-bit little-endian length, then that many bytes.
+//!
+//! Background frames form a second stream of this format. It travels in fragments, which are frames
+//! of the first stream with [`FRAGMENT_FLAG`], so a signing frame can overtake a part of a frame (R9).
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
-use std::io;
+use std::io::{self, IoSlice, Write};
+
+use keymend_protocol::Priority;
 
 const HEADER_LENGTH: usize = 4;
+const FRAGMENT_FLAG: u32 = 1 << 31;
 /// A segment that has reached this length accepts no further frame.
 pub(super) const SEGMENT_LENGTH: usize = 32 * 1024;
+/// Holds a segment of small frames, and fits the largest packet that a kernel builds.
+const MAX_FRAGMENT_LENGTH: usize = 48 * 1024 - HEADER_LENGTH;
 /// Holds a typical frame without reallocation.
 const INITIAL_SEGMENT_CAPACITY: usize = 2048;
 /// A queue of this many bytes drops further frames (S6). It holds a full window of ECDSA messages.
@@ -15,6 +24,8 @@ const MAX_QUEUE_LENGTH: usize = 12 << 20;
 #[derive(Default)]
 pub(super) struct SendQueue {
     segments: VecDeque<Vec<u8>>,
+    /// The part of the first segment that has left in fragments.
+    sent_length: usize,
     byte_count: usize,
 }
 
@@ -38,12 +49,89 @@ impl SendQueue {
         true
     }
 
-    pub fn pop_segment(&mut self) -> Option<Vec<u8>> {
-        self.segments.pop_front().inspect(|segment| self.byte_count -= segment.len())
+    /// Moves one segment to `output`, if there is any.
+    pub fn write_segment(&mut self, output: &mut impl Write) -> io::Result<()> {
+        let Some(segment) = self.segments.pop_front() else { return Ok(()) };
+        self.byte_count -= segment.len();
+        output.write_all(&segment)
+    }
+
+    /// Moves one fragment to `output`, if there is any. `output` must accept all of it.
+    pub fn write_fragment(&mut self, output: &mut impl Write) -> io::Result<()> {
+        let Some(segment) = self.segments.front() else { return Ok(()) };
+        let end = segment.len().min(self.sent_length + MAX_FRAGMENT_LENGTH);
+        let fragment = &segment[self.sent_length..end];
+        let header = (fragment.len() as u32 | FRAGMENT_FLAG).to_le_bytes();
+        let length = output.write_vectored(&[IoSlice::new(&header), IoSlice::new(fragment)])?;
+        if length < HEADER_LENGTH + fragment.len() {
+            return Err(io::ErrorKind::WriteZero.into());
+        }
+        self.byte_count -= fragment.len();
+        self.sent_length = end;
+        if end == segment.len() {
+            self.segments.pop_front();
+            self.sent_length = 0;
+        }
+        Ok(())
     }
 
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
+    }
+}
+
+/// A frame with its header.
+pub(super) struct EncodedFrame<'a>(Cow<'a, [u8]>);
+
+impl EncodedFrame<'_> {
+    pub fn get_body(&self) -> &[u8] {
+        &self.0[HEADER_LENGTH..]
+    }
+
+    /// Returns [`Priority::Background`] for a fragment.
+    pub fn get_priority(&self) -> Priority {
+        if read_header(&self.0) & FRAGMENT_FLAG == 0 {
+            Priority::Signing
+        } else {
+            Priority::Background
+        }
+    }
+}
+
+/// The background frames that have arrived and are not decoded yet.
+#[derive(Default)]
+pub(super) struct ReceiveQueue {
+    reader: FrameReader,
+    frames: VecDeque<Vec<u8>>,
+    /// The memory of `frames`.
+    byte_count: usize,
+}
+
+impl ReceiveQueue {
+    /// What a frame occupies besides its bytes.
+    const FRAME_OVERHEAD: usize = 64;
+
+    pub fn push_fragment(&mut self, fragment: &[u8], max_frame_length: usize) -> io::Result<()> {
+        self.reader.push_chunk(fragment, max_frame_length, &mut |EncodedFrame(frame)| {
+            self.byte_count += frame.len() + Self::FRAME_OVERHEAD;
+            self.frames.push_back(frame.into_owned());
+            Ok(())
+        })
+    }
+
+    /// Returns the oldest frame, if the complete frames occupy more than `retained_length` bytes.
+    pub fn pop_frame(&mut self, retained_length: usize) -> Option<EncodedFrame<'static>> {
+        let frame = self.frames.pop_front_if(|_| self.byte_count > retained_length)?;
+        self.byte_count -= frame.len() + Self::FRAME_OVERHEAD;
+        Some(EncodedFrame(frame.into()))
+    }
+
+    pub fn has_frames(&self) -> bool {
+        !self.frames.is_empty()
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count + self.reader.get_byte_count()
     }
 }
 
@@ -60,13 +148,13 @@ impl FrameReader {
         &mut self,
         mut chunk: &[u8],
         max_frame_length: usize,
-        on_frame: &mut impl FnMut(&[u8]) -> io::Result<()>,
+        on_frame: &mut impl FnMut(EncodedFrame<'_>) -> io::Result<()>,
     ) -> io::Result<()> {
         while !chunk.is_empty() {
             if self.partial_frame.is_empty() {
                 let length = get_total_length(chunk, max_frame_length)?;
                 if let Some(frame) = chunk.split_off(..length) {
-                    on_frame(&frame[HEADER_LENGTH..])?;
+                    on_frame(EncodedFrame(frame.into()))?;
                     continue;
                 }
                 // A header alone must not allocate the length that it declares.
@@ -79,7 +167,7 @@ impl FrameReader {
             chunk = rest;
             if self.partial_frame.len() == get_total_length(&self.partial_frame, max_frame_length)?
             {
-                on_frame(&std::mem::take(&mut self.partial_frame)[HEADER_LENGTH..])?;
+                on_frame(EncodedFrame(std::mem::take(&mut self.partial_frame).into()))?;
             }
         }
         Ok(())
@@ -90,9 +178,13 @@ impl FrameReader {
     }
 }
 
+fn read_header(bytes: &[u8]) -> u32 {
+    bytes.first_chunk().map_or(0, |header| u32::from_le_bytes(*header))
+}
+
 /// Returns the length of the frame that `bytes` starts, or of a header while that is incomplete.
 fn get_total_length(bytes: &[u8], max_frame_length: usize) -> io::Result<usize> {
-    let frame_length = bytes.first_chunk().map_or(0, |header| u32::from_le_bytes(*header) as usize);
+    let frame_length = (read_header(bytes) & !FRAGMENT_FLAG) as usize;
     if frame_length > max_frame_length {
         let message = format!("frame length is {frame_length}; the limit is {max_frame_length}");
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
@@ -111,12 +203,13 @@ mod tests {
         for frame in &frames {
             assert!(queue.push_frame(|buffer| buffer.extend_from_slice(frame)));
         }
-        let stream: Vec<u8> = std::iter::from_fn(|| queue.pop_segment()).flatten().collect();
+        let mut stream = Vec::new();
+        frames.iter().for_each(|_| queue.write_segment(&mut stream).unwrap());
         assert_eq!(queue.get_byte_count(), 0);
         for chunk_length in (1..12).chain([305, 16_384, stream.len()]) {
             let (mut reader, mut received) = (FrameReader::default(), Vec::new());
-            let mut collect_frame = |frame: &[u8]| {
-                received.push(frame.to_vec());
+            let mut collect_frame = |frame: EncodedFrame<'_>| {
+                received.push(frame.get_body().to_vec());
                 Ok(())
             };
             for chunk in stream.chunks(chunk_length) {
@@ -141,7 +234,7 @@ mod tests {
         let accepted_count =
             (0..MAX_QUEUE_LENGTH / 512).filter(|_| queue.push_frame(encode_frame)).count();
         assert_eq!(accepted_count, MAX_QUEUE_LENGTH / 1024);
-        queue.pop_segment();
+        queue.write_segment(&mut io::sink()).unwrap();
         assert!(queue.push_frame(encode_frame));
     }
 }

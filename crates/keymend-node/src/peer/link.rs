@@ -11,16 +11,19 @@ use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 
 use super::Connection;
-use super::framing::{FrameReader, SEGMENT_LENGTH, SendQueue};
+use super::framing::{FrameReader, ReceiveQueue, SEGMENT_LENGTH, SendQueue};
 
 /// How long a closed link may take to deliver its queued frames.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Signing frames are encrypted until one system call has this much to write.
+const WRITE_LENGTH: usize = 256 * 1024;
 
 /// A connection with its send queues. It owns no buffer while it is idle.
 pub(super) struct Link {
     socket: TcpStream,
     tls: rustls::Connection,
     reader: FrameReader,
+    pub background_frames: ReceiveQueue,
     signing_queue: SendQueue,
     background_queue: SendQueue,
 }
@@ -30,7 +33,7 @@ impl Link {
         // R9: a backlog stays in the two queues, where a signing frame can still overtake it.
         #[cfg(target_os = "linux")]
         if let Err(error) =
-            socket2::SockRef::from(&socket).set_tcp_notsent_lowat(2 * SEGMENT_LENGTH as u32)
+            socket2::SockRef::from(&socket).set_tcp_notsent_lowat(SEGMENT_LENGTH as u32)
         {
             tracing::warn!(%error, "cannot set TCP_NOTSENT_LOWAT");
         }
@@ -40,6 +43,7 @@ impl Link {
             socket,
             tls,
             reader: FrameReader::default(),
+            background_frames: ReceiveQueue::default(),
             signing_queue: SendQueue::default(),
             background_queue: SendQueue::default(),
         }
@@ -52,9 +56,11 @@ impl Link {
         }
     }
 
-    /// Returns the number of bytes that wait for the socket or for the rest of their frame.
+    /// Returns the number of bytes that wait in either direction.
     pub fn get_buffered_length(&self) -> usize {
-        self.reader.get_byte_count() + self.get_queued_length()
+        self.reader.get_byte_count()
+            + self.background_frames.get_byte_count()
+            + self.get_queued_length()
     }
 
     /// Returns the number of bytes in the send queues.
@@ -62,7 +68,7 @@ impl Link {
         self.signing_queue.get_byte_count() + self.background_queue.get_byte_count()
     }
 
-    /// Reads at most `buffer.len()` bytes, and passes each completed frame to `on_frame`.
+    /// Reads at most `buffer.len()` bytes, and passes each completed signing frame to `on_frame`.
     ///
     /// If more data is available, wakes `context`, so that other links get their turn first.
     pub fn receive_frames(
@@ -108,46 +114,59 @@ impl Link {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
                 result => result?,
             };
-            self.reader.push_chunk(chunk, max_frame_length, on_frame)?;
+            self.reader.push_chunk(
+                chunk,
+                max_frame_length,
+                &mut |frame| match frame.get_priority() {
+                    Priority::Signing => on_frame(frame.get_body()),
+                    Priority::Background => {
+                        self.background_frames.push_fragment(frame.get_body(), max_frame_length)
+                    }
+                },
+            )?;
             let length = chunk.len();
             plaintext.consume(length);
         }
     }
 
-    /// Writes queued frames until none is left or the socket is full.
+    /// Writes all signing frames and then one background fragment, unless the socket is full (R9).
     pub fn poll_send(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let mut is_encrypted = false;
         loop {
-            if !self.tls.wants_write() {
-                self.encrypt_segments()?;
+            while self.tls.wants_write() {
+                ready!(self.socket.poll_write_ready(context))?;
+                match self.tls.write_tls(&mut SocketWriter(&self.socket)) {
+                    Err(error) if error.kind() != ErrorKind::WouldBlock => {
+                        return Err(error).into();
+                    }
+                    _ => {}
+                }
             }
-            if !self.tls.wants_write() {
+            if is_encrypted {
                 return Poll::Ready(Ok(()));
             }
-            ready!(self.socket.poll_write_ready(context))?;
-            match self.tls.write_tls(&mut SocketWriter(&self.socket)) {
-                Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error).into(),
-                _ => {}
-            }
+            is_encrypted = self.encrypt_segments()?;
         }
     }
 
-    /// Encrypts about one system call's worth of frames. R9: signing frames go first.
-    fn encrypt_segments(&mut self) -> io::Result<()> {
-        let mut byte_count = 0;
-        while byte_count < SEGMENT_LENGTH
-            && let Some(segment) =
-                self.signing_queue.pop_segment().or_else(|| self.background_queue.pop_segment())
-        {
-            self.tls.writer().write_all(&segment)?;
-            byte_count += segment.len();
+    /// Encrypts one system call's worth of frames, and returns whether no signing frame is left.
+    fn encrypt_segments(&mut self) -> io::Result<bool> {
+        let retained_length = self.signing_queue.get_byte_count().saturating_sub(WRITE_LENGTH);
+        while self.signing_queue.get_byte_count() > retained_length {
+            self.signing_queue.write_segment(&mut self.tls.writer())?;
         }
-        Ok(())
+        if retained_length == 0 {
+            self.background_queue.write_fragment(&mut self.tls.writer())?;
+        }
+        Ok(retained_length == 0)
     }
 
     /// Sends the queued frames and closes the connection, within [`LINGER_TIMEOUT`].
     pub async fn close_gracefully(mut self) {
         let close = async {
-            poll_fn(|context| self.poll_send(context)).await?;
+            while self.get_queued_length() > 0 || self.tls.wants_write() {
+                poll_fn(|context| self.poll_send(context)).await?;
+            }
             self.socket.shutdown().await?;
             // Closing a socket with unread data resets it, which can discard the frames just sent.
             tokio::io::copy(&mut self.socket, &mut tokio::io::sink()).await
@@ -192,27 +211,13 @@ mod tests {
     use super::super::connect::tests::{connect_pair, create_connector};
     use super::*;
 
-    /// Returns the first byte of every frame up to the end of the stream.
-    async fn receive_tags(mut link: Link) -> Vec<u8> {
-        let (mut tags, mut buffer) = (Vec::new(), vec![0; 65_536]);
-        let error = poll_fn(|context| {
-            let result = link.receive_frames(context, &mut buffer, 1 << 20, |frame| {
-                tags.push(frame[0]);
-                Ok(())
-            });
-            result.err().map_or(Poll::Pending, Poll::Ready)
-        });
-        assert_eq!(error.await.kind(), ErrorKind::UnexpectedEof);
-        tags
-    }
-
     /// S9
     #[tokio::test]
     async fn received_frame_does_not_remain_in_the_tls_buffer() {
         const SECRET: [u8; 64] = [0xa5; 64];
         let (dialed, accepted) = connect_pair(&create_connector(1), &create_connector(2)).await;
         let (mut sender, mut receiver) = (Link::new(dialed.unwrap()), Link::new(accepted.unwrap()));
-        sender.get_queue(Priority::Background).push_frame(|buffer| buffer.extend(SECRET));
+        sender.get_queue(Priority::Signing).push_frame(|buffer| buffer.extend(SECRET));
         poll_fn(|context| sender.poll_send(context)).await.unwrap();
         poll_fn(|context| {
             let mut result = Poll::Pending;
@@ -232,26 +237,47 @@ mod tests {
         assert!(!content.windows(SECRET.len()).any(|window| window == SECRET));
     }
 
-    /// R9: a signing frame overtakes the background frames that wait for a slow peer.
+    /// R9: a signing frame overtakes the background frames that wait for a slow peer, and the rest of
+    /// a frame that is being sent. The receiver yields it without handling any of them.
     #[cfg(target_os = "linux")]
     #[tokio::test]
     async fn signing_frame_overtakes_a_background_backlog() {
-        let (dialed, accepted) = connect_pair(&create_connector(1), &create_connector(2)).await;
-        let (mut sender, receiver) = (Link::new(dialed.unwrap()), Link::new(accepted.unwrap()));
-        socket2::SockRef::from(&receiver.socket).set_recv_buffer_size(65_536).unwrap();
-        for _ in 0..200 {
-            sender.get_queue(Priority::Background).push_frame(|buffer| buffer.extend([0; 10_000]));
-        }
-        assert!(poll_fn(|context| Poll::Ready(sender.poll_send(context))).await.is_pending());
-        sender.get_queue(Priority::Signing).push_frame(|buffer| buffer.push(1));
+        for (frame_count, length) in [(200, 10_000), (1, 2_000_000)] {
+            let (dialed, accepted) = connect_pair(&create_connector(1), &create_connector(2)).await;
+            let (mut sender, mut receiver) =
+                (Link::new(dialed.unwrap()), Link::new(accepted.unwrap()));
+            socket2::SockRef::from(&receiver.socket).set_recv_buffer_size(65_536).unwrap();
+            let create_frame =
+                |start| (start..start + length).map(|index| (index % 251) as u8).collect();
+            let frames: Vec<Vec<u8>> = (0..frame_count).map(create_frame).collect();
+            for frame in &frames {
+                sender.get_queue(Priority::Background).push_frame(|buffer| buffer.extend(frame));
+            }
+            while poll_fn(|context| Poll::Ready(sender.poll_send(context))).await.is_ready() {
+                assert!(sender.get_queued_length() > 0);
+            }
+            sender.get_queue(Priority::Signing).push_frame(|buffer| buffer.push(1));
+            tokio::spawn(async move {
+                while sender.get_queued_length() > 0 {
+                    poll_fn(|context| sender.poll_send(context)).await.unwrap();
+                }
+                sender.close_gracefully().await;
+            });
 
-        let send_all = async {
-            poll_fn(|context| sender.poll_send(context)).await.unwrap();
-            sender.close_gracefully().await;
-        };
-        let ((), tags) = tokio::join!(send_all, receive_tags(receiver));
-        assert_eq!(tags.len(), 201);
-        let index = tags.iter().position(|tag| *tag == 1).unwrap();
-        assert!(index < 50, "the signing frame has index {index}");
+            let (mut offsets, mut buffer) = (Vec::new(), vec![0; 65_536]);
+            let error = poll_fn(|context| {
+                let offset = receiver.get_buffered_length() + buffer.len();
+                let result = receiver.receive_frames(context, &mut buffer, 1 << 21, |frame| {
+                    assert_eq!(frame, [1]);
+                    offsets.push(offset);
+                    Ok(())
+                });
+                result.err().map_or(Poll::Pending, Poll::Ready)
+            });
+            assert_eq!(error.await.kind(), ErrorKind::UnexpectedEof);
+            assert!(matches!(offsets[..], [..500_000]), "the signing frame has offset {offsets:?}");
+            let received = std::iter::from_fn(|| receiver.background_frames.pop_frame(0));
+            assert!(received.map(|frame| frame.get_body().to_vec()).eq(frames));
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! All open links of a node: when they are read, when they are written, and what they may buffer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
@@ -24,24 +24,21 @@ const MAX_FRAME_LENGTH: usize = keymend_api::MAX_BODY_BYTES;
 const MAX_UNAUTHENTICATED_LINK_COUNT: usize = 128;
 /// Limits what all unauthenticated links buffer together, in both directions.
 const MAX_UNAUTHENTICATED_BYTES: usize = 32 << 20;
-/// A write of only small background frames needs a credit. Without one, it waits for the end of the
-/// window, and shares its packet with later frames. See journal/scaling.md.
-const COALESCING_WINDOW: Duration = Duration::from_millis(30);
-const WRITE_CREDITS_PER_WINDOW: usize = 8;
-/// Enough for the coordinator of a few isolated dealings.
-const MAX_WRITE_CREDITS: usize = 96;
+/// Beyond this length, a link's received background frames do not wait for a slice. So none is lost,
+/// and the socket slows the sender.
+const MAX_DEFERRED_LENGTH: usize = 2 << 20;
 
 /// The open links. A link that can make progress reports itself by an [`Event::LinkReady`].
 pub(crate) struct LinkSet {
     links: BTreeMap<LinkId, LinkState>,
     opened_count: u64,
     unauthenticated_ids: BTreeSet<LinkId>,
-    /// Links to write at the end of this turn of the event loop, or of their write interval.
-    urgent_ids: Vec<LinkId>,
-    /// Links to write by the end of the coalescing window.
-    deferred_ids: Vec<LinkId>,
-    window_end: Instant,
-    write_credits: usize,
+    /// Links that have queued frames and a socket that is not full.
+    writable_ids: Vec<LinkId>,
+    /// When the first of them is due.
+    flush_deadline: Option<Instant>,
+    /// Links that have received background frames. They take turns.
+    deferred_ids: VecDeque<LinkId>,
     read_buffer: Box<[u8]>,
     closing_links: JoinSet<()>,
     events: EventSender,
@@ -52,16 +49,14 @@ struct LinkState {
     link: Link,
     waker: Waker,
     flush: Flush,
-    /// Until then, frames accumulate unless they fill a segment.
-    next_write_at: Instant,
+    written_at: Option<Instant>,
 }
 
-/// When a link is written next, from the least to the most urgent.
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, PartialEq)]
 enum Flush {
     NotNeeded,
-    Deferred,
-    Urgent,
+    /// The link is in `writable_ids`.
+    Pending,
     /// The socket is full, and will wake the link.
     Blocked,
 }
@@ -80,10 +75,9 @@ impl LinkSet {
             links: BTreeMap::new(),
             opened_count: 0,
             unauthenticated_ids: BTreeSet::new(),
-            urgent_ids: Vec::new(),
-            deferred_ids: Vec::new(),
-            window_end: Instant::now(),
-            write_credits: MAX_WRITE_CREDITS,
+            writable_ids: Vec::new(),
+            flush_deadline: None,
+            deferred_ids: VecDeque::new(),
             read_buffer: vec![0; READ_BUFFER_LENGTH].into(),
             closing_links: JoinSet::new(),
             events,
@@ -102,32 +96,54 @@ impl LinkSet {
             link: Link::new(connection),
             waker,
             flush: Flush::NotNeeded,
-            next_write_at: Instant::now(),
+            written_at: None,
         };
         self.links.insert(link_id, state);
         self.unauthenticated_ids.insert(link_id);
         link_id
     }
 
-    /// Handles an [`Event::LinkReady`], and appends the link's frames to `frames`.
+    /// Handles an [`Event::LinkReady`], and appends the link's signing frames to `frames`.
     ///
     /// The frames before an error are valid. The caller then calls [`Self::drop_link`].
     pub fn receive_frames(&mut self, link_id: LinkId, frames: &mut Vec<Frame>) -> io::Result<()> {
         let Some(state) = self.links.get_mut(&link_id) else { return Ok(()) };
         if state.flush == Flush::Blocked {
-            state.flush = Flush::Urgent;
-            self.urgent_ids.push(link_id);
+            state.flush = Flush::Pending;
+            self.writable_ids.push(link_id);
         }
-        let context = &mut Context::from_waker(&state.waker);
-        state.link.receive_frames(context, &mut self.read_buffer, MAX_FRAME_LENGTH, |bytes| {
-            #[cfg(feature = "plaintext-tap")]
-            crate::tap::record_frame(link_id, bytes);
-            self.metrics.received_frames.inc();
-            self.metrics.received_bytes.inc_by(bytes.len() as u64);
-            let result = Frame::decode(bytes);
-            frames.push(result.map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?);
-            Ok(())
-        })
+        let (link, context) = (&mut state.link, &mut Context::from_waker(&state.waker));
+        let had_deferred_frames = link.background_frames.has_frames();
+        let mut add_frame = |bytes: &[u8]| {
+            decode_frame(link_id, bytes, &self.metrics).map(|frame| frames.push(frame))
+        };
+        let result =
+            link.receive_frames(context, &mut self.read_buffer, MAX_FRAME_LENGTH, &mut add_frame);
+        let retained_length = if result.is_ok() { MAX_DEFERRED_LENGTH } else { 0 };
+        while let Some(frame) = link.background_frames.pop_frame(retained_length) {
+            add_frame(frame.get_body())?;
+        }
+        match (had_deferred_frames, link.background_frames.has_frames()) {
+            (false, true) => self.deferred_ids.push_back(link_id),
+            (true, false) => self.deferred_ids.retain(|id| *id != link_id),
+            _ => {}
+        }
+        result
+    }
+
+    pub fn has_background_frames(&self) -> bool {
+        !self.deferred_ids.is_empty()
+    }
+
+    /// Decodes one background frame. After an error, the caller calls [`Self::drop_link`].
+    pub fn pop_background_frame(&mut self) -> Option<(LinkId, io::Result<Frame>)> {
+        let link_id = self.deferred_ids.pop_front()?;
+        let queue = &mut self.links.get_mut(&link_id)?.link.background_frames;
+        let frame = queue.pop_frame(0)?;
+        if queue.has_frames() {
+            self.deferred_ids.push_back(link_id);
+        }
+        Some((link_id, decode_frame(link_id, frame.get_body(), &self.metrics)))
     }
 
     /// Queues `frame`, or drops it if the link's queue is full.
@@ -135,68 +151,47 @@ impl LinkSet {
         let Some(state) = self.links.get_mut(&link_id) else { return };
         #[cfg(feature = "plaintext-tap")]
         crate::tap::record_sent_frame(link_id, frame);
-        let priority = frame.get_priority();
-        let queue = state.link.get_queue(priority);
+        let queue = state.link.get_queue(frame.get_priority());
         if !queue.push_frame(|buffer| frame.encode_into(buffer)) {
             self.metrics.dropped_frames.inc();
         }
-        let (flush, link_ids) =
-            if priority == Priority::Signing || queue.get_byte_count() >= SEGMENT_LENGTH {
-                (Flush::Urgent, &mut self.urgent_ids)
-            } else {
-                (Flush::Deferred, &mut self.deferred_ids)
-            };
-        if state.flush < flush {
-            state.flush = flush;
-            link_ids.push(link_id);
+        if state.flush == Flush::NotNeeded {
+            state.flush = Flush::Pending;
+            self.writable_ids.push(link_id);
         }
     }
 
-    /// Writes the links that are due, and returns those that failed. A link is not due again for
-    /// `write_interval`, so only a link with frequent frames delays any.
+    /// Writes the links that are due, and returns those that failed.
+    ///
+    /// A link is due when its frames fill a segment, or the interval of their priority has passed since
+    /// its last write. So only a link with frequent frames delays any.
     pub fn flush_links(
         &mut self,
         now: Instant,
-        write_interval: Duration,
+        get_interval: impl Fn(Priority) -> Duration,
     ) -> Vec<(LinkId, io::Error)> {
-        if now >= self.window_end {
-            let window_count =
-                1 + (now - self.window_end).div_duration_f32(COALESCING_WINDOW) as usize;
-            self.write_credits =
-                MAX_WRITE_CREDITS.min(self.write_credits + window_count * WRITE_CREDITS_PER_WINDOW);
-            self.window_end = now + COALESCING_WINDOW;
-        }
-        if self.write_credits > 0 {
-            self.write_credits = self.write_credits.saturating_sub(self.deferred_ids.len());
-            self.urgent_ids.append(&mut self.deferred_ids);
-        }
         let mut failures = Vec::new();
-        self.urgent_ids.retain(|&link_id| {
-            let state = self.links.get_mut(&link_id);
-            let Some(state) = state.filter(|state| state.flush != Flush::NotNeeded) else {
-                return false;
-            };
-            if now < state.next_write_at && state.link.get_queued_length() < SEGMENT_LENGTH {
-                return true;
+        self.flush_deadline = None;
+        self.writable_ids.retain(|&link_id| {
+            let Some(state) = self.links.get_mut(&link_id) else { return false };
+            if state.get_write_time(now, &get_interval) <= now
+                && let Err(error) = state.write_frames(now)
+            {
+                failures.push((link_id, error));
             }
-            state.flush = match state.link.poll_send(&mut Context::from_waker(&state.waker)) {
-                Poll::Pending => Flush::Blocked,
-                Poll::Ready(result) => {
-                    failures.extend(result.err().map(|error| (link_id, error)));
-                    state.next_write_at = now + write_interval;
-                    Flush::NotNeeded
-                }
-            };
-            false
+            if state.flush == Flush::Pending {
+                let time = state.get_write_time(now, &get_interval);
+                self.flush_deadline =
+                    Some(self.flush_deadline.map_or(time, |first| first.min(time)));
+            }
+            state.flush == Flush::Pending
         });
         failures
     }
 
-    /// Returns when [`Self::flush_links`] is due for the frames that wait.
+    /// Returns when [`Self::flush_links`] is due for the frames that it has left.
     pub fn get_flush_deadline(&self) -> Option<Instant> {
-        let states = self.urgent_ids.iter().filter_map(|link_id| self.links.get(link_id));
-        let window_end = (!self.deferred_ids.is_empty()).then_some(self.window_end);
-        states.map(|state| state.next_write_at).chain(window_end).min()
+        self.flush_deadline
     }
 
     /// Returns an unauthenticated link to drop, while those links exceed their limits (S6).
@@ -241,6 +236,38 @@ impl LinkSet {
         self.unauthenticated_ids.remove(&link_id);
         self.links.remove(&link_id).map(|state| state.link)
     }
+}
+
+impl LinkState {
+    fn get_write_time(
+        &mut self,
+        now: Instant,
+        get_interval: impl Fn(Priority) -> Duration,
+    ) -> Instant {
+        let has_signing_frames = self.link.get_queue(Priority::Signing).get_byte_count() > 0;
+        let priority = if has_signing_frames { Priority::Signing } else { Priority::Background };
+        let written_at = self.written_at.filter(|_| self.link.get_queued_length() < SEGMENT_LENGTH);
+        written_at.map_or(now, |time| time + get_interval(priority))
+    }
+
+    fn write_frames(&mut self, now: Instant) -> io::Result<()> {
+        (self.flush, self.written_at) = (Flush::NotNeeded, None);
+        match self.link.poll_send(&mut Context::from_waker(&self.waker))? {
+            Poll::Pending => self.flush = Flush::Blocked,
+            Poll::Ready(()) if self.link.get_queued_length() > 0 => self.flush = Flush::Pending,
+            Poll::Ready(()) => self.written_at = Some(now),
+        }
+        Ok(())
+    }
+}
+
+#[cfg_attr(not(feature = "plaintext-tap"), allow(unused_variables))]
+fn decode_frame(link_id: LinkId, bytes: &[u8], metrics: &Metrics) -> io::Result<Frame> {
+    #[cfg(feature = "plaintext-tap")]
+    crate::tap::record_frame(link_id, bytes);
+    metrics.received_frames.inc();
+    metrics.received_bytes.inc_by(bytes.len() as u64);
+    Frame::decode(bytes).map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
 }
 
 #[cfg(test)]
@@ -303,7 +330,9 @@ mod tests {
         {
             links.send_frame(link_id, &frame);
             assert!(
-                links.flush_links(start + Duration::from_millis(elapsed_ms), interval).is_empty()
+                links
+                    .flush_links(start + Duration::from_millis(elapsed_ms), |_| interval)
+                    .is_empty()
             );
             assert_eq!(links.get_flush_deadline(), expected_deadline);
             assert_eq!(
@@ -311,6 +340,32 @@ mod tests {
                 expected_deadline.is_some()
             );
         }
+    }
+
+    /// R9: background frames wait undecoded within a limit, and none is lost beyond it or at the end.
+    #[tokio::test]
+    async fn defers_background_frames_within_a_limit_and_loses_none() {
+        const FRAME_COUNT: u64 = 50_000;
+        let (mut links, mut events) = create_link_set();
+        let (link_id, mut sender) = open_link(&mut links).await;
+        for state_tag in 0..FRAME_COUNT {
+            let frame =
+                Frame { state_tag, load: Default::default(), message: SignMessage::Probe.into() };
+            sender.get_queue(Priority::Background).push_frame(|buffer| frame.encode_into(buffer));
+        }
+        tokio::spawn(async move {
+            while sender.get_queued_length() > 0 {
+                poll_fn(|context| sender.poll_send(context)).await.unwrap();
+            }
+            sender.close_gracefully().await;
+        });
+        let (mut frames, mut max_length) = (Vec::new(), 0);
+        while events.recv().await.is_some() && links.receive_frames(link_id, &mut frames).is_ok() {
+            max_length = max_length.max(links.links[&link_id].link.get_buffered_length());
+            frames.extend(links.pop_background_frame().map(|(_, frame)| frame.unwrap()));
+        }
+        assert!(max_length.abs_diff(MAX_DEFERRED_LENGTH) < 2 * SEGMENT_LENGTH, "{max_length}");
+        assert!(frames.iter().map(|frame| frame.state_tag).eq(0..FRAME_COUNT));
     }
 
     /// S6: unauthenticated links cannot exhaust descriptors or memory.

@@ -1,0 +1,64 @@
+//! The background work of the event loop, which runs in slices between its turns for signing (R9).
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use keymend_protocol::{Completion, WriteId};
+
+use super::Driver;
+
+/// The inputs that wait for a slice. Background frames wait in their links.
+#[derive(Default)]
+pub(super) struct BackgroundInputs {
+    pub completions: VecDeque<Completion>,
+    /// Whether each write is durable, in the order of submission.
+    pub write_outcomes: VecDeque<(WriteId, bool)>,
+}
+
+impl Driver {
+    /// Returns when the next slice is due, if there is work for one.
+    pub(super) fn get_slice_deadline(&self) -> Option<Instant> {
+        let BackgroundInputs { completions, write_outcomes } = &self.background;
+        let has_work = !completions.is_empty()
+            || !write_outcomes.is_empty()
+            || self.links.has_background_frames();
+        has_work.then(|| self.pacer.get_next_slice_time())
+    }
+
+    /// Reports the outcome of every finished write, without waiting for a slice.
+    pub(super) fn finish_writes(&mut self) {
+        for (write_id, is_durable) in self.background.write_outcomes.drain(..) {
+            self.node.handle_write_finished(write_id, is_durable);
+        }
+    }
+
+    /// Runs one slice, and returns the time afterwards. The kinds of input take turns, and each gets
+    /// at least one, so that all progress under any load.
+    pub(super) fn run_background_slice(&mut self) -> Instant {
+        let start = self.update_time();
+        let end = start + self.pacer.get_slice_duration();
+        loop {
+            if let Some(completion) = self.background.completions.pop_front() {
+                self.node.handle_completion(completion);
+            }
+            if let Some((write_id, is_durable)) = self.background.write_outcomes.pop_front() {
+                self.node.handle_write_finished(write_id, is_durable);
+            }
+            match self.links.pop_background_frame() {
+                Some((link_id, Ok(frame))) => self.node.handle_frame(link_id, frame),
+                Some((link_id, Err(error))) => self.drop_link(link_id, &error),
+                None => {}
+            }
+            self.execute_actions();
+            if self.get_slice_deadline().is_none() || Instant::now() >= end {
+                break;
+            }
+        }
+        self.answer_merges(true);
+        let now = self.run_jobs();
+        self.flush_outputs(now);
+        let now = Instant::now();
+        self.pacer.record_slice(start, now);
+        now
+    }
+}
