@@ -6,6 +6,7 @@
 mod decode;
 mod dial;
 mod file;
+mod hint;
 mod locked_file;
 mod query;
 mod request;
@@ -18,6 +19,7 @@ pub use dial::{LookupError, Resolver, connect_first};
 pub use file::{
     ClusterFile, FileError, KEY_FILE_HEADER, WriteMode, read_key_file, write_file, write_key_file,
 };
+pub use hint::{HINT_HEADER, format_hint, parse_hint};
 pub use query::{GetKeyQuery, InspectKeysQuery, ListKeysQuery, format_target};
 pub use request::{
     BatchBody, CreateKeyBody, ItemBody, RefreshKeyBody, SignBody, validate_sign_arguments,

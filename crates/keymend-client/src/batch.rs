@@ -3,6 +3,7 @@
 //! Every item carries its Merkle proof, so it can be hedged or retried alone, and a signer checks the
 //! client's signature once per batch however the batch is split.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use futures_util::future::join_all;
@@ -13,7 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::cluster::View;
-use crate::dispatch::{get_placement_seed, select_endpoint};
+use crate::dispatch::{build_first_hint, get_placement_seed, select_endpoint};
 use crate::endpoint::{Endpoint, Reservation};
 use crate::exchange::{decode_results, encode_requests};
 use crate::{Client, Error, Result};
@@ -83,21 +84,29 @@ impl Client {
         let grouped: Vec<_> = members.iter().map(|(index, _)| requests[*index].clone()).collect();
         let (senders, receivers): (Vec<_>, Vec<_>) =
             members.iter().map(|_| oneshot::channel()).unzip();
+        let started = Instant::now();
         let send_group = async {
-            let response = endpoint.send_request(encode_requests(&grouped)).await;
+            let response = endpoint
+                .send_request(encode_requests(&grouped, &build_first_hint(started, deadline)))
+                .await;
             let results = response
                 .and_then(|response| decode_results(&grouped, &response))
                 .unwrap_or_else(|error| vec![Err(error); grouped.len()]);
             // An item that a hedge has finished no longer listens.
             senders.into_iter().zip(results).for_each(|(sender, result)| drop(sender.send(result)));
-            std::future::pending().await
         };
+        let mut send_group = pin!(send_group.fuse());
+        tokio::select! {
+            biased;
+            () = &mut send_group => {}
+            () = self.watch_attempt(&endpoint, &grouped[0], deadline) => {}
+        }
         let (client, requests, node_id) = (&self, &requests, endpoint.node_id);
         let dispatches =
             members.into_iter().zip(receivers).map(|((index, reservation), receiver)| {
                 let result =
                     receiver.map(move |sent| sent.unwrap_or(Err(Error::Unreachable(node_id))));
-                let attempt = Some((reservation, result.boxed()));
+                let attempt = Some((reservation, started, result.boxed()));
                 client
                     .dispatch_request(&requests[index], attempt, deadline)
                     .map(move |result| (index, result))
@@ -105,7 +114,7 @@ impl Client {
         let dispatches = join_all(dispatches.collect::<Vec<_>>());
         tokio::select! {
             biased;
-            never = send_group => never,
+            never = send_group.then(|()| std::future::pending()) => never,
             results = dispatches => results,
         }
     }

@@ -12,6 +12,7 @@ use keymend_protocol::api::{
     ErrorCode, Item, MAX_EXPIRY_MS, Operation, Request, Response, SignArguments, SignatureOutput,
     sign_batch,
 };
+use keymend_protocol::attempts::DEFAULT_LATENCY_TARGET;
 use keymend_protocol::cluster::ClusterState;
 use keymend_protocol::{ClusterId, KeyId, RequestId};
 use parking_lot::Mutex;
@@ -34,6 +35,7 @@ const MAX_TIMEOUT: Duration =
 pub struct Client {
     pub(crate) shared: Arc<Shared>,
     pub(crate) timeout: Duration,
+    pub(crate) latency_target: Duration,
     /// How long a creation in flight waits for an unreachable holder before it is abandoned.
     pub(crate) holder_timeout: Duration,
     /// How long a creation that 3 holders have failed to coordinate is repeated.
@@ -112,6 +114,7 @@ impl Client {
         Self {
             shared: Arc::new(shared),
             timeout,
+            latency_target: DEFAULT_LATENCY_TARGET,
             holder_timeout: Duration::ZERO,
             failure_timeout: Duration::MAX,
         }
@@ -134,9 +137,14 @@ impl Client {
         self.shared.cluster.update_file().await;
     }
 
-    /// Returns a clone whose calls have another timeout.
+    /// Returns a clone whose calls have another timeout. Nodes drop a signing request at its end.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout: timeout.min(MAX_TIMEOUT), ..self.clone() }
+    }
+
+    /// Returns a clone that times its hedges for another latency than 300 ms.
+    pub fn with_latency_target(&self, latency_target: Duration) -> Self {
+        Self { latency_target: latency_target.min(MAX_TIMEOUT), ..self.clone() }
     }
 
     /// Signs, and verifies the signature under the key that the key ID proves.

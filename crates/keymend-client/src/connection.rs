@@ -40,7 +40,7 @@ pub(crate) struct Connection {
 #[derive(Clone)]
 pub(crate) struct HttpRequest {
     pub(crate) target: PathAndQuery,
-    pub(crate) header: Option<(HeaderName, HeaderValue)>,
+    pub(crate) headers: Vec<(HeaderName, HeaderValue)>,
     pub(crate) body: Option<Bytes>,
 }
 
@@ -50,7 +50,7 @@ pub(crate) type HttpResponse = http::Response<Vec<u8>>;
 impl HttpRequest {
     /// Returns a `GET` of `path` without authorization.
     pub(crate) fn from_path(path: &'static str) -> Self {
-        Self { target: PathAndQuery::from_static(path), header: None, body: None }
+        Self { target: PathAndQuery::from_static(path), headers: Vec::new(), body: None }
     }
 }
 
@@ -91,6 +91,11 @@ impl Connection {
         !self.driver.is_finished()
     }
 
+    /// Fails the requests in flight.
+    pub(crate) fn close(&self) {
+        self.driver.abort();
+    }
+
     /// Sends `request` and reads the whole response. Dropping the future resets the stream.
     pub(crate) async fn send_request(&self, request: HttpRequest) -> Result<HttpResponse> {
         self.run_stream(request).await.map_err(|error| describe_failure(&self.address, &error))
@@ -104,7 +109,7 @@ impl Connection {
             .authority(self.authority.clone())
             .path_and_query(request.target)
             .build()?;
-        head.headers_mut().extend(request.header);
+        head.headers_mut().extend(request.headers);
         let mut sender = self.sender.clone().ready().await?;
         let (response, mut upload) = sender.send_request(head, request.body.is_none())?;
         if let Some(body) = request.body {

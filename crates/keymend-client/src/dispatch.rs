@@ -7,7 +7,8 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
-use keymend_protocol::api::{ErrorCode, Operation, Request, Response};
+use keymend_protocol::api::{AttemptHint, ErrorCode, Operation, Request, Response};
+use keymend_protocol::attempts::{Cause, Situation, Token, plan_attempts};
 use keymend_protocol::{NodeId, Seed};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep_until};
@@ -15,18 +16,13 @@ use tokio::time::{Instant, sleep_until};
 use crate::cluster::View;
 use crate::endpoint::{Endpoint, Reachability, Reservation};
 use crate::exchange::{decode_results, encode_requests};
-use crate::pacing::ExtraAttempt;
 use crate::{Client, Error, Result};
 
 /// A request in flight probes its node after this long without any answer from that node.
 const CHECK_INTERVAL: Duration = Duration::from_millis(15);
-/// The same for a request that is not hedged or is already late.
+/// The same for a request that is not hedged or is already late. Under overload, frequent checks of
+/// all the late requests would exhaust the client's CPU.
 const SLOW_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// Under overload, frequent checks of all the late requests would exhaust the client's CPU.
-const FAST_CHECK_DURATION: Duration = Duration::from_millis(300);
-/// After this time, a request that no node has refused as `overloaded` is *stalled*: its key
-/// probably lacks a quorum.
-const STALL_DURATION: Duration = Duration::from_millis(300);
 /// S5: of the first node and the 2 nodes of a hedge, at least one is honest and answers.
 const HEDGE_WIDTH: usize = THRESHOLD - 1;
 /// The holders, and 2 other nodes in case only this client cannot reach the holders.
@@ -35,21 +31,29 @@ const NODES_PER_PASS: usize = HOLDER_COUNT + 2;
 const IMMEDIATE_RETRY_COUNT: u32 = 2;
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
-/// After about 150 ms of backoff, a signing request needs a permit to wait for an overloaded cluster.
-const MAX_OVERLOAD_DELAY_COUNT: u32 = 4;
+/// A batch may take one more hedge delay for this many items.
+const ITEMS_PER_HEDGE_DELAY: u32 = 16;
 
-/// An attempt that has been sent: its node, and its unverified result.
-pub(crate) type SentAttempt = (Reservation, BoxFuture<'static, Result<Response>>);
+/// The first attempt of a batch item: its node, its start and its unverified result.
+pub(crate) type SentAttempt = (Reservation, Instant, BoxFuture<'static, Result<Response>>);
+
+struct OpenAttempt {
+    node: Reservation,
+    started: Instant,
+    token: Option<Token>,
+}
 
 /// The state of one request from its first attempt to its result.
 struct Dispatch<'a> {
     client: &'a Client,
     request: &'a Request,
     started: Instant,
-    /// Creations and refreshes are never hedged (L2); listings are too costly to duplicate.
+    deadline: Instant,
     is_hedged: bool,
     results: FuturesUnordered<BoxFuture<'a, (NodeId, Result<Response>)>>,
-    in_flight: Vec<(Reservation, Instant)>,
+    in_flight: Vec<OpenAttempt>,
+    /// The nodes that were silent at the latest hedge.
+    silent_nodes: Vec<NodeId>,
     /// The nodes used in the current pass over the candidates.
     tried: Vec<NodeId>,
     /// The nodes that gave a refusal which is not retryable.
@@ -62,14 +66,11 @@ struct Dispatch<'a> {
     delay_count: u32,
     hedge_at: Instant,
     hedge_delay: Duration,
-    slow_hedge_permits: Vec<OwnedSemaphorePermit>,
-    /// What the hedges against a slow node have spent. They get it back if one of them wins.
-    slow_hedge_budgets: Vec<ExtraAttempt>,
     /// The end of the wait for an overloaded cluster.
     overload_deadline: Instant,
     waiting_permit: Option<OwnedSemaphorePermit>,
-    /// Held from a stalled request's retry until its result or its first check.
-    stalled_permit: Option<OwnedSemaphorePermit>,
+    /// Held from a late request's retry until its result or its first check.
+    late_permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Client {
@@ -80,24 +81,64 @@ impl Client {
         first_attempt: Option<SentAttempt>,
         deadline: Instant,
     ) -> Result<Response> {
-        let now = Instant::now();
-        let mut dispatch = Dispatch::new(self, request, now);
+        let started = first_attempt.as_ref().map_or_else(Instant::now, |(_, started, _)| *started);
+        let mut dispatch = Dispatch::new(self, request, started, deadline);
         match first_attempt {
-            Some(attempt) => dispatch.track_attempt(attempt, now),
-            None => dispatch.start_retry(now)?,
+            Some((node, _, result)) => {
+                dispatch.track_attempt(OpenAttempt { node, started, token: None }, result)
+            }
+            None => dispatch.start_retry(started)?,
         }
-        dispatch.run_until(deadline).await
+        let result = dispatch.run_attempts().await;
+        dispatch.log_result(&result);
+        result
+    }
+
+    /// Returns once the first attempt of `request` needs a hedge, or a look at its own.
+    ///
+    /// The items of one HTTP request share this, so that each needs no timer.
+    pub(crate) async fn watch_attempt(
+        &self,
+        endpoint: &Arc<Endpoint>,
+        request: &Request,
+        deadline: Instant,
+    ) {
+        let started = Instant::now();
+        let end = deadline.min(started + self.get_hedge_delay(request));
+        let mut next_check = started + CHECK_INTERVAL;
+        while is_hedged(request) && next_check < end {
+            sleep_until(next_check).await;
+            let (now, interval) =
+                (Instant::now(), self.get_check_interval(request, started.elapsed()));
+            if endpoint.check_reachability(interval) != Reachability::Responsive {
+                return;
+            }
+            next_check = find_next_check(endpoint, now, interval);
+        }
+    }
+
+    fn get_hedge_delay(&self, request: &Request) -> Duration {
+        self.shared.pacing.lock().get_hedge_delay(self.latency_target) * get_batch_factor(request)
+    }
+
+    fn get_check_interval(&self, request: &Request, age: Duration) -> Duration {
+        if is_hedged(request) && age <= self.latency_target {
+            CHECK_INTERVAL
+        } else {
+            SLOW_CHECK_INTERVAL
+        }
     }
 }
 
 impl<'a> Dispatch<'a> {
-    fn new(client: &'a Client, request: &'a Request, now: Instant) -> Self {
-        let hedge_delay = client.shared.pacing.lock().record_item();
+    fn new(client: &'a Client, request: &'a Request, now: Instant, deadline: Instant) -> Self {
+        client.shared.pacing.lock().record_call(now);
+        let hedge_delay = client.get_hedge_delay(request);
         Self {
             client,
             request,
             started: now,
-            is_hedged: matches!(request.item.operation, Operation::Sign(_) | Operation::GetKey(_)),
+            is_hedged: is_hedged(request),
             results: FuturesUnordered::new(),
             in_flight: Vec::new(),
             tried: Vec::new(),
@@ -109,21 +150,21 @@ impl<'a> Dispatch<'a> {
             delay_count: 0,
             hedge_at: now + hedge_delay,
             hedge_delay,
-            slow_hedge_permits: Vec::new(),
-            slow_hedge_budgets: Vec::new(),
+            silent_nodes: Vec::new(),
+            deadline,
             overload_deadline: now + client.timeout / 2,
             waiting_permit: None,
-            stalled_permit: None,
+            late_permit: None,
         }
     }
 
-    async fn run_until(&mut self, deadline: Instant) -> Result<Response> {
-        let mut interval = if self.is_hedged { CHECK_INTERVAL } else { SLOW_CHECK_INTERVAL };
+    async fn run_attempts(&mut self) -> Result<Response> {
+        let mut interval = self.client.get_check_interval(self.request, Duration::ZERO);
         // Most requests end before their first check, so it needs no look at the node.
         let mut next_check = Some(self.started + interval);
         loop {
             let wake_at =
-                [self.retry_at, next_check].into_iter().flatten().fold(deadline, Ord::min);
+                [self.retry_at, next_check].into_iter().flatten().fold(self.deadline, Ord::min);
             tokio::select! {
                 biased;
                 Some((node_id, result)) = self.results.next() => {
@@ -133,123 +174,172 @@ impl<'a> Dispatch<'a> {
                 }
                 () = sleep_until(wake_at) => self.check_attempts(interval)?,
             }
-            self.stalled_permit = None;
+            self.late_permit = None;
             let now = Instant::now();
-            if now >= deadline {
+            if now >= self.deadline {
                 return Err(self.client.describe_timeout(self.last_error.take()));
             }
             if self.retry_at.take_if(|retry_at| *retry_at <= now).is_some() {
                 self.start_retry(now)?;
             }
-            if now - self.started > FAST_CHECK_DURATION {
-                interval = SLOW_CHECK_INTERVAL;
-            }
-            next_check = self.find_next_check(now, interval);
+            interval = self.client.get_check_interval(self.request, now - self.started);
+            next_check = self
+                .in_flight
+                .iter()
+                .map(|open| find_next_check(&open.node.0, now, interval))
+                .min();
         }
-    }
-
-    /// Follows the nodes' own timers, because rounding each up to `interval` would delay the hedge.
-    fn find_next_check(&self, now: Instant, interval: Duration) -> Option<Instant> {
-        let find_check = |(reservation, _): &(Reservation, _)| {
-            let transition = reservation.0.find_next_transition(interval).filter(|at| *at > now);
-            transition.into_iter().fold(now + interval, Ord::min)
-        };
-        self.in_flight.iter().map(find_check).min()
     }
 
     /// Hedges, or abandons an unhedged attempt, when the nodes in use are silent or slow.
     fn check_attempts(&mut self, interval: Duration) -> Result<()> {
         let now = Instant::now();
         self.client.check_creation_holders(self.request, now - self.started, &self.failed)?;
-        let check =
-            |(reservation, _): &(Reservation, _)| reservation.0.check_reachability(interval);
+        let check = |open: &OpenAttempt| open.node.0.check_reachability(interval);
         let Some(best) = self.in_flight.iter().map(check).min() else { return Ok(()) };
         if self.is_hedged && best != Reachability::Responsive {
-            self.start_hedge(ExtraAttempt::Hedge, now);
+            self.silent_nodes = self.in_flight.iter().map(|open| open.node.0.node_id).collect();
+            self.start_planned_attempts(Cause::Silence, now);
         } else if self.is_hedged && now >= self.hedge_at {
-            // S6: a hot key can take the whole budget, and its hedges load the same few holders.
-            let Some(permit) = self.in_flight[0].0.0.acquire_slow_hedge() else { return Ok(()) };
-            let attempt_count = self.in_flight.len();
-            self.start_hedge(ExtraAttempt::SlowHedge, now);
-            self.slow_hedge_permits
-                .extend((self.in_flight.len() > attempt_count).then_some(permit));
+            self.start_planned_attempts(Cause::Slowness, now);
         } else if best == Reachability::Unreachable {
             self.results.clear();
             self.last_error =
-                self.in_flight.pop().map(|(node, _)| Error::Unreachable(node.0.node_id));
+                self.in_flight.pop().map(|open| Error::Unreachable(open.node.0.node_id));
             self.retry_at = Some(now);
         }
         Ok(())
     }
 
-    fn start_hedge(&mut self, kind: ExtraAttempt, now: Instant) {
-        let view = self.client.shared.cluster.get_view();
-        let seed = get_placement_seed(self.request);
-        for _ in 0..HEDGE_WIDTH {
-            let Some(endpoint) = select_endpoint(&view, seed, &self.tried, now) else {
+    /// Starts the attempts that the plan for `cause` has, and returns whether there were any.
+    fn start_planned_attempts(&mut self, cause: Cause, now: Instant) -> bool {
+        let pacing = &self.client.shared.pacing;
+        let situation = Situation {
+            cause,
+            age: now - self.started,
+            latency_target: self.client.latency_target,
+            attempt_duration: pacing.lock().estimate_attempt_duration(),
+            detection_time: self.hedge_delay,
+            full_width: HEDGE_WIDTH as u32,
+        };
+        let count = plan_attempts(&situation, &pacing.lock().budget);
+        for index in 0..count {
+            let Some(endpoint) = self.select_untried_endpoint(now) else {
                 // The pass is over, so a later hedge may return to the nodes that failed.
                 if now >= self.hedge_at {
                     self.start_pass();
                     self.hedge_at = now + self.hedge_delay;
                 }
-                return;
+                return index > 0;
             };
-            let budget = self.select_budget(kind, now);
-            if !self.client.shared.pacing.lock().acquire_attempt(budget, now) {
-                return;
-            }
-            self.start_attempt(endpoint, now);
-            self.slow_hedge_budgets
-                .extend(matches!(kind, ExtraAttempt::SlowHedge).then_some(budget));
-            self.hedge_at = now + 2 * self.hedge_delay;
+            let token = pacing.lock().budget.record_attempt(cause, index);
+            self.start_attempt(endpoint, now, cause == Cause::Slowness, token);
+            self.hedge_at = now + self.hedge_delay;
         }
+        count > 0
     }
 
-    /// Starts the first attempt, or one after a failure. Only retries after a refusal use the budget.
+    /// Starts the first attempt, or one after a failure.
     fn start_retry(&mut self, now: Instant) -> Result<()> {
-        let needs_permit = self.is_hedged && self.is_stalled(now);
-        let permit =
-            needs_permit.then(|| self.client.shared.pacing.lock().acquire_stalled_permit());
+        let is_late = self.is_hedged && self.is_late(now);
+        let permit = is_late.then(|| self.client.shared.pacing.lock().acquire_late_permit());
         if matches!(permit, Some(None)) {
             self.delay_retry(now);
-            return Ok(());
+            return self.check_overload(now);
         }
-        let view = self.client.shared.cluster.get_view();
-        let seed = get_placement_seed(self.request);
-        let Some(endpoint) = select_endpoint(&view, seed, &self.tried, now) else {
+        let Some(endpoint) = self.select_untried_endpoint(now) else {
             self.start_pass();
             self.delay_retry(now);
             return Ok(());
         };
-        let budget = self.select_budget(ExtraAttempt::Retry, now);
-        if let Some(Error::Refused(refusal)) = &self.last_error
-            && refusal.code.is_retryable()
-            && !self.client.shared.pacing.lock().acquire_attempt(budget, now)
-        {
-            self.delay_retry(now);
-            return self.check_overload();
-        }
-        self.stalled_permit = permit.flatten();
-        self.start_attempt(endpoint, now);
+        self.late_permit = permit.flatten();
+        self.start_attempt(endpoint, now, false, None);
         Ok(())
     }
 
-    fn is_stalled(&self, now: Instant) -> bool {
-        now - self.started > STALL_DURATION
-            && self.last_error.as_ref().and_then(Error::get_code) != Some(ErrorCode::Overloaded)
+    fn select_untried_endpoint(&self, now: Instant) -> Option<Arc<Endpoint>> {
+        let view = self.client.shared.cluster.get_view();
+        select_endpoint(&view, get_placement_seed(self.request), &self.tried, now)
     }
 
-    /// P4: requests for keys without a quorum must not spend the budget of the other requests.
-    fn select_budget(&self, kind: ExtraAttempt, now: Instant) -> ExtraAttempt {
-        match kind {
-            _ if !self.is_stalled(now) => kind,
-            ExtraAttempt::SlowHedge => ExtraAttempt::StalledSlowHedge,
-            _ => ExtraAttempt::Stalled,
+    fn is_late(&self, now: Instant) -> bool {
+        now - self.started >= self.client.latency_target
+    }
+
+    /// S6: asks another holder within the budget. Otherwise the request waits until it is late, so
+    /// that it only uses capacity which the others leave.
+    fn retry_after_overload(&mut self, now: Instant) -> Result<()> {
+        self.refusal_count += 1;
+        if !self.in_flight.is_empty()
+            || (self.refusal_count <= IMMEDIATE_RETRY_COUNT
+                && self.start_planned_attempts(Cause::Overload, now))
+        {
+            return Ok(());
+        }
+        self.delay_retry(now.max(self.started + self.client.latency_target));
+        self.check_overload(now)
+    }
+
+    /// S6: a bounded number of requests wait, so a burst loses none and an open-loop caller's
+    /// requests do not pile up.
+    fn check_overload(&mut self, now: Instant) -> Result<()> {
+        let code = self.last_error.as_ref().and_then(Error::get_code);
+        if !self.in_flight.is_empty() || code != Some(ErrorCode::Overloaded) {
+            return Ok(());
+        }
+        if self.waiting_permit.is_none() {
+            self.waiting_permit = self.client.shared.pacing.lock().acquire_waiting_permit();
+        }
+        let is_final = self.waiting_permit.is_none() || now >= self.overload_deadline;
+        self.last_error.take_if(|_| is_final).map_or(Ok(()), Err)
+    }
+
+    fn start_attempt(
+        &mut self,
+        endpoint: Arc<Endpoint>,
+        now: Instant,
+        is_speculative: bool,
+        token: Option<Token>,
+    ) {
+        let hint = AttemptHint {
+            age_ms: (now - self.started).as_millis() as u32,
+            failed_nodes: std::array::from_fn(|index| self.silent_nodes.get(index).copied()),
+            is_speculative,
+            ..build_first_hint(now, self.deadline)
+        };
+        let (request, node) = (self.request, Reservation::new(endpoint.clone()));
+        let result = async move {
+            let requests = std::slice::from_ref(request);
+            let response = endpoint.send_request(encode_requests(requests, &hint)).await?;
+            decode_results(requests, &response)?.swap_remove(0)
+        };
+        self.track_attempt(OpenAttempt { node, started: now, token }, result);
+    }
+
+    /// Logs a signing request that has failed or, unless it is a batch item, was late.
+    fn log_result(&self, result: &Result<Response>) {
+        let now = Instant::now();
+        let is_notable = result.as_ref().map_or_else(Error::is_retryable, |_| {
+            self.is_late(now) && self.request.proof.is_empty()
+        });
+        if is_notable
+            && matches!(self.request.item.operation, Operation::Sign(_))
+            && self.client.shared.pacing.lock().acquire_log_line(now)
+        {
+            tracing::warn!(
+                request_id = %self.request.item.request_id,
+                duration = ?(now - self.started),
+                is_signed = result.is_ok(),
+                tried_nodes = ?self.tried,
+                silent_nodes = ?self.silent_nodes,
+                last_error = ?result.as_ref().err().or(self.last_error.as_ref()).map(Error::to_string),
+                "slow or failed request"
+            );
         }
     }
 
     fn start_pass(&mut self) {
-        self.tried = self.in_flight.iter().map(|(reservation, _)| reservation.0.node_id).collect();
+        self.tried = self.in_flight.iter().map(|open| open.node.0.node_id).collect();
         self.tried.extend(&self.refusers);
     }
 
@@ -259,45 +349,17 @@ impl<'a> Dispatch<'a> {
         self.delay_count += 1;
     }
 
-    /// S6: a bounded number of requests wait, so a burst loses none and an open-loop caller's
-    /// requests do not pile up.
-    fn check_overload(&mut self) -> Result<()> {
-        let code = self.last_error.as_ref().and_then(Error::get_code);
-        if !self.is_hedged
-            || !self.in_flight.is_empty()
-            || self.delay_count <= MAX_OVERLOAD_DELAY_COUNT
-            || code != Some(ErrorCode::Overloaded)
-        {
-            return Ok(());
-        }
-        if self.waiting_permit.is_none() {
-            self.waiting_permit = self.client.shared.pacing.lock().acquire_waiting_permit();
-        }
-        let is_final = self.waiting_permit.is_none() || Instant::now() >= self.overload_deadline;
-        self.last_error.take_if(|_| is_final).map_or(Ok(()), Err)
-    }
-
-    fn start_attempt(&mut self, endpoint: Arc<Endpoint>, now: Instant) {
-        let (request, reservation) = (self.request, Reservation::new(endpoint.clone()));
-        let result = async move {
-            let requests = std::slice::from_ref(request);
-            let response = endpoint.send_request(encode_requests(requests)).await?;
-            decode_results(requests, &response)?.swap_remove(0)
-        };
-        self.track_attempt((reservation, result), now);
-    }
-
     fn track_attempt(
         &mut self,
-        (reservation, result): (Reservation, impl Future<Output = Result<Response>> + Send + 'a),
-        now: Instant,
+        attempt: OpenAttempt,
+        result: impl Future<Output = Result<Response>> + Send + 'a,
     ) {
-        let (client, request, endpoint) = (self.client, self.request, reservation.0.clone());
+        let (client, request, endpoint) = (self.client, self.request, attempt.node.0.clone());
         let node_id = endpoint.node_id;
         let verified =
             async move { client.verify_response(&endpoint, request, result.await?).await };
         self.results.push(verified.map(move |result| (node_id, result)).boxed());
-        self.in_flight.push((reservation, now));
+        self.in_flight.push(attempt);
         self.tried.push(node_id);
     }
 
@@ -318,31 +380,27 @@ impl<'a> Dispatch<'a> {
         result: Result<Response>,
     ) -> Result<Option<Response>> {
         let now = Instant::now();
-        let index = self.in_flight.iter().position(|(node, _)| node.0.node_id == node_id);
-        let (reservation, started) =
+        let index = self.in_flight.iter().position(|open| open.node.0.node_id == node_id);
+        let OpenAttempt { node, started, token } =
             self.in_flight.swap_remove(index.expect("every result has an attempt in flight"));
         let error = match result {
             Ok(response) => {
                 if self.is_hedged {
                     let mut pacing = self.client.shared.pacing.lock();
-                    pacing.record_latency(now - started);
-                    if self.refusal_count > 0 {
-                        pacing.refund_attempt(self.select_budget(ExtraAttempt::Retry, started));
-                    }
+                    pacing.record_latency((now - started) / get_batch_factor(self.request));
+                    token.into_iter().for_each(|token| pacing.budget.refund_token(token));
                 }
                 // A node that withholds its answers must not keep attracting requests.
                 let overtaken = self
                     .in_flight
                     .iter()
-                    .filter(|(_, earlier)| started - *earlier >= self.hedge_delay);
-                for (reservation, _) in overtaken {
-                    reservation.0.apply_penalty();
-                    let mut pacing = self.client.shared.pacing.lock();
-                    self.slow_hedge_budgets
-                        .drain(..)
-                        .for_each(|budget| pacing.refund_attempt(budget));
-                }
+                    .filter(|earlier| started - earlier.started >= self.hedge_delay);
+                overtaken.for_each(|earlier| earlier.node.0.apply_penalty());
                 return Ok(Some(response));
+            }
+            Err(error) if self.is_hedged && error.get_code() == Some(ErrorCode::Overloaded) => {
+                self.last_error = Some(error);
+                return self.retry_after_overload(now).map(|()| None);
             }
             Err(error) => error,
         };
@@ -357,8 +415,8 @@ impl<'a> Dispatch<'a> {
             }
             Error::Refused(_) | Error::InvalidResponse(_) => {
                 // Every node refuses a key without a quorum, which says nothing about its other keys.
-                if !self.is_stalled(started) || error.get_code() != Some(ErrorCode::Unavailable) {
-                    reservation.0.apply_penalty();
+                if !self.is_late(started) || error.get_code() != Some(ErrorCode::Unavailable) {
+                    node.0.apply_penalty();
                 }
                 self.client.shared.cluster.request_sync();
                 self.refusal_count += 1;
@@ -373,8 +431,30 @@ impl<'a> Dispatch<'a> {
         }
         self.last_error = Some(error);
         self.client.check_creation_holders(self.request, now - self.started, &self.failed)?;
-        self.check_overload().map(|()| None)
+        Ok(None)
     }
+}
+
+/// Creations and refreshes are never hedged (L2); listings are too costly to duplicate.
+fn is_hedged(request: &Request) -> bool {
+    matches!(request.item.operation, Operation::Sign(_) | Operation::GetKey(_))
+}
+
+/// Returns how many times longer than a single request the batch of `request` may take.
+fn get_batch_factor(request: &Request) -> u32 {
+    1 + (1 << request.proof.len()) / ITEMS_PER_HEDGE_DELAY
+}
+
+/// Leaves time for the response, which in a batch also has the items that were signed.
+pub(crate) fn build_first_hint(now: Instant, deadline: Instant) -> AttemptHint {
+    let remaining_ms = Some(((deadline - now) * 15 / 16).as_millis() as u32);
+    AttemptHint { remaining_ms, ..AttemptHint::default() }
+}
+
+/// Follows the node's own timers, because rounding each up to `interval` would delay the hedge.
+fn find_next_check(endpoint: &Endpoint, now: Instant, interval: Duration) -> Instant {
+    let transition = endpoint.find_next_transition(interval).filter(|at| *at > now);
+    transition.into_iter().fold(now + interval, Ord::min)
 }
 
 /// Returns the seed that places the key of `request`, unless it concerns no single key.
@@ -419,11 +499,9 @@ pub(crate) fn select_endpoint(
 mod tests {
     use super::*;
     use crate::client::build_item;
-    use crate::endpoint::MAX_SLOW_HEDGE_COUNT;
-    use crate::pacing::MAX_STALLED_RETRY_COUNT;
+    use crate::pacing::MAX_LATE_RETRY_COUNT;
     use crate::tests::MockCluster;
-    use keymend_protocol::RequestId;
-    use keymend_protocol::api::{Item, RequestError};
+    use keymend_protocol::api::RequestError;
 
     /// S5 and S6
     #[tokio::test]
@@ -433,38 +511,46 @@ mod tests {
         let (arguments, holders) = cluster.build_arguments(1, b"message");
         let requests = client.sign_items(vec![build_item(Operation::Sign(arguments))]).unwrap();
         let now = Instant::now();
-        for expected_count in [3, 1] {
-            let mut dispatch = Dispatch::new(&client, &requests[0], now);
+        // After this time, a second hedge would miss the latency target.
+        let hedge_at = now + client.latency_target * 3 / 4;
+        let count_holders = |cause| {
+            let mut dispatch = Dispatch::new(&client, &requests[0], now, client.compute_deadline());
             dispatch.start_retry(now).unwrap();
-            dispatch.start_hedge(ExtraAttempt::Hedge, now);
-            let is_in_flight = |holder: &&NodeId| dispatch.tried.contains(holder);
-            assert_eq!(holders.iter().filter(is_in_flight).count(), expected_count);
-            while client.shared.pacing.lock().acquire_attempt(ExtraAttempt::Hedge, now) {}
+            dispatch.start_planned_attempts(cause, hedge_at);
+            holders.iter().filter(|holder| dispatch.tried.contains(holder)).count()
+        };
+        for (cause, max_hedge_count) in [(Cause::Silence, 2048 + 400), (Cause::Slowness, 256 + 40)]
+        {
+            assert_eq!(count_holders(cause), 3);
+            let hedge_count: usize = (0..4000).map(|_| count_holders(cause) - 1).sum();
+            assert!(hedge_count <= max_hedge_count, "{cause:?}: {hedge_count}");
         }
     }
 
     /// P4 and S6
     #[tokio::test]
-    async fn limits_stalled_requests_without_spending_the_budget_of_new_ones() {
+    async fn limits_retries_of_late_requests_but_not_of_new_ones() {
         let cluster = MockCluster::start().await;
         let client = cluster.create_client();
         let (arguments, _) = cluster.build_arguments(1, b"message");
         let requests = client.sign_items(vec![build_item(Operation::Sign(arguments))]).unwrap();
-        let stalled_start = Instant::now();
-        let now = stalled_start + 2 * STALL_DURATION;
+        let late_start = Instant::now();
+        let now = late_start + 2 * client.latency_target;
         let retry_request = |started| {
             let refusal = RequestError::new(ErrorCode::Unavailable, "no quorum");
             let last_error = Some(Error::Refused(refusal));
-            let mut dispatch =
-                Dispatch { last_error, ..Dispatch::new(&client, &requests[0], started) };
+            let mut dispatch = Dispatch {
+                last_error,
+                ..Dispatch::new(&client, &requests[0], started, client.compute_deadline())
+            };
             dispatch.start_retry(now).unwrap();
             (!dispatch.in_flight.is_empty()).then_some(dispatch)
         };
-        let retries: Vec<_> = (0..1000).filter_map(|_| retry_request(stalled_start)).collect();
-        assert_eq!(retries.len(), MAX_STALLED_RETRY_COUNT);
+        let retries: Vec<_> = (0..1000).filter_map(|_| retry_request(late_start)).collect();
+        assert_eq!(retries.len(), MAX_LATE_RETRY_COUNT);
         assert!(retry_request(now).is_some());
         drop(retries);
-        assert!(std::iter::from_fn(|| retry_request(stalled_start)).count() > 0);
+        assert!(retry_request(late_start).is_some());
         assert!(retry_request(now).is_some());
     }
 
@@ -475,7 +561,8 @@ mod tests {
         let client = cluster.create_client();
         let (arguments, holders) = cluster.build_arguments(1, b"message");
         let requests = client.sign_items(vec![build_item(Operation::Sign(arguments))]).unwrap();
-        let mut dispatch = Dispatch::new(&client, &requests[0], Instant::now());
+        let mut dispatch =
+            Dispatch::new(&client, &requests[0], Instant::now(), client.compute_deadline());
         let view = client.shared.cluster.get_view();
         dispatch
             .refusers
@@ -483,30 +570,5 @@ mod tests {
         assert!(dispatch.refusers.len() >= THRESHOLD && !dispatch.is_refusal_final());
         dispatch.refusers.push(holders[2]);
         assert!(dispatch.is_refusal_final());
-    }
-
-    /// S6: all requests for a hot key are late at once, on a node that answers probes.
-    #[tokio::test]
-    async fn limits_concurrent_hedges_against_a_slow_node() {
-        let cluster = MockCluster::start().await;
-        let client = cluster.create_client();
-        client.connect_all().await;
-        let (arguments, holders) = cluster.build_arguments(1, b"hot");
-        let item = Item { request_id: RequestId([1; 16]), operation: Operation::Sign(arguments) };
-        let request = client.sign_items(vec![item]).unwrap().remove(0);
-        let endpoint = client.shared.cluster.get_view().endpoints[&holders[0]].clone();
-        let start_late_request = |_| {
-            let now = Instant::now();
-            let mut dispatch = Dispatch { hedge_at: now, ..Dispatch::new(&client, &request, now) };
-            dispatch.start_attempt(endpoint.clone(), now);
-            dispatch.check_attempts(Duration::from_secs(3600)).unwrap();
-            dispatch
-        };
-        // The second round shows that finished requests return their permits.
-        for _ in 0..2 {
-            let dispatches: Vec<_> = (0..20).map(start_late_request).collect();
-            let hedged = dispatches.iter().filter(|dispatch| dispatch.in_flight.len() > 1);
-            assert_eq!(hedged.count(), MAX_SLOW_HEDGE_COUNT);
-        }
     }
 }

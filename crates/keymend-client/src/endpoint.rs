@@ -12,7 +12,7 @@ use keymend_api::WARM_UP_HEADER;
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::ClusterState;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::Cluster;
@@ -43,16 +43,12 @@ const DISTANCE_STEP_US: u64 = 10 * ITEM_COST_US;
 /// requests, so one slow handshake would otherwise exclude it for good.
 const MIN_DISTANT_SAMPLE_COUNT: u64 = 8;
 
-/// S6: the requests that may hedge at once against one node that is slow but answers probes.
-pub(crate) const MAX_SLOW_HEDGE_COUNT: usize = 8;
-
 /// One node's connection and health.
 pub(crate) struct Endpoint {
     pub(crate) node_id: NodeId,
     cluster: Weak<Cluster>,
     health: Mutex<Health>,
     probe_progress: Notify,
-    slow_hedge_permits: Arc<Semaphore>,
 }
 
 #[derive(Default)]
@@ -147,13 +143,7 @@ impl Health {
 
 impl Endpoint {
     pub(crate) fn new(node_id: NodeId, cluster: Weak<Cluster>) -> Self {
-        Self {
-            node_id,
-            cluster,
-            health: Mutex::default(),
-            probe_progress: Notify::new(),
-            slow_hedge_permits: Arc::new(Semaphore::new(MAX_SLOW_HEDGE_COUNT)),
-        }
+        Self { node_id, cluster, health: Mutex::default(), probe_progress: Notify::new() }
     }
 
     /// Orders nodes for routing, lowest first. The random term spreads a hot key over its holders.
@@ -175,7 +165,8 @@ impl Endpoint {
         }
         let cost_us = distance_us
             + health.in_flight_count * ITEM_COST_US
-            + u64::from(is_warming_up || health.penalty_end > Some(now)) * PENALTY_COST_US;
+            + (2 * u64::from(is_warming_up) + u64::from(health.penalty_end > Some(now)))
+                * PENALTY_COST_US;
         (reachability, cost_us + rand::random_range(0..ITEM_COST_US))
     }
 
@@ -228,11 +219,6 @@ impl Endpoint {
         let health = self.health.lock();
         health.get_open_connection().is_some()
             && health.get_reachability(Instant::now()) == Reachability::Responsive
-    }
-
-    /// Allows one hedge against this node's slowness, until the permit is dropped.
-    pub(crate) fn acquire_slow_hedge(&self) -> Option<OwnedSemaphorePermit> {
-        Arc::clone(&self.slow_hedge_permits).try_acquire_owned().ok()
     }
 
     pub(crate) fn apply_penalty(&self) {
@@ -363,9 +349,9 @@ impl Endpoint {
     }
 
     async fn run_probe_attempt(&self, reuses_connection: bool) -> Result<()> {
-        let connection = self.health.lock().get_open_connection().filter(|_| reuses_connection);
+        let connection = self.health.lock().get_open_connection();
         let started = Instant::now();
-        if let Some(connection) = connection
+        if let Some(connection) = connection.as_ref().filter(|_| reuses_connection)
             && let Ok(response) = connection.send_request(HttpRequest::from_path("/livez")).await
         {
             let mut health = self.health.lock();
@@ -373,7 +359,10 @@ impl Endpoint {
             health.record_response(&response);
             return Ok(());
         }
-        self.open_connection().await.map(drop)
+        self.open_connection().await?;
+        // The node looks responsive again, so nothing else would end an attempt on a dead connection.
+        connection.inspect(|replaced| replaced.close());
+        Ok(())
     }
 }
 

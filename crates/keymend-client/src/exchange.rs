@@ -1,14 +1,14 @@
 //! Conversion between signed requests and HTTP messages.
 
-use http::HeaderValue;
 use http::header::AUTHORIZATION;
 use http::uri::PathAndQuery;
+use http::{HeaderName, HeaderValue};
 use keymend_api::{
-    BatchBody, BatchResults, CreateKeyBody, ErrorResponse, InspectionPageBody, ItemBody, KeyBody,
-    KeyPageBody, Outcome, RefreshKeyBody, ResponseBody, SignBody, SignatureBody,
-    format_authorization, format_target,
+    BatchBody, BatchResults, CreateKeyBody, ErrorResponse, HINT_HEADER, InspectionPageBody,
+    ItemBody, KeyBody, KeyPageBody, Outcome, RefreshKeyBody, ResponseBody, SignBody, SignatureBody,
+    format_authorization, format_hint, format_target,
 };
-use keymend_protocol::api::{Operation, Request, Response};
+use keymend_protocol::api::{AttemptHint, Operation, Request, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -16,7 +16,7 @@ use crate::connection::{HttpRequest, HttpResponse};
 use crate::{Error, Result};
 
 /// Encodes `requests`, which share one operation and one signature. Reads are never batched.
-pub(crate) fn encode_requests(requests: &[Request]) -> HttpRequest {
+pub(crate) fn encode_requests(requests: &[Request], hint: &AttemptHint) -> HttpRequest {
     let first = &requests[0];
     let mut request = match first.item.operation {
         Operation::Sign(_) => encode_batch::<SignBody>("/v1/sign", requests),
@@ -25,14 +25,19 @@ pub(crate) fn encode_requests(requests: &[Request]) -> HttpRequest {
         _ => {
             let target = format_target(&first.item).expect("every other operation is a GET");
             let target = PathAndQuery::try_from(target).expect("the query is percent-encoded");
-            HttpRequest { target, header: None, body: None }
+            HttpRequest { target, headers: Vec::new(), body: None }
         }
     };
-    let mut header = HeaderValue::try_from(format_authorization(&first.authorization))
-        .expect("the header is ASCII");
-    // A value that never repeats would only evict others from the HPACK table.
-    header.set_sensitive(true);
-    request.header = Some((AUTHORIZATION, header));
+    let hint = matches!(first.item.operation, Operation::Sign(_))
+        .then(|| (HeaderName::from_static(HINT_HEADER), format_hint(hint)));
+    for (name, text) in
+        [(AUTHORIZATION, format_authorization(&first.authorization))].into_iter().chain(hint)
+    {
+        let mut value = HeaderValue::try_from(text).expect("the header is ASCII");
+        // A value that never repeats would only evict others from the HPACK table.
+        value.set_sensitive(true);
+        request.headers.push((name, value));
+    }
     request
 }
 

@@ -192,7 +192,7 @@ impl PageRequest<'_> {
 
 async fn fetch_page(endpoint: Arc<Endpoint>, request: Request) -> Result<KeyPage> {
     let requests = [request];
-    let response = endpoint.send_request(encode_requests(&requests)).await?;
+    let response = endpoint.send_request(encode_requests(&requests, &Default::default())).await?;
     match decode_results(&requests, &response)?.swap_remove(0)? {
         Response::KeyPage(page) => Ok(page),
         _ => unreachable!("a decoded response matches its operation"),

@@ -143,7 +143,7 @@ impl Client {
             .collect();
         let former_holders = state.list_possible_former_holders(&key_id, &BTreeSet::new());
         let target = format!("/v1/status/keys/{key_id}").try_into().expect("a key ID is hex");
-        let request = HttpRequest { target, header: None, body: None };
+        let request = HttpRequest { target, headers: Vec::new(), body: None };
         let mut responses = stream::FuturesUnordered::new();
         for node_id in
             placements.concat().into_iter().chain(former_holders).collect::<BTreeSet<_>>()
@@ -205,7 +205,8 @@ impl Client {
     ) -> Result<InspectionPage> {
         let operation = Operation::InspectKeys { filter, cursor, limit, salt };
         let requests = self.sign_items(vec![build_item(operation)])?;
-        let response = self.call_node(node_id, encode_requests(&requests)).await?;
+        let response =
+            self.call_node(node_id, encode_requests(&requests, &Default::default())).await?;
         match decode_results(&requests, &response)?.swap_remove(0)? {
             Response::Inspection(page) => Ok(page),
             _ => unreachable!("a decoded response matches its operation"),

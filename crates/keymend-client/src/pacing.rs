@@ -3,77 +3,70 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use keymend_protocol::attempts::AttemptBudget;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
-/// The extra attempts that may start at once, as when the zone of many requests in flight falls silent.
-const BURST_SIZE: u64 = 2048;
-/// This much time counts as one first attempt, so a client with little traffic can repeat every request.
-const ITEM_INTERVAL: Duration = Duration::from_millis(2);
-/// Each extra attempt needs this many first attempts.
-const ITEMS_PER_ATTEMPT: u64 = 5;
-/// A slow node that still answers probes is rare, so hedging around it starts late.
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(100);
-/// Between distant zones latencies vary so little that any short delay would hedge every request.
-const DISTANT_HEDGE_DELAY: Duration = Duration::from_millis(165);
+/// One client can have as many open calls as this many coordinators.
+const BUDGET_SCALE: u32 = 8;
 /// The requests that may wait for an overload to end. It is the largest burst that loses none.
 const MAX_WAITING_COUNT: usize = 8192;
-/// The stalled requests that may retry at once. It paces their backlog when holders return.
-pub(crate) const MAX_STALLED_RETRY_COUNT: usize = 64;
+/// The late requests that may retry at once. It paces their backlog after an outage or an overload.
+pub(crate) const MAX_LATE_RETRY_COUNT: usize = 64;
+const LOG_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The recent traffic of a client.
 pub(crate) struct Pacing {
-    /// By [`ExtraAttempt`]: the first attempts that must still start before its token bucket is full.
-    debts: [u64; 5],
+    pub(crate) budget: AttemptBudget,
     refilled_at: Instant,
     smoothed_latency: Duration,
     latency_deviation: Duration,
     waiting_permits: Arc<Semaphore>,
-    stalled_permits: Arc<Semaphore>,
-}
-
-/// Each kind has its own budget, so that requests for an unavailable key cannot starve the others.
-#[derive(Clone, Copy)]
-pub(crate) enum ExtraAttempt {
-    /// A hedge against a silent node.
-    Hedge,
-    Retry,
-    /// A hedge against a node that answers probes.
-    SlowHedge,
-    /// A hedge or a retry of a request that has long found no quorum.
-    Stalled,
-    StalledSlowHedge,
-}
-
-impl ExtraAttempt {
-    /// Returns the first attempts that pay for one such attempt.
-    ///
-    /// Near the peak rate every node is slow, and each hedge that loses has wasted a whole signature.
-    fn get_cost(self) -> u64 {
-        match self {
-            Self::SlowHedge | Self::StalledSlowHedge => 20 * ITEMS_PER_ATTEMPT,
-            Self::Hedge | Self::Retry | Self::Stalled => ITEMS_PER_ATTEMPT,
-        }
-    }
+    late_permits: Arc<Semaphore>,
+    next_log_at: Instant,
 }
 
 impl Pacing {
     pub(crate) fn new(now: Instant) -> Self {
         Self {
-            debts: [0; 5],
+            budget: AttemptBudget::with_scale(BUDGET_SCALE),
             refilled_at: now,
             smoothed_latency: Duration::ZERO,
             latency_deviation: Duration::ZERO,
             waiting_permits: Arc::new(Semaphore::new(MAX_WAITING_COUNT)),
-            stalled_permits: Arc::new(Semaphore::new(MAX_STALLED_RETRY_COUNT)),
+            late_permits: Arc::new(Semaphore::new(MAX_LATE_RETRY_COUNT)),
+            next_log_at: now,
         }
     }
 
-    /// Records a first attempt, and returns how long a responsive node may take before a hedge.
-    pub(crate) fn record_item(&mut self) -> Duration {
-        self.reduce_debts(1);
-        let min_delay = (2 * self.smoothed_latency).clamp(MIN_HEDGE_DELAY, DISTANT_HEDGE_DELAY);
+    pub(crate) fn record_call(&mut self, now: Instant) {
+        self.budget.record_calls(1);
+        if now - self.refilled_at >= AttemptBudget::IDLE_CALL_INTERVAL {
+            self.budget.record_time(now - std::mem::replace(&mut self.refilled_at, now));
+        }
+    }
+
+    /// Returns the duration of a slower attempt that succeeds.
+    pub(crate) fn estimate_attempt_duration(&self) -> Duration {
+        self.smoothed_latency + self.latency_deviation
+    }
+
+    /// Returns how long a responsive node may take before a hedge.
+    ///
+    /// Between distant zones latencies vary so little that four deviations would hedge every request.
+    pub(crate) fn get_hedge_delay(&self, latency_target: Duration) -> Duration {
+        let min_delay =
+            (2 * self.smoothed_latency).clamp(latency_target / 3, latency_target * 11 / 20);
         min_delay.max(self.smoothed_latency + 4 * self.latency_deviation)
+    }
+
+    /// Returns whether a request may be logged now, and if so assumes that it is.
+    pub(crate) fn acquire_log_line(&mut self, now: Instant) -> bool {
+        let is_due = now >= self.next_log_at;
+        if is_due {
+            self.next_log_at = now + LOG_INTERVAL;
+        }
+        is_due
     }
 
     /// Records the duration of a successful attempt, with the weights of RFC 6298.
@@ -83,82 +76,20 @@ impl Pacing {
         self.smoothed_latency = (7 * self.smoothed_latency + latency) / 8;
     }
 
-    /// S6: takes one extra attempt from the budget, or returns false.
-    pub(crate) fn acquire_attempt(&mut self, kind: ExtraAttempt, now: Instant) -> bool {
-        let interval_count = (now - self.refilled_at).div_duration_f64(ITEM_INTERVAL) as u64;
-        self.refilled_at += ITEM_INTERVAL.mul_f64(interval_count as f64);
-        self.reduce_debts(interval_count);
-        let debt = &mut self.debts[kind as usize];
-        let is_allowed = *debt + kind.get_cost() <= BURST_SIZE * ITEMS_PER_ATTEMPT;
-        if is_allowed {
-            *debt += kind.get_cost();
-        }
-        is_allowed
-    }
-
-    /// Returns an attempt that succeeded to the budget, since it amplified nothing.
-    pub(crate) fn refund_attempt(&mut self, kind: ExtraAttempt) {
-        let debt = &mut self.debts[kind as usize];
-        *debt = debt.saturating_sub(kind.get_cost());
-    }
-
     /// S6: lets one more request wait for an overload to end, unless too many do.
     pub(crate) fn acquire_waiting_permit(&self) -> Option<OwnedSemaphorePermit> {
         self.waiting_permits.clone().try_acquire_owned().ok()
     }
 
-    /// S6: lets one more stalled request retry, unless too many do.
-    pub(crate) fn acquire_stalled_permit(&self) -> Option<OwnedSemaphorePermit> {
-        self.stalled_permits.clone().try_acquire_owned().ok()
-    }
-
-    fn reduce_debts(&mut self, item_count: u64) {
-        self.debts = self.debts.map(|debt| debt.saturating_sub(item_count));
+    /// S6: lets one more late request retry, unless too many do.
+    pub(crate) fn acquire_late_permit(&self) -> Option<OwnedSemaphorePermit> {
+        self.late_permits.clone().try_acquire_owned().ok()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    /// S6
-    #[test]
-    fn extra_attempts_are_a_bounded_fraction_of_the_traffic() {
-        let start = Instant::now();
-        let mut pacing = Pacing::new(start);
-        let mut granted_counts = [0, 0];
-        for millisecond in 0..10_000 {
-            let now = start + Duration::from_millis(millisecond);
-            for _ in 0..10 {
-                pacing.record_item();
-                for kind in [ExtraAttempt::Hedge, ExtraAttempt::Retry] {
-                    granted_counts[kind as usize] += u64::from(pacing.acquire_attempt(kind, now));
-                }
-            }
-        }
-        assert!(
-            granted_counts.iter().all(|count| (20_000..=21_100).contains(&(count - BURST_SIZE))),
-            "{granted_counts:?}"
-        );
-    }
-
-    /// S6
-    #[test]
-    fn limits_only_the_slow_hedges_that_lose() {
-        let now = Instant::now();
-        for (has_won, expected_count) in [(false, 202), (true, 10_000)] {
-            let (mut pacing, mut hedge_count) = (Pacing::new(now), 0);
-            for _ in 0..10_000 {
-                pacing.record_item();
-                hedge_count += u64::from(pacing.acquire_attempt(ExtraAttempt::SlowHedge, now));
-                if has_won {
-                    pacing.refund_attempt(ExtraAttempt::SlowHedge);
-                }
-            }
-            assert_eq!(hedge_count, expected_count);
-            assert!(pacing.acquire_attempt(ExtraAttempt::Hedge, now));
-        }
-    }
 
     /// S6
     #[test]
@@ -177,7 +108,10 @@ mod tests {
         let mut pacing = Pacing::new(now);
         for (latency, expected_ms) in [(500, 500), (2, 100)] {
             (0..200).for_each(|_| pacing.record_latency(Duration::from_millis(latency)));
-            assert_eq!(pacing.record_item().as_micros().div_ceil(1000), expected_ms);
+            assert_eq!(
+                pacing.get_hedge_delay(Duration::from_millis(300)).as_micros().div_ceil(1000),
+                expected_ms
+            );
         }
     }
 }

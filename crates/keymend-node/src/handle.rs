@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use keymend_protocol::api::{ErrorCode, KeyPresence, NodeStatus, Request, RequestError, Response};
+use keymend_protocol::api::{
+    AttemptHint, ErrorCode, KeyPresence, NodeStatus, Request, RequestError, Response,
+};
 use keymend_protocol::cluster::{
     ChangeCursor, ChangePage, ClusterState, MergeOutcome, OperatorChain, SignedChange,
 };
@@ -30,7 +32,7 @@ pub struct NodeHandle {
 
 /// A call of a [`NodeHandle`] method, with the channel for its result.
 pub(crate) enum Command {
-    SubmitRequests(Vec<Request>, oneshot::Sender<BatchResults>),
+    SubmitRequests(Vec<Request>, AttemptHint, oneshot::Sender<BatchResults>),
     GetStatus(oneshot::Sender<NodeStatus>),
     GetKeyPresence(KeyId, oneshot::Sender<KeyPresence>),
     ReadChanges {
@@ -61,8 +63,17 @@ impl NodeHandle {
 
     /// Executes `requests` concurrently, and returns exactly one result for each, in order.
     pub async fn submit_requests(&self, requests: Vec<Request>) -> BatchResults {
+        self.submit_hinted_requests(requests, AttemptHint::default()).await
+    }
+
+    /// Like [`Self::submit_requests`], with what the client knows about its call.
+    pub(crate) async fn submit_hinted_requests(
+        &self,
+        requests: Vec<Request>,
+        hint: AttemptHint,
+    ) -> BatchResults {
         let request_count = requests.len();
-        self.call_node(|reply| Command::SubmitRequests(requests, reply))
+        self.call_node(|reply| Command::SubmitRequests(requests, hint, reply))
             .await
             .unwrap_or_else(|error| vec![Err(error); request_count])
     }

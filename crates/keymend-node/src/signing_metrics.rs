@@ -1,6 +1,7 @@
 //! The protocol's counters of signing as Prometheus metrics.
 
 use keymend_protocol::attempts::Cause;
+use keymend_protocol::sign::Method;
 use keymend_protocol::{Counter, DropCause};
 use prometheus_client::metrics::counter::{self, ConstCounter};
 use prometheus_client::metrics::family::Family;
@@ -11,7 +12,14 @@ type CounterFamily = Family<Vec<(&'static str, &'static str)>, counter::Counter>
 pub(crate) fn register_signing_metrics(registry: &mut Registry, counters: &[(Counter, u64)]) {
     let [attempts, forwards, refusals, drops]: [CounterFamily; 4] = Default::default();
     let mut queue_us = 0;
-    for &(counter, value) in counters {
+    // Prometheus cannot see the increase with which a series starts.
+    let initial = [
+        Counter::Attempts(Method::Frost, Cause::First),
+        Counter::Forwards(Cause::First),
+        Counter::SignerRefusals("busy"),
+        Counter::DroppedRequests(DropCause::QueueTimeout),
+    ];
+    for &(counter, value) in initial.map(|counter| (counter, 0)).iter().chain(counters) {
         let (family, labels) = match counter {
             Counter::Attempts(method, cause) => {
                 (&attempts, vec![("method", method.get_label()), get_cause_label(cause)])

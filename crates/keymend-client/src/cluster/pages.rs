@@ -34,9 +34,9 @@ pub(crate) async fn download_state<F: Future<Output = Result<HttpResponse>>>(
     first_page_timeout: Duration,
     send_request: impl Fn(HttpRequest) -> F,
 ) -> Result<Option<Download>> {
-    let build_request = |cursor: ChangeCursor, header| {
+    let build_request = |cursor: ChangeCursor, header: Option<_>| {
         let target = format!("/v1/cluster?cursor={cursor}").try_into().expect("a cursor is hex");
-        HttpRequest { target, header, body: None }
+        HttpRequest { target, headers: header.into_iter().collect(), body: None }
     };
     let describe_timeout = |_| Error::from_invalid_response("a page of cluster state is late");
     let request = build_request(ChangeCursor::FIRST, known_tags.map(|tags| (IF_NONE_MATCH, tags)));

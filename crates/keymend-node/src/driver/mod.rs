@@ -203,9 +203,9 @@ impl Driver {
 
     fn handle_command(&mut self, command: Command) {
         match command {
-            Command::SubmitRequests(requests, reply) => {
+            Command::SubmitRequests(requests, hint, reply) => {
                 for (handle, request) in self.requests.register_batch(requests, reply) {
-                    self.node.handle_request(handle, request, Default::default());
+                    self.node.handle_request(handle, request, hint);
                 }
             }
             Command::GetStatus(reply) => {

@@ -6,9 +6,11 @@ use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
-use keymend_api::{MAX_BODY_BYTES, decode_json, decode_query, parse_authorization};
+use keymend_api::{
+    HINT_HEADER, MAX_BODY_BYTES, decode_json, decode_query, parse_authorization, parse_hint,
+};
 use keymend_protocol::KeyId;
-use keymend_protocol::api::{Authorization, ErrorCode, RequestError};
+use keymend_protocol::api::{AttemptHint, Authorization, ErrorCode, RequestError};
 use serde::de::DeserializeOwned;
 use utoipa::IntoParams;
 
@@ -25,6 +27,18 @@ impl<S: Sync> FromRequestParts<S> for Signed {
             RequestError::new(ErrorCode::Unauthenticated, "the Authorization header is missing")
         })?;
         Ok(Self(parse_authorization(header.to_str().unwrap_or_default())?))
+    }
+}
+
+/// The parsed [`HINT_HEADER`], which is optional.
+pub(super) struct Hinted(pub(super) AttemptHint);
+
+impl<S: Sync> FromRequestParts<S> for Hinted {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, HttpError> {
+        let header = parts.headers.get(HINT_HEADER);
+        Ok(Self(parse_hint(header.and_then(|value| value.to_str().ok()).unwrap_or_default())?))
     }
 }
 

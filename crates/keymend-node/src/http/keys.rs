@@ -7,10 +7,12 @@ use keymend_api::{
     ItemBody, KeyBody, KeyPageBody, ListKeysQuery, RefreshKeyBody, ResponseBody, SignBody,
     SignatureBody,
 };
-use keymend_protocol::api::{Authorization, Item, Operation, Request, RequestError, Response};
+use keymend_protocol::api::{
+    AttemptHint, Authorization, Item, Operation, Request, RequestError, Response,
+};
 
 use super::error::{HttpError, Json, JsonResult};
-use super::extract::{Body, PathKeyId, Query, Signed};
+use super::extract::{Body, Hinted, PathKeyId, Query, Signed};
 use crate::NodeHandle;
 
 /// Creates a key.
@@ -26,7 +28,7 @@ pub(super) async fn create_key(
     Signed(authorization): Signed,
     Body(body): Body<CreateKeyBody>,
 ) -> JsonResult<KeyBody> {
-    execute_request(&node, body.into_request(None, authorization)?).await
+    execute_request(&node, body.into_request(None, authorization)?, AttemptHint::default()).await
 }
 
 /// Lists keys, each with its settle certificate.
@@ -88,9 +90,10 @@ pub(super) async fn sign_payload(
     State(node): State<NodeHandle>,
     Signed(authorization): Signed,
     PathKeyId(key_id): PathKeyId,
+    Hinted(hint): Hinted,
     Body(body): Body<SignBody>,
 ) -> JsonResult<SignatureBody> {
-    execute_request(&node, body.into_request(Some(key_id), authorization)?).await
+    execute_request(&node, body.into_request(Some(key_id), authorization)?, hint).await
 }
 
 /// Replaces a key's shares.
@@ -108,7 +111,8 @@ pub(super) async fn refresh_key(
     PathKeyId(key_id): PathKeyId,
     Body(body): Body<RefreshKeyBody>,
 ) -> JsonResult<KeyBody> {
-    execute_request(&node, body.into_request(Some(key_id), authorization)?).await
+    execute_request(&node, body.into_request(Some(key_id), authorization)?, AttemptHint::default())
+        .await
 }
 
 /// Signs a batch.
@@ -122,9 +126,10 @@ pub(super) async fn refresh_key(
 pub(super) async fn sign_batch(
     State(node): State<NodeHandle>,
     Signed(authorization): Signed,
+    Hinted(hint): Hinted,
     Body(body): Body<BatchBody<SignBody>>,
 ) -> JsonResult<BatchResults<SignatureBody>> {
-    execute_batch(&node, body.into_requests(authorization)?).await
+    execute_batch(&node, body.into_requests(authorization)?, hint).await
 }
 
 /// Creates a batch of keys.
@@ -140,7 +145,7 @@ pub(super) async fn create_batch(
     Signed(authorization): Signed,
     Body(body): Body<BatchBody<CreateKeyBody>>,
 ) -> JsonResult<BatchResults<KeyBody>> {
-    execute_batch(&node, body.into_requests(authorization)?).await
+    execute_batch(&node, body.into_requests(authorization)?, AttemptHint::default()).await
 }
 
 /// Refreshes a batch of keys.
@@ -156,7 +161,7 @@ pub(super) async fn refresh_batch(
     Signed(authorization): Signed,
     Body(body): Body<BatchBody<RefreshKeyBody>>,
 ) -> JsonResult<BatchResults<KeyBody>> {
-    execute_batch(&node, body.into_requests(authorization)?).await
+    execute_batch(&node, body.into_requests(authorization)?, AttemptHint::default()).await
 }
 
 /// Returns this node's state per key.
@@ -172,32 +177,43 @@ pub(super) async fn inspect_keys(
     Signed(authorization): Signed,
     Query(query): Query<InspectKeysQuery>,
 ) -> JsonResult<InspectionPageBody> {
-    execute_request(&node, authorize_item(query.into_item()?, authorization)).await
+    execute_request(
+        &node,
+        authorize_item(query.into_item()?, authorization),
+        AttemptHint::default(),
+    )
+    .await
 }
 
 fn authorize_item(item: Item, authorization: Authorization) -> Request {
     Request { item, authorization, proof: Vec::new() }
 }
 
-async fn execute_request<T: ResponseBody>(node: &NodeHandle, request: Request) -> JsonResult<T> {
-    let result = execute_requests(node, vec![request]).await.next();
+async fn execute_request<T: ResponseBody>(
+    node: &NodeHandle,
+    request: Request,
+    hint: AttemptHint,
+) -> JsonResult<T> {
+    let result = execute_requests(node, vec![request], hint).await.next();
     Ok(Json(result.expect("every request has a result")?))
 }
 
 async fn execute_batch<T: ResponseBody>(
     node: &NodeHandle,
     requests: Vec<Request>,
+    hint: AttemptHint,
 ) -> JsonResult<BatchResults<T>> {
-    let results = execute_requests(node, requests).await.map(Into::into).collect();
+    let results = execute_requests(node, requests, hint).await.map(Into::into).collect();
     Ok(Json(BatchResults { results }))
 }
 
 async fn execute_requests<T: ResponseBody>(
     node: &NodeHandle,
     requests: Vec<Request>,
+    hint: AttemptHint,
 ) -> impl Iterator<Item = Result<T, RequestError>> {
     let operations: Vec<_> =
         requests.iter().map(|request| request.item.operation.clone()).collect();
-    let results = node.submit_requests(requests).await.into_iter().zip(operations);
+    let results = node.submit_hinted_requests(requests, hint).await.into_iter().zip(operations);
     results.map(|(result, operation)| T::from_response(&operation, result?))
 }

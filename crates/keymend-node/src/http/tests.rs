@@ -45,7 +45,7 @@ async fn call_with_header(route: &str, header: Option<&str>, body: String) -> Ex
     let (sender, mut events) = EventSender::create_channel();
     let received = tokio::spawn(async move {
         match events.recv().await {
-            Some(Event::Command(Command::SubmitRequests(requests, _))) => requests,
+            Some(Event::Command(Command::SubmitRequests(requests, _, _))) => requests,
             _ => Vec::new(),
         }
     });
