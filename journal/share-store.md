@@ -60,6 +60,35 @@ Neither change does much alone. Ordering puts records with the same lifetime nex
 there. Extra free space gained nothing and was dropped. The gain depends on the 3 writes of a key having different
 lengths, as they do in the benchmark; with equal lengths, expect the row for one run per batch.
 
+## Large batches
+
+A rebuild of 100,000 shares writes 100 MB. A C program that only writes and syncs that much took at best 100 ms, with 42 ms
+of CPU. A temporary test passed real key entries, in key order, to the storage thread's `write_entries`. It ran without the node's
+zeroing allocator. The times are in ms, from alternating runs on an otherwise idle machine.
+
+| Variant | Batches of 512 | 2,048 | 4,096 |
+|---|---|---|---|
+| 04cd142 (4 runs) | 425 to 495 | 376 to 405 | 373 to 427 |
+| Base: a sorted batch instead of a hash map, written in chunks of 256 KiB | | 321 to 374 | |
+| Base, and `fallocate` of what the batch needs instead of 1 MiB of zeros | | 279 to 290 | |
+| Base, and writeback started after each chunk | | 299 to 374 | |
+| Base, and one encoding buffer instead of 2 KiB zeroed per entry | | 288 to 341 | |
+| All (chosen) | 308 to 345 | 247 to 267 | 240 to 256 |
+| Second series, 04cd142 (3 runs) | 391 to 447 | 385 to 445 | 395 to 420 |
+| Second series, all | 321, 376, 398 | 254, 268, 409 | 239, 271, 378 |
+
+The thread is now busy, not waiting, for 95% of that time. No single cost dominates: the B-trees, a key derivation per record
+and the page cache. Sealing on the worker threads and `O_DIRECT` (11 ms of CPU in the C program) were not built. Memory did
+not change: 110 bytes per record in the store, and the storage thread's own map.
+
+**A wrong guess.** I also wrote the zeros of a small growth with one call instead of 16. The creation benchmark then dirtied
+16 KB per put instead of 6.8 KB, and 48 stores lost 9%, presumably because the page cache used larger folios. The chunks of 64 KiB stay.
+
+**Relocation stays.** Replacing one record dirties two pages, its old one and a new one, with or without its neighbours. So the
+7.29 bytes written per byte in [store-damage.md](store-damage.md#torn-sectors) compare with about 5, not 2, at the device. Less
+would mean erasing later (V5) or beside acknowledged records (R7). The neighbours are now read with one call per page, with no gain
+that the creation benchmark could show.
+
 ## Other decisions
 
 - **A key per record.** Counter nonces repeat after a restored backup. Random GCM nonces are limited to 2^32 per key,

@@ -157,6 +157,10 @@ impl StorageFile for FaultyFile {
         Ok(())
     }
 
+    fn allocate_range(&self, range: Range<u64>) -> io::Result<()> {
+        self.truncate_to(range.end.max(self.get_length()?))
+    }
+
     /// Like Linux, a failed sync marks the pages clean: a later sync does not write them.
     fn sync_writes(&self) -> io::Result<()> {
         let state = &mut *self.lock_state();

@@ -17,7 +17,13 @@ pub(crate) trait StorageFile: Send {
     fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn truncate_to(&self, length: u64) -> io::Result<()>;
+    /// Allocates `range`, which starts at or after the end of the file, without writing it.
+    fn allocate_range(&self, _range: Range<u64>) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
     fn sync_writes(&self) -> io::Result<()>;
+    /// Advises the kernel to start writing `range` to the device, so that a later sync is shorter.
+    fn start_writeback(&self, _range: Range<u64>) {}
     /// Advises the kernel to drop cached pages, so that the next read reaches the device.
     fn evict_cache(&self, _range: Range<u64>) {}
     /// Records that this process has renamed the file to `path`.
@@ -50,6 +56,17 @@ impl StorageFile for File {
 
     fn sync_writes(&self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    #[cfg(target_os = "linux")]
+    fn allocate_range(&self, range: Range<u64>) -> io::Result<()> {
+        let flags = rustix::fs::FallocateFlags::empty();
+        Ok(rustix::fs::fallocate(self, flags, range.start, range.end - range.start)?)
+    }
+
+    fn start_writeback(&self, range: Range<u64>) {
+        // Linux starts the writeback of the dirty pages that it is advised to drop.
+        self.evict_cache(range);
     }
 
     #[cfg(target_os = "linux")]

@@ -116,8 +116,8 @@ impl WatchedFile {
             let start = end.saturating_sub(SEARCH_LENGTH as u64);
             let bytes = &mut buffer[..(end - start) as usize];
             self.file.read_exact_at(bytes, start).ok()?;
-            if let Some(index) = bytes.iter().rposition(|byte| *byte != 0) {
-                return Some(start + index as u64);
+            if *bytes != [0; SEARCH_LENGTH][..bytes.len()] {
+                return Some(start + bytes.iter().rposition(|byte| *byte != 0)? as u64);
             }
             end = start;
         }
@@ -158,6 +158,15 @@ impl StorageFile for WatchedFile {
 
     fn truncate_to(&self, length: u64) -> io::Result<()> {
         self.modify_file(length..length, |_| length, |file| file.truncate_to(length))
+    }
+
+    fn allocate_range(&self, range: Range<u64>) -> io::Result<()> {
+        let end = range.end;
+        self.modify_file(range.clone(), |length| length.max(end), |file| file.allocate_range(range))
+    }
+
+    fn start_writeback(&self, range: Range<u64>) {
+        self.file.start_writeback(range);
     }
 
     fn sync_writes(&self) -> io::Result<()> {

@@ -1,6 +1,6 @@
 //! The files that a restart needs, and the copy in memory from which they are written again.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -8,6 +8,7 @@ use keymend_protocol::KeyId;
 use keymend_protocol::cluster::SignedChange;
 use keymend_protocol::key::KeyEntry;
 use keymend_store::{DataDirectory, ShareStore, StoreError, WriteOperation};
+use zeroize::Zeroizing;
 
 use super::ClusterStore;
 
@@ -49,11 +50,19 @@ impl StoredData {
     /// Durably replaces or deletes `entries`.
     pub(super) fn write_entries(
         &mut self,
-        entries: HashMap<KeyId, Option<Arc<KeyEntry>>>,
+        entries: BTreeMap<KeyId, Option<Arc<KeyEntry>>>,
     ) -> Result<(), StoreError> {
+        // Zeroing a buffer of the maximum length for each entry would cost more than sealing it.
+        let max_length =
+            entries.values().flatten().map(|entry| entry.get_max_encoded_length()).max();
+        let mut buffer = Zeroizing::new(vec![0; max_length.unwrap_or(0)]);
+        let mut encode_entry = |entry: &KeyEntry| {
+            let length = entry.encode_into(&mut buffer);
+            Zeroizing::new(Box::<[u8]>::from(&buffer[..length]))
+        };
         let values: Vec<_> = entries
             .iter()
-            .map(|(key_id, entry)| (key_id.0, entry.as_deref().map(KeyEntry::encode)))
+            .map(|(key_id, entry)| (key_id.0, entry.as_deref().map(&mut encode_entry)))
             .collect();
         let operations: Vec<_> = values
             .iter()

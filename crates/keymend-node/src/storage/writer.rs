@@ -1,6 +1,6 @@
 //! The storage thread: group commit, erasure and scrubbing.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
@@ -17,7 +17,7 @@ use crate::driver::{Event, EventSender};
 use crate::metrics::Metrics;
 
 /// Bounds the memory and the duration of one commit.
-const MAX_BATCH_LENGTH: usize = 2048;
+const MAX_BATCH_LENGTH: usize = 4096;
 /// The interval at which erasures become durable (V5) and a scrub advances.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 const SCRUB_SLICE_BYTES: usize = 256 * 1024;
@@ -108,13 +108,14 @@ impl StorageThread {
     /// Stores the last write of each key and of the cluster state. That write supersedes the
     /// earlier ones, so they share its outcome.
     fn commit_batch(&mut self, batch: &[(WriteId, Write)]) {
-        let (mut entries, mut changes) = (HashMap::with_capacity(batch.len()), None);
+        let (mut entries, mut changes) = (Vec::with_capacity(batch.len()), None);
         for (_, write) in batch {
             match write {
-                Write::Key(key_id, entry) => drop(entries.insert(*key_id, entry.clone())),
+                Write::Key(key_id, entry) => entries.push((*key_id, entry.clone())),
                 Write::Cluster(newer_changes) => changes = Some(newer_changes),
             }
         }
+        let entries = BTreeMap::from_iter(entries);
         let is_intact = self.restore_files();
         let has_written_cluster = changes.is_none_or(|changes| {
             let result = is_intact.then(|| self.data.write_changes(changes));
@@ -133,7 +134,7 @@ impl StorageThread {
         self.events.send_event(Event::WritesFinished { outcomes, is_cluster_stored });
     }
 
-    fn write_entries(&mut self, entries: HashMap<KeyId, Option<Arc<KeyEntry>>>) -> bool {
+    fn write_entries(&mut self, entries: BTreeMap<KeyId, Option<Arc<KeyEntry>>>) -> bool {
         let start = Instant::now();
         let result = self.data.write_entries(entries);
         self.metrics.commit_duration.observe(start.elapsed().as_secs_f64());

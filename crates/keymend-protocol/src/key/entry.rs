@@ -149,6 +149,19 @@ impl KeyEntry {
 
     /// Encodes the entry, shares included. The result must be sealed before it is stored.
     pub fn encode(&self) -> Zeroizing<Vec<u8>> {
+        let mut bytes = Zeroizing::new(vec![0; self.get_max_encoded_length()]);
+        let length = self.encode_into(&mut bytes);
+        bytes.truncate(length);
+        bytes
+    }
+
+    /// Returns the buffer length that [`Self::encode_into`] needs.
+    pub fn get_max_encoded_length(&self) -> usize {
+        (self.versions.len() + 1) * MAX_VERSION_BYTES
+    }
+
+    /// Writes the result of [`Self::encode`] to the start of `buffer`, and returns its length.
+    pub fn encode_into(&self, buffer: &mut [u8]) -> usize {
         let store_version = |version: &HeldVersion| StoredVersion {
             record: version.record.clone(),
             certificate: version.certificate.clone(),
@@ -159,13 +172,10 @@ impl KeyEntry {
             versions: self.versions.iter().map(store_version).collect(),
             successor: self.successor.clone(),
         };
-        let mut bytes =
-            Zeroizing::new(vec![FORMAT_VERSION; (self.versions.len() + 1) * MAX_VERSION_BYTES]);
-        let length = postcard::to_slice(&stored, &mut bytes[1..])
+        buffer[0] = FORMAT_VERSION;
+        1 + postcard::to_slice(&stored, &mut buffer[1..])
             .expect("the buffer exceeds the encoded size")
-            .len();
-        bytes.truncate(1 + length);
-        bytes
+            .len()
     }
 
     /// Decodes an entry and verifies every share against its commitments (R7).

@@ -27,11 +27,13 @@ impl SlotFile {
             erased_extents.iter().chain(&self.obsolete_extents).copied().collect();
         let mut neighbors = Vec::new();
         while let Some(erased_extent) = unvisited_extents.pop() {
-            for extent in self.list_current_extents(erased_extent.align_outward()) {
-                if !erased_extents.insert(extent) {
-                    continue;
-                }
-                let mut scanner = Scanner::new(&*self.file, &self.cipher, extent.get_blocks());
+            let pages = erased_extent.align_outward();
+            let extents =
+                self.list_current_extents(pages).filter(|extent| erased_extents.insert(*extent));
+            // In ascending order, one read serves the whole page.
+            let mut scanner = Scanner::new(&*self.file, &self.cipher, pages.get_blocks());
+            for extent in BTreeSet::from_iter(extents) {
+                scanner.seek_block(extent.first_block);
                 // A damaged neighbor stays where it is, until the scrubber has it written again.
                 if let Some((_, ExtentContent::Record(header, value))) =
                     scanner.read_next_extent()?

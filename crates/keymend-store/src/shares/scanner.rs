@@ -51,6 +51,11 @@ impl<'a> Scanner<'a> {
         self.remaining_blocks.start
     }
 
+    /// Continues the scan at `block`.
+    pub(super) fn seek_block(&mut self, block: u32) {
+        self.remaining_blocks.start = block;
+    }
+
     pub(crate) fn read_next_extent(&mut self) -> io::Result<Option<(Extent, ExtentContent)>> {
         if self.remaining_blocks.is_empty() {
             return Ok(None);

@@ -3,18 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, mem};
 
-use super::extent::{
-    BLOCK_SIZE, Extent, FreeSpace, PAGE_BLOCK_COUNT, append_extent, get_block_offset,
-};
+use super::extent::{Extent, FreeSpace, PAGE_BLOCK_COUNT, append_extent, get_block_offset};
 use super::record::RecordHeader;
 use super::scanner::FIRST_RECORD_BLOCK;
 use super::{RecordKey, WriteOperation};
 use crate::cipher::Cipher;
 use crate::file::StorageFile;
 
-/// The file grows by a quarter, within these block counts (128 KiB and 1 MiB).
+/// For a small batch the file grows by a quarter, within these block counts (128 KiB and 1 MiB).
 const MIN_GROWTH_BLOCK_COUNT: u32 = 256;
 const MAX_GROWTH_BLOCK_COUNT: u32 = 2048;
+/// The device writes one chunk of a large batch while the next one is sealed.
+const CHUNK_LENGTH: usize = 256 * 1024;
 static ZEROS: [u8; 64 * 1024] = [0; 64 * 1024];
 
 /// Locates one record.
@@ -155,18 +155,36 @@ impl SlotFile {
                 let block_counts =
                     remaining_records.iter().map(|(header, _)| header.count_blocks());
                 let extents = self.allocate_run(block_counts)?;
-                let run_start = extents[0].first_block;
-                buffer.clear();
-                for ((header, value), extent) in remaining_records.iter().zip(&extents) {
-                    new_records.push((*header, *extent));
-                    buffer.resize((extent.first_block - run_start) as usize * BLOCK_SIZE, 0);
-                    header.append_record(&self.cipher, value, &mut buffer);
-                }
-                self.file.write_bytes(get_block_offset(run_start), &buffer)?;
+                let headers = remaining_records.iter().map(|(header, _)| *header);
+                new_records.extend(headers.zip(extents.iter().copied()));
+                self.write_run(remaining_records, &extents, &mut buffer)?;
                 remaining_records = &remaining_records[extents.len()..];
             }
         }
         Ok(())
+    }
+
+    /// Seals the first of `records` into `extents`, which ascend and have only free blocks between them.
+    fn write_run(
+        &self,
+        records: &[(RecordHeader, &[u8])],
+        extents: &[Extent],
+        buffer: &mut Vec<u8>,
+    ) -> io::Result<()> {
+        let mut chunk_offset = get_block_offset(extents[0].first_block);
+        buffer.clear();
+        for ((header, value), extent) in records.iter().zip(extents) {
+            let offset = get_block_offset(extent.first_block);
+            buffer.resize((offset - chunk_offset) as usize, 0);
+            if buffer.len() >= CHUNK_LENGTH && extent.first_block.is_multiple_of(PAGE_BLOCK_COUNT) {
+                self.file.write_bytes(chunk_offset, buffer)?;
+                self.file.start_writeback(chunk_offset..offset);
+                chunk_offset = offset;
+                buffer.clear();
+            }
+            header.append_record(&self.cipher, value, buffer);
+        }
+        self.file.write_bytes(chunk_offset, buffer)
     }
 
     /// Updates the index after a successful sync, which also made the pending erasures durable.
@@ -201,7 +219,7 @@ impl SlotFile {
     /// call adds one page, which raises the sequence by at least 2^35 over the previous call.
     fn skip_unknown_sequences(&mut self) -> io::Result<()> {
         if self.has_unknown_sequences {
-            self.grow_file(PAGE_BLOCK_COUNT)?;
+            self.grow_file(PAGE_BLOCK_COUNT, true)?;
             self.file.sync_writes()?;
             self.next_sequence = self.next_sequence.max(u64::from(self.block_count) << 32);
             self.has_unknown_sequences = false;
@@ -229,9 +247,8 @@ impl SlotFile {
                 .take_while(|extent| extent.get_end_block() <= largest_count)
                 .collect();
             let Some(run_length) = extents.last().map(|extent| extent.get_end_block()) else {
-                self.grow_file(
-                    (self.block_count / 4).clamp(MIN_GROWTH_BLOCK_COUNT, MAX_GROWTH_BLOCK_COUNT),
-                )?;
+                let last_extent = block_counts.clone().scan(0, place_record).last();
+                self.grow_for_run(last_extent.expect("a run has a record").get_end_block())?;
                 continue;
             };
             let run = self.free_space.allocate_extent(run_length).expect("the largest extent fits");
@@ -247,13 +264,25 @@ impl SlotFile {
         }
     }
 
-    /// Appends free space. Written zeros, unlike `fallocate`, leave no extent conversion for later
-    /// syncs to record in the file's metadata.
-    fn grow_file(&mut self, growth: u32) -> io::Result<()> {
+    /// A long run fills what it adds, so each block is written once. Short runs share written zeros,
+    /// which leave no extent conversion for their syncs to record in the file's metadata.
+    fn grow_for_run(&mut self, run_length: u32) -> io::Result<()> {
+        if run_length >= MIN_GROWTH_BLOCK_COUNT {
+            return self.grow_file(run_length, false);
+        }
+        let growth = (self.block_count / 4).clamp(MIN_GROWTH_BLOCK_COUNT, MAX_GROWTH_BLOCK_COUNT);
+        self.grow_file(growth, true)
+    }
+
+    /// Appends at least `growth` free blocks.
+    fn grow_file(&mut self, growth: u32, writes_zeros: bool) -> io::Result<()> {
         // The rest of a partial last page reads as zeros without a write.
         let first_block = self.block_count.next_multiple_of(PAGE_BLOCK_COUNT);
         let pages = Extent { first_block, block_count: growth }.align_outward();
-        self.write_zeros(pages)?;
+        // Allocating first also spares each chunk of zeros the check of an extending write (D2).
+        if self.file.allocate_range(pages.get_byte_range()).is_err() || writes_zeros {
+            self.write_zeros(pages)?;
+        }
         let first_block = mem::replace(&mut self.block_count, pages.get_end_block());
         self.free_space
             .release_extent(Extent { first_block, block_count: self.block_count - first_block });

@@ -280,7 +280,7 @@ fn tombstone_in_the_page_of_a_current_record_is_erased() {
     assert_erased(&file, &store);
 }
 
-/// A rebuild writes each record once, into zeros that the growth of the file has written.
+/// A small batch writes each record once, into zeros that the growth of the file has written.
 #[test]
 fn rebuild_and_refresh_need_little_more_space_and_writes_than_their_records() {
     const RECORD_COUNT: usize = 6250;
@@ -303,6 +303,51 @@ fn rebuild_and_refresh_need_little_more_space_and_writes_than_their_records() {
     let [size, writes] = write_records(&records);
     println!("refresh: size {size:.2}, writes {writes:.2}");
     assert!(size < 1.35 && writes < 8.5, "refresh: size {size}, writes {writes}");
+}
+
+fn generate_large_batch(rng: &mut StdRng) -> Batch {
+    (0..512).map(|_| (rng.random(), Some(vec![rng.random(); 900]))).collect()
+}
+
+#[test]
+fn large_batch_writes_each_block_once_and_syncs_once() {
+    let mut rng = StdRng::seed_from_u64(10);
+    let file = FaultyFile::default();
+    let (mut store, mut expected, _) = open_store(&file);
+    file.lock_state().sync_count = 0;
+    for batch_count in 1..=4 {
+        let batch = generate_large_batch(&mut rng);
+        write_batch(&mut store, &batch).unwrap();
+        apply_batch(&mut expected, &batch);
+        let state = file.lock_state();
+        assert_eq!(
+            (state.written_byte_count, state.sync_count),
+            (expected.len() * 1024, batch_count)
+        );
+    }
+    assert!(open_store(&file.simulate_power_loss(&mut rng)).1 == expected);
+}
+
+/// V5: the chunks that a failed batch has written are erased.
+#[test]
+fn failure_at_every_operation_of_a_large_batch_keeps_only_acknowledged_values() {
+    let mut rng = StdRng::seed_from_u64(11);
+    for failure_index in 0.. {
+        let (file, mut store, mut expected) = create_populated_store();
+        let first_failure = file.lock_state().operation_count + failure_index;
+        file.lock_state().failing_operations = first_failure..first_failure + 1;
+        let batch = generate_large_batch(&mut rng);
+        if write_batch(&mut store, &batch).is_ok() {
+            apply_batch(&mut expected, &batch);
+        }
+        if file.lock_state().operation_count <= first_failure {
+            assert!(failure_index >= 5, "the batch has too few operations");
+            break;
+        }
+        store.sync_erasures().unwrap();
+        assert_erased(&file, &store);
+        assert!(open_store(&file.simulate_power_loss(&mut rng)).1 == expected, "{failure_index}");
+    }
 }
 
 #[test]

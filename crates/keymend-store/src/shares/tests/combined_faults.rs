@@ -42,7 +42,9 @@ fn torn_erasure_of_a_free_block_damages_no_acknowledged_record() {
         let operation_count = file.lock_state().operation_count;
         file.lock_state().failing_operations = operation_count + first_failure..usize::MAX;
         file.lock_state().is_failure_fatal = true;
-        let _ = store.sync_erasures();
+        if store.sync_erasures().is_ok() {
+            assert_erased(&file, &store);
+        }
         let values = open_store(&file.simulate_torn_physical_sectors(&mut rng)).1;
         assert_eq!(values.len(), 1, "first_failure {first_failure}");
     }
@@ -101,10 +103,12 @@ fn erasure_of_damage_keeps_a_record_that_is_newer_than_the_loaded_one() {
 /// of a later failed batch, and no other value remains.
 #[test]
 fn random_faults_lose_no_acknowledged_value_and_restore_no_replaced_one() {
-    (0..1000).for_each(run_random_faults);
+    (0..1000).for_each(|seed| run_random_faults(seed, 0.2, PAGE_SECTOR_COUNT));
+    (1000..4000).for_each(|seed| run_random_faults(seed, 0.7, 1));
 }
 
-fn run_random_faults(seed: u64) {
+/// `hidden_sector_count` is the number of unreadable sectors at the start of a faulty page.
+fn run_random_faults(seed: u64, page_fault_probability: f64, hidden_sector_count: usize) {
     println!("seed {seed}");
     let mut rng = StdRng::seed_from_u64(seed);
     let mut values = Values::new();
@@ -115,11 +119,14 @@ fn run_random_faults(seed: u64) {
     let mut allowed_values: BTreeMap<_, _> =
         (0..12).map(|index| ([index; 40], vec![values.get(&[index; 40]).cloned()])).collect();
     for _ in 0..5 {
-        let hidden_pages: Vec<_> = (0..16).filter(|_| rng.random_bool(0.2)).collect();
+        let hidden_pages: Vec<_> =
+            (0..16).filter(|_| rng.random_bool(page_fault_probability)).collect();
         if rng.random_bool(0.5) {
-            file.lock_state()
-                .bad_sectors
-                .extend(hidden_pages.into_iter().flat_map(list_page_sectors));
+            file.lock_state().bad_sectors.extend(
+                hidden_pages
+                    .into_iter()
+                    .flat_map(|page| list_page_sectors(page).take(hidden_sector_count)),
+            );
             let sector_count = file.get_length().unwrap() as usize / BLOCK_SIZE;
             file.lock_state().bad_sectors.split_off(&sector_count);
         }
