@@ -155,6 +155,13 @@ fn find_problem(record: &Record, records: &[Record], state: &ClusterState) -> Op
         return Some(describe_staleness(&subject));
     }
     match record {
+        // T8: a removal fences the node's incarnation for good.
+        Record::Node(node) if !node.removed && state.is_removed(node.node_id) => {
+            let is_approval = |other: &Record| matches!(other, Record::Incarnation(approval) if approval.node_id == node.node_id);
+            (!records.iter().any(is_approval)).then(|| {
+                format!("the removed node {} can return only with a new key", node.node_id)
+            })
+        }
         Record::Node(_) => find_removal_problem(record, records, state),
         Record::Incarnation(incarnation) => {
             let other = state

@@ -172,6 +172,11 @@ async fn removed_node_is_readmitted_with_a_new_key_and_its_disk_is_salvaged() {
     cluster.create_client(Default::default()).submit_changes(vec![change]).await.unwrap();
     assert_eq!(workspace.run_json(&format!("key show {key_id}"))["status"], "unrecoverable");
 
+    let removed = cluster.get_cluster_state();
+    let revival = removed.propose_node(state.get_nodes()[&NodeId(3)].clone());
+    let revival = removed.create_proposal(&removed.propose_records(vec![revival]), u64::MAX);
+    workspace.write_file("revival.json", serde_json::to_vec(&revival).unwrap());
+    workspace.expect_error(1, &format!("{SUBMIT} revival.json"), "only with a new key");
     cluster.kill_node(NodeId(3)).await.unwrap();
     let old_key = workspace.run_command("node init --config node-3/node.toml");
     let approval = format!("node approve 3 {APPROVAL} --public-key");
