@@ -8,6 +8,22 @@ little. `mutations/` therefore has patches that remove or weaken a rule, each wi
 The patches are written for the rules. Generated mutants were not tried: the losses that matter, such as erasing a share one
 round early, take edits in several places. Naming one test keeps a full run to one incremental build per patch.
 
+## Tokens instead of patches
+
+The mutations began as patches without context, which needed 44 edits in 23 of 180 commits. Each now names a function and tokens
+in it. A script converted all 249, and checked that each yields the tokens that its patch did. The restructuring of signing and
+recovery, with the changes beside it, then broke 9; a trial of that restructuring had broken 45 patches.
+
+Switches in the source would be faster to run, but would put code such as `send-unblinded-contribution` into the product.
+
+I guessed that `opt-level=1` would be faster, since its tests are. Compilation dominates unless all mutations run, which I did not
+compare. Both levels ran at the same time, once, on a loaded machine:
+
+| Level | First build and 1 mutation, CPU s | 3 further mutations, CPU s | Disk per job, MB |
+|---|---|---|---|
+| 0 (chosen) | 101 | 36 | 639 |
+| 1 | 269 | 87 | up to 1,800, shared dependencies included |
+
 ## Full runs
 
 `mutations/run --jobs 2`, on a loaded machine:
