@@ -50,3 +50,15 @@ All figures are from a shared 32-core machine.
 - **`zone-loss.toml` still misses 300 ms while 6 nodes rebuild at once.** Three runs had 1,297, 5 and 434 late signatures
   of 90,172 (maximum 1,009, 333 and 827 ms), nearly all during that second. A fourth run was starved by other programs
   throughout. Other programs were busy in every run, so the cause is not isolated.
+
+## Limited links and the proxy's cost
+
+`node_mbit_s` is two lossless FIFO queues per node in the proxy. A packet enters the receiver's queue only when it arrives;
+reserving both queues at the sender would let one backlogged sender block an idle receiver.
+
+The proxy takes 0.3 to 0.6 cores at 1,000 signatures/s. I guessed that work stealing and a second read per chunk were the cost. Side by
+side on a loaded machine, its threads took 3.4, 3.8 and 3.6 CPU seconds before, and 3.7, 5.6 and 3.0 with one runtime per thread,
+one read per chunk and the queues' extra stage. That is no gain, so it has one runtime again.
+
+`peer_bytes` comes from `sock_diag`. The loopback interface's counters include other runs, the proxy is absent from most
+scenarios, and the nodes' own counter omits TLS.

@@ -104,13 +104,9 @@ fn run_locally(options: &RunOptions) -> Result<bool> {
     std::fs::create_dir_all(&options.output_dir)
         .with_context(|| format!("--output-dir {}", options.output_dir.display()))?;
     write_json(&report_path, &build_failure_report("the run has not finished"))?;
-    let runtime = build_runtime("load", count_pool_threads()?)?;
-    // The proxy has its own threads, so that the load generator cannot add to its delay. Separate
-    // runtimes avoid the wake-ups of work stealing.
-    let proxy_runtimes: Vec<_> =
-        (0..count_pool_threads()?).map(|_| build_runtime("proxy", 1)).collect::<Result<_>>()?;
-    let handles = proxy_runtimes.iter().map(|runtime| runtime.handle().clone());
-    let proxy = Proxy::new(scenario.cluster.clone(), handles.collect());
+    // The proxy has its own threads, so that the load generator cannot add to its delay.
+    let (runtime, proxy_runtime) = (build_runtime("load")?, build_runtime("proxy")?);
+    let proxy = Proxy::new(scenario.cluster.clone(), proxy_runtime.handle().clone());
     let binary = match options.binary.as_deref() {
         None if options.scan => runtime.block_on(run_until_interrupt(scan::build_tap_binary()))?,
         path => find_binary(path)?,
@@ -143,12 +139,8 @@ fn build_failure_report(message: &str) -> Report {
     Report::from_violations(&violations)
 }
 
-/// Returns the number of threads of one client, or of the proxy.
-fn count_pool_threads() -> Result<usize> {
-    Ok((std::thread::available_parallelism()?.get() / 4).max(2))
-}
-
-fn build_runtime(name: &str, thread_count: usize) -> Result<Runtime> {
+fn build_runtime(name: &str) -> Result<Runtime> {
+    let thread_count = (std::thread::available_parallelism()?.get() / 4).max(2);
     Ok(Builder::new_multi_thread()
         .worker_threads(thread_count)
         .thread_name(name)

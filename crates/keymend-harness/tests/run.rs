@@ -82,6 +82,7 @@ fn signs_with_derived_keys_for_two_clients_over_limited_links() {
         assert_eq!(item["derivation_path"].is_array(), is_derived, "{line}");
     }
     assert!(best_effort_count > 0 && report["sign_best_effort"]["requested"] == best_effort_count);
+    assert!(report["attempt_count"].as_u64() >= report["sign"]["succeeded"].as_u64(), "{output}");
     let frame_bytes = report["node_counters"]["peer_received_bytes"].as_f64().unwrap();
     let ratio = report["peer_bytes"].as_f64().unwrap() / frame_bytes;
     assert!((0.5..2.0).contains(&ratio), "{ratio}");

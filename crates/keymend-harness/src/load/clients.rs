@@ -10,8 +10,8 @@ use keymend_protocol::cluster::{Grant, Permission, Record, SignedChange};
 use tokio::runtime::{Handle, Runtime};
 
 use super::get_client_options;
+use crate::build_runtime;
 use crate::scenario::{Scenario, Stream};
-use crate::{build_runtime, count_pool_threads};
 
 /// The client of the streams without a name, and one for each name.
 pub struct Clients {
@@ -48,7 +48,7 @@ impl Clients {
                 unaware_nodes =
                     default.submit_changes(vec![sign_records(vec![record]).await?]).await?.failed;
             }
-            let runtime = build_runtime("load", count_pool_threads()?)?;
+            let runtime = build_runtime("load")?;
             let state = (*default.get_cluster_state()).clone();
             let connection = runtime.spawn(async move {
                 let client = Client::new(state, Some(key), get_client_options());

@@ -35,7 +35,7 @@ const READ_BYTES: usize = 256 << 10;
 pub struct Proxy {
     settings: Arc<ClusterSettings>,
     topology: watch::Sender<Topology>,
-    runtimes: Arc<[Handle]>,
+    runtime: Handle,
 }
 
 #[derive(Default)]
@@ -62,15 +62,14 @@ struct Route {
 type Queues = Option<[Arc<LinkQueue>; 2]>;
 
 impl Proxy {
-    /// Creates a proxy whose tasks run on `runtimes` and end with them.
-    pub fn new(settings: ClusterSettings, runtimes: Arc<[Handle]>) -> Self {
-        Self { settings: Arc::new(settings), topology: watch::Sender::default(), runtimes }
+    /// Creates a proxy whose tasks run on `runtime` and end with it.
+    pub fn new(settings: ClusterSettings, runtime: Handle) -> Self {
+        Self { settings: Arc::new(settings), topology: watch::Sender::default(), runtime }
     }
 
     /// Opens a listener that forwards to `address` of `node`, and returns its address.
     pub fn add_listener(&self, node: NodeId, address: SocketAddr) -> io::Result<SocketAddr> {
-        let runtime = &self.runtimes[node.0 as usize % self.runtimes.len()];
-        let _guard = runtime.enter();
+        let _guard = self.runtime.enter();
         let socket = TcpSocket::new_v4()?;
         socket.bind(SocketAddr::new(address.ip(), 0))?;
         let listener = socket.listen(4096)?;
@@ -82,7 +81,7 @@ impl Proxy {
             }
         });
         let proxy = self.clone();
-        runtime.spawn(async move {
+        self.runtime.spawn(async move {
             loop {
                 match listener.accept().await {
                     Ok((stream, source)) => {
@@ -278,7 +277,7 @@ mod tests {
             node_mbit_s,
             node_settings: toml::Table::new(),
         };
-        let proxy = Proxy::new(settings, [Handle::current()].into());
+        let proxy = Proxy::new(settings, Handle::current());
         let server = TcpListener::bind("127.0.9.1:0").await.unwrap();
         let address = proxy.add_listener(NodeId(1), server.local_addr().unwrap()).unwrap();
         for node in [2, 4] {
