@@ -10,7 +10,7 @@ use keymend_api::{
 };
 use keymend_fuzz::{AUDIT_FILE_NAME, CORRUPT_NODE, append_audit_event, initialize_directory};
 use keymend_protocol::api::{Operation, Request, Response};
-use keymend_protocol::cluster::{KeyStatus, SignedChange};
+use keymend_protocol::cluster::KeyStatus;
 use keymend_sim::SampleCluster;
 use keymend_store::{SHARE_FILE_NAME, ShareStore, WriteOperation};
 use serde::Serialize;

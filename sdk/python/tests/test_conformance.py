@@ -2,6 +2,7 @@
 
 import json
 import tomllib
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -82,4 +83,4 @@ def test_has_the_version_of_the_workspace_and_orders_versions() -> None:
     manifest = tomllib.loads((TESTS_DIRECTORY.parent / "Cargo.toml").read_text())
     assert manifest["workspace"]["package"]["version"] == VERSION
     versions = ["0.2.0-alpha", "0.2.0-alpha.2", "0.2.0-alpha.10", "0.2.0-beta", "0.2.0", "0.10.0"]
-    assert sorted(versions[::-1], key=parse_version) == versions
+    assert all(older < newer for older, newer in pairwise(map(parse_version, versions)))
