@@ -102,8 +102,8 @@ fn survives_power_loss_without_a_leak_or_an_alarm() {
     for name in ["own_share_count", "own_link_secret_count"] {
         assert!(scan[name].as_u64() > Some(0), "{scan}");
     }
-    // Each kind of source has 9 or 12 shares, a contribution and a sub-share.
-    assert_eq!(scan["planted_found_count"], 2 * 11 + 6 * 14, "{scan}");
+    // Each kind of source has 9 or 12 shares, a sub-share and both kinds of contribution.
+    assert_eq!(scan["planted_found_count"], 2 * 12 + 6 * 15, "{scan}");
 }
 
 #[test]

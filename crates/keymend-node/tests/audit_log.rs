@@ -25,6 +25,16 @@ fn count_events(directory: &Path, event: &str) -> usize {
     readers.map(|reader| std::io::read_to_string(reader).unwrap().matches(&pattern).count()).sum()
 }
 
+/// Counts how often the events whose name begins with `prefix` name one of `key_ids`.
+fn count_named_keys(directory: &Path, prefix: &str, key_ids: &[KeyId]) -> usize {
+    let files = list_log_files(directory).unwrap_or_default();
+    let readers = files.iter().filter_map(|file| file.open_reader().ok());
+    let text: String = readers.map(|reader| std::io::read_to_string(reader).unwrap()).collect();
+    let pattern = format!(r#""event":"{prefix}"#);
+    let events: String = text.lines().filter(|line| line.contains(&pattern)).collect();
+    key_ids.iter().map(|key_id| events.matches(&key_id.to_string()).count()).sum()
+}
+
 /// R10
 #[tokio::test]
 async fn nodes_start_and_repair_without_an_audit_volume_and_log_it_later() {
@@ -46,8 +56,8 @@ async fn nodes_start_and_repair_without_an_audit_volume_and_log_it_later() {
     fs::remove_file(&volume).unwrap();
     wait_until("the events are logged", async || {
         let count_contributions =
-            |id: u32| count_events(&volume.join(id.to_string()), "contributed");
-        count_events(&volume.join("5"), "repaired") == 3
+            |id: u32| count_named_keys(&volume.join(id.to_string()), "contributed", &key_ids);
+        count_named_keys(&volume.join("5"), "repaired", &key_ids) == 3
             && NODE_IDS.map(count_contributions).iter().sum::<usize>() >= 3 * 3
     })
     .await;

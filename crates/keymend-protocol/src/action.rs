@@ -159,6 +159,11 @@ pub enum AuditEvent {
     Contributed { key_id: KeyId, record: RecordDigest, requester: NodeId, helpers: [NodeId; 3] },
     /// This node stored a repaired share.
     Repaired { key_id: KeyId, version: u64, record: RecordDigest },
+    /// This node sent contributions to `key_count` keys of a range. `key_ids` are those of them that
+    /// no earlier event of this kind has named for the requester's incarnation on this day.
+    ContributedRange { requester: NodeId, key_count: usize, key_ids: Vec<KeyId> },
+    /// This node stored a repaired share of each of these keys.
+    RepairedRange { key_ids: Vec<KeyId> },
     /// This node erased its shares of a key that moved away or was destroyed.
     Erased { key_id: KeyId },
     /// Something happened that correct nodes and hardware do not cause.

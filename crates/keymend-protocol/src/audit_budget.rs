@@ -3,13 +3,13 @@
 //! An event whose [`Cause`] is new is always logged. Any other event that an anonymous client or
 //! a peer can provoke spends the budget of its [`Source`], and beyond it is counted in a summary.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::{Discriminant, discriminant};
 use std::time::Duration;
 
 use crate::api::{ErrorCode, Request};
 use crate::key::KeyRecord;
-use crate::{Alarm, AuditEvent, IncarnationDigest, Instant, KeyId, NodeId, RecordDigest};
+use crate::{Alarm, AuditEvent, IncarnationDigest, Instant, KeyId, NodeId, RecordDigest, Time};
 
 /// A source can log this many events at once, and then one per [`REFILL_INTERVAL`].
 const BURST_EVENT_COUNT: u32 = 100;
@@ -95,7 +95,10 @@ impl Source {
             AuditEvent::Dealt { .. } => Some(Self::Dealing),
             AuditEvent::VersionSettled { .. } => Some(Self::Supersession),
             AuditEvent::Repaired { .. } => Some(Self::Repair),
-            AuditEvent::Contributed { requester, .. } => Some(Self::Contribution(*requester)),
+            AuditEvent::Contributed { requester, .. }
+            | AuditEvent::ContributedRange { requester, .. } => {
+                Some(Self::Contribution(*requester))
+            }
             AuditEvent::Alarm { alarm } => {
                 let peer = match alarm {
                     Alarm::PeerMisbehaved { node_id, .. }
@@ -105,6 +108,7 @@ impl Source {
                 Some(Self::Alarm(discriminant(alarm), peer))
             }
             AuditEvent::ChangeAccepted { .. }
+            | AuditEvent::RepairedRange { .. }
             | AuditEvent::Erased { .. }
             | AuditEvent::Summary { .. } => None,
         }
@@ -129,6 +133,8 @@ struct Excess {
 #[derive(Default)]
 pub(crate) struct AuditBudget {
     logged_causes: BTreeSet<Cause>,
+    /// The keys that range events have named, by the end of the day and the requester.
+    logged_range_keys: BTreeMap<(u64, IncarnationDigest), BTreeSet<[u64; 2]>>,
     accounts: Vec<Account>,
 }
 
@@ -160,6 +166,27 @@ impl AuditBudget {
         None
     }
 
+    /// Like [`Self::admit_event`], for the contributions to the `key_ids` of one range.
+    ///
+    /// The requester chooses the bounds of a range, so only a key that is new to it is a cause.
+    pub(crate) fn admit_range_help(
+        &mut self,
+        (requester, incarnation): (NodeId, IncarnationDigest),
+        mut key_ids: Vec<KeyId>,
+        time: Time,
+    ) -> Option<AuditEvent> {
+        let key_count = Some(key_ids.len()).filter(|count| *count > 0)?;
+        let logged =
+            self.logged_range_keys.entry((compute_day_end(time.unix_ms), incarnation)).or_default();
+        // The first word is part of the seed, and the last is part of the fingerprint.
+        key_ids.retain(|key_id| {
+            logged.insert([0, 4].map(|index| u64::from_be_bytes(key_id.0.as_chunks().0[index])))
+        });
+        let is_new = !key_ids.is_empty();
+        let event = AuditEvent::ContributedRange { requester, key_count, key_ids };
+        if is_new { Some(event) } else { self.admit_event(event, None, time.monotonic) }
+    }
+
     /// Returns the summaries that are due at `now`, or all of them for `None`.
     pub(crate) fn take_summaries(&mut self, now: Option<Instant>) -> Vec<AuditEvent> {
         let is_due = |excess: &mut Excess| now.is_none_or(|now| excess.due_at <= now);
@@ -176,6 +203,7 @@ impl AuditBudget {
     pub(crate) fn remove_expired_causes(&mut self, unix_ms: u64) {
         let first_valid = Cause { expires_at_ms: unix_ms, digest: [0; 16] };
         self.logged_causes = self.logged_causes.split_off(&first_valid);
+        self.logged_range_keys.retain(|(expires_at_ms, _), _| *expires_at_ms >= unix_ms);
     }
 }
 

@@ -28,7 +28,7 @@ pub(crate) struct Verifiers {
 }
 
 impl Verifiers {
-    fn prepare_key(&mut self, key: &PublicKey) -> Option<Arc<PreparedPublicKey>> {
+    pub(crate) fn prepare_key(&mut self, key: &PublicKey) -> Option<Arc<PreparedPublicKey>> {
         if let Some(prepared) = self.prepared_keys.get(key) {
             return Some(prepared.clone());
         }

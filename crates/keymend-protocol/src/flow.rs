@@ -16,6 +16,25 @@ pub(crate) struct RequestStamp {
     delivered: usize,
 }
 
+/// How far a queue of requests has been answered.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Progress {
+    pub(crate) answered_at: Instant,
+    /// When the newest of the answered requests was sent.
+    newest_sent_at: Instant,
+}
+
+impl Progress {
+    pub(crate) fn record_answer(&mut self, now: Instant, stamp: RequestStamp) {
+        *self = Self { answered_at: now, newest_sent_at: self.newest_sent_at.max(stamp.sent_at) };
+    }
+
+    /// Returns when the queue last advanced, unless a later request has overtaken that of `stamp`.
+    pub(crate) fn find_last_advance(&self, stamp: RequestStamp) -> Option<Instant> {
+        (self.newest_sent_at <= stamp.sent_at).then_some(self.answered_at)
+    }
+}
+
 /// How much work may be outstanding, in a unit that its owner chooses.
 ///
 /// The size converges to what the link delivers in its base delay plus `queue_target`. So the work
@@ -25,7 +44,9 @@ pub(crate) struct FlowWindow {
     queue_target: Duration,
     size: usize,
     delivered: usize,
-    answered_at: Instant,
+    pub(crate) progress: Progress,
+    /// When a request last exceeded the target.
+    exceeded_at: Instant,
 }
 
 impl FlowWindow {
@@ -35,12 +56,13 @@ impl FlowWindow {
             queue_target,
             size: min_size,
             delivered: 0,
-            answered_at: Instant::default(),
+            progress: Progress::default(),
+            exceeded_at: Instant::default(),
         }
     }
 
     pub(crate) fn get_size(&self, now: Instant) -> usize {
-        if now - self.answered_at > IDLE_TIMEOUT { self.min_size } else { self.size }
+        if now - self.progress.answered_at > IDLE_TIMEOUT { self.min_size } else { self.size }
     }
 
     /// Returns whether the window is too small to cause a queue.
@@ -61,13 +83,31 @@ impl FlowWindow {
         [base_delay, delay]: [Duration; 2],
     ) {
         let current = self.get_size(now);
-        (self.delivered, self.answered_at) = (self.delivered.wrapping_add(size), now);
+        self.delivered = self.delivered.wrapping_add(size);
         // Between regions, the window still doubles in each round trip.
         let target = base_delay + self.queue_target.max(base_delay);
         let factor = target.div_duration_f64(delay).min(MAX_GROWTH);
         let measured = (self.delivered.wrapping_sub(stamp.delivered) as f64 * factor) as usize;
-        // A timely answer may have had an idle link, and a late one speaks only for its own size.
-        let retained = if delay > target { current.saturating_sub(size) } else { current };
-        self.size = measured.max(retained).max(self.min_size);
+        let next_size = if delay > target {
+            self.exceeded_at = now;
+            // A late answer that others have overtaken may show only that its sender is slow.
+            let is_newest = stamp.sent_at > self.progress.newest_sent_at;
+            measured.clamp(if is_newest { 0 } else { current.saturating_sub(size) }, current)
+        } else if stamp.sent_at >= self.exceeded_at {
+            // The link may have been idle, so a timely answer never reduces the size.
+            measured.max(current)
+        } else {
+            // Most of a late answer was transmitted before this request.
+            current
+        };
+        self.size = next_size.max(self.min_size);
+        self.progress.record_answer(now, stamp);
+    }
+
+    /// Records that the request of `stamp` has timed out. If nothing has overtaken it, the link stalls.
+    pub(crate) fn record_timeout(&mut self, now: Instant, stamp: RequestStamp) {
+        if stamp.sent_at > self.progress.newest_sent_at {
+            (self.size, self.exceeded_at) = (self.min_size, now);
+        }
     }
 }

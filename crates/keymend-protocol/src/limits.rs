@@ -14,7 +14,7 @@ use crate::attempts::DEFAULT_LATENCY_TARGET;
 pub struct Limits {
     /// Keys in one inventory page. With the next limit, it keeps a page's work below about 1 ms.
     pub inventory_page_keys: usize,
-    /// Entries that a node examines for one inventory page.
+    /// Entries that a node examines for one inventory page, and on average for one range.
     pub inventory_scanned_keys: usize,
     /// A pull pauses while this many keys that its peer listed first are unconfirmed.
     pub unconfirmed_keys_per_peer: usize,
@@ -30,9 +30,14 @@ pub struct Limits {
     pub promoted_tasks_per_slice: usize,
     /// Keys with a stalled version that one tick takes up.
     pub stalled_keys_per_tick: usize,
+    /// Keys in one range of a rebuild, on average. A helper contributes to at most twice as many.
+    pub range_keys: usize,
+    /// Ranges between their request and their fsync.
+    pub open_ranges: usize,
     /// Repair requests that wait at a helper. The default holds several requesters' windows.
     pub queued_repair_requests: usize,
-    /// A helper's contributions per second, for all requesters together.
+    /// A helper's contributions per second, for all requesters together. Within a range, 8
+    /// contributions or 256 scanned keys count as one.
     pub contributions_per_second: u32,
     /// Entries that one slice of the sweep examines.
     pub swept_keys_per_slice: usize,
@@ -104,6 +109,8 @@ impl Default for Limits {
             started_tasks_per_slice: 192,
             promoted_tasks_per_slice: 1536,
             stalled_keys_per_tick: 512,
+            range_keys: 512,
+            open_ranges: 16,
             queued_repair_requests: 8192,
             contributions_per_second: 20_000,
             swept_keys_per_slice: 256,

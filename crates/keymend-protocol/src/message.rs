@@ -74,6 +74,8 @@ impl Message {
     /// S6: queues count their messages, so the length of each kind needs a limit too.
     fn get_max_length(&self) -> usize {
         match self {
+            Self::Repair(RepairMessage::RangeResponse(_)) => 2 << 20,
+            Self::Repair(RepairMessage::RangeRequest(_)) => 4 * 1024,
             Self::Deal(_) | Self::Settle(_) | Self::Repair(_) => 16 * 1024,
             Self::Sign(_) | Self::Route(_) => crate::api::MAX_MESSAGE_BYTES + 32 * 1024,
             Self::Link(_) | Self::List(_) | Self::Reconcile(_) => usize::MAX,

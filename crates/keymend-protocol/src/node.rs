@@ -86,6 +86,7 @@ impl Node {
             node.context.set_durable_entry(key_id, entry);
             node.dispatch_events();
         }
+        node.reconciler.plan_range_pass(&node.context);
         node.apply_cluster_state();
         node.start_heartbeats();
         node

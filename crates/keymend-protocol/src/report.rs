@@ -96,6 +96,7 @@ impl Node {
             is_complete: self.reconciler.is_recovery_complete(&self.context),
             has_settled_shares: self.has_settled_shares(),
             repaired: self.reconciler.repaired_keys.len(),
+            pending: self.reconciler.count_pending_range_keys(&self.context),
             unheard_peers: self.reconciler.list_unheard_peers(&self.context).collect(),
             last_repair_ms: self.reconciler.last_repair_at.map(count_milliseconds),
             uptime_ms: count_milliseconds(self.get_now()),

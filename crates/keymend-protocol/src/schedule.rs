@@ -120,8 +120,14 @@ impl RateLimiter {
         if debt_ns > Self::BURST_NS {
             return Err(Duration::from_nanos(debt_ns - Self::BURST_NS) + Duration::from_millis(1));
         }
-        self.paid_until_ns = now_ns + debt_ns + 1_000_000_000 / u64::from(rate.max(1));
+        self.paid_until_ns = now_ns + debt_ns;
+        self.add_debt(1, rate);
         Ok(())
+    }
+
+    /// Charges `unit_count` further units for the work that was just admitted.
+    pub(crate) fn add_debt(&mut self, unit_count: usize, rate: u32) {
+        self.paid_until_ns += unit_count as u64 * 1_000_000_000 / u64::from(rate.max(1));
     }
 }
 

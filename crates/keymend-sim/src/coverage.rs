@@ -44,8 +44,10 @@ define_rare_states!(
     KeyBlocked,
     /// A key was blocked because a write failed.
     RepairWriteFailed,
-    /// A node stored a repaired share.
+    /// A node stored a share that it had repaired by itself, outside a range.
     ShareRepaired,
+    /// A node stored the shares of a range (R11).
+    RangeRepaired,
     /// One write stored two repaired versions (R6).
     TwoVersionsRepaired,
     /// A node reported `recovered` while it lacked a version that another holder had committed.

@@ -7,6 +7,7 @@
 mod campaign;
 mod check;
 mod cluster;
+mod contributions;
 mod coverage;
 mod node_set;
 mod random;
@@ -19,6 +20,7 @@ pub use cluster::{
     Cluster, ClusterOptions, Disk, FrameFaults, FrameHook, MachineId, Reply, Verdict,
     create_sign_arguments,
 };
+pub use contributions::{edit_contributions, list_contribution_targets};
 pub use coverage::{Coverage, RareState};
 pub use random::{SeedReport, TraceLevel, run_seed};
 pub use rushing::{RushedCreation, RushingDealer};

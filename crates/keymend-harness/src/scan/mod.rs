@@ -307,7 +307,10 @@ fn check_tap(
         .any(|event| matches!(&event.kind, EventKind::Repaired(keys) if !keys.is_empty()));
     for (kind, is_expected) in [
         (LinkSecretKind::SubShare, !run.history.keys.is_empty()),
-        (LinkSecretKind::Contribution, has_repairs),
+        (
+            LinkSecretKind::Contribution,
+            has_repairs && !link_secrets.has_kind(LinkSecretKind::RangeContribution),
+        ),
     ] {
         if is_expected && !link_secrets.has_kind(kind) {
             let message = format_args!("no frame of the tap has a {kind:?}");

@@ -38,6 +38,7 @@ pub enum Identity {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum LinkSecretKind {
     Contribution,
+    RangeContribution,
     SubShare,
 }
 
@@ -164,8 +165,13 @@ impl Decoys {
             self.shares.push(Secret { identity, curve: Some(curve), index, value: multiples[0] });
             self.source_kinds.insert(multiples[0], kind);
         }
-        for (secret_kind, encode) in
-            [LinkSecretKind::Contribution, LinkSecretKind::SubShare].into_iter().zip(encoders)
+        for (secret_kind, encode) in [
+            LinkSecretKind::Contribution,
+            LinkSecretKind::SubShare,
+            LinkSecretKind::RangeContribution,
+        ]
+        .into_iter()
+        .zip(encoders)
         {
             let value = get_algebra(Curve::Secp256k1).list_multiples(0, &rand::random())[0];
             planted.push(encode(value));

@@ -73,7 +73,7 @@ impl LinkSecrets {
     }
 
     fn add_frame(&mut self, frame: &[u8], link: Link) -> Result<()> {
-        if let Some((kind, value)) = decode_secret(frame)? {
+        for (kind, value) in decode_secrets(frame)? {
             self.values.entry(value).or_insert((kind, link));
             self.samples.entry(kind).or_insert_with(|| (frame.to_vec(), value));
         }
@@ -105,17 +105,21 @@ impl LinkSecrets {
     }
 }
 
-fn decode_secret(frame: &[u8]) -> Result<Option<(LinkSecretKind, ScalarBytes)>> {
-    let (kind, secret) = match Frame::decode(frame)?.message {
+fn decode_secrets(frame: &[u8]) -> Result<Vec<(LinkSecretKind, ScalarBytes)>> {
+    let (kind, secrets) = match Frame::decode(frame)?.message {
         Message::Deal(DealMessage::SubShare { sub_share, .. }) => {
-            (LinkSecretKind::SubShare, sub_share)
+            (LinkSecretKind::SubShare, vec![sub_share])
         }
         Message::Repair(RepairMessage::Response { contribution: Some(contribution), .. }) => {
-            (LinkSecretKind::Contribution, contribution.value)
+            (LinkSecretKind::Contribution, vec![contribution.value])
         }
-        _ => return Ok(None),
+        Message::Repair(RepairMessage::RangeResponse(response)) => {
+            let items = response.body.decode_items().into_iter();
+            (LinkSecretKind::RangeContribution, items.map(|(_, item)| item.value).collect())
+        }
+        _ => return Ok(Vec::new()),
     };
-    Ok(Some((kind, *secret.expose_bytes())))
+    Ok(secrets.iter().map(|secret| (kind, *secret.expose_bytes())).collect())
 }
 
 /// Adds the shares in the tap file `path` to `written`.

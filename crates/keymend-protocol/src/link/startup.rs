@@ -76,9 +76,10 @@ pub(super) fn list_confirmed_states(
 /// Returns whether `message` serves only the receiver's own repair, which does not wait.
 pub(super) fn is_own_repair(message: &Message) -> bool {
     use ReconcileMessage::{Changed, Page, Summary, View};
+    use RepairMessage::{Count, RangeResponse, Response};
     matches!(
         message,
         Message::Reconcile(Summary { .. } | Page(_) | View(_) | Changed(_))
-            | Message::Repair(RepairMessage::Response { .. })
+            | Message::Repair(Response { .. } | Count(_) | RangeResponse(_))
     )
 }

@@ -4,9 +4,9 @@ use super::Reconciler;
 use super::page::{InventoryPage, send_page};
 use super::round::RoundKind;
 use super::view::CheckedView;
-use crate::key::{HeldVersion, VersionId};
+use crate::key::HeldVersion;
 use crate::keyring::WriteOwner;
-use crate::repair::RepairTarget;
+use crate::repair::{AnsweredRange, CheckedRange, RepairTarget};
 use crate::schedule::{JobResult, Timer};
 use crate::{BootId, Context, KeyId, NodeId};
 
@@ -26,11 +26,15 @@ pub(crate) enum RecoveryResult {
     /// A peer's page, and the keys that it lacks.
     ComparedPage(NodeId, InventoryPage, Vec<KeyId>),
     View(CheckedView),
-    Share(RepairTarget, VersionId, Option<HeldVersion>),
+    Share(RepairTarget, Option<HeldVersion>),
+    AnsweredRange(AnsweredRange),
+    CheckedRange(u64, CheckedRange),
 }
 
 pub(crate) enum RecoveryWrite {
     Round(KeyId, RoundKind),
+    /// The last write of a range, with the keys of all its writes.
+    Range(u64, Vec<KeyId>),
 }
 
 impl From<RecoveryTimer> for Timer {
@@ -71,9 +75,13 @@ impl Reconciler {
             RecoveryResult::ComparedPage(peer, page, missing_keys) => {
                 self.accept_page(context, peer, page, missing_keys)
             }
+            RecoveryResult::AnsweredRange(answer) => answer.send_response(context),
+            RecoveryResult::CheckedRange(range_id, checked) => {
+                self.store_range(context, range_id, checked)
+            }
             RecoveryResult::View(checked) => self.handle_checked_view(context, checked),
-            RecoveryResult::Share(target, id, version) => {
-                self.handle_checked_share(context, target, id, version)
+            RecoveryResult::Share(target, version) => {
+                self.handle_checked_share(context, target, version)
             }
         }
     }
@@ -85,6 +93,9 @@ impl Reconciler {
         is_durable: bool,
     ) {
         match write {
+            RecoveryWrite::Range(range_id, key_ids) => {
+                self.handle_stored_range(context, range_id, key_ids)
+            }
             RecoveryWrite::Round(key_id, kind) => {
                 self.handle_stored_round(context, key_id, kind, is_durable)
             }
@@ -98,6 +109,8 @@ impl Reconciler {
         boot_id: BootId,
     ) {
         self.note_peer_boot(context, peer, boot_id);
+        // The previous link can have lost a response.
+        self.dismiss_range_helper(context, peer);
         self.start_pull(context, peer);
         self.resume_blocked_tasks(context, peer);
     }

@@ -4,6 +4,7 @@
 //! in 256 buckets by the first byte of the key ID. Equal sums cost nothing further; otherwise the
 //! node pulls the peer's list of the buckets that differ.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +30,8 @@ const REPEATED_PULL_DELAY: Duration = Duration::from_millis(15);
 pub(super) struct PeerInventory {
     /// This node's sums; empty until the two nodes have a key in common.
     bucket_digests: Vec<u128>,
+    /// The number of versions in those sums.
+    version_count: u32,
     /// The peer's first pull since this node started has covered the key IDs below this one.
     pub(super) heard_until: Option<KeyId>,
     pub(super) is_synced: bool,
@@ -61,11 +64,12 @@ impl PeerInventory {
         self.bucket_digests.get(bucket).copied().unwrap_or_default()
     }
 
-    /// Returns the sum of the digests from `first_bucket` on.
-    pub(super) fn compute_digest(&self, first_bucket: usize) -> u128 {
+    /// Returns the sum of the digests of `buckets`.
+    pub(super) fn compute_digest(&self, buckets: Range<usize>) -> u128 {
         self.bucket_digests
-            .iter()
-            .skip(first_bucket)
+            .get(buckets)
+            .into_iter()
+            .flatten()
             .fold(0, |sum, digest| sum.wrapping_add(*digest))
     }
 }
@@ -76,6 +80,12 @@ impl Reconciler {
     pub(crate) fn get_missing_keys(&self, holder: NodeId) -> Option<&Arc<Vec<KeyId>>> {
         let inventory = self.inventories.get(&holder).filter(|inventory| inventory.is_compared)?;
         Some(&inventory.missing_keys)
+    }
+
+    /// Returns the number of versions that this node holds with `peer`, unless it repairs ranges itself.
+    pub(crate) fn count_common_keys(&self, peer: NodeId) -> Option<u32> {
+        let count = self.inventories.get(&peer).map_or(0, |inventory| inventory.version_count);
+        self.range_pass.is_none().then_some(count)
     }
 
     /// Returns the nodes together with which this node has held a key since it started.
@@ -119,7 +129,9 @@ impl Reconciler {
                 u128::from_le_bytes(halves[usize::from(version.get_stage() == Stage::Settled)]);
             for holder in version.record.holders.into_iter().filter(|holder| *holder != context.id)
             {
-                let digests = &mut self.inventories.entry(holder).or_default().bucket_digests;
+                let PeerInventory { bucket_digests: digests, version_count, .. } =
+                    self.inventories.entry(holder).or_default();
+                *version_count = if is_removed { *version_count - 1 } else { *version_count + 1 };
                 digests.resize(BUCKET_COUNT, 0);
                 let digest = &mut digests[usize::from(key_id.0[0])];
                 *digest =
@@ -133,6 +145,7 @@ impl Reconciler {
         if self.is_blank && self.is_recovery_complete(context) {
             self.is_blank = false;
         }
+        self.report_ranges(context, true);
         let may_lack_keys = self.may_lack_keys(context);
         let peers: Vec<_> = context
             .links
@@ -143,7 +156,7 @@ impl Reconciler {
             .collect();
         for peer in peers {
             let inventory = self.inventories.entry(peer).or_default();
-            let digest = inventory.compute_digest(0);
+            let digest = inventory.compute_digest(0..BUCKET_COUNT);
             match &inventory.pull {
                 Some(_) => self.resume_pull(context, peer),
                 None if !inventory.is_synced => self.start_pull(context, peer),
@@ -171,7 +184,7 @@ impl Reconciler {
         let pull_interval = if is_rebuilding { REBUILD_PULL_INTERVAL } else { PULL_INTERVAL };
         let inventory = self.inventories.entry(peer).or_default();
         inventory.may_lack_keys = may_lack_keys;
-        let digests = (inventory.compute_digest(0), digest);
+        let digests = (inventory.compute_digest(0..BUCKET_COUNT), digest);
         if digests.0 == digest {
             if !inventory.missing_keys.is_empty() {
                 inventory.missing_keys = Arc::default();
@@ -248,13 +261,26 @@ impl Reconciler {
     /// R6, S7: returns whether the inventories of 3 other holders have covered `key_id`, in every
     /// layout in which this node could hold a current version of it.
     pub(crate) fn has_heard_holders(&self, context: &Context, key_id: &KeyId) -> bool {
-        let has_covered = |peer: NodeId| {
-            self.inventories.get(&peer).is_some_and(|inventory| {
-                (inventory.is_synced || inventory.heard_until > Some(*key_id))
-                    && !inventory.has_unknown_layout
-            })
-        };
-        self.has_quorum_in_own_layouts(context, key_id, has_covered)
+        self.has_quorum_in_own_layouts(context, key_id, |peer| self.has_covered(peer, key_id))
+    }
+
+    /// Returns the possible holders of any of this node's keys whose pull has not reached `key_id`.
+    pub(super) fn list_unheard_holders(&self, context: &Context, key_id: &KeyId) -> Vec<NodeId> {
+        let cell_peers = context.links.get_cell_peers();
+        let others = self.list_other_holders().filter(|holder| !cell_peers.contains(holder));
+        cell_peers
+            .iter()
+            .copied()
+            .chain(others)
+            .filter(|peer| !self.has_covered(*peer, key_id))
+            .collect()
+    }
+
+    fn has_covered(&self, peer: NodeId, key_id: &KeyId) -> bool {
+        self.inventories.get(&peer).is_some_and(|inventory| {
+            (inventory.is_synced || inventory.heard_until > Some(*key_id))
+                && !inventory.has_unknown_layout
+        })
     }
 
     pub(super) fn has_quorum_in_own_layouts(

@@ -3,7 +3,7 @@
 //! One mechanism serves a blank disk, an old backup, a corrupt record and a missed message. Peers
 //! compare [`inventory`] digests and [`pull`] the keys where they differ. A [`listing`] opens a
 //! [`task`], which waits in the [`queue`]. Each [`round`] learns the holders' [`view`]s and
-//! [`decide`]s what to repair (R6).
+//! [`decide`]s what to repair (R6). A blank node first repairs whole [`ranges`] of keys.
 
 mod abandon;
 mod decide;
@@ -15,6 +15,7 @@ mod listing;
 mod page;
 mod pull;
 mod queue;
+mod ranges;
 mod round;
 mod settled_shares;
 mod task;
@@ -87,6 +88,9 @@ pub(crate) struct Reconciler {
     /// Tasks that wait for more listings, oldest first.
     listed: VecDeque<(Instant, KeyId)>,
     queue: queue::TaskQueue,
+    range_pass: Option<ranges::RangePass>,
+    /// The keys that the pass has stored, and that are not yet `recovered`. Each list is sorted.
+    unreported_ranges: Vec<Vec<KeyId>>,
     pub(crate) repairs: Repairs,
     pub(crate) traffic: traffic::Traffic,
     refuted_listing_counts: BTreeMap<IncarnationDigest, usize>,
@@ -132,6 +136,14 @@ impl Reconciler {
             .map(|(&(state, can_delay), &count)| (state, can_delay, count))
     }
 
+    /// Counts the keys without a task that are not yet `recovered`. During a pass, this is an estimate.
+    pub(crate) fn count_pending_range_keys(&self, context: &Context) -> usize {
+        let known_count = context.keys.count_held() + self.tasks.len();
+        let missing_count =
+            self.estimate_key_count(context).unwrap_or(0).saturating_sub(known_count);
+        missing_count + self.unreported_ranges.iter().map(Vec::len).sum::<usize>()
+    }
+
     /// Returns the keys with a task, from `start`.
     pub(crate) fn list_task_keys(&self, start: KeyId) -> impl Iterator<Item = KeyId> {
         self.tasks.range(start..).map(|(key_id, _)| *key_id)
@@ -145,10 +157,17 @@ impl Reconciler {
         self.tasks.contains_key(key_id)
     }
 
+    /// Returns whether `key_id` has a task, or is absent while a pass over the ranges runs.
+    pub(crate) fn may_repair_key(&self, context: &Context, key_id: &KeyId) -> bool {
+        self.has_task(key_id)
+            || (self.range_pass.is_some() && context.keys.get_latest(key_id).is_none())
+    }
+
     fn has_unrecovered_keys(&self) -> bool {
-        self.get_task_counts().any(|(state, can_delay, _)| {
-            can_delay && matches!(state, KeyState::Pending | KeyState::Blocked(_))
-        })
+        !self.unreported_ranges.is_empty()
+            || self.get_task_counts().any(|(state, can_delay, _)| {
+                can_delay && matches!(state, KeyState::Pending | KeyState::Blocked(_))
+            })
     }
 }
 

@@ -5,21 +5,24 @@ use std::ops::Bound::{self, Excluded, Included, Unbounded};
 
 use serde::{Deserialize, Serialize};
 
+use super::inventory::BUCKET_COUNT;
 use super::{ReconcileMessage, Reconciler, RecoveryResult, VersionList};
 use crate::entry_map::{EntryMap, Slot};
 use crate::key::{Stage, VersionId};
 use crate::{BootId, Context, KeyId, NodeId};
 
-/// Asks for a peer's keys from `start` to the end of the last bucket in `digests`, or further.
+/// Asks for a peer's keys from `start` up to `end_bucket`. The page can end earlier.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct InventoryRequest {
     /// Identifies the pull.
     pub pull_id: u64,
     /// The first key ID to consider.
     pub start: KeyId,
+    /// The first bucket not to consider, if any.
+    pub end_bucket: Option<u8>,
     /// The requester's digests of consecutive buckets, from that of `start`.
     pub digests: Vec<u128>,
-    /// The sum of its digests from that bucket to the last one.
+    /// The sum of its digests from that bucket up to `end_bucket`.
     pub remaining_digest: u128,
     /// The most keys that the page should have (R11).
     pub max_key_count: usize,
@@ -117,18 +120,20 @@ impl Reconciler {
     ) {
         let &InventoryRequest { pull_id, start, ref digests, remaining_digest, .. } = request;
         let inventory = self.inventories.entry(peer).or_default();
-        let (first_bucket, buckets) = (usize::from(start.0[0]), start.0[0]..=u8::MAX);
-        let (differing_buckets, next) = match inventory.compute_digest(first_bucket) {
-            digest if digest == remaining_digest => (BTreeSet::new(), None),
-            0 => (buckets.collect(), None),
+        let (first, end) =
+            (usize::from(start.0[0]), request.end_bucket.map_or(BUCKET_COUNT, usize::from));
+        let buckets = (start.0[0]..=u8::MAX).take(end.saturating_sub(first));
+        let (differing_buckets, end) = match inventory.compute_digest(first..end) {
+            digest if digest == remaining_digest => (BTreeSet::new(), end),
+            0 => (buckets.collect(), end),
             _ => {
                 let differing = buckets.zip(digests).filter(|(bucket, digest)| {
                     inventory.get_bucket_digest((*bucket).into()) != **digest
                 });
-                let end = u8::try_from(first_bucket + digests.len()).ok();
-                (differing.map(|(bucket, _)| bucket).collect(), end.map(get_bucket_start))
+                (differing.map(|(bucket, _)| bucket).collect(), end.min(first + digests.len()))
             }
         };
+        let next = u8::try_from(end).ok().map(get_bucket_start);
         // R6: the flags describe the instant of the snapshot.
         let mut page = InventoryPage {
             pull_id,

@@ -68,6 +68,7 @@ impl Reconciler {
     }
 
     fn request_page(&mut self, context: &mut Context, peer: NodeId) {
+        let end_bucket = self.join_range_pass(context, peer);
         if self.queue.count_tasks(Source::CellPeer(peer))
             >= context.limits.unconfirmed_keys_per_peer
         {
@@ -84,19 +85,32 @@ impl Reconciler {
         let max_key_count =
             (self.traffic.get_window(context) * LISTINGS_PER_WINDOW_KEY).div_ceil(pull_count);
         let Some(inventory) = self.inventories.get_mut(&peer) else { return };
-        let Some(pull) = &mut inventory.pull else { return };
+        let end = end_bucket.map_or(BUCKET_COUNT, usize::from);
+        let Some(pull) = inventory.pull.as_mut().filter(|pull| usize::from(pull.start.0[0]) < end)
+        else {
+            return;
+        };
         pull.phase = PullPhase::Requested(self.traffic.stamp_request(context));
         let (pull_id, start) = (pull.pull_id, pull.start);
-        let digests = (usize::from(start.0[0])..BUCKET_COUNT)
+        let buckets = usize::from(start.0[0])..end;
+        let digests = (buckets.clone())
             .take(max_key_count * DIGESTS_PER_LISTING)
             .map(|bucket| inventory.get_bucket_digest(bucket))
             .collect();
-        let remaining_digest = inventory.compute_digest(start.0[0].into());
-        let request = InventoryRequest { pull_id, start, digests, remaining_digest, max_key_count };
+        let remaining_digest = inventory.compute_digest(buckets);
+        let request = InventoryRequest {
+            pull_id,
+            start,
+            end_bucket,
+            digests,
+            remaining_digest,
+            max_key_count,
+        };
         context.send(peer, ReconcileMessage::Pull(request));
     }
 
     pub(super) fn handle_page(&mut self, context: &mut Context, peer: NodeId, page: InventoryPage) {
+        self.traffic.record_arrival(context, peer);
         let is_oversized = page.keys.len() > context.limits.inventory_page_keys
             || page.keys.iter().any(|(_, versions)| versions.len() > MAX_VIEW_VERSIONS);
         let Some(pull) = self.find_pull(peer, &page) else { return };
@@ -158,6 +172,7 @@ impl Reconciler {
         if next.is_none() {
             (inventory.is_synced, inventory.pulled_at) = (true, context.time.monotonic);
         }
+        self.report_ranges(context, false);
         self.request_page(context, peer);
     }
 

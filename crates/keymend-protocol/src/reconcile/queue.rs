@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use keymend_crypto::HOLDER_COUNT;
+
 use super::task::Phase;
 use super::{Reconciler, RecoveryTimer};
 use crate::api::KeyState;
@@ -47,7 +49,7 @@ pub(super) struct TaskQueue {
     is_slice_scheduled: bool,
     /// Whether the window has filled, and has not yet fallen to its refill threshold.
     is_draining: bool,
-    rate_limiter: RateLimiter,
+    pub(super) rate_limiter: RateLimiter,
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -85,8 +87,8 @@ impl TaskQueue {
         }
     }
 
-    /// Returns the first queued key that the windows admit.
-    fn find_next_key(&mut self, window: usize) -> Option<KeyId> {
+    /// Returns the first queued task that the windows admit.
+    fn find_next_task(&mut self, window: usize) -> Option<QueuePosition> {
         // The part of the window for one remote source. Two corrupt peers cannot fill the whole.
         let source_window = window.div_ceil(4);
         // A full window refills from this count, so that the new tasks' requests share packets.
@@ -99,7 +101,7 @@ impl TaskQueue {
         let admitted = self.sources.iter().filter(|(source, tasks)| {
             **source == Source::Local || tasks.active_count < source_window
         });
-        admitted.filter_map(|(_, tasks)| tasks.queued.first()).min().map(|first| first.key_id)
+        admitted.filter_map(|(_, tasks)| tasks.queued.first()).min().copied()
     }
 
     /// Compares the counts with those of `expected`, and checks that waiting tasks will start.
@@ -179,7 +181,11 @@ impl Reconciler {
         self.promote_listed_tasks(context);
         let window = self.traffic.get_window(context).min(context.limits.recovery_window);
         for _ in 0..context.limits.started_tasks_per_slice {
-            let Some(key_id) = self.queue.find_next_key(window) else {
+            let next = self.queue.find_next_task(window);
+            let is_due = |next: &QueuePosition| {
+                next.live_holder_count < HOLDER_COUNT || !self.has_urgent_ranges()
+            };
+            let Some(QueuePosition { key_id, .. }) = next.filter(is_due) else {
                 break;
             };
             if let Some(rate) = self.max_repair_rate
@@ -190,8 +196,13 @@ impl Reconciler {
             }
             self.start_task_round(context, key_id);
         }
+        self.expire_range_requests(context);
+        self.advance_range_pass(context);
         self.queue.is_slice_scheduled = false;
-        if self.queue.has_queued_tasks() || !self.listed.is_empty() {
+        if self.range_pass.as_ref().is_some_and(|pass| pass.has_started())
+            || self.queue.has_queued_tasks()
+            || !self.listed.is_empty()
+        {
             self.schedule_task_slice(context);
         }
     }

@@ -9,6 +9,8 @@
 use std::collections::BTreeMap;
 
 use super::Reconciler;
+use keymend_crypto::THRESHOLD;
+
 use super::listing::Listing;
 use super::queue::{QueuePosition, Source};
 use super::view::{Query, View};
@@ -50,6 +52,8 @@ pub(super) struct Task {
     pub(super) repairs: Vec<(VersionId, Result<HeldVersion, BlockReason>)>,
     /// Whether a repaired share is stored and the key has not yet been reported `recovered`.
     pub(super) has_unreported_repair: bool,
+    /// R5: the helpers whose answers for this key failed a check within a range.
+    pub(super) failed_helpers: Option<[NodeId; THRESHOLD]>,
 }
 
 pub(super) enum Phase {
@@ -181,11 +185,16 @@ impl Reconciler {
             concluded_state_tag: 0,
             repairs: Vec::new(),
             has_unreported_repair: false,
+            failed_helpers: None,
         };
         self.queue.add_task(source, &task.phase);
         *self.task_counts.entry(task.counted_category).or_default() += 1;
         self.tasks.insert(key_id, Box::new(task));
         true
+    }
+
+    pub(crate) fn take_failed_helpers(&mut self, key_id: &KeyId) -> Option<[NodeId; THRESHOLD]> {
+        self.tasks.get_mut(key_id)?.failed_helpers.take()
     }
 
     /// Applies `change` to the task, and keeps the counts by category current.

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use crate::flow::{FlowWindow, RequestStamp};
+use crate::flow::{FlowWindow, Progress, RequestStamp};
 use crate::{Context, Instant, NodeId};
 
 /// The answers for one key: its record, its certificate and 3 contributions.
 const BYTES_PER_KEY: usize = 1280;
 /// About 80 ms of a link with 2 Mbit/s.
-const MIN_WINDOW_KEYS: usize = 16;
+pub(super) const MIN_WINDOW_KEYS: usize = 16;
 /// The delay that a recovery adds to the signing messages on its link.
 const QUEUE_TARGET: Duration = Duration::from_millis(50);
 /// P6: a peer can answer its earlier requests just often enough to seem busy.
@@ -30,9 +30,7 @@ struct PeerProgress {
     /// The shortest round trips since the start of the previous period, and of this one.
     min_round_trips: [Duration; 2],
     period_start: Instant,
-    answered_at: Instant,
-    /// When the newest of the answered requests was sent.
-    newest_sent_at: Instant,
+    queue: Progress,
 }
 
 impl Default for Traffic {
@@ -68,11 +66,10 @@ impl Traffic {
         let initial = PeerProgress {
             min_round_trips: [round_trip; 2],
             period_start: now,
-            answered_at: now,
-            newest_sent_at: sent_at,
+            queue: Progress::default(),
         };
         let progress = self.peers.entry(peer).or_insert(initial);
-        if now - progress.answered_at > ROUND_TRIP_PERIOD {
+        if now - progress.queue.answered_at > ROUND_TRIP_PERIOD {
             *progress = initial;
         } else if now - progress.period_start > ROUND_TRIP_PERIOD && self.window.is_minimal(now) {
             // The route may have become longer. A larger window would measure its own queue.
@@ -80,30 +77,25 @@ impl Traffic {
                 ([progress.min_round_trips[1], round_trip], now);
         }
         progress.min_round_trips = progress.min_round_trips.map(|min| min.min(round_trip));
-        (progress.answered_at, progress.newest_sent_at) =
-            (now, sent_at.max(progress.newest_sent_at));
+        progress.queue.record_answer(now, stamp);
         let byte_count = postcard::serialized_size(answer).unwrap_or_default();
         self.window.record_answer(now, stamp, byte_count, [progress.min_round_trips[0], delay]);
     }
 
-    /// Returns whether the request of `stamp` waits behind earlier ones, of which `peer` has answered
-    /// one within `timeout`. A retry would only join the same queue.
-    fn is_queued(
-        &self,
-        context: &Context,
-        peer: NodeId,
-        stamp: RequestStamp,
-        timeout: Duration,
-    ) -> bool {
-        let now = context.get_now();
-        self.peers.get(&peer).is_some_and(|progress| {
-            progress.newest_sent_at <= stamp.sent_at
-                && now - progress.answered_at < timeout
-                && now - stamp.sent_at < MAX_QUEUE_TIME
-        })
+    /// Records that the queue of `peer` has advanced, even if by an answer whose request has timed out.
+    pub(crate) fn record_arrival(&mut self, context: &Context, peer: NodeId) {
+        self.window.progress.answered_at = context.get_now();
+        self.peers
+            .entry(peer)
+            .and_modify(|progress| progress.queue.answered_at = context.get_now());
     }
 
-    /// Returns whether `timeout` has passed since the request of `stamp`, and since its last progress.
+    pub(crate) fn record_timeout(&mut self, context: &Context, stamp: RequestStamp) {
+        self.window.record_timeout(context.get_now(), stamp);
+    }
+
+    /// Returns whether `timeout` has passed since the request of `stamp` to `peer`, and since the last
+    /// answer that was ahead of it. Until then, a retry would only join the same queue.
     pub(crate) fn is_overdue(
         &self,
         context: &Context,
@@ -111,7 +103,16 @@ impl Traffic {
         stamp: RequestStamp,
         timeout: Duration,
     ) -> bool {
-        context.get_now() - stamp.sent_at >= timeout
-            && !self.is_queued(context, peer, stamp, timeout)
+        let queues = self
+            .peers
+            .get(&peer)
+            .map(|progress| progress.queue)
+            .into_iter()
+            .chain([self.window.progress]);
+        let advanced_at = queues
+            .filter_map(|queue| queue.find_last_advance(stamp))
+            .fold(stamp.sent_at, Instant::max);
+        let now = context.get_now();
+        now - advanced_at >= timeout || now - stamp.sent_at >= MAX_QUEUE_TIME
     }
 }

@@ -200,7 +200,7 @@ impl Reconciler {
             |query: &Query| query.round == view.round && query.awaited.contains(&holder);
         let query = self.find_query(&key_id).filter(|query| is_awaited(query));
         let Some(&mut Query { stamp, .. }) = query.filter(|_| longest <= MAX_VIEW_VERSIONS) else {
-            return;
+            return self.traffic.record_arrival(context, holder);
         };
         self.traffic.record_answer(context, (holder, stamp), &view, Duration::ZERO);
         let mut records = std::mem::take(&mut view.records);
@@ -294,14 +294,18 @@ impl Reconciler {
         if let Some(Phase::Querying(query)) =
             self.tasks.get_mut(&key_id).map(|task| &mut task.phase)
             && query.awaited.len() > 1
-            && !(query.awaited.iter()).all(|holder| {
-                self.traffic.is_overdue(context, *holder, query.stamp, ANSWER_TIMEOUT)
-            })
         {
-            query.timer = context.start_timer(ANSWER_TIMEOUT, RecoveryTimer::QueryTimeout(key_id));
-        } else {
-            self.end_query(context, key_id);
+            let is_overdue = |holder: &NodeId| {
+                self.traffic.is_overdue(context, *holder, query.stamp, ANSWER_TIMEOUT)
+            };
+            if !query.awaited.iter().all(is_overdue) {
+                query.timer =
+                    context.start_timer(ANSWER_TIMEOUT / 4, RecoveryTimer::QueryTimeout(key_id));
+                return;
+            }
+            self.traffic.record_timeout(context, query.stamp);
         }
+        self.end_query(context, key_id);
     }
 
     fn end_query(&mut self, context: &mut Context, key_id: KeyId) {

@@ -1,25 +1,39 @@
-//! Blinded repair of one share: one request to each of 3 helpers, and one response from each.
+//! Blinded repair: each of 3 helpers sends the requester one contribution to its share.
 //!
-//! The transport coalesces the messages for each helper, so a rebuild is one stream per peer.
+//! The [`requester`] asks for one version of one key. A blank node first asks for whole [`range`]s
+//! of keys. Both ways share the [`helper`]'s rules and the checks in [`verify`].
 
 mod helper;
 mod queue;
+mod range;
+mod range_check;
 mod requester;
 mod verify;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use keymend_crypto::{Quorum, SecretScalar};
+use keymend_crypto::{Quorum, SecretScalar, ShareIndex, THRESHOLD};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use range::AnsweredRange;
+pub use range::{KeyRange, RangeBody, RangeRequest, RangeResponse};
+pub(crate) use range_check::{CheckedRange, RangeChecker};
 pub(crate) use requester::RepairOrder;
 
+use self::queue::Work;
 use crate::invariant::{InvariantResult, require_equal};
 use crate::key::CertifiedRecord;
 use crate::reconcile::Reconciler;
 use crate::schedule::{AdaptiveTimeout, RateLimiter};
 use crate::{Context, Instant, KeyId, Limits, NodeId, RecordDigest};
+
+/// The bounds of the time after which a silent helper's keys go to other helpers.
+pub(crate) const MIN_REPAIR_TIMEOUT: Duration = Duration::from_millis(200);
+pub(crate) const MAX_REPAIR_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a silent or wrong helper is chosen last. It is never excluded.
+const SUSPECT_DURATION: Duration = Duration::from_secs(3);
 
 /// A message of a repair.
 #[derive(Debug, Serialize, Deserialize)]
@@ -38,10 +52,19 @@ pub enum RepairMessage {
         /// `None` is a refusal.
         contribution: Option<Contribution>,
     },
+    /// Asks whether the receiver can help with ranges of keys.
+    CountRequest,
+    /// The number of versions that the sender holds together with the receiver; `None` while the
+    /// sender repairs ranges itself.
+    Count(Option<u32>),
+    /// Asks a helper for its contributions to a range of keys.
+    RangeRequest(Arc<RangeRequest>),
+    /// A helper's answer, on its direct link to the requester (R4).
+    RangeResponse(RangeResponse),
 }
 
 /// A version and a helper set. The lost index is not a field: it follows from the sender (R3).
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RepairTarget {
     /// The key.
     pub key_id: KeyId,
@@ -49,6 +72,18 @@ pub struct RepairTarget {
     pub digest: RecordDigest,
     /// The helpers' share indexes.
     pub helpers: Quorum,
+}
+
+/// Returns the position of the helper that sends the record of `key_id`, among the 3.
+pub fn select_record_sender(key_id: &KeyId) -> usize {
+    usize::from(key_id.0[38]) % THRESHOLD
+}
+
+/// Returns the 4 helper sets for the lost `index`. Their order spreads the keys evenly over them.
+fn list_helper_sets(key_id: &KeyId, index: ShareIndex) -> impl Iterator<Item = Quorum> + use<> {
+    const SET_COUNT: usize = 4;
+    let sets = Quorum::ALL.into_iter().filter(move |helpers| !helpers.contains(index));
+    sets.cycle().skip(usize::from(key_id.0[39]) % SET_COUNT).take(SET_COUNT)
 }
 
 /// One helper's masked part of a share.
@@ -79,7 +114,7 @@ impl Default for Repairs {
         Self {
             running: BTreeMap::new(),
             suspects: BTreeMap::new(),
-            timeout: AdaptiveTimeout::new(Duration::from_millis(200), Duration::from_secs(3)),
+            timeout: AdaptiveTimeout::new(MIN_REPAIR_TIMEOUT, MAX_REPAIR_TIMEOUT),
             helper_budget: RateLimiter::default(),
             request_queue: queue::RequestQueue::default(),
         }
@@ -87,6 +122,14 @@ impl Default for Repairs {
 }
 
 impl Repairs {
+    pub(crate) fn add_suspect(&mut self, helper: NodeId, now: Instant) {
+        self.suspects.insert(helper, now + SUSPECT_DURATION);
+    }
+
+    pub(crate) fn is_suspect(&self, helper: NodeId, now: Instant) -> bool {
+        self.suspects.get(&helper) > Some(&now)
+    }
+
     pub(crate) fn count_sessions(&self) -> usize {
         self.running.len() + self.request_queue.count_requests()
     }
@@ -111,10 +154,19 @@ impl Reconciler {
         message: RepairMessage,
     ) {
         match message {
-            RepairMessage::Request { target, needs_record } => self.admit_repair_request(
-                context,
-                queue::QueuedRequest { requester: sender, target, needs_record },
-            ),
+            RepairMessage::Request { target, needs_record } => {
+                self.admit_repair_request(context, sender, Work::Key { target, needs_record })
+            }
+            RepairMessage::RangeRequest(request) => {
+                self.admit_repair_request(context, sender, Work::Range(request, context.get_now()))
+            }
+            RepairMessage::CountRequest => {
+                context.send(sender, RepairMessage::Count(self.count_common_keys(sender)))
+            }
+            RepairMessage::Count(count) => self.handle_key_count(context, sender, count),
+            RepairMessage::RangeResponse(response) => {
+                self.handle_range_response(context, sender, response)
+            }
             RepairMessage::Response { target, contribution } => {
                 self.receive_contribution(context, sender, target, contribution)
             }

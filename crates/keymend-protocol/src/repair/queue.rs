@@ -2,16 +2,24 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
 
-use super::RepairTarget;
-use crate::NodeId;
+use super::{RangeRequest, RepairTarget};
 use crate::invariant::{InvariantResult, require_at_most, require_equal};
+use crate::{Instant, NodeId};
 
-/// The fields of a [`super::RepairMessage::Request`], and its sender.
 pub(super) struct QueuedRequest {
     pub(super) requester: NodeId,
-    pub(super) target: RepairTarget,
-    pub(super) needs_record: bool,
+    pub(super) work: Work,
+}
+
+pub(super) enum Work {
+    Key {
+        target: RepairTarget,
+        needs_record: bool,
+    },
+    /// A request, and when it arrived.
+    Range(Arc<RangeRequest>, Instant),
 }
 
 /// R9: serves requesters in round-robin order, so that none can take another's part of the budget.

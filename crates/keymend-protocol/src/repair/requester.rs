@@ -5,17 +5,15 @@ use std::time::Duration;
 
 use keymend_crypto::{Quorum, ShareIndex, THRESHOLD};
 
-use super::{Contribution, RepairMessage, RepairTarget};
+use super::verify::{Answers, verify_shares};
+use super::{Contribution, RepairMessage, RepairTarget, list_helper_sets, select_record_sender};
 use crate::api::BlockReason;
 use crate::cluster::Holders;
 use crate::flow::RequestStamp;
 use crate::key::{CertifiedRecord, HeldVersion, VersionId};
-use crate::reconcile::{ANSWER_TIMEOUT, Reconciler, RecoveryTimer};
+use crate::reconcile::{ANSWER_TIMEOUT, Reconciler, RecoveryResult, RecoveryTimer};
 use crate::schedule::TimerId;
-use crate::{Alarm, Context, KeyId, NodeId};
-
-/// How long a silent or wrong helper is chosen last. It is never excluded.
-const SUSPECT_DURATION: Duration = Duration::from_secs(3);
+use crate::{Alarm, Context, KeyId, NodeId, Priority};
 
 /// A version that this node should hold and does not.
 pub(crate) struct RepairOrder {
@@ -31,21 +29,27 @@ pub(crate) struct RepairOrder {
 }
 
 pub(super) struct Repair {
-    pub(super) order: RepairOrder,
+    order: RepairOrder,
     /// Earlier attempts stay open, so a slow helper's answer still counts.
     attempts: Vec<Attempt>,
     timer: Option<TimerId>,
     failure: BlockReason,
-    pub(super) suspicion: Option<Suspicion>,
+    suspicion: Option<Suspicion>,
 }
 
 /// R5: what the failed commitment checks of one repair show.
-pub(super) struct Suspicion {
+struct Suspicion {
     /// The first set that failed. Only this is proof: one of its members is faulty.
     suspects: [NodeId; THRESHOLD],
     /// The helpers that were in every set that failed, and not in the one that succeeded. A helper
     /// that lies only sometimes, or two that lie, can leave just honest ones here.
-    pub(super) likeliest: Vec<NodeId>,
+    likeliest: Vec<NodeId>,
+}
+
+impl Suspicion {
+    fn new(suspects: [NodeId; THRESHOLD]) -> Self {
+        Self { suspects, likeliest: suspects.to_vec() }
+    }
 }
 
 struct Attempt {
@@ -67,7 +71,7 @@ impl Repair {
 }
 
 impl RepairOrder {
-    pub(super) fn get_members(&self, helpers: Quorum) -> [NodeId; THRESHOLD] {
+    fn get_members(&self, helpers: Quorum) -> [NodeId; THRESHOLD] {
         helpers.get_indexes().map(|index| self.holders[index.to_offset()])
     }
 }
@@ -85,7 +89,7 @@ impl Reconciler {
             attempts: Vec::with_capacity(1),
             timer: None,
             failure: BlockReason::VersionLacksHelpers,
-            suspicion: None,
+            suspicion: self.take_failed_helpers(&key_id).map(Suspicion::new),
         };
         self.repairs.running.insert(key_id, Box::new(repair));
         self.try_next_helpers(context, key_id);
@@ -114,17 +118,10 @@ impl Reconciler {
             order
                 .get_members(*helpers)
                 .iter()
-                .filter(|helper| self.repairs.suspects.get(helper) > Some(&now))
+                .filter(|helper| self.repairs.is_suspect(**helper, now))
                 .count()
         };
-        // The rotation spreads the load over the 4 survivors.
-        let sets = Quorum::ALL
-            .into_iter()
-            .cycle()
-            .skip(usize::from(key_id.0[39]) % Quorum::ALL.len())
-            .take(Quorum::ALL.len());
-        let Some(helpers) = sets
-            .filter(|helpers| !helpers.contains(order.index))
+        let Some(helpers) = list_helper_sets(&key_id, order.index)
             .filter(is_untried)
             .filter(is_available)
             .filter(is_idle)
@@ -141,6 +138,9 @@ impl Reconciler {
             if repair.attempts.iter().any(is_awaited) {
                 return self.restart_repair_timer(context, key_id, Duration::ZERO);
             }
+            for attempt in repair.attempts.iter().filter(|attempt| !attempt.is_closed) {
+                self.traffic.record_timeout(context, attempt.stamp);
+            }
             let unreachable = order
                 .candidates
                 .iter()
@@ -150,6 +150,12 @@ impl Reconciler {
                 .map_or(repair.failure, |helper| BlockReason::HolderUnreachable(*helper));
             return self.finish_repair(context, key_id, Err(failure));
         };
+        self.ask_helpers(context, key_id, helpers);
+    }
+
+    fn ask_helpers(&mut self, context: &mut Context, key_id: KeyId, helpers: Quorum) {
+        let Some(repair) = self.repairs.running.get_mut(&key_id) else { return };
+        let order = &repair.order;
         let (members, needs_record) = (order.get_members(helpers), order.certified.is_none());
         let target = RepairTarget { key_id, digest: order.version.digest, helpers };
         let round_trip = members
@@ -160,10 +166,12 @@ impl Reconciler {
         for (position, helper) in members.into_iter().enumerate() {
             context.send(
                 helper,
-                RepairMessage::Request { target, needs_record: needs_record && position == 0 },
+                RepairMessage::Request {
+                    target,
+                    needs_record: needs_record && position == select_record_sender(&key_id),
+                },
             );
         }
-        let Some(repair) = self.repairs.running.get_mut(&key_id) else { return };
         repair.attempts.push(Attempt {
             helpers,
             stamp: self.traffic.stamp_request(context),
@@ -188,7 +196,7 @@ impl Reconciler {
         let Some(repair) = self.repairs.running.get_mut(&key_id) else { return };
         let Some(attempt) = repair.attempts.last() else { return };
         for helper in repair.list_awaited(attempt).collect::<Vec<_>>() {
-            self.repairs.suspects.insert(helper, context.time.monotonic + SUSPECT_DURATION);
+            self.repairs.suspects.insert(helper, context.get_now() + super::SUSPECT_DURATION);
             repair.failure = BlockReason::HolderUnreachable(helper);
         }
         self.try_next_helpers(context, key_id);
@@ -202,6 +210,7 @@ impl Reconciler {
         contribution: Option<Contribution>,
     ) {
         let RepairTarget { key_id, digest, helpers } = target;
+        self.traffic.record_arrival(context, helper);
         // Contributions of different versions or helper sets are never combined.
         let Some(repair) = self
             .repairs
@@ -240,25 +249,46 @@ impl Reconciler {
         else {
             return;
         };
-        // R2: helpers that reconnected between their answers used different masks.
-        if first.seed_ids != [second.seed_ids[0], third.seed_ids[0]]
-            || second.seed_ids[1] != third.seed_ids[1]
-        {
-            return self.fail_helper_set(context, target, BlockReason::HelperRefused(helper));
+        let answers = Answers { target, senders: members, contributions: [first, second, third] };
+        let (known, version) = (repair.order.certified.as_ref(), repair.order.version);
+        let prepare_key = |key: &_| context.verifiers.prepare_key(key);
+        match answers.authenticate_record((&context.cluster, context.id), known, prepare_key) {
+            Ok(share) if share.id == version => {
+                if let Some(timer) = repair.timer.take() {
+                    context.cancel_timer(timer);
+                }
+                context.start_job(Priority::Background, move || {
+                    RecoveryResult::Share(target, verify_shares(vec![share]).remove(0))
+                });
+            }
+            Ok(_) => self.fail_helper_set(context, target, BlockReason::CommitmentCheckFailed),
+            Err(reason) => self.fail_helper_set(context, target, reason),
         }
-        // Helpers keep no session, so this can be a late answer to a request that needed no record.
-        let is_usable =
-            |certified: &CertifiedRecord| !certified.may_name_omitted_change(&context.cluster);
-        if repair.order.certified.is_none() && !first.certified.as_ref().is_some_and(is_usable) {
-            return self.fail_helper_set(context, target, BlockReason::HelperRefused(members[0]));
-        }
-        if let Some(timer) = repair.timer.take() {
-            context.cancel_timer(timer);
-        }
-        self.verify_contributions(context, target, [first, second, third]);
     }
 
-    pub(super) fn fail_helper_set(
+    /// Ends the repair, or the attempt if a check failed and `version` is `None`.
+    pub(crate) fn handle_checked_share(
+        &mut self,
+        context: &mut Context,
+        target: RepairTarget,
+        version: Option<HeldVersion>,
+    ) {
+        let repair = self.repairs.running.get_mut(&target.key_id);
+        let Some(repair) = repair.filter(|repair| repair.order.version.digest == target.digest)
+        else {
+            return;
+        };
+        let Some(version) = version else {
+            return self.fail_helper_set(context, target, BlockReason::CommitmentCheckFailed);
+        };
+        let correct_helpers = repair.order.get_members(target.helpers);
+        if let Some(suspicion) = &mut repair.suspicion {
+            suspicion.likeliest.retain(|suspect| !correct_helpers.contains(suspect));
+        }
+        self.finish_repair(context, target.key_id, Ok(version));
+    }
+
+    fn fail_helper_set(
         &mut self,
         context: &mut Context,
         target: RepairTarget,
@@ -269,7 +299,7 @@ impl Reconciler {
             let members = repair.order.get_members(target.helpers);
             repair
                 .suspicion
-                .get_or_insert_with(|| Suspicion { suspects: members, likeliest: members.to_vec() })
+                .get_or_insert_with(|| Suspicion::new(members))
                 .likeliest
                 .retain(|suspect| members.contains(suspect));
         }
@@ -283,7 +313,7 @@ impl Reconciler {
         }
     }
 
-    pub(super) fn finish_repair(
+    fn finish_repair(
         &mut self,
         context: &mut Context,
         key_id: KeyId,
@@ -295,8 +325,9 @@ impl Reconciler {
             context.cancel_timer(timer);
         }
         if let Some(Suspicion { suspects, likeliest }) = suspicion {
-            let until = context.get_now() + SUSPECT_DURATION;
-            self.repairs.suspects.extend(likeliest.iter().map(|suspect| (*suspect, until)));
+            likeliest
+                .iter()
+                .for_each(|helper| self.repairs.add_suspect(*helper, context.get_now()));
             context.raise_alarm(Alarm::CommitmentCheckFailed { key_id, suspects, likeliest });
         }
         self.handle_repair_result(context, key_id, order.version, result);

@@ -1,102 +1,94 @@
-//! R5: the checks that turn 3 contributions into a verified share.
+//! R2, R5, R7: the checks that turn 3 contributions into a verified share, for one key or a range.
 
-use keymend_crypto::THRESHOLD;
-use keymend_crypto::repair::combine_contributions;
+use std::sync::Arc;
 
-use super::{Contribution, RepairOrder, RepairTarget};
-use crate::api::BlockReason;
+use keymend_crypto::identity::{PreparedPublicKey, PublicKey};
+use keymend_crypto::repair::combine_contribution_batch;
+use keymend_crypto::{Curve, SecretScalar, ShareIndex, THRESHOLD};
+
+use super::{Contribution, RepairTarget, select_record_sender};
+use crate::NodeId;
+use crate::api::BlockReason::{self, CommitmentCheckFailed, HelperRefused};
+use crate::cluster::ClusterState;
 use crate::key::{CertificateCheck, CertifiedRecord, HeldVersion, VersionId};
-use crate::reconcile::{Reconciler, RecoveryResult};
-use crate::{Context, KeyId, Priority};
 
-impl Reconciler {
-    /// Adds the contributions and checks the sum in a job, then ends the repair or the attempt.
-    pub(super) fn verify_contributions(
-        &mut self,
-        context: &mut Context,
-        target: RepairTarget,
-        contributions: [Contribution; THRESHOLD],
-    ) {
-        let Some((certified, check)) =
-            self.authenticate_record(context, target.key_id, &contributions)
-        else {
-            return self.fail_helper_set(context, target, BlockReason::CommitmentCheckFailed);
-        };
-        let Some(repair) = self.repairs.running.get(&target.key_id) else { return };
-        let RepairOrder { version: id, index, .. } = repair.order;
-        let verify = move || {
-            check.map_or(Ok(()), CertificateCheck::verify_signatures).ok()?;
-            let CertifiedRecord { record, certificate } = certified;
-            let values = contributions.map(|contribution| contribution.value);
-            let share = combine_contributions(
-                record.descriptor.scheme.get_curve(),
-                &record.commitments,
-                index,
-                &values,
-            )
-            .ok()?;
-            Some(HeldVersion { id, record, certificate: Some(certificate), share: share.into() })
-        };
-        context
-            .start_job(Priority::Background, move || RecoveryResult::Share(target, id, verify()));
-    }
+/// What 3 nodes have answered for one target.
+pub(super) struct Answers {
+    pub(super) target: RepairTarget,
+    /// In ascending order.
+    pub(super) senders: [NodeId; THRESHOLD],
+    pub(super) contributions: [Contribution; THRESHOLD],
+}
 
-    /// `version` is `None` if a check failed.
-    pub(crate) fn handle_checked_share(
-        &mut self,
-        context: &mut Context,
-        target: RepairTarget,
-        id: VersionId,
-        version: Option<HeldVersion>,
-    ) {
-        let Some(repair) = self
-            .repairs
-            .running
-            .get_mut(&target.key_id)
-            .filter(|repair| repair.order.version == id)
-        else {
-            return;
-        };
-        let Some(version) = version else {
-            return self.fail_helper_set(context, target, BlockReason::CommitmentCheckFailed);
-        };
-        let correct_helpers = repair.order.get_members(target.helpers);
-        if let Some(suspicion) = &mut repair.suspicion {
-            suspicion.likeliest.retain(|suspect| !correct_helpers.contains(suspect));
-        }
-        self.finish_repair(context, target.key_id, Ok(version));
-    }
+/// Answers that have passed every check without curve arithmetic.
+pub(super) struct UncheckedShare {
+    pub(super) id: VersionId,
+    certified: CertifiedRecord,
+    check: Option<CertificateCheck>,
+    index: ShareIndex,
+    values: [SecretScalar; THRESHOLD],
+}
 
-    /// R5: returns the record whose digest all 3 helpers hold, if it satisfies L3 and the key ID.
+impl Answers {
+    /// R5: finds the record whose digest all 3 helpers hold, if it satisfies L3 and the key ID.
     ///
-    /// Three equal certificates need no check if they name the creation layout. The key may never
-    /// have been in another layout, whose holders could then include 3 corrupt nodes (V1).
-    fn authenticate_record(
-        &mut self,
-        context: &mut Context,
-        key_id: KeyId,
-        contributions: &[Contribution; THRESHOLD],
-    ) -> Option<(CertifiedRecord, Option<CertificateCheck>)> {
-        let order = &self.repairs.running.get(&key_id)?.order;
-        if let Some(certified) = &order.certified {
-            return Some((certified.clone(), None));
+    /// `known` is that record, if this node has already verified its certificate.
+    pub(super) fn authenticate_record(
+        self,
+        (cluster, own_id): (&ClusterState, NodeId),
+        known: Option<&CertifiedRecord>,
+        prepare_key: impl FnMut(&PublicKey) -> Option<Arc<PreparedPublicKey>>,
+    ) -> Result<UncheckedShare, BlockReason> {
+        let Self { target, senders, mut contributions } = self;
+        let [first, second, third] = contributions.each_ref().map(|answer| answer.seed_ids);
+        // R2: helpers that reconnected between their answers used different masks.
+        if first != [second[0], third[0]] || second[1] != third[1] {
+            return Err(HelperRefused(senders[usize::from(second[1] != third[1])]));
         }
-        let certified = contributions[0].certified.clone()?;
-        if certified.record.key_id != key_id
-            || certified.record.compute_version_id() != order.version
+        // Helpers keep no session, so this can be a late answer to a request that needed no record.
+        let position = select_record_sender(&target.key_id);
+        let received = contributions[position].certified.take();
+        let received = received.filter(|certified| !certified.may_name_omitted_change(cluster));
+        let certified = known.cloned().or(received).ok_or(HelperRefused(senders[position]))?;
+        let (record, id) = (&certified.record, certified.record.compute_version_id());
+        if (record.key_id, id.digest) != (target.key_id, target.digest)
+            || record.get_members(target.helpers) != senders
         {
-            return None;
+            return Err(CommitmentCheckFailed);
         }
-        certified.record.validate(&context.cluster).ok()?;
+        let index = record.find_index(own_id).ok_or(CommitmentCheckFailed)?;
+        // Three equal certificates need no check if they name the creation layout. The key may never
+        // have been in another layout, whose holders could then include 3 corrupt nodes (V1).
         let hash = certified.certificate.compute_hash();
-        let is_unanimous =
-            contributions.iter().all(|contribution| contribution.certificate_hash == hash);
-        let record = &certified.record;
-        let check = if is_unanimous && record.layout == record.descriptor.creation_layout {
-            None
-        } else {
-            Some(context.prepare_certificate_check(&certified).ok()?)
+        let is_unanimous = contributions.iter().all(|answer| answer.certificate_hash == hash);
+        let check = match known {
+            Some(_) => Ok(None),
+            None if is_unanimous && record.layout == record.descriptor.creation_layout => {
+                record.validate(cluster).map(|()| None)
+            }
+            None => certified.prepare_check(cluster, prepare_key).map(Some),
         };
-        Some((certified, check))
+        let (check, values) =
+            (check.or(Err(CommitmentCheckFailed))?, contributions.map(|answer| answer.value));
+        Ok(UncheckedShare { id, certified, check, index, values })
     }
+}
+
+/// Runs the remaining checks of each of `shares`. The result is `None` where one has failed.
+pub(super) fn verify_shares(shares: Vec<UncheckedShare>) -> Vec<Option<HeldVersion>> {
+    let get_curve = |share: &UncheckedShare| share.certified.record.descriptor.scheme.get_curve();
+    let mut sums = Curve::ALL.map(|curve| {
+        let inputs: Vec<_> = (shares.iter().filter(|share| get_curve(share) == curve))
+            .map(|share| (&share.certified.record.commitments, share.index, &share.values))
+            .collect();
+        (curve, combine_contribution_batch(curve, &inputs).into_iter())
+    });
+    let finish_share = |unchecked: UncheckedShare| {
+        let (_, sums) = sums.iter_mut().find(|(curve, _)| *curve == get_curve(&unchecked))?;
+        let share = sums.next()?.ok()?.into();
+        unchecked.check.map_or(Ok(()), CertificateCheck::verify_signatures).ok()?;
+        let CertifiedRecord { record, certificate } = unchecked.certified;
+        Some(HeldVersion { id: unchecked.id, record, certificate: Some(certificate), share })
+    };
+    shares.into_iter().map(finish_share).collect()
 }

@@ -258,7 +258,7 @@ impl Node {
         } else {
             Answer::Unable
         };
-        if let Some(key_id) = key_id.filter(|key_id| self.reconciler.has_task(key_id)) {
+        if let Some(key_id) = key_id.filter(|key_id| self.reconciler.may_repair_key(self, key_id)) {
             let own_id = self.id;
             self.reconciler.prioritize_key(&mut self.context, own_id, *key_id);
         }

@@ -181,6 +181,7 @@ impl Checker {
                     "node_id {node_id} signed with version {version} of key_id {key_id} before it was durable"
                 );
             }
+            AuditEvent::RepairedRange { .. } => self.coverage.mark(RareState::RangeRepaired),
             AuditEvent::Repaired { .. } => self.coverage.mark(RareState::ShareRepaired),
             AuditEvent::Erased { .. } => self.coverage.mark(RareState::KeyMovedAway),
             AuditEvent::Alarm { alarm } => {

@@ -9,11 +9,10 @@ use keymend_protocol::NodeId;
 use keymend_protocol::deal::{DealMessage, Purpose, Reason};
 use keymend_protocol::message::{Frame, Message};
 use keymend_protocol::reconcile::ReconcileMessage;
-use keymend_protocol::repair::RepairMessage;
 
 use super::storage::VersionHistory;
 use super::{CheckResult, Checker, require};
-use crate::{Cluster, MachineId, RareState};
+use crate::{Cluster, MachineId, RareState, list_contribution_targets};
 
 impl Checker {
     /// R3, R4: an honest helper's contribution goes only to the holder whose share it restores.
@@ -24,33 +23,33 @@ impl Checker {
         (recipient, recipient_machine): (NodeId, MachineId),
         frame: &Frame,
     ) -> CheckResult {
+        for target in list_contribution_targets(&frame.message) {
+            let sender = cluster.get_machine_node_id(sender_machine);
+            let history =
+                self.keys.get(&target.key_id).and_then(|key| key.versions.get(&target.digest));
+            let is_entitled = history.is_some_and(|history| {
+                let helpers = history.record.get_members(target.helpers);
+                history.holders.contains(recipient)
+                    && helpers.contains(&sender)
+                    && !helpers.contains(&recipient)
+            });
+            require!(
+                is_entitled,
+                "P8",
+                "node_id {sender} sent node_id {recipient} a contribution for {target:?}"
+            );
+            let public_key = cluster.get_machine_public_key(recipient_machine);
+            let is_fenced = cluster.find_machine_node(sender_machine).is_some_and(|node| {
+                let current = node.get_cluster_state().get_current_incarnation(recipient);
+                current.is_none_or(|(incarnation, _)| incarnation.public_key != public_key)
+            });
+            require!(
+                !is_fenced,
+                "T2",
+                "node_id {sender} sent a contribution to an incarnation of node_id {recipient} that is not current"
+            );
+        }
         match &frame.message {
-            Message::Repair(RepairMessage::Response { target, contribution: Some(_) }) => {
-                let sender = cluster.get_machine_node_id(sender_machine);
-                let history =
-                    self.keys.get(&target.key_id).and_then(|key| key.versions.get(&target.digest));
-                let is_entitled = history.is_some_and(|history| {
-                    let helpers = history.record.get_members(target.helpers);
-                    history.holders.contains(recipient)
-                        && helpers.contains(&sender)
-                        && !helpers.contains(&recipient)
-                });
-                require!(
-                    is_entitled,
-                    "P8",
-                    "node_id {sender} sent node_id {recipient} a contribution for {target:?}"
-                );
-                let public_key = cluster.get_machine_public_key(recipient_machine);
-                let is_fenced = cluster.find_machine_node(sender_machine).is_some_and(|node| {
-                    let current = node.get_cluster_state().get_current_incarnation(recipient);
-                    current.is_none_or(|(incarnation, _)| incarnation.public_key != public_key)
-                });
-                require!(
-                    !is_fenced,
-                    "T2",
-                    "node_id {sender} sent a contribution to an incarnation of node_id {recipient} that is not current"
-                );
-            }
             Message::Reconcile(ReconcileMessage::View(view)) => {
                 self.coverage.mark_if(RareState::VersionDenied, !view.denied.is_empty());
             }

@@ -11,7 +11,7 @@ use keymend_protocol::deal::{DealMessage, Plan, Purpose, Reason};
 use keymend_protocol::key::{Certificate, CertifiedRecord, Claim, Stage, VersionId};
 use keymend_protocol::message::{Frame, Message};
 use keymend_protocol::reconcile::{KeyView, ReconcileMessage, VersionList};
-use keymend_protocol::repair::{Contribution, RepairMessage};
+use keymend_protocol::repair::{Contribution, RangeBody, RangeRequest, RepairMessage};
 use keymend_protocol::route::{Answer, RouteMessage};
 use keymend_protocol::settle::{SettleMessage, Step};
 use keymend_protocol::sign::five_holder::FiveHolderMessage;
@@ -22,6 +22,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
 use super::profile::choose;
+use crate::edit_contributions;
 use crate::node_set::NodeSet;
 
 const MAX_RECORDED_FRAMES: usize = 256;
@@ -101,7 +102,7 @@ impl ByzantineNodes {
                 FiveHolderMessage::Start(_) | FiveHolderMessage::SeedUpdate(_),
             ))
             | Message::Route(RouteMessage::Forward { .. })
-            | Message::Repair(RepairMessage::Request { .. })
+            | Message::Repair(RepairMessage::Request { .. } | RepairMessage::RangeRequest(_))
                 if self.recorded_frames.len() < MAX_RECORDED_FRAMES =>
             {
                 let mut bytes = Vec::new();
@@ -126,11 +127,9 @@ impl ByzantineNodes {
             Message::Deal(message) => self.edit_deal_message(message),
             Message::Settle(message) => self.edit_step(&mut message.step),
             Message::Reconcile(message) => self.edit_reconcile_message(message),
-            Message::Repair(RepairMessage::Request { target, .. }) => {
-                target.helpers = choose(&mut self.rng, &Quorum::ALL);
-            }
-            Message::Repair(RepairMessage::Response { contribution, .. }) => {
-                self.edit_contribution(contribution)
+            Message::Repair(repair) => {
+                self.edit_repair_message(repair);
+                edit_contributions(message, |_, contribution| self.edit_contribution(contribution));
             }
             _ => {}
         }
@@ -304,6 +303,31 @@ impl ByzantineNodes {
                 (view.versions, view.records) = Default::default();
                 view.denied = queried.iter().map(|(version, _)| *version).collect();
             }
+        }
+    }
+
+    fn edit_repair_message(&mut self, message: &mut RepairMessage) {
+        match (message, self.rng.random_range(0..4)) {
+            (RepairMessage::Request { target, .. }, _) => {
+                target.helpers = choose(&mut self.rng, &Quorum::ALL)
+            }
+            (RepairMessage::Count(count), _) => {
+                *count = choose(&mut self.rng, &[None, Some(0), Some(u32::MAX)])
+            }
+            (RepairMessage::RangeRequest(request), choice) => {
+                let RangeRequest { keys, helpers, .. } = Arc::make_mut(request);
+                (keys.first, keys.last) =
+                    if choice == 0 { self.rng.random() } else { (0, u32::MAX) };
+                // This can name the sender, or omit the receiver.
+                *helpers = (1..=16).map(NodeId).filter(|_| self.rng.random_bool(0.8)).collect();
+            }
+            (RepairMessage::RangeResponse(response), 0) => response.service_us = u64::MAX,
+            // One node answers for all 3 helpers.
+            (RepairMessage::RangeResponse(response), 1) => {
+                let items: Vec<_> = (0..3).flat_map(|_| response.body.decode_items()).collect();
+                response.body = RangeBody::from_items(&items);
+            }
+            _ => {}
         }
     }
 

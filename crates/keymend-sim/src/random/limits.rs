@@ -21,6 +21,8 @@ pub(super) fn draw_limits(rng: &mut impl Rng, probability: f64) -> Limits {
         (&mut limits.started_tasks_per_slice, 1),
         (&mut limits.promoted_tasks_per_slice, 1),
         (&mut limits.stalled_keys_per_tick, 1),
+        (&mut limits.range_keys, 1),
+        (&mut limits.open_ranges, 1),
         (&mut limits.queued_repair_requests, 1),
         (&mut limits.swept_keys_per_slice, 1),
         (&mut limits.dealing_window, 1),

@@ -22,7 +22,7 @@ use keymend_protocol::{
     AuditEvent, EntropySource, KeyId, Limits, LinkId, LinkInfo, Node, NodeConfig, NodeId,
     RecordDigest, Time,
 };
-use keymend_sim::{Cluster, Verdict, create_sign_arguments};
+use keymend_sim::{Cluster, Verdict, create_sign_arguments, edit_contributions};
 
 use crate::support::*;
 
@@ -67,13 +67,13 @@ fn equal_certificates_outside_the_creation_layout_are_verified() {
     let mut forged = cluster.get_key(added, key_id).unwrap();
     Arc::make_mut(&mut forged.certificate).endorsements[0].signature.0[0] ^= 1;
     let edits = record_messages(&mut cluster, move |_, _, message| {
-        let Message::Repair(RepairMessage::Response { contribution: Some(contribution), .. }) =
-            message
-        else {
-            return None;
-        };
-        contribution.certificate_hash = forged.certificate.compute_hash();
-        contribution.certified.as_mut().map(|certified| *certified = forged.clone())
+        let mut edit = None;
+        edit_contributions(message, |_, contribution| {
+            let Some(contribution) = contribution else { return };
+            contribution.certificate_hash = forged.certificate.compute_hash();
+            edit = contribution.certified.as_mut().map(|certified| *certified = forged.clone());
+        });
+        edit
     });
     cluster.replace_node(added);
     cluster.wait_until("the share is repaired", |cluster| {

@@ -8,7 +8,6 @@ use keymend_protocol::api::{KeyState, Operation};
 use keymend_protocol::key::Stage;
 use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
-use keymend_protocol::repair::RepairMessage;
 use keymend_protocol::settle::Step;
 use keymend_protocol::{KeyId, NodeId};
 use keymend_sim::{Cluster, Disk, Verdict};
@@ -227,9 +226,7 @@ fn denials_of_holders_that_were_blank_in_turn_do_not_count() {
     let starve_repairs = |adversary: &mut Adversary, starved: NodeId, muted: Option<NodeId>| {
         let answers = answers.clone();
         drop_messages(&mut adversary.cluster, move |sender, recipient, message| match message {
-            Message::Repair(RepairMessage::Response { .. }) => {
-                [waiting, starved].contains(&recipient)
-            }
+            _ if is_repair_response(message) => [waiting, starved].contains(&recipient),
             Message::Reconcile(_) if recipient == waiting && Some(sender) == muted => true,
             Message::Reconcile(message) => {
                 let is_query = matches!(message, ReconcileMessage::Query { .. });

@@ -5,7 +5,6 @@ use keymend_protocol::api::{KeyState, Operation};
 use keymend_protocol::key::Stage;
 use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
-use keymend_protocol::repair::RepairMessage;
 use keymend_protocol::route::RouteMessage;
 use keymend_protocol::settle::Step;
 use keymend_protocol::{KeyId, Limits, NodeId};
@@ -37,8 +36,7 @@ fn start_blocked_recovery() -> (Cluster, Vec<KeyId>, Vec<KeyId>) {
     let (mut cluster, key_ids) = start_with_small_window();
     let liars = [NodeId(2), NodeId(3)];
     drop_messages(&mut cluster, move |sender, _, message| {
-        liars.contains(&sender)
-            && matches!(message, Message::Repair(RepairMessage::Response { .. }))
+        liars.contains(&sender) && is_repair_response(message)
     });
     let (blocked, repairable): (Vec<_>, Vec<_>) = (key_ids.into_iter())
         .partition(|key_id| liars.iter().all(|liar| cluster.get_holders(*key_id).contains(liar)));

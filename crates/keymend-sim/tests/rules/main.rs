@@ -16,6 +16,7 @@ mod lying_peers;
 mod moves;
 mod omissions;
 mod proposals;
+mod ranges;
 mod recovery;
 mod regressions;
 mod repair;

@@ -10,7 +10,9 @@ use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_protocol::repair::RepairMessage;
 use keymend_protocol::settle::Step;
 use keymend_protocol::{AuditEvent, KeyId, NodeId};
-use keymend_sim::{Cluster, ClusterOptions, Verdict, create_sign_arguments};
+use keymend_sim::{
+    Cluster, ClusterOptions, Verdict, create_sign_arguments, list_contribution_targets,
+};
 
 use crate::support::*;
 
@@ -19,10 +21,12 @@ fn create_keys(cluster: &mut Cluster, count: usize) -> Vec<KeyId> {
 }
 
 fn list_repaired_keys(cluster: &Cluster, node_id: NodeId) -> Vec<KeyId> {
-    let get_key_id = |event: &AuditEvent| {
-        if let AuditEvent::Repaired { key_id, .. } = event { Some(*key_id) } else { None }
+    let list_key_ids = |event: &AuditEvent| match event {
+        AuditEvent::Repaired { key_id, .. } => vec![*key_id],
+        AuditEvent::RepairedRange { key_ids } => key_ids.clone(),
+        _ => Vec::new(),
     };
-    cluster.get_audit_events(node_id).iter().filter_map(get_key_id).collect()
+    cluster.get_audit_events(node_id).iter().flat_map(list_key_ids).collect()
 }
 
 #[test]
@@ -150,7 +154,7 @@ fn share_is_reported_only_after_its_fsync() {
 fn recovery_is_incomplete_while_a_key_could_be_undiscovered() {
     let (mut cluster, _, _, [node, silent @ ..]) = start_with_key(7);
     drop_messages(&mut cluster, move |sender, _, message| {
-        silent.contains(&sender) && matches!(message, Message::Reconcile(_))
+        silent.contains(&sender) && matches!(message, Message::Reconcile(_) | Message::Repair(_))
     });
     cluster.replace_node(node);
     cluster.run_for(3 * SECOND);
@@ -245,8 +249,9 @@ fn settled_version_is_not_skipped_after_two_denials() {
     let version = key.record.compute_version_id();
     cluster.set_frame_hook(move |sender, _, frame| {
         match &mut frame.message {
-            Message::Reconcile(_) if sender == silent => return Verdict::Drop,
+            Message::Reconcile(_) | Message::Repair(_) if sender == silent => return Verdict::Drop,
             _ if ![first, second].contains(&sender) => {}
+            Message::Repair(RepairMessage::Count(count)) => *count = None,
             Message::Reconcile(ReconcileMessage::Page(page)) => page.keys.clear(),
             Message::Reconcile(ReconcileMessage::View(view)) => {
                 (view.versions, view.denied) = (Vec::new(), vec![version])
@@ -300,9 +305,8 @@ fn committed_version_is_skipped_after_two_denials_but_not_after_one() {
 #[test]
 fn repaired_share_signs_only_after_its_fsync() {
     let (mut cluster, key, key_id, [node, coordinator, _, crashed @ ..]) = start_with_key(5);
-    let contributions = record_messages(&mut cluster, |_, _, message| {
-        matches!(message, Message::Repair(RepairMessage::Response { .. })).then_some(())
-    });
+    let contributions =
+        record_messages(&mut cluster, |_, _, message| list_contribution_targets(message).pop());
     cluster.replace_node(node);
     cluster.set_disk_step_time(node, 5 * SECOND);
     cluster.wait_until("3 helpers have answered", |_| contributions.borrow().len() >= 3);

@@ -8,7 +8,7 @@ use keymend_crypto::{Quorum, SecretScalar, ShareIndex};
 use keymend_protocol::api::{BlockReason, KeyState};
 use keymend_protocol::key::{CertifiedRecord, RecordError};
 use keymend_protocol::message::Message;
-use keymend_protocol::repair::{Contribution, RepairMessage, RepairTarget};
+use keymend_protocol::repair::{Contribution, RepairMessage, RepairTarget, select_record_sender};
 use keymend_protocol::{Alarm, NodeId, RecordDigest};
 use keymend_sim::Cluster;
 
@@ -56,12 +56,8 @@ fn edit_contributions(
     edit: impl Fn(&mut Contribution) + 'static,
 ) {
     record_messages(cluster, move |sender, _, message| -> Option<()> {
-        if let (
-            true,
-            Message::Repair(RepairMessage::Response { contribution: Some(contribution), .. }),
-        ) = (byzantine_nodes.contains(&sender), message)
-        {
-            edit(contribution);
+        if byzantine_nodes.contains(&sender) {
+            keymend_sim::edit_contributions(message, |_, answer| answer.iter_mut().for_each(&edit));
         }
         None
     });
@@ -215,7 +211,8 @@ fn two_wrong_helpers_block_the_key_and_install_nothing() {
 /// R5
 #[test]
 fn shifted_sum_with_matching_commitments_is_refused() {
-    let (mut cluster, old_key, key_id, [requester, byzantine_node, .., down]) = start_with_key(5);
+    let (mut cluster, old_key, key_id, [requester, helpers @ .., down]) = start_with_key(5);
+    let byzantine_node = helpers[select_record_sender(&key_id)];
     let get_share = |cluster: &Cluster| {
         Scalar::from_bytes_mod_order(list_shares(cluster, requester, key_id)[0])
     };
@@ -238,7 +235,8 @@ fn shifted_sum_with_matching_commitments_is_refused() {
 /// R5
 #[test]
 fn certificate_from_one_helper_is_verified_unless_all_three_have_it() {
-    let (mut cluster, _, key_id, [requester, byzantine_node, .., down]) = start_with_key(5);
+    let (mut cluster, _, key_id, [requester, helpers @ .., down]) = start_with_key(5);
+    let byzantine_node = helpers[select_record_sender(&key_id)];
     edit_contributions(&mut cluster, vec![byzantine_node], |contribution| {
         if let Some(certified) = &mut contribution.certified {
             Arc::make_mut(&mut certified.certificate).endorsements[4].signature.0[0] ^= 1;
@@ -293,7 +291,8 @@ fn record_in_a_layout_older_than_its_creation_layout_is_invalid() {
 /// R5: the record digest covers the key ID but not the descriptor, which only the key ID proves.
 #[test]
 fn descriptor_that_one_helper_has_altered_is_not_stored() {
-    let (mut cluster, key, key_id, [requester, byzantine_node, .., down]) = start_with_key(5);
+    let (mut cluster, key, key_id, [requester, helpers @ .., down]) = start_with_key(5);
+    let byzantine_node = helpers[select_record_sender(&key_id)];
     edit_contributions(&mut cluster, vec![byzantine_node], |contribution| {
         if let Some(certified) = &mut contribution.certified {
             Arc::make_mut(&mut certified.record).descriptor.chain_code[0] ^= 1;

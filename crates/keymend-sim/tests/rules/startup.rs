@@ -98,15 +98,16 @@ fn starting_node_repairs_itself_but_helps_no_repair() {
         .unwrap();
     let target = RepairTarget { key_id, digest: key.record.compute_version_id().digest, helpers };
     let contributors = record_messages(&mut cluster, |sender, _, message| {
-        matches!(message, Message::Repair(RepairMessage::Response { contribution: Some(_), .. }))
-            .then_some(sender)
+        keymend_sim::list_contribution_targets(message).first().map(|_| sender)
     });
     for helper in [starting, holders[2]] {
         let request = RepairMessage::Request { target, needs_record: false };
         assert!(cluster.inject_message(requester, helper, request));
+        let request = create_range_request(key.record.get_members(helpers).into());
+        assert!(cluster.inject_message(requester, helper, request));
     }
     cluster.run_for(SECOND);
-    assert_eq!(contributors.take(), [holders[2]]);
+    assert_eq!(contributors.take(), [holders[2]; 2]);
 }
 
 #[test]

@@ -6,6 +6,7 @@ use keymend_crypto::Scheme;
 use keymend_protocol::api::{ErrorCode, KeyState, RecoveryStatus, RequestError};
 use keymend_protocol::key::{CertifiedRecord, Stage};
 use keymend_protocol::message::Message;
+use keymend_protocol::repair::{KeyRange, RangeRequest, RepairMessage};
 use keymend_protocol::settle::{SettleMessage, Step};
 use keymend_protocol::{KeyId, NodeId};
 use keymend_sim::{Cluster, Verdict};
@@ -86,4 +87,18 @@ pub fn record_messages<T: 'static>(
         Verdict::Deliver
     });
     records
+}
+
+/// Returns whether `message` answers a request for contributions, to one key or to a range.
+pub fn is_repair_response(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Repair(RepairMessage::Response { .. } | RepairMessage::RangeResponse(_))
+    )
+}
+
+/// Returns a request for the contributions of `helpers` to all keys.
+pub fn create_range_request(helpers: Vec<NodeId>) -> RepairMessage {
+    let keys = KeyRange { first: 0, last: u32::MAX, any_of: Vec::new(), none_of: Vec::new() };
+    RepairMessage::RangeRequest(RangeRequest { range_id: 0, keys, helpers }.into())
 }

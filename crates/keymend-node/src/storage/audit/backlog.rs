@@ -9,6 +9,8 @@ use keymend_protocol::AuditEvent;
 const FULL_EVENT_COUNT: usize = 1 << 15;
 /// With this many unwritten events in one backlog, its further events are only counted.
 const MAX_EVENT_COUNT: usize = 1 << 16;
+/// This many key IDs of a range have the length of an ordinary line.
+const KEY_IDS_PER_LINE: usize = 5;
 
 /// A class of events with its own bound.
 #[derive(Clone, Copy)]
@@ -30,6 +32,10 @@ impl Reservation {
     pub fn from_event(event: &AuditEvent) -> Self {
         let (backlog, line_count) = match event {
             AuditEvent::Contributed { .. } | AuditEvent::Repaired { .. } => (Backlog::Repair, 1),
+            AuditEvent::ContributedRange { key_ids, .. }
+            | AuditEvent::RepairedRange { key_ids } => {
+                (Backlog::Repair, 1 + key_ids.len() / KEY_IDS_PER_LINE)
+            }
             AuditEvent::Signed { .. }
             | AuditEvent::Refused { .. }
             | AuditEvent::ChangeAccepted { .. }

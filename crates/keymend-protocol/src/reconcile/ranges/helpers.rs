@@ -1,0 +1,89 @@
+//! The peers that can help a pass, and what they say about the number of keys.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
+
+use crate::repair::RepairMessage;
+use crate::{Context, Instant, NodeId};
+
+/// While peers still join at shorter intervals than this, the pass waits for the others.
+const JOIN_INTERVAL: Duration = Duration::from_millis(25);
+
+#[derive(Default)]
+pub(super) struct Helpers {
+    peers: BTreeMap<NodeId, Peer>,
+    /// When a peer was last asked for the first time, or first answered.
+    pub(super) joined_at: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// The content of its latest [`RepairMessage::Count`].
+    answer: Option<Option<u32>>,
+    /// Whether it has left a range unanswered since. The next count shows that its queue is empty.
+    is_overdue: bool,
+}
+
+/// Returns whether `helper_count` helpers can repair a useful part of the keys.
+pub(super) fn are_enough(context: &Context, helper_count: usize) -> bool {
+    helper_count >= THRESHOLD && 2 * helper_count > context.links.get_cell_peers().len()
+}
+
+impl Helpers {
+    /// Asks `peer` for its count, unless it already helps.
+    pub(super) fn request_count(&mut self, context: &mut Context, peer: NodeId) {
+        self.peers.entry(peer).or_insert_with(|| {
+            self.joined_at = Some(context.get_now());
+            Peer::default()
+        });
+        if self.find_answer(peer).flatten().is_none() {
+            context.send(peer, RepairMessage::CountRequest);
+        }
+    }
+
+    pub(super) fn record_count(&mut self, peer: NodeId, count: Option<u32>, now: Instant) {
+        let Some(peer) = self.peers.get_mut(&peer) else { return };
+        peer.is_overdue = false;
+        if peer.answer.replace(count).is_none() {
+            self.joined_at = Some(now);
+        }
+    }
+
+    pub(super) fn mark_overdue(&mut self, context: &mut Context, peer: NodeId) {
+        self.peers.entry(peer).and_modify(|peer| peer.is_overdue = true);
+        self.request_count(context, peer);
+    }
+
+    fn find_answer(&self, peer: NodeId) -> Option<Option<u32>> {
+        self.peers.get(&peer).filter(|peer| !peer.is_overdue)?.answer
+    }
+
+    /// Returns the peers that can help now.
+    pub(super) fn list_ready(&self, context: &Context) -> Vec<NodeId> {
+        let is_ready = |peer: &NodeId| {
+            self.find_answer(*peer).flatten().is_some() && context.is_responsive(*peer)
+        };
+        context.links.get_cell_peers().iter().copied().filter(is_ready).collect()
+    }
+
+    pub(super) fn have_all_answered(&self, context: &Context) -> bool {
+        context.links.get_cell_peers().iter().all(|peer| self.find_answer(*peer).is_some())
+    }
+
+    pub(super) fn are_joining(&self, context: &Context) -> bool {
+        self.joined_at.is_some_and(|time| context.get_now() - time < JOIN_INTERVAL)
+            && !self.have_all_answered(context)
+    }
+
+    /// Estimates the number of this node's keys. A minority of false counts changes it little.
+    pub(super) fn estimate_key_count(&self, context: &Context) -> usize {
+        let counts = self.peers.values().filter_map(|peer| Some(peer.answer?? as usize));
+        let mut counts: Vec<_> = counts.collect();
+        counts.sort_unstable();
+        let Some(median) = counts.get(counts.len().saturating_sub(1) / 2) else { return 0 };
+        let sum: usize = counts.iter().map(|count| (2 * median + 1).min(*count)).sum();
+        sum * context.links.get_cell_peers().len() / (counts.len() * (HOLDER_COUNT - 1))
+    }
+}

@@ -1,0 +1,143 @@
+//! R11: a blank node repairs its keys in one pass over ranges of key IDs.
+//!
+//! The pass only stores verified shares. The ordinary pulls follow it through the key IDs: they decide
+//! when a key is recovered (R6, R8), and open a task for each key that the pass has left out. So the
+//! pass can skip any key, and can end at any time. `journal/range-repair.md` has the measurements.
+
+mod helpers;
+mod plan;
+mod request;
+mod result;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use self::helpers::{Helpers, are_enough};
+use self::plan::Plan;
+use super::{ANSWER_TIMEOUT, Reconciler};
+use crate::flow::RequestStamp;
+use crate::repair::{KeyRange, RangeBody, RangeChecker};
+use crate::{Context, Instant, KeyId, NodeId};
+
+/// A store is incomplete if this many keys would be expected above its highest one.
+const MIN_MISSING_KEY_COUNT: u64 = 20;
+/// The pulls follow the pass in steps of at least this many buckets and this much time.
+const PULL_STEP: (u8, Duration) = (16, Duration::from_millis(100));
+
+pub(super) struct RangePass {
+    plan: Plan,
+    helpers: Helpers,
+    /// The ranges between their request and their fsync, by range ID.
+    open: BTreeMap<u64, OpenRange>,
+    /// When a helper last answered a range, or a range last timed out.
+    progressed_at: Instant,
+    /// How long a majority needed for the latest range. A few slow helpers do not affect it.
+    majority_delay: Duration,
+    /// The pulls can cover the buckets below this one.
+    finished_bucket: u8,
+    pulled_at: Instant,
+    checker: Option<Arc<RangeChecker>>,
+}
+
+struct OpenRange {
+    keys: KeyRange,
+    expected_count: usize,
+    stamp: RequestStamp,
+    /// When a majority of the peers had answered.
+    answered_at: Option<Instant>,
+    /// Empty once a job has the responses.
+    awaited: BTreeSet<NodeId>,
+    responses: Vec<(NodeId, RangeBody)>,
+}
+
+impl RangePass {
+    pub(super) fn has_started(&self) -> bool {
+        self.helpers.joined_at.is_some()
+    }
+}
+
+impl Reconciler {
+    /// Plans a pass if the store is blank, or if an earlier pass has filled only its first part.
+    pub(crate) fn plan_range_pass(&mut self, context: &Context) {
+        let last_key =
+            context.keys.get_entries().list_slots(..).last().map_or(KeyId::MIN, |slot| slot.key_id);
+        let first = u32::from_be_bytes(*last_key.0.first_chunk().expect("a key ID has 40 bytes"));
+        let held_count = context.keys.count_held() as u64;
+        if held_count * u64::from(u32::MAX - first) >= MIN_MISSING_KEY_COUNT * u64::from(first) {
+            self.range_pass = Some(RangePass {
+                plan: Plan::new(first),
+                helpers: Helpers::default(),
+                open: BTreeMap::new(),
+                progressed_at: context.get_now(),
+                majority_delay: Duration::ZERO,
+                finished_bucket: 0,
+                pulled_at: context.get_now(),
+                checker: None,
+            });
+        }
+    }
+
+    /// Returns the bucket at which the pull of `peer` must wait for the pass, if there is one.
+    pub(super) fn join_range_pass(&mut self, context: &mut Context, peer: NodeId) -> Option<u8> {
+        let pass = self.range_pass.as_mut()?;
+        pass.helpers.request_count(context, peer);
+        let finished_bucket = pass.finished_bucket;
+        self.schedule_task_slice(context);
+        Some(finished_bucket)
+    }
+
+    /// Returns how many keys this node probably holds, while a pass runs.
+    pub(super) fn estimate_key_count(&self, context: &Context) -> Option<usize> {
+        self.range_pass.as_ref().map(|pass| pass.helpers.estimate_key_count(context))
+    }
+
+    /// R9: returns whether the pass has yet to request keys that lack a further holder.
+    pub(super) fn has_urgent_ranges(&self) -> bool {
+        let mut spans = self.range_pass.iter().flat_map(|pass| pass.plan.list_spans());
+        spans.any(|keys| !keys.any_of.is_empty())
+    }
+
+    pub(crate) fn handle_key_count(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        count: Option<u32>,
+    ) {
+        if let Some(pass) = &mut self.range_pass {
+            pass.helpers.record_count(peer, count, context.get_now());
+            self.advance_range_pass(context);
+        }
+    }
+
+    /// Requests the ranges that the windows admit, lets the pulls follow, and ends the pass.
+    pub(super) fn advance_range_pass(&mut self, context: &mut Context) {
+        let Some(pass) = &self.range_pass else { return };
+        let Some(joined_at) = pass.helpers.joined_at else { return };
+        let (now, ready) = (context.get_now(), pass.helpers.list_ready(context));
+        let has_helpers = are_enough(context, ready.len());
+        let can_gain_helpers = !pass.helpers.have_all_answered(context)
+            && now - joined_at.max(pass.progressed_at) < ANSWER_TIMEOUT;
+        if has_helpers && !pass.helpers.are_joining(context) {
+            while self.request_range(context, &ready).is_some() {}
+        }
+        let Some(pass) = &mut self.range_pass else { return };
+        let planned = pass.plan.list_spans().filter(|_| has_helpers || can_gain_helpers);
+        let unfinished = planned.chain(pass.open.values().map(|range| &range.keys));
+        match unfinished.map(|keys| keys.first.to_be_bytes()[0]).min() {
+            None => self.range_pass = None,
+            Some(bucket)
+                if bucket.saturating_sub(pass.finished_bucket) >= PULL_STEP.0
+                    && now - pass.pulled_at >= PULL_STEP.1 =>
+            {
+                (pass.finished_bucket, pass.pulled_at) = (bucket, now)
+            }
+            Some(_) => return,
+        }
+        for peer in context.links.get_cell_peers().clone() {
+            if context.is_responsive(peer) {
+                self.resume_pull(context, peer);
+            }
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! The requests of a pass: their windows, their helpers and their timeouts (R9, R11).
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::OpenRange;
+use super::helpers::are_enough;
+use crate::reconcile::traffic::MIN_WINDOW_KEYS;
+use crate::reconcile::{ANSWER_TIMEOUT, Reconciler};
+use crate::repair::{
+    KeyRange, MAX_REPAIR_TIMEOUT, MIN_REPAIR_TIMEOUT, RangeRequest, RangeResponse, RepairMessage,
+};
+use crate::{Context, NodeId};
+
+/// Under `max_repair_rate`, this many ranges share the keys of one second.
+const RANGES_PER_SECOND: u32 = 50;
+
+impl Reconciler {
+    /// Requests the next range from some of the `ready` peers, unless a window or the rate forbids it.
+    pub(super) fn request_range(&mut self, context: &mut Context, ready: &[NodeId]) -> Option<()> {
+        let (now, window) = (context.get_now(), self.traffic.get_window(context));
+        let rate_limit =
+            self.max_repair_rate.map_or(u32::MAX, |rate| rate.div_ceil(RANGES_PER_SECOND).max(1));
+        let key_count = (window / 2)
+            .max(MIN_WINDOW_KEYS)
+            .min(context.limits.range_keys)
+            .min(rate_limit as usize);
+        let open = &self.range_pass.as_ref()?.open;
+        let unanswered = open.values().filter(|range| !range.awaited.is_empty());
+        if open.len() >= context.limits.open_ranges
+            || unanswered.map(|range| range.expected_count).sum::<usize>() + key_count > window
+        {
+            return None;
+        }
+        let helpers = self.select_range_helpers(context, ready)?;
+        if let Some(rate) = self.max_repair_rate {
+            self.queue.rate_limiter.try_acquire(now, rate).ok()?;
+        }
+        let pass = self.range_pass.as_mut()?;
+        let total_count = pass.helpers.estimate_key_count(context);
+        let (keys, expected_count) =
+            pass.plan.take_range(key_count, context.limits.inventory_scanned_keys, total_count)?;
+        if let Some(rate) = self.max_repair_rate {
+            self.queue.rate_limiter.add_debt(expected_count - 1, rate);
+        }
+        self.round_count += 1;
+        let range = OpenRange {
+            keys: keys.clone(),
+            expected_count,
+            stamp: self.traffic.stamp_request(context),
+            answered_at: None,
+            awaited: helpers.iter().copied().collect(),
+            responses: Vec::new(),
+        };
+        pass.open.insert(self.round_count, range);
+        let request = Arc::new(RangeRequest { range_id: self.round_count, keys, helpers });
+        for helper in &request.helpers {
+            context.send(*helper, RepairMessage::RangeRequest(request.clone()));
+        }
+        Some(())
+    }
+
+    /// Orders the plan by the peers that can help now, and returns the helpers of its next range.
+    fn select_range_helpers(&mut self, context: &Context, ready: &[NodeId]) -> Option<Vec<NodeId>> {
+        let plan = &mut self.range_pass.as_mut()?.plan;
+        let is_trusted = |peer: &NodeId| !self.repairs.is_suspect(*peer, context.get_now());
+        let trusted: BTreeSet<_> = ready.iter().copied().filter(is_trusted).collect();
+        let absent: Vec<_> = context.links.get_cell_peers().difference(&trusted).copied().collect();
+        let mut layouts = context.cluster.get_active_layouts();
+        if !absent.is_empty()
+            && layouts.any(|placement| placement.can_place_together(context.id, &trusted))
+        {
+            plan.prioritize_holders(absent);
+        }
+        // A key that lacks one holder needs all the others, suspects included.
+        let any_of = &plan.list_spans().next()?.any_of;
+        let is_needed = |peer: &NodeId| !any_of.is_empty() && !any_of.contains(peer);
+        let helpers: Vec<_> =
+            ready.iter().copied().filter(|peer| is_trusted(peer) || is_needed(peer)).collect();
+        Some(if are_enough(context, helpers.len()) { helpers } else { ready.to_vec() })
+    }
+
+    pub(crate) fn handle_range_response(
+        &mut self,
+        context: &mut Context,
+        helper: NodeId,
+        response: RangeResponse,
+    ) {
+        self.traffic.record_arrival(context, helper);
+        let Some(pass) = &mut self.range_pass else { return };
+        let Some(range) = pass.open.get_mut(&response.range_id) else { return };
+        if !range.awaited.remove(&helper) {
+            return;
+        }
+        let service_time = Duration::from_micros(response.service_us);
+        self.traffic.record_answer(context, (helper, range.stamp), &response, service_time);
+        pass.progressed_at = context.get_now();
+        range.responses.push((helper, response.body));
+        if range.answered_at.is_none() && are_enough(context, range.responses.len()) {
+            range.answered_at = Some(context.get_now());
+            pass.majority_delay = context.get_now() - range.stamp.sent_at;
+        }
+        if range.awaited.is_empty() {
+            pass.start_check(context, response.range_id);
+            self.advance_range_pass(context);
+        }
+    }
+
+    /// Stops waiting for the helpers that are silent, or much slower than the others.
+    pub(in crate::reconcile) fn expire_range_requests(&mut self, context: &mut Context) {
+        let Some(pass) = &self.range_pass else { return };
+        let mut overdue = BTreeSet::new();
+        let unanswered = pass
+            .open
+            .values()
+            .find(|range| range.answered_at.is_none() && !range.awaited.is_empty());
+        let majority_delay = unanswered
+            .map_or(Duration::ZERO, |range| context.get_now() - range.stamp.sent_at)
+            .max(pass.majority_delay);
+        for range in pass.open.values() {
+            let deadline = if let Some(answered_at) = range.answered_at {
+                // Only keys with all 4 helpers can go to another one.
+                let timeout =
+                    if range.keys.any_of.is_empty() { MIN_REPAIR_TIMEOUT } else { ANSWER_TIMEOUT };
+                answered_at + timeout.max(majority_delay)
+            } else {
+                // This node's own link is the likeliest cause.
+                pass.progressed_at.max(range.stamp.sent_at) + MAX_REPAIR_TIMEOUT
+            };
+            let is_overdue = |helper: &&NodeId| {
+                context.get_now() > deadline || context.links.get_boot_id(**helper).is_none()
+            };
+            overdue.extend(range.awaited.iter().filter(is_overdue));
+        }
+        for helper in overdue {
+            self.repairs.add_suspect(helper, context.get_now());
+            self.dismiss_range_helper(context, helper);
+        }
+    }
+
+    /// Gives the keys for which `helper` is awaited to other helpers. It gets no further request
+    /// before it has answered a new one for its count, which follows those in its queue.
+    pub(in crate::reconcile) fn dismiss_range_helper(
+        &mut self,
+        context: &mut Context,
+        helper: NodeId,
+    ) {
+        let Some(pass) = &mut self.range_pass else { return };
+        let mut range_ids = Vec::new();
+        for (range_id, range) in pass.open.iter_mut().rev() {
+            if range.awaited.remove(&helper) {
+                range_ids.push(*range_id);
+                if range.keys.any_of.is_empty() {
+                    pass.plan.prepend_span(KeyRange { any_of: vec![helper], ..range.keys.clone() });
+                }
+            }
+        }
+        if !range_ids.is_empty() {
+            pass.helpers.mark_overdue(context, helper);
+            pass.progressed_at = context.get_now();
+        }
+        range_ids.retain(|range_id| pass.open[range_id].awaited.is_empty());
+        range_ids.into_iter().rev().for_each(|range_id| pass.start_check(context, range_id));
+    }
+}

@@ -1,0 +1,122 @@
+//! R7: the keys of a range are verified, stored, synced and only then reported.
+
+use std::sync::Arc;
+
+use super::RangePass;
+use crate::keyring::WriteOwner;
+use crate::reconcile::{Reconciler, RecoveryResult, RecoveryWrite};
+use crate::repair::{CheckedRange, RangeChecker};
+use crate::{AuditEvent, Context, KeyId, Priority};
+
+impl RangePass {
+    /// Passes the responses of a range to a job.
+    pub(super) fn start_check(&mut self, context: &mut Context, range_id: u64) {
+        let Some(range) = self.open.get_mut(&range_id) else { return };
+        let responses = std::mem::take(&mut range.responses);
+        self.checker.take_if(|checker| !checker.is_current(context));
+        let checker =
+            self.checker.get_or_insert_with(|| Arc::new(RangeChecker::new(context))).clone();
+        context.start_job(Priority::Background, move || {
+            RecoveryResult::CheckedRange(range_id, checker.check_range(responses))
+        });
+    }
+}
+
+impl Reconciler {
+    pub(in crate::reconcile) fn store_range(
+        &mut self,
+        context: &mut Context,
+        range_id: u64,
+        checked: CheckedRange,
+    ) {
+        let CheckedRange { mut versions, failures } = checked;
+        if let Some(pass) = &mut self.range_pass
+            && let Some(range) = pass.open.get(&range_id)
+        {
+            pass.plan.record_density(&range.keys, versions.len());
+        }
+        // R5: the key's own repair tries the other helper sets, and raises the alarm.
+        for (key_id, helpers) in failures {
+            self.check_key(context, key_id);
+            self.update_task(key_id, |task| task.failed_helpers = Some(helpers));
+        }
+        // R6: a task decides what to store of a key about which this node knows anything else.
+        versions.dedup_by_key(|version| version.record.key_id);
+        versions.retain(|version| {
+            let key_id = &version.record.key_id;
+            context.keys.get_latest(key_id).is_none()
+                && !self.has_task(key_id)
+                && !context.is_key_destroyed(key_id)
+        });
+        let key_ids: Vec<_> = versions.iter().map(|version| version.record.key_id).collect();
+        // Writes finish in order, so the last one stands for the range.
+        let Some(last) = versions.pop() else {
+            return self.handle_stored_range(context, range_id, key_ids);
+        };
+        let last = (last, RecoveryWrite::Range(range_id, key_ids).into());
+        for (version, owner) in
+            versions.into_iter().map(|version| (version, WriteOwner::None)).chain([last])
+        {
+            context.write_entry(
+                version.record.key_id,
+                |entry| entry.insert_version(version),
+                owner,
+            );
+        }
+    }
+
+    pub(in crate::reconcile) fn handle_stored_range(
+        &mut self,
+        context: &mut Context,
+        range_id: u64,
+        mut key_ids: Vec<KeyId>,
+    ) {
+        key_ids.retain(|key_id| context.keys.get_entry(key_id).is_some());
+        if !key_ids.is_empty() {
+            context.record_event(AuditEvent::RepairedRange { key_ids: key_ids.clone() });
+            self.unreported_ranges.push(key_ids);
+        }
+        if let Some(pass) = &mut self.range_pass {
+            pass.open.remove(&range_id);
+        }
+        self.advance_range_pass(context);
+    }
+
+    /// R6: reports the stored keys that the pulls have confirmed. Between ticks, a range waits for all
+    /// responsive peers but one. A tick opens a task for each key for which no page is expected.
+    pub(in crate::reconcile) fn report_ranges(&mut self, context: &mut Context, is_tick: bool) {
+        let (mut ranges, reported_count) =
+            (std::mem::take(&mut self.unreported_ranges), self.repaired_keys.len());
+        for key_ids in &mut ranges {
+            let is_pulled = |last: &KeyId| {
+                self.range_pass.as_ref().is_none_or(|pass| last.0[0] < pass.finished_bucket)
+            };
+            let Some(last) = key_ids.last().copied().filter(is_pulled) else { continue };
+            let unheard = self.list_unheard_holders(context, &last);
+            if !is_tick && unheard.iter().filter(|peer| context.is_responsive(**peer)).count() > 1 {
+                continue;
+            }
+            let is_awaited = self.range_pass.is_some()
+                || unheard.iter().any(|peer| self.is_listing_expected(context, *peer, &last));
+            key_ids.retain(|key_id| {
+                let has_task = self.has_task(key_id);
+                if !has_task && (unheard.len() <= 1 || self.has_heard_holders(context, key_id)) {
+                    self.repaired_keys.push(*key_id);
+                } else if !has_task && (is_awaited || !is_tick) {
+                    return true;
+                } else {
+                    self.check_key(context, *key_id);
+                    self.update_task(*key_id, |task| {
+                        (task.has_unreported_repair, task.is_settled) = (true, true)
+                    });
+                }
+                false
+            });
+        }
+        ranges.retain(|key_ids| !key_ids.is_empty());
+        self.unreported_ranges = ranges;
+        if self.repaired_keys.len() > reported_count {
+            self.last_repair_at = Some(context.get_now());
+        }
+    }
+}

@@ -1,0 +1,353 @@
+//! R11: a blank node repairs ranges of keys, and each key obeys R1 to R10.
+//!
+//! The lying helpers of `repair.rs` also falsify their answers for ranges.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keymend_crypto::{Scheme, SecretScalar};
+use keymend_protocol::api::KeyState;
+use keymend_protocol::message::Message;
+use keymend_protocol::repair::{RangeBody, RepairMessage};
+use keymend_protocol::{Alarm, AuditEvent, KeyId, Limits, NodeId};
+use keymend_sim::{
+    Cluster, ClusterOptions, Verdict, edit_contributions, list_contribution_targets,
+};
+
+use crate::support::*;
+
+const REQUESTER: NodeId = NodeId(1);
+const HELPER: NodeId = NodeId(2);
+
+/// A cluster, and the keys and shares of [`REQUESTER`] in ascending order.
+struct Rebuild {
+    cluster: Cluster,
+    shares: Vec<(KeyId, Vec<[u8; 32]>)>,
+}
+
+impl Rebuild {
+    fn from_options(options: ClusterOptions, key_count: usize) -> Self {
+        let mut cluster = Cluster::start(options);
+        for scheme in [Scheme::Ed25519, Scheme::Bip340].into_iter().cycle().take(key_count) {
+            cluster.create_key(scheme);
+        }
+        Self { shares: list_all_shares(&cluster), cluster }
+    }
+
+    fn with_node_count(node_count: u32, key_count: usize) -> Self {
+        Self::from_options(ClusterOptions { node_count, ..ClusterOptions::default() }, key_count)
+    }
+
+    fn list_key_ids(&self) -> Vec<KeyId> {
+        self.shares.iter().map(|(key_id, _)| *key_id).collect()
+    }
+
+    /// Replaces [`REQUESTER`], and checks that it has recovered its exact shares after `timeout`.
+    #[track_caller]
+    fn assert_recovery(&mut self, timeout: Duration) {
+        self.cluster.replace_node(REQUESTER);
+        self.cluster.run_for(timeout);
+        let recovery = get_recovery(&self.cluster, REQUESTER);
+        assert_eq!(
+            (recovery.is_complete, recovery.repaired, recovery.pending),
+            (true, self.shares.len(), 0)
+        );
+        assert_eq!(list_all_shares(&self.cluster), self.shares);
+    }
+
+    /// Returns the keys in the range events of [`REQUESTER`], in ascending order.
+    fn list_range_keys(&self) -> Vec<KeyId> {
+        let mut key_ids = list_range_events(&self.cluster, REQUESTER).concat();
+        key_ids.sort_unstable();
+        key_ids
+    }
+}
+
+fn list_all_shares(cluster: &Cluster) -> Vec<(KeyId, Vec<[u8; 32]>)> {
+    let key_ids = cluster.get_disk(REQUESTER).entries.keys();
+    let shares = key_ids.map(|key_id| (*key_id, list_shares(cluster, REQUESTER, *key_id)));
+    shares.filter(|(_, shares)| !shares.is_empty()).collect()
+}
+
+/// Returns the keys of each range event in the audit log of `node_id`.
+fn list_range_events(cluster: &Cluster, node_id: NodeId) -> Vec<Vec<KeyId>> {
+    let events = cluster.get_audit_events(node_id).iter().filter_map(|event| match event {
+        AuditEvent::RepairedRange { key_ids } | AuditEvent::ContributedRange { key_ids, .. } => {
+            Some(key_ids.clone())
+        }
+        _ => None,
+    });
+    events.collect()
+}
+
+fn record_range_responses(cluster: &mut Cluster) -> Rc<RefCell<Vec<(NodeId, usize)>>> {
+    record_messages(cluster, |_, recipient, message| {
+        let is_range = matches!(message, Message::Repair(RepairMessage::RangeResponse(_)));
+        is_range.then(|| (recipient, list_contribution_targets(message).len()))
+    })
+}
+
+#[test]
+fn ranges_carry_each_record_once_from_balanced_helpers_and_are_logged() {
+    let mut rebuild = Rebuild::with_node_count(5, 800);
+    let answers = record_messages(&mut rebuild.cluster, |sender, _, message| {
+        let mut answers = Vec::new();
+        edit_contributions(message, |_, answer| {
+            answers.push((sender, answer.as_ref().unwrap().certified.is_some()))
+        });
+        is_repair_response(message).then_some(answers)
+    });
+    rebuild.assert_recovery(SECOND / 20);
+    assert_eq!(rebuild.list_range_keys(), rebuild.list_key_ids());
+    assert!(answers.borrow().len() <= 4 * 12, "{} responses", answers.borrow().len());
+    let (answers, mut logged) = (answers.borrow().concat(), Vec::new());
+    assert_eq!((answers.len(), answers.iter().filter(|answer| answer.1).count()), (2400, 800));
+    for helper in (2..=5).map(NodeId) {
+        let count_answers =
+            |has_record| answers.iter().filter(|answer| **answer == (helper, has_record)).count();
+        assert!(count_answers(true).abs_diff(200) < 50 && count_answers(false).abs_diff(400) < 60);
+        logged.extend(list_range_events(&rebuild.cluster, helper).concat());
+    }
+    logged.sort_unstable();
+    assert_eq!(
+        logged,
+        rebuild.list_key_ids().iter().flat_map(|key_id| [*key_id; 3]).collect::<Vec<_>>()
+    );
+}
+
+#[test]
+fn ranges_avoid_a_holder_that_is_down_or_blank() {
+    for node_count in [5, 9] {
+        for lose_holder in [Cluster::cut_power, Cluster::replace_node] {
+            let mut rebuild = Rebuild::with_node_count(node_count, 200);
+            lose_holder(&mut rebuild.cluster, HELPER);
+            rebuild.assert_recovery(SECOND / 10);
+            assert_eq!(rebuild.list_range_keys(), rebuild.list_key_ids());
+        }
+    }
+}
+
+/// R5: outside the creation layout, the job also verifies each certificate.
+#[test]
+fn ranges_repair_keys_that_have_moved() {
+    let mut rebuild = Rebuild::with_node_count(6, 40);
+    rebuild.cluster.change_layout(&[], &[HELPER]);
+    rebuild.cluster.run_for(10 * SECOND);
+    assert_ne!(
+        std::mem::replace(&mut rebuild.shares, list_all_shares(&rebuild.cluster)),
+        rebuild.shares
+    );
+    rebuild.assert_recovery(SECOND / 10);
+    assert_eq!(rebuild.list_range_keys(), rebuild.list_key_ids());
+}
+
+#[test]
+fn silent_helper_gets_no_further_request_and_its_keys_go_to_other_helpers() {
+    for node_count in [5, 9] {
+        let mut rebuild = Rebuild::with_node_count(node_count, 300);
+        let range_starts = Rc::new(RefCell::new(Vec::new()));
+        let requests = range_starts.clone();
+        rebuild.cluster.set_frame_hook(move |sender, recipient, frame| match &frame.message {
+            Message::Repair(RepairMessage::RangeRequest(request)) if recipient == HELPER => {
+                requests.borrow_mut().push(request.keys.first);
+                Verdict::Deliver
+            }
+            Message::Repair(_) if sender == HELPER && !requests.borrow().is_empty() => {
+                Verdict::Drop
+            }
+            _ => Verdict::Deliver,
+        });
+        rebuild.assert_recovery(SECOND * 3 / 10);
+        assert_eq!(rebuild.list_range_keys(), rebuild.list_key_ids());
+        assert!(
+            !range_starts.borrow().is_empty()
+                && range_starts.borrow().is_sorted_by(|left, right| left < right)
+        );
+    }
+}
+
+/// By itself, the helper would need more than 2 s for its part.
+#[test]
+fn slow_helper_does_not_set_the_pace() {
+    let mut rebuild = Rebuild::with_node_count(5, 2000);
+    rebuild.cluster.set_bandwidth(HELPER, Some(2));
+    rebuild.assert_recovery(SECOND / 2);
+}
+
+/// R5
+#[test]
+fn wrong_contributions_within_a_range_fail_only_their_keys_and_name_their_helper() {
+    let mut rebuild = Rebuild::with_node_count(5, 200);
+    let falsified = record_messages(&mut rebuild.cluster, |sender, _, message| {
+        let mut key_ids = Vec::new();
+        edit_contributions(message, |target, answer| {
+            if sender == HELPER && target.key_id.0[20] % 8 == 0 {
+                answer.as_mut().unwrap().value = SecretScalar::from_bytes([1; 32]);
+                key_ids.push(target.key_id);
+            }
+        });
+        Some(key_ids)
+    });
+    rebuild.assert_recovery(SECOND / 2);
+    let (falsified, mut expected) = (falsified.borrow().concat(), rebuild.list_key_ids());
+    expected.retain(|key_id| !falsified.contains(key_id));
+    assert_eq!(rebuild.list_range_keys(), expected);
+    let alarms = rebuild.cluster.list_alarms(REQUESTER);
+    assert!(alarms.len() > 5 && alarms.len() == rebuild.shares.len() - expected.len());
+    for alarm in alarms {
+        assert!(
+            matches!(alarm, Alarm::CommitmentCheckFailed { likeliest, .. } if *likeliest == [HELPER]),
+            "{alarm}"
+        );
+    }
+}
+
+/// R5: three equal certificates prove nothing unless the key's own holders sent them.
+#[test]
+fn answers_of_three_nodes_that_do_not_hold_the_key_are_refused() {
+    let (mut cluster, mut forged, key_id, holders @ [requester, ..]) = start_with_key(8);
+    let original = record_messages(&mut cluster, |sender, _, message| match message {
+        Message::Repair(RepairMessage::RangeResponse(response)) => {
+            Some((sender, response.body.decode_items().pop()?))
+        }
+        _ => None,
+    });
+    cluster.replace_node(requester);
+    cluster.wait_until_ready();
+    let mut items = original.take();
+    items.sort_by_key(|(sender, _)| *sender);
+    assert_eq!(items.len(), 3);
+    Arc::make_mut(&mut forged.certificate).endorsements[0].signature.0[0] ^= 1;
+    let outsiders: Vec<_> =
+        cluster.list_nodes().into_iter().filter(|node_id| !holders.contains(node_id)).collect();
+    for (_, (_, contribution)) in &mut items {
+        contribution.certificate_hash = forged.certificate.compute_hash();
+        contribution.certified.iter_mut().for_each(|certified| *certified = forged.clone());
+    }
+    record_messages(&mut cluster, move |sender, _, message| -> Option<()> {
+        let Message::Repair(RepairMessage::RangeResponse(response)) = message else { return None };
+        let item =
+            outsiders.iter().position(|outsider| *outsider == sender).map(|index| &items[index].1);
+        response.body = RangeBody::from_items(item.map_or(&[], std::slice::from_ref));
+        None
+    });
+    cluster.replace_node(requester);
+    cluster.wait_until_ready();
+    let stored =
+        cluster.get_stored_entry(requester, key_id).unwrap().versions[0].to_certified().unwrap();
+    assert_eq!(stored.verify(cluster.get_cluster_state()), Ok(()));
+    assert_eq!(cluster.list_alarms(requester).len(), 1);
+}
+
+/// R2, R3, R4
+#[test]
+fn helper_contributes_only_for_another_holder_and_with_both_seeds() {
+    let (mut cluster, _, _, holders @ [requester, helper, other, ..]) = start_with_key(6);
+    let responses = record_range_responses(&mut cluster);
+    let count_items = |cluster: &mut Cluster, sender, helpers: &[NodeId]| {
+        assert!(cluster.inject_message(sender, helper, create_range_request(helpers.into())));
+        cluster.run_for(SECOND / 10);
+        let [(recipient, item_count)] = responses.take()[..] else {
+            panic!("expected one response")
+        };
+        assert_eq!(recipient, sender);
+        item_count
+    };
+    let outsider = find_outsider(&cluster, &holders);
+    assert_eq!(count_items(&mut cluster, requester, &holders[1..4]), 1);
+    assert_eq!(count_items(&mut cluster, outsider, &holders[1..4]), 0);
+    assert_eq!(count_items(&mut cluster, requester, &holders[..3]), 0);
+    assert_eq!(count_items(&mut cluster, requester, &holders[2..]), 0);
+    cluster.crash_node(other);
+    cluster.run_for(SECOND);
+    assert_eq!(count_items(&mut cluster, requester, &holders[1..4]), 0);
+}
+
+/// R1, R3: the masks of the job name the incarnation that sent the request.
+#[test]
+fn answer_for_a_replaced_incarnation_is_not_sent() {
+    let (mut cluster, _, _, holders @ [requester, helper, ..]) = start_with_key(5);
+    cluster.set_job_time(helper, SECOND);
+    assert!(cluster.inject_message(requester, helper, create_range_request(holders[1..4].into())));
+    cluster.run_for(SECOND / 100);
+    cluster.set_job_time(helper, Duration::ZERO);
+    cluster.replace_node(requester);
+    cluster.run_for(SECOND / 2);
+    let responses = record_range_responses(&mut cluster);
+    cluster.run_for(SECOND);
+    assert_eq!(responses.take(), []);
+}
+
+/// R6: the contributions say nothing about the helpers' other versions at a later time.
+#[test]
+fn stored_keys_are_pending_until_three_holders_are_heard() {
+    let mut rebuild = Rebuild::with_node_count(5, 20);
+    drop_messages(&mut rebuild.cluster, |sender, _, message| {
+        sender > NodeId(3) && matches!(message, Message::Reconcile(_))
+    });
+    rebuild.cluster.replace_node(REQUESTER);
+    rebuild.cluster.run_for(SECOND / 2);
+    let recovery = get_recovery(&rebuild.cluster, REQUESTER);
+    assert_eq!(list_all_shares(&rebuild.cluster), rebuild.shares);
+    assert_eq!((recovery.repaired, recovery.pending, recovery.is_complete), (0, 20, false));
+    assert_eq!(get_key_state(&rebuild.cluster, REQUESTER, rebuild.shares[0].0), KeyState::Pending);
+    rebuild.cluster.run_for(3 * SECOND);
+    let recovery = get_recovery(&rebuild.cluster, REQUESTER);
+    assert_eq!((recovery.repaired, recovery.blocked, recovery.is_complete), (0, 20, false));
+    rebuild.cluster.clear_frame_hook();
+    rebuild.cluster.run_for(3 * SECOND);
+    assert_eq!(get_recovery(&rebuild.cluster, REQUESTER).repaired, 20);
+}
+
+#[test]
+fn limited_pass_reports_its_progress_and_continues_after_a_crash() {
+    let options = ClusterOptions { max_repair_rate: Some(200), ..ClusterOptions::default() };
+    let mut rebuild = Rebuild::from_options(options, 400);
+    rebuild.cluster.replace_node(REQUESTER);
+    rebuild.cluster.run_for(SECOND);
+    let recovery = get_recovery(&rebuild.cluster, REQUESTER);
+    assert!((150..240).contains(&recovery.repaired), "{recovery:?}");
+    assert_eq!(recovery.repaired + recovery.pending, 400);
+    rebuild.cluster.restart_node(REQUESTER);
+    rebuild.cluster.run_for(2 * SECOND);
+    assert_eq!(list_all_shares(&rebuild.cluster), rebuild.shares);
+    assert!(rebuild.list_range_keys().len() > 380);
+}
+
+/// R9: each request costs 1, and 200 keys with their contributions cost 25 more.
+#[test]
+fn helper_budget_counts_the_keys_of_a_range() {
+    let limits = Limits { contributions_per_second: 260, ..Limits::default() };
+    let Rebuild { mut cluster, .. } =
+        Rebuild::from_options(ClusterOptions { limits, ..ClusterOptions::default() }, 200);
+    let responses = record_range_responses(&mut cluster);
+    for _ in 0..30 {
+        cluster.inject_message(REQUESTER, HELPER, create_range_request(cluster.list_nodes()));
+    }
+    cluster.run_for(SECOND);
+    assert!((10..=11).contains(&responses.borrow().len()), "{}", responses.borrow().len());
+    cluster.run_for(3 * SECOND);
+    assert_eq!(responses.borrow().len(), 30);
+}
+
+/// S6
+#[test]
+fn repeated_ranges_cannot_flood_the_audit_log_or_hide_a_further_key() {
+    let Rebuild { mut cluster, .. } = Rebuild::with_node_count(5, 10);
+    let request_range = |cluster: &mut Cluster| {
+        cluster.inject_message(
+            REQUESTER,
+            HELPER,
+            create_range_request([2, 3, 4].map(NodeId).into()),
+        );
+        cluster.run_for(SECOND / 500);
+    };
+    (0..500).for_each(|_| request_range(&mut cluster));
+    let key_id = cluster.create_key(Scheme::Ed25519).record.key_id;
+    request_range(&mut cluster);
+    let events = list_range_events(&cluster, HELPER);
+    assert_eq!((events.len(), events.concat().len()), (1 + 100 + 1, 11));
+    assert_eq!(events.last(), Some(&vec![key_id]));
+}
