@@ -70,13 +70,9 @@ fn spends_no_work_on_a_request_that_would_miss_its_deadline() {
 fn limits_hedges_against_slow_signers() {
     let mut fixture = Fixture::new(Scheme::Ed25519);
     fixture.set_interceptor(|_, _, message| !matches!(message, SignMessage::FrostShare { .. }));
-    fixture.start_requests(100);
+    fixture.start_requests(60);
     fixture.cluster.run_for(Duration::from_millis(500));
-    assert!(
-        (101..=100 + 32 + 2).contains(&fixture.count_attempts()),
-        "{}",
-        fixture.count_attempts()
-    );
+    assert!((61..=60 + 32 + 2).contains(&fixture.count_attempts()), "{}", fixture.count_attempts());
 }
 
 /// A client repeats a burst at a second holder.

@@ -167,7 +167,7 @@ impl Planner {
         now - context.started_at < MAX_STARTUP_DURATION
             && coordinations.find(|coordination| coordination.has_slot).is_some_and(|oldest| {
                 let round_trip = self.lanes[Protocol::Ecdsa as usize].window.round_trip;
-                now - oldest.admitted_at > 2 * round_trip + get_delay_target(context) / 2
+                now - oldest.admitted_at > 2 * round_trip + context.limits.latency_target / 8
             })
     }
 
@@ -372,7 +372,7 @@ impl Planner {
         if coordination.has_slot {
             self.get_window(coordination).record_delay(
                 delay,
-                get_delay_target(context),
+                get_delay_target(context.limits.latency_target, coordination),
                 count_slots(&coordination.request),
             );
         }
@@ -441,7 +441,14 @@ impl Planner {
     }
 }
 
-/// Returns the delay of sessions above which the window shrinks.
-fn get_delay_target(context: &Context) -> Duration {
-    context.limits.latency_target / 4
+/// Returns the delay above which the session of `coordination` shrinks its window.
+///
+/// Both windows fill the same nodes' queues, which an ECDSA session passes more often. A batch
+/// keeps those queues shorter, for the single requests beside it.
+fn get_delay_target(latency_target: Duration, coordination: &Coordination) -> Duration {
+    let target = match Protocol::from(coordination.target.get_scheme()) {
+        Protocol::Frost => latency_target / 10,
+        Protocol::Ecdsa => latency_target / 4,
+    };
+    if coordination.request.proof.is_empty() { target } else { target / 2 }
 }

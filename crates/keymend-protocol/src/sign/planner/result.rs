@@ -161,6 +161,10 @@ impl Planner {
             .iter()
             .filter(|attempt| attempt.is_overdue && attempt.has_all_holders())
         {
+            if overtaken.peers.iter().any(|peer| context.is_silent(*peer)) {
+                // Its silence excludes it, and for no longer than that lasts.
+                continue;
+            }
             if let Phase::Proposed(_) = overtaken.phase {
                 let awaited = self.schemes.list_awaited(context, overtaken.method, overtaken.id);
                 awaited

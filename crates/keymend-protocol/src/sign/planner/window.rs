@@ -4,9 +4,6 @@ use std::time::Duration;
 
 use super::Protocol;
 
-/// A delay can have other causes than load, and a smaller window would turn those into an overload.
-const MIN_SIZE: f32 = 16.0;
-
 /// A window that keeps the delay of sessions near a target, so that an overload waits in the
 /// coordinator's queue, where it can be ordered and refused, and not at the signers.
 pub(super) struct Window {
@@ -52,7 +49,8 @@ impl Window {
             true => -self.offset / 64.0,
         };
         let size = self.get_size() + step * slot_count as f32;
-        self.offset = size.clamp(MIN_SIZE, self.get_max_size()) - self.get_initial_size();
+        self.offset =
+            size.clamp(self.get_min_size(), self.get_max_size()) - self.get_initial_size();
     }
 
     pub(super) fn record_session_time(&mut self, duration: Duration) {
@@ -60,16 +58,20 @@ impl Window {
     }
 
     fn get_size(&self) -> f32 {
-        (self.get_initial_size() + self.offset).clamp(MIN_SIZE, self.get_max_size())
+        (self.get_initial_size() + self.offset).clamp(self.get_min_size(), self.get_max_size())
     }
 
     /// A session occupies its slots for its round trips, so the size grows with them.
     fn get_initial_size(&self) -> f32 {
-        let local_size = match self.protocol {
-            Protocol::Frost => 128.0,
+        (self.get_min_size() + 2000.0 * self.round_trip.as_secs_f32()).min(self.get_max_size())
+    }
+
+    /// A delay can have other causes than load, and a smaller window would turn those into an overload.
+    fn get_min_size(&self) -> f32 {
+        match self.protocol {
+            Protocol::Frost => 64.0,
             Protocol::Ecdsa => 16.0,
-        };
-        (local_size + 2000.0 * self.round_trip.as_secs_f32()).min(self.get_max_size())
+        }
     }
 
     /// A full window fits a link's queue, and an idle signer's limits.

@@ -1,0 +1,61 @@
+# Queues and hedges under overload
+
+## Problem
+
+On 48 machines with a zone cut off, the 3 remaining holders of the hottest key lacked capacity, and 107,000 to 130,000 requests were
+late in 5 minutes. A prototype with instrumented nodes showed two failures.
+
+- **Queueing.** Throughput held, but nodes signed requests that were already late. A window of 64 sessions, an admission queue that
+  was checked only on arrival, and 5 s of retries in the SDK were three queues in series.
+- **A hedge storm** while a zone was rebuilt. Background work delayed event loops, delay looked like silence, and hedges against
+  silence had no budget. 94% of the ECDSA work was duplicated.
+
+## Remedies in the prototype
+
+One ECDSA key on 5 one-core nodes, offered twice its capacity; and the requests missed of 10,150 in a zone rebuild on shared cores.
+Each figure is one run, on a machine whose speed drifted by a factor of 2.
+
+| Remedy, alone | On time per second | Missed in the rebuild |
+|---|---|---|
+| None | 186 to 224 | 7,654 |
+| No hedges | 188 | 1,087 |
+| Hedges only against silence | | 7,653 |
+| 64 tokens for silence; or 1 s of requests | | 2,592; 7,150 |
+| Dropping at the deadline | 690 | 3,226 |
+| A timeout in the SDK only | 239 | |
+| CoDel | 530 | |
+| LIFO by arrival (retries look new) | 250 | |
+| Order by the call's age | 372 | |
+| An adaptive window; a fixed one of 16 | 432; 498 | 7,617 |
+| Signers refuse above 48 sessions | 0, with 58 attempts per request | |
+| A retry budget in the SDK | 636 | |
+| The oldest session's jobs first | 170 | |
+| Load on each frame | 403 | |
+| Background frames yield; `SCHED_IDLE` threads | | 6,293; 7,611 |
+| Window, age order, retry budget, reported load, hedge budgets and yielding together | 1,038 | 0 in five runs, 563 to 4,883 in three |
+
+## Where the product departs from the prototype
+
+Each of these was first built as in the prototype. The figures are from the simulator's tests, unless they name a scenario.
+
+| First version | What went wrong | Now |
+|---|---|---|
+| The window shrinks to 4 | With up to 25 ms of jitter per frame, idle nodes refused 500 ECDSA requests/s. The window took a delay that it had not caused for congestion | At least 16, and a target of 75 ms instead of 50 |
+| Hedges wait only while the signers are late | When the coordinator was the bottleneck, a batch of 1,000 took 1,041 attempts | Its own jobs' delay counts too: at most 1,010 |
+| A late call waits until no fresh one does | One request for a cold key missed its first 100 ms, starved behind a hot key, and was refused after 1 s | A key with few calls keeps its turns |
+| One delay target for both protocols and for batches | In `overload.toml` on a busy machine, FROST batches took 10 times the signatures of ECDSA, and the other client's median was 71 ms | FROST and batches have lower targets |
+| A holder whose attempt a hedge overtook is left out of five-holder ECDSA for 1 s | On separate machines, one hot key had 447 late requests at 4,600/s just after some hedges, and none at 6,000/s. We attribute that to the three-holder fallback | A silent holder is left out only while it is silent |
+
+Two choices were made without a measurement.
+
+- **A token returns when its attempt wins.** A holder that answers probes and withholds its part stalls every request that chose it.
+  A fixed 1% could not rescue those, while hedges against overload mostly lose.
+- **The SDK keeps its waiting permits.** The prototype retried `overloaded` once and then failed, so a burst beyond 1 s of capacity lost
+  requests, and so would the backlog after an outage. Earlier releases promised otherwise. Such requests now wait until they are
+  late, which ranks them behind every timely one at the node.
+
+## One rule for the number of attempts
+
+Four mechanisms decided when to run quorums concurrently, and nodes inferred a call's history from each other's proposals. Now the caller
+sends its age, and the last round that can meet the target tries every alternative. With 2 silent holders and 1,500 requests, the maximum
+latency of three-holder ECDSA stayed at 194 ms for a round trip of 40 ms, and fell from 292 to 212 ms for 60 ms (one seed).
