@@ -59,3 +59,7 @@ Two choices were made without a measurement.
 Four mechanisms decided when to run quorums concurrently, and nodes inferred a call's history from each other's proposals. Now the caller
 sends its age, and the last round that can meet the target tries every alternative. With 2 silent holders and 1,500 requests, the maximum
 latency of three-holder ECDSA stayed at 194 ms for a round trip of 40 ms, and fell from 292 to 212 ms for 60 ms (one seed).
+
+Another seed then took 356 ms. Just after a cut, attempts were overdue before their signers counted as silent, so their last rounds
+emptied the small budget for slowness. A signer that owes an answer for an eighth of its margin now selects the budget for silence. All of 16
+seeds then stayed within 300 ms, with at most 110 extra attempts.

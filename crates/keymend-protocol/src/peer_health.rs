@@ -151,6 +151,10 @@ impl PeerHealth {
         self.get_silence(now) >= self.get_hedge_margin(now)
     }
 
+    pub(crate) fn is_falling_silent(&self, now: Instant) -> bool {
+        self.get_silence(now) >= self.get_hedge_margin(now) / 8
+    }
+
     /// Returns the round trip of the network, without queueing.
     pub(crate) fn get_round_trip(&self) -> Duration {
         self.link_round_trip.into_iter().chain(self.response_floor).min().unwrap_or_default()

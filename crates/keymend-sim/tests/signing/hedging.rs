@@ -81,7 +81,6 @@ fn check_case(case: &Case, scheme: Scheme) {
     // The first requests wait for the nonce pools to grow.
     let latency_ms = handles.into_iter().skip(250).map(wait_for_latency).max().unwrap();
     let attempt_count = proposal_count.get() / 2;
-    println!("{scheme} {case:?} {latency_ms} {attempt_count}");
     assert!(latency_ms <= case.max_latency_ms, "{scheme}, {case:?}: {latency_ms} ms");
     assert!(
         attempt_count <= REQUEST_COUNT + case.max_hedge_count,

@@ -81,8 +81,10 @@ impl Coordination {
 
     /// Returns why the request needs another attempt, given that no open one is on time.
     fn find_cause(&self, context: &Context) -> Cause {
-        let has_silent_signer =
-            |attempt: &Attempt| attempt.peers.iter().any(|peer| context.is_silent(*peer));
+        // After a cut, an attempt is overdue slightly before its signer counts as silent.
+        let is_falling_silent =
+            |peer: &NodeId| context.peer_health[peer].is_falling_silent(context.get_now());
+        let has_silent_signer = |attempt: &Attempt| attempt.peers.iter().any(is_falling_silent);
         if self.attempt_count == 0 {
             Cause::First
         } else if self.has_failure {
