@@ -18,6 +18,8 @@ pub(crate) enum Event {
     RequestUnserved { requester: Requester, request: Box<Request> },
     /// The settle certificate of a version that the node held has become durable.
     VersionSettled(Arc<KeyRecord>),
+    /// `sender`, which can be this node, has a reason to think that this node's entry is outdated.
+    KeySuspected { sender: NodeId, key_id: KeyId },
     /// The reconciler has learned something about a key.
     KeyStateChanged(KeyId),
     /// V3: it is this node's turn to advance a version.

@@ -177,6 +177,9 @@ impl Node {
                 Event::RequestUnserved { requester, request } => {
                     self.reroute_request(requester, *request)
                 }
+                Event::KeySuspected { sender, key_id } => {
+                    self.reconciler.check_key_for(&mut self.context, sender, key_id)
+                }
                 Event::VersionSettled(record) => self.remember_origin(&record),
                 Event::KeyStateChanged(key_id) => self.update_superseded_key(key_id),
                 Event::VersionStalled(stall) => self.advance_stalled_version(stall),

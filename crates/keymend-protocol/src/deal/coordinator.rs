@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use keymend_crypto::{HOLDER_COUNT, Quorum, THRESHOLD};
 use rand::RngExt;
@@ -13,6 +14,7 @@ use super::seed::get_key_range;
 use super::{DealMessage, Plan, Purpose, Reason, Resharing};
 use crate::api::{ErrorCode, Operation, Request, RequestError, Requirement};
 use crate::cluster::Holders;
+use crate::event::Event;
 use crate::key::{
     Certificate, CertifiedRecord, Claim, Endorsement, HeldVersion, KeyRecord, find_index,
 };
@@ -316,7 +318,8 @@ impl Node {
                 && let Some(coordination) = self.dealings.coordinated.get_mut(&dealing_id)
                 && let Some(requester) = coordination.requester.take()
             {
-                self.reroute_request(requester, Request::clone(request));
+                let request = Box::new(Request::clone(request));
+                self.emit_event(Event::RequestUnserved { requester, request });
             }
             // This node accepted the request, so a participant's objection is never final.
             if !error.code.is_retryable() {
@@ -358,10 +361,22 @@ impl Node {
         if let Some(requester) = coordination.requester {
             self.respond(requester, Err(error));
         }
-        if let Some(key_id) = coordination.plan.get_key_id() {
-            self.dealings.resume_refreshes(&key_id);
-            self.reconciler.check_key(&mut self.context, key_id);
+        let key_id = coordination.plan.get_key_id();
+        if let Some(key_id) = key_id {
+            self.context.emit_event(Event::KeySuspected { sender: self.context.id, key_id });
         }
-        self.start_waiting_dealings();
+        self.resume_waiting_dealings(key_id);
+    }
+
+    /// Lets the waiting requests use the slot of a dealing or a settlement of `key_id` that has ended.
+    pub(crate) fn resume_waiting_dealings(&mut self, key_id: Option<KeyId>) {
+        let deferred = key_id.and_then(|key_id| self.dealings.deferred.remove(&key_id));
+        for refresh in deferred.into_iter().flatten().rev() {
+            self.dealings.waiting.push_front(refresh);
+        }
+        // A timer, because `start_waiting_dealings` can be among the callers.
+        if !self.dealings.waiting.is_empty() {
+            self.schedule(Duration::ZERO, Self::start_waiting_dealings);
+        }
     }
 }

@@ -104,10 +104,6 @@ impl Default for Dealings {
 }
 
 impl Dealings {
-    pub(crate) fn has_waiting_requests(&self) -> bool {
-        !self.waiting.is_empty()
-    }
-
     pub(crate) fn count_sessions(&self) -> usize {
         let deferred_count: usize = self.deferred.values().map(Vec::len).sum();
         self.coordinated.len() + self.waiting.len() + deferred_count + self.participations.len()
@@ -148,13 +144,6 @@ impl Dealings {
                 && other.id > held.id
                 && !lineage.is_some_and(|lineage| lineage.is_after(held.id))
         })
-    }
-
-    /// Moves the deferred refreshes of `key_id` to the front of the queue, in their order.
-    pub(crate) fn resume_refreshes(&mut self, key_id: &KeyId) {
-        for refresh in self.deferred.remove(key_id).into_iter().flatten().rev() {
-            self.waiting.push_front(refresh);
-        }
     }
 }
 

@@ -277,11 +277,7 @@ impl Node {
         for holder in waiters.departing_holders {
             self.send(holder, ReconcileMessage::Changed(id.0));
         }
-        self.dealings.resume_refreshes(&id.0);
-        // A timer, because this function can be called from within that loop.
-        if self.dealings.has_waiting_requests() {
-            self.schedule(std::time::Duration::ZERO, Self::start_waiting_dealings);
-        }
+        self.resume_waiting_dealings(Some(id.0));
     }
 }
 

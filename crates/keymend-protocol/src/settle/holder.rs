@@ -7,6 +7,7 @@ use keymend_crypto::HOLDER_COUNT;
 use super::{Acknowledgement, SettleMessage, Step};
 use crate::api::{ErrorCode, RequestError};
 use crate::encoding::hash_parts;
+use crate::event::Event;
 use crate::key::{
     Certificate, CertifiedRecord, Claim, Endorsement, HeldVersion, KeyEntry, Stage, VersionId,
 };
@@ -211,7 +212,7 @@ impl Node {
         if self.keys.get_latest(&reply_to.key_id).and_then(|entry| entry.get_floor())
             < Some(reply_to.version)
         {
-            self.reconciler.check_key_for(&mut self.context, driver, key_id);
+            self.emit_event(Event::KeySuspected { sender: driver, key_id });
         }
         self.refuse_step(reply_to, ErrorCode::VersionConflict, "does not hold");
     }
