@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::key::KeyEntry;
 use crate::keyring::WriteOwner;
 use crate::schedule::{JobResult, Timer, TimerId};
-use crate::{Context, KeyId, Node, NodeId, Priority};
+use crate::{Context, KeyId, Node, Priority};
 
 pub(crate) type Callback = Box<dyn FnOnce(&mut Node) + Send>;
 pub(crate) type WriteCallback = Box<dyn FnOnce(&mut Node, bool) + Send>;
@@ -45,16 +45,6 @@ impl Node {
         self.start_job(priority, move || bind_output(work(), continuation));
     }
 
-    /// Like [`Context::start_peer_job`].
-    pub(crate) fn compute_for_peer<T: Send + 'static>(
-        &mut self,
-        peer: NodeId,
-        work: impl FnOnce() -> T + Send + 'static,
-        continuation: impl FnOnce(&mut Self, T) + Send + 'static,
-    ) {
-        self.start_peer_job(peer, move || bind_output(work(), continuation));
-    }
-
     /// Like [`Context::write_entry`].
     pub(crate) fn update_key(
         &mut self,
@@ -63,18 +53,6 @@ impl Node {
         continuation: impl FnOnce(&mut Self, bool) + Send + 'static,
     ) {
         self.write_entry(key_id, change, WriteOwner::Callback(Box::new(continuation)));
-    }
-
-    /// Tells `continuation` whether the latest entry of `key_id` has become durable.
-    pub(crate) fn wait_until_durable(
-        &mut self,
-        key_id: KeyId,
-        continuation: impl FnOnce(&mut Self, bool) + Send + 'static,
-    ) {
-        match self.keys.is_writing(&key_id) {
-            true => self.update_key(key_id, |_| {}, continuation),
-            false => continuation(self, true),
-        }
     }
 }
 

@@ -13,6 +13,7 @@ use crate::cluster::ClusterState;
 use crate::counters::Counters;
 use crate::entropy::{EntropySource, Purpose};
 use crate::event::Event;
+use crate::health::Condition;
 use crate::keyring::Keyring;
 use crate::link::{Gossip, Links, ProcessKey};
 use crate::message::{Load, Message};
@@ -34,6 +35,8 @@ pub struct Context {
     /// This process's incarnation, while it is the approved, current one.
     pub(crate) incarnation: Option<IncarnationDigest>,
     pub(crate) state: NodeState,
+    /// D3: what the heartbeats announce.
+    pub(crate) condition: Condition,
     pub(crate) cluster: ClusterState,
     pub(crate) limits: Limits,
     /// The ECDSA protocols that this node takes part in.
@@ -85,6 +88,7 @@ impl Context {
             identity: identity.into(),
             incarnation: None,
             state: NodeState::AwaitingApproval,
+            condition: Condition::default(),
             limits: config.limits,
             ecdsa_mode: config.ecdsa_mode,
             time,

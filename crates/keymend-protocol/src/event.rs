@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::api::Request;
 use crate::key::{CertifiedRecord, KeyEntry, KeyRecord};
-use crate::route::Requester;
+use crate::route::{AuthorizedRequest, Requester};
 use crate::{KeyId, NodeId};
 
 /// Something that a subsystem has done or found. `Node::dispatch_events` lists the receivers.
@@ -14,6 +14,8 @@ pub(crate) enum Event {
     SchemeAdded,
     /// A request from `sender`, which can be this node, needs a version that this node lacks.
     KeyRequested { sender: NodeId, key_id: KeyId },
+    /// The client's signature of a request has been verified.
+    RequestAuthorized(Box<AuthorizedRequest>),
     /// This node's versions cannot serve `request`, but those of another holder may.
     RequestUnserved { requester: Requester, request: Box<Request> },
     /// The settle certificate of a version that the node held has become durable.

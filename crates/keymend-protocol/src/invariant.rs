@@ -45,7 +45,7 @@ impl Node {
         }
         self.signing.check_invariants(&self.context, has_jobs)?;
         self.routes.check_invariants(&self.limits, has_jobs)?;
-        self.dealings.check_invariants(&self.limits, has_jobs)?;
+        self.lifecycle.dealings.check_invariants(&self.limits, has_jobs)?;
         self.check_holder_counts()?;
         self.sweep.backlog.check_invariants(self.keys.get_entries())?;
         self.reconciler.check_invariants(&self.limits)

@@ -14,6 +14,7 @@ use crate::callback::WriteCallback;
 use crate::entry_map::EntryMap;
 use crate::event::Event;
 use crate::key::KeyEntry;
+use crate::lifecycle::LifecycleWrite;
 use crate::reconcile::RecoveryWrite;
 use crate::{Action, AuditEvent, Context, Instant, KeyId, Seed, WriteId};
 
@@ -21,6 +22,7 @@ use crate::{Action, AuditEvent, Context, Instant, KeyId, Seed, WriteId};
 pub(crate) enum WriteOwner {
     None,
     Recovery(RecoveryWrite),
+    Lifecycle(Box<LifecycleWrite>),
     Callback(WriteCallback),
 }
 

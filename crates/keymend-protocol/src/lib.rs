@@ -26,6 +26,7 @@ mod id;
 mod invariant;
 pub mod key;
 mod keyring;
+mod lifecycle;
 mod limits;
 pub mod link;
 pub mod list;

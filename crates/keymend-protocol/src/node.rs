@@ -5,25 +5,24 @@ use std::time::Duration;
 
 use keymend_crypto::identity::SigningKey;
 
-use crate::api::NodeState;
+use crate::api::{AttemptHint, Call, NodeState, Request, Response};
 use crate::cluster::ClusterState;
-use crate::deal::Dealings;
 use crate::entropy::EntropySource;
 use crate::event::Event;
-use crate::health::Health;
+use crate::health::{self, Health};
 use crate::key::KeyEntry;
 use crate::keyring::WriteOwner;
+use crate::lifecycle::Lifecycle;
 use crate::list::Listings;
 use crate::message::Message;
 use crate::reconcile::Reconciler;
-use crate::route::Routes;
+use crate::route::{self, AuthorizedRequest, Handler, Origin, Requester, Routes, Service};
 use crate::schedule::{JobResult, Timer};
-use crate::settle::Settlements;
 use crate::sign::Planner;
 use crate::sweep::Sweep;
 use crate::{
-    Action, Alarm, BootId, Completion, Context, Counter, Instant, KeyId, Limits, NodeId, Time,
-    WriteId,
+    Action, Alarm, BootId, Completion, Context, Counter, Instant, KeyId, Limits, NodeId,
+    RequestHandle, Time, WriteId,
 };
 
 /// The settings of a node.
@@ -48,8 +47,7 @@ pub struct Node {
     pub(crate) signing: Planner,
     pub(crate) listings: Listings,
     pub(crate) routes: Routes,
-    pub(crate) dealings: Dealings,
-    pub(crate) settlements: Settlements,
+    pub(crate) lifecycle: Lifecycle,
     pub(crate) reconciler: Reconciler,
     pub(crate) sweep: Sweep,
     pub(crate) health: Health,
@@ -70,8 +68,7 @@ impl Node {
             signing: Planner::default(),
             listings: Listings::default(),
             routes: Routes::default(),
-            dealings: Dealings::default(),
-            settlements: Settlements::new(&context.entropy),
+            lifecycle: Lifecycle::new(&context.entropy),
             reconciler: Reconciler::new(config.max_repair_rate),
             sweep: Sweep::default(),
             health: Health::default(),
@@ -97,8 +94,8 @@ impl Node {
         if time.has_jumped_since(std::mem::replace(&mut self.time, time)) {
             // S9: another run of this process may have used them.
             self.signing.erase_secrets(&mut self.context);
-            self.close_participations(|_| true);
-            self.revoke_acknowledgements();
+            self.lifecycle.close_participations(|_| true);
+            self.lifecycle.revoke_acknowledgements(&mut self.context);
         }
     }
 
@@ -115,6 +112,9 @@ impl Node {
                 Timer::Recovery(timer) => self.reconciler.handle_timer(&mut self.context, timer),
                 Timer::Signing(timer) => self.signing.handle_timer(&mut self.context, timer),
                 Timer::Routing(timer) => self.routes.handle_timer(&mut self.context, timer),
+                Timer::WaitingDealings => {
+                    self.lifecycle.start_waiting_dealings(&mut self.context, &self.reconciler)
+                }
                 Timer::Callback(callback) => callback(self),
             }
             self.dispatch_events();
@@ -134,6 +134,9 @@ impl Node {
                 self.signing.handle_result(&mut self.context, cost, result)
             }
             JobResult::Routing(result) => self.routes.handle_result(&mut self.context, result),
+            JobResult::Lifecycle(result) => {
+                self.lifecycle.handle_result(&mut self.context, &self.reconciler, *result)
+            }
             JobResult::Callback(callback) => callback(self),
         }
         self.dispatch_events();
@@ -151,6 +154,9 @@ impl Node {
             WriteOwner::None => {}
             WriteOwner::Recovery(write) => {
                 self.reconciler.handle_write(&mut self.context, write, is_durable)
+            }
+            WriteOwner::Lifecycle(write) => {
+                self.lifecycle.handle_write(&mut self.context, *write, is_durable)
             }
             WriteOwner::Callback(callback) => callback(self, is_durable),
         }
@@ -174,15 +180,25 @@ impl Node {
                 Event::KeyRequested { sender, key_id } => {
                     self.reconciler.prioritize_key(&mut self.context, sender, key_id)
                 }
-                Event::RequestUnserved { requester, request } => {
-                    self.reroute_request(requester, *request)
-                }
+                Event::RequestUnserved { requester, request } => self.routes.reroute_request(
+                    &mut self.context,
+                    &self.reconciler,
+                    requester,
+                    *request,
+                ),
                 Event::KeySuspected { sender, key_id } => {
                     self.reconciler.check_key_for(&mut self.context, sender, key_id)
                 }
-                Event::VersionSettled(record) => self.remember_origin(&record),
+                Event::RequestAuthorized(authorized) => self.serve_authorized_request(*authorized),
+                Event::VersionSettled(record) => {
+                    self.lifecycle.remember_origin(&mut self.context, &record)
+                }
                 Event::KeyStateChanged(key_id) => self.update_superseded_key(key_id),
-                Event::VersionStalled(stall) => self.advance_stalled_version(stall),
+                Event::VersionStalled(stall) => self.lifecycle.advance_stalled_version(
+                    &mut self.context,
+                    &self.reconciler,
+                    stall,
+                ),
                 Event::EntryChanged { key_id, previous, entry } => {
                     self.reconciler.update_inventories(
                         &mut self.context,
@@ -237,10 +253,26 @@ impl Node {
         match message {
             Message::Link(_) => {}
             Message::Sign(message) => self.handle_sign_message(sender, message),
-            Message::Route(message) => self.handle_route_message(sender, message),
+            Message::Route(message) => {
+                if let Some((requester, request)) =
+                    self.routes.handle_message(&mut self.context, sender, message)
+                {
+                    self.serve_request(requester, *request);
+                }
+            }
             Message::List(message) => self.handle_list_message(sender, message),
-            Message::Deal(message) => self.handle_deal_message(sender, message),
-            Message::Settle(message) => self.handle_settle_message(sender, message),
+            Message::Deal(message) => self.lifecycle.handle_deal_message(
+                &mut self.context,
+                &self.reconciler,
+                sender,
+                message,
+            ),
+            Message::Settle(message) => self.lifecycle.handle_settle_message(
+                &mut self.context,
+                &self.reconciler,
+                sender,
+                message,
+            ),
             Message::Reconcile(message) => {
                 self.reconciler.handle_reconcile_message(&mut self.context, sender, message)
             }
@@ -262,19 +294,61 @@ impl Node {
     pub(crate) fn handle_peer_disconnected(&mut self, peer: NodeId) {
         self.signing.handle_peer_disconnected(&mut self.context, peer);
         self.routes.reroute_from_peer(&mut self.context, peer);
-        self.expire_dealings();
-        self.expire_settlements();
+        self.lifecycle.expire_sessions(&mut self.context, &self.reconciler);
     }
 
     /// Called once per heartbeat interval, so that periodic work shares one wake-up.
     pub(crate) fn handle_tick(&mut self) {
         self.maintain_signing();
         self.routes.expire_routes(&mut self.context);
-        self.expire_dealings();
-        self.expire_settlements();
+        self.lifecycle.expire_sessions(&mut self.context, &self.reconciler);
         self.reconciler.exchange_inventories(&mut self.context);
-        self.reconciler.watch_unsettled_keys(&mut self.context, self.dealings.timeout.get());
+        self.reconciler
+            .watch_unsettled_keys(&mut self.context, self.lifecycle.dealings.timeout.get());
         self.review_health();
         self.start_sweep();
+    }
+
+    /// Handles a client's request. Exactly one [`Action::Respond`] follows.
+    pub fn handle_request(&mut self, handle: RequestHandle, request: Request, hint: AttemptHint) {
+        let call = Call { hint, received_at: self.get_now() };
+        self.serve_request(Requester { origin: Origin::Client(handle), call }, request);
+    }
+
+    /// Passes `request` to the subsystem that serves it.
+    fn serve_request(&mut self, requester: Requester, request: Request) {
+        let Self { context, reconciler, routes, .. } = self;
+        match route::select_handler(context, reconciler, &request) {
+            Handler::Signing => self.signing.coordinate_signature(context, requester, request),
+            Handler::Listing => self.list_keys(requester, request),
+            Handler::Authorized(service) => {
+                routes.verify_request(context, requester, request, service)
+            }
+            Handler::OtherHolder => routes.reroute_request(context, reconciler, requester, request),
+        }
+    }
+
+    fn serve_authorized_request(&mut self, authorized: AuthorizedRequest) {
+        let AuthorizedRequest { requester, request, service } = authorized;
+        let result = match service {
+            Service::Dealing(_) => {
+                return self.lifecycle.coordinate_dealing(
+                    &mut self.context,
+                    &self.reconciler,
+                    requester,
+                    request,
+                );
+            }
+            Service::KeyDetails(certified) => {
+                Ok(Response::Key(health::describe_key(&self.context, &self.reconciler, certified)))
+            }
+            Service::Inspection => self.inspect_keys(&request).map(Response::Inspection),
+        };
+        self.context.respond(requester, result);
+    }
+
+    /// Returns whether `key_id` has too few shares left. The answer can be seconds old.
+    pub fn is_key_unrecoverable(&self, key_id: &KeyId) -> bool {
+        health::is_key_unrecoverable(&self.context, &self.reconciler, key_id)
     }
 }

@@ -1,16 +1,16 @@
 //! What a node reports about itself: its status, and its state per key.
 
 use bytes::Bytes;
-use keymend_crypto::identity::PublicKey;
 
 use crate::api::{
     ErrorCode, InspectFilter, InspectionPage, KeyCounts, KeyPresence, KeyReport, KeyState,
-    NodeState, NodeStatus, PeerStatus, RecoveryStatus, RequestError, Requirement, VersionReport,
+    NodeState, NodeStatus, Operation, PeerStatus, RecoveryStatus, Request, RequestError,
+    Requirement, VersionReport,
 };
 use crate::cluster::Permission;
 use crate::encoding::hash_parts;
 use crate::key::{HeldVersion, Stage};
-use crate::{KeyId, Node, NodeId, RecordDigest};
+use crate::{KeyId, Node, NodeId, RecordDigest, health};
 
 impl Node {
     /// Returns the node's status. The cost does not depend on the number of keys.
@@ -48,8 +48,7 @@ impl Node {
             recovery,
             peers,
             open_session_count: self.signing.count_sessions()
-                + self.dealings.count_sessions()
-                + self.settlements.count_sessions()
+                + self.lifecycle.count_sessions()
                 + self.reconciler.repairs.count_sessions()
                 + self.routes.count_sessions(),
             alarm_count: self.alarm_count,
@@ -71,7 +70,7 @@ impl Node {
             KeyPresence::Unknown
         } else if self.keys.get_entry(key_id).is_some_and(|entry| entry.get_floor().is_some()) {
             KeyPresence::Present
-        } else if self.is_certainly_absent(key_id) {
+        } else if health::is_certainly_absent(&self.context, &self.reconciler, key_id) {
             KeyPresence::Absent
         } else {
             KeyPresence::Unknown
@@ -142,14 +141,12 @@ impl Node {
     }
 
     /// Returns one page of the node's state per key. The request is already authorized.
-    pub(crate) fn inspect_keys(
-        &self,
-        client: &PublicKey,
-        filter: &InspectFilter,
-        cursor: &[u8],
-        limit: usize,
-        salt: Option<[u8; 16]>,
-    ) -> Result<InspectionPage, RequestError> {
+    pub(crate) fn inspect_keys(&self, request: &Request) -> Result<InspectionPage, RequestError> {
+        let Operation::InspectKeys { filter, cursor, limit, salt } = &request.item.operation else {
+            let message = "the operation is no inspection";
+            return Err(RequestError::new(ErrorCode::InvalidRequest, message));
+        };
+        let (cursor, limit, salt) = (&cursor[..], *limit as usize, *salt);
         let invalid_cursor = |_| {
             RequestError::new(
                 ErrorCode::InvalidRequest,
@@ -160,7 +157,7 @@ impl Node {
             )
         };
         // T5: a record has the public key and the chain code.
-        let client = self.cluster.get_clients().get(client);
+        let client = self.cluster.get_clients().get(&request.authorization.client);
         let includes_records = matches!(filter, InspectFilter::FewSharesWithout(_))
             && client.is_some_and(|client| client.has_permission(Permission::Read, None));
         let report_key = |key_id: &KeyId| {
@@ -225,12 +222,20 @@ impl Node {
                 self.reconciler.get_key_state(&self.context, key_id),
                 KeyState::Recovered | KeyState::Moved
             ),
-            InspectFilter::AtRiskWithout(node_ids) => {
-                self.is_key_at_risk(key_id, node_ids, Requirement::Signing)
-            }
-            InspectFilter::FewSharesWithout(node_ids) => {
-                self.is_key_at_risk(key_id, node_ids, Requirement::Share)
-            }
+            InspectFilter::AtRiskWithout(node_ids) => health::is_key_at_risk(
+                &self.context,
+                &self.reconciler,
+                key_id,
+                node_ids,
+                Requirement::Signing,
+            ),
+            InspectFilter::FewSharesWithout(node_ids) => health::is_key_at_risk(
+                &self.context,
+                &self.reconciler,
+                key_id,
+                node_ids,
+                Requirement::Share,
+            ),
             InspectFilter::All | InspectFilter::Key(_) | InspectFilter::Repaired => true,
         }
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::callback::Callback;
+use crate::lifecycle::LifecycleResult;
 use crate::reconcile::{RecoveryResult, RecoveryTimer};
 use crate::route::{RoutingResult, RoutingTimer};
 use crate::sign::{SigningResult, SigningTimer};
@@ -14,6 +15,8 @@ pub(crate) enum Timer {
     Routing(RoutingTimer),
     Recovery(RecoveryTimer),
     Signing(SigningTimer),
+    /// A slot in the window of dealings has become free.
+    WaitingDealings,
     Callback(Callback),
 }
 
@@ -24,6 +27,7 @@ pub(crate) enum JobResult {
     Recovery(Box<RecoveryResult>),
     /// With the CPU time that the job counted as in the signing backlog.
     Signing(Duration, SigningResult),
+    Lifecycle(Box<LifecycleResult>),
     Callback(Callback),
 }
 

@@ -13,7 +13,7 @@ use crate::cluster::LayoutId;
 use crate::deal::Reason;
 use crate::key::{HeldVersion, KeyEntry, KeyRecord};
 use crate::schedule::RateLimiter;
-use crate::{Alarm, Context, Instant, KeyId, Node, NodeId, Priority};
+use crate::{Alarm, Context, Instant, KeyId, Node, NodeId, Priority, health};
 
 const SLICE_INTERVAL: Duration = Duration::from_millis(5);
 const PASS_INTERVAL: Duration = Duration::from_secs(2);
@@ -155,7 +155,8 @@ impl Node {
             return self.drop_stale_forwarding_record(key_id, entry);
         };
         if self.needs_move(&settled.record) {
-            let verified_holders: BTreeSet<_> = self.list_verified_holders(settled).collect();
+            let verified_holders: BTreeSet<_> =
+                health::list_verified_holders(&self.context, &self.reconciler, settled).collect();
             self.sweep.current.awaiting_move += 1;
             let is_stalled = self.sweep.finished.layout == self.sweep.current.layout
                 && self.sweep.finished_at - self.sweep.progressed_at > MOVE_STALL_TIMEOUT;
@@ -202,14 +203,26 @@ impl Node {
         else {
             return true;
         };
-        if !self.has_spare_dealing_capacity()
+        if !self.lifecycle.has_spare_dealing_capacity(&self.context)
             || self.sweep.move_limiter.try_acquire(self.time.monotonic, rate).is_err()
         {
             return false;
         }
-        let dealers = self.list_verified_holders(settled).collect();
+        let dealers =
+            health::list_verified_holders(&self.context, &self.reconciler, settled).collect();
         // V4: the next pass tries again. The other holders may already have moved the key.
-        if self.start_resharing(parent, highest, &dealers, Reason::Move, None).is_err() {
+        if self
+            .lifecycle
+            .start_resharing(
+                &mut self.context,
+                &self.reconciler,
+                parent,
+                highest,
+                &dealers,
+                Reason::Move,
+            )
+            .is_err()
+        {
             self.reconciler.check_key(&mut self.context, key_id);
         }
         true
@@ -258,7 +271,7 @@ impl Node {
                 let mut entry = node.keys.get_entry(&key_id).cloned().unwrap_or_default();
                 entry.versions.retain(is_intact);
                 node.set_durable_entry(key_id, Arc::new(entry));
-                node.revoke_acknowledgements();
+                node.lifecycle.revoke_acknowledgements(&mut node.context);
                 node.raise_alarm(Alarm::ShareCorrupted { key_id });
                 node.reconciler.check_key(&mut node.context, key_id);
             }

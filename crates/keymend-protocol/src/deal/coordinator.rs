@@ -8,7 +8,7 @@ use keymend_crypto::{HOLDER_COUNT, Quorum, THRESHOLD};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
-use super::participant::create_conflict;
+use super::participant::{check_seed_history, create_conflict};
 use super::plan::get_creation_arguments;
 use super::seed::get_key_range;
 use super::{DealMessage, Plan, Purpose, Reason, Resharing};
@@ -18,9 +18,12 @@ use crate::event::Event;
 use crate::key::{
     Certificate, CertifiedRecord, Claim, Endorsement, HeldVersion, KeyRecord, find_index,
 };
+use crate::lifecycle::Lifecycle;
+use crate::reconcile::Reconciler;
 use crate::route::Requester;
+use crate::schedule::Timer;
 use crate::settle::Waiters;
-use crate::{DealingId, Instant, KeyId, Node, NodeId, Priority};
+use crate::{Context, DealingId, Instant, KeyId, NodeId, health};
 
 pub(super) struct Coordination {
     plan: Arc<Plan>,
@@ -33,77 +36,72 @@ pub(super) struct Coordination {
     started_at: Instant,
 }
 
-impl Node {
-    /// Creates or refreshes a key for a client. This node is one of its holders.
-    pub(crate) fn coordinate_dealing(&mut self, requester: Requester, request: Request) {
-        let namespace = match &request.item.operation {
-            Operation::RefreshKey(key_id) => {
-                self.find_settled(key_id).map(|version| version.record.descriptor.namespace)
-            }
-            _ => get_creation_arguments(&request).map(|(namespace, _)| namespace),
-        };
-        self.authorize_then(
-            Priority::Background,
-            requester,
-            request,
-            namespace,
-            move |node, request| {
-                if node.dealings.waiting.len() >= node.limits.queued_dealings {
-                    let message = format!(
-                        "node_id {} has {} dealings queued",
-                        node.id,
-                        node.dealings.waiting.len()
-                    );
-                    return node.respond(
-                        requester,
-                        Err(RequestError::new(ErrorCode::Overloaded, message)),
-                    );
-                }
-                node.dealings.waiting.push_back((requester, request));
-                node.start_waiting_dealings();
-            },
-        );
+impl Lifecycle {
+    /// Creates or refreshes a key for an authorized request. This node is one of its holders.
+    pub(crate) fn coordinate_dealing(
+        &mut self,
+        context: &mut Context,
+        reconciler: &Reconciler,
+        requester: Requester,
+        request: Request,
+    ) {
+        let queued_count = self.dealings.waiting.len();
+        if queued_count >= context.limits.queued_dealings {
+            let message = format!("node_id {} has {queued_count} dealings queued", context.id);
+            return context
+                .respond(requester, Err(RequestError::new(ErrorCode::Overloaded, message)));
+        }
+        self.dealings.waiting.push_back((requester, request));
+        self.start_waiting_dealings(context, reconciler);
     }
 
     /// Returns whether the window has room for a dealing that no client waits for.
-    pub(crate) fn has_spare_dealing_capacity(&self) -> bool {
+    pub(crate) fn has_spare_dealing_capacity(&self, context: &Context) -> bool {
         self.dealings.coordinated.len() + self.settlements.count_sessions()
-            < self.limits.dealing_window.div_ceil(2)
+            < context.limits.dealing_window.div_ceil(2)
     }
 
-    pub(crate) fn start_waiting_dealings(&mut self) {
+    pub(crate) fn start_waiting_dealings(
+        &mut self,
+        context: &mut Context,
+        reconciler: &Reconciler,
+    ) {
         while self.dealings.coordinated.len() + self.settlements.count_sessions()
-            < self.limits.dealing_window
+            < context.limits.dealing_window
             && let Some((requester, request)) = self.dealings.waiting.pop_front()
         {
             let result = match request.item.operation {
-                Operation::RefreshKey(key_id) => self.start_refresh(requester, request, key_id),
-                _ => self.start_creation(requester, request),
+                Operation::RefreshKey(key_id) => {
+                    self.start_refresh(context, reconciler, requester, request, key_id)
+                }
+                _ => self.start_creation(context, reconciler, requester, request),
             };
             if let Err(error) = result {
-                self.respond(requester, Err(error));
+                context.respond(requester, Err(error));
             }
         }
     }
 
     fn start_creation(
         &mut self,
+        context: &mut Context,
+        reconciler: &Reconciler,
         requester: Requester,
         request: Request,
     ) -> Result<(), RequestError> {
         let seed = request.derive_seed();
-        self.check_seed_history(seed)?;
-        let Some(key_id) = self.keys.find_by_seed(seed) else {
-            return self.start_dealing(Purpose::Create(request.into()), Some(requester));
+        check_seed_history(context, seed)?;
+        let Some(key_id) = context.keys.find_by_seed(seed) else {
+            return self.start_dealing(context, Purpose::Create(request.into()), Some(requester));
         };
-        let entries = self.keys.get_entries().range(get_key_range(seed));
+        let entries = context.keys.get_entries().range(get_key_range(seed));
         if entries.filter(|(_, entry)| entry.get_floor().is_some()).count() > 1 {
             let message =
                 format!("request_id {} has created several keys", request.item.request_id);
             return Err(RequestError::new(ErrorCode::CreationConflict, message));
         }
         // L2: a retry returns the same key, confirmed again by its current holders.
-        let entry = self.keys.get_latest(&key_id).cloned().unwrap_or_default();
+        let entry = context.keys.get_latest(&key_id).cloned().unwrap_or_default();
         let (record, certificate) =
             match (entry.get_settled().or(entry.versions.last()), &entry.successor) {
                 (Some(version), None) => (version.record.clone(), version.certificate.clone()),
@@ -123,26 +121,34 @@ impl Node {
                 return Err(RequestError::new(ErrorCode::CreationConflict, message));
             }
             // L2: the other creation can still be dropped, so the conflict is not final.
-            self.settle_version(record, None, Waiters::default());
+            self.settle_version(context, reconciler, record, None, Waiters::default());
             return Err(RequestError::new(ErrorCode::Unavailable, message));
         }
-        self.settle_version(record, certificate, Waiters::from_requester(Some(requester)));
+        self.settle_version(
+            context,
+            reconciler,
+            record,
+            certificate,
+            Waiters::from_requester(Some(requester)),
+        );
         Ok(())
     }
 
     fn start_refresh(
         &mut self,
+        context: &mut Context,
+        reconciler: &Reconciler,
         requester: Requester,
         request: Request,
         key_id: KeyId,
     ) -> Result<(), RequestError> {
-        let entry = self.context.keys.get_entry(&key_id).cloned().unwrap_or_default();
+        let entry = context.keys.get_entry(&key_id).cloned().unwrap_or_default();
         // Concurrent dealings of one key invalidate each other, so each holder runs one at a time.
         if self.is_dealing_key(&key_id)
             || self.settlements.find_highest(&key_id) > entry.get_floor()
         {
             let deferred = self.dealings.deferred.entry(key_id).or_default();
-            if deferred.len() >= self.context.limits.deferred_refreshes_per_key {
+            if deferred.len() >= context.limits.deferred_refreshes_per_key {
                 let message = format!("key_id {key_id} has {} refreshes queued", deferred.len());
                 return Err(RequestError::new(ErrorCode::Overloaded, message));
             }
@@ -164,60 +170,42 @@ impl Node {
         let is_unfinished = !is_repeated
             && highest.record.origin == origin
             && highest.record.number > 1
-            && self.reconciler.can_settle(&self.context, &key_id, &highest);
+            && reconciler.can_settle(context, &key_id, &highest);
         if is_repeated || is_unfinished {
             // V2: this node's own settle certificate does not show that 3 holders have stored one.
             let CertifiedRecord { record, certificate } =
                 if is_repeated { parent } else { highest };
             self.settle_version(
+                context,
+                reconciler,
                 record,
                 Some(certificate),
                 Waiters::from_requester(Some(requester)),
             );
         } else {
-            let candidates = self.list_holders(&parent.record, Requirement::Signing).collect();
-            return self.start_resharing(
-                parent,
-                highest,
-                &candidates,
-                Reason::Refresh(request.into()),
-                Some(requester),
-            );
+            let candidates =
+                health::list_holders(context, reconciler, &parent.record, Requirement::Signing)
+                    .collect();
+            let reason = Reason::Refresh(request.into());
+            let purpose =
+                plan_resharing(context, reconciler, parent, highest, &candidates, reason)?;
+            return self.start_dealing(context, purpose, Some(requester));
         }
         Ok(())
     }
 
-    /// Deals from `parent`, with 3 dealers among `candidates`, to the holders in the newest layout.
+    /// Deals from `parent` to the holders in the newest layout, although no client waits for it.
     pub(crate) fn start_resharing(
         &mut self,
+        context: &mut Context,
+        reconciler: &Reconciler,
         parent: CertifiedRecord,
         highest: CertifiedRecord,
         candidates: &BTreeSet<NodeId>,
         reason: Reason,
-        requester: Option<Requester>,
     ) -> Result<(), RequestError> {
-        let is_available = |quorum: &Quorum| {
-            parent.record.get_members(*quorum).iter().all(|dealer| candidates.contains(dealer))
-        };
-        let dealers =
-            Quorum::ALL.into_iter().filter(is_available).choose(&mut self.rng).ok_or_else(
-                || {
-                    RequestError::new(
-                        ErrorCode::Unavailable,
-                        format!(
-                            "key_id {} has fewer than {THRESHOLD} available dealers",
-                            parent.record.key_id
-                        ),
-                    )
-                },
-            )?;
-        let highest = (highest.record != parent.record).then_some(highest);
-        let known_refreshes =
-            self.reconciler.list_known_refreshes(&self.context, &parent.record.key_id);
-        self.start_dealing(
-            Purpose::Reshare(Resharing { parent, dealers, highest, known_refreshes, reason }),
-            requester,
-        )
+        let purpose = plan_resharing(context, reconciler, parent, highest, candidates, reason)?;
+        self.start_dealing(context, purpose, None)
     }
 
     /// Returns whether this node is coordinating a dealing or settlement of `key_id`.
@@ -231,25 +219,26 @@ impl Node {
 
     fn start_dealing(
         &mut self,
+        context: &mut Context,
         purpose: Purpose,
         requester: Option<Requester>,
     ) -> Result<(), RequestError> {
-        let newest = self.context.cluster.get_newest_layout().ok_or_else(|| {
+        let newest = context.cluster.get_newest_layout().ok_or_else(|| {
             RequestError::new(ErrorCode::Unavailable, "the cluster has no layout")
         })?;
         let plan =
-            Arc::new(Plan { attempt: self.context.rng.random(), layout: newest.get_id(), purpose });
+            Arc::new(Plan { attempt: context.rng.random(), layout: newest.get_id(), purpose });
         let recipients = newest.select_holders(plan.get_seed());
         let participants: BTreeSet<_> =
             plan.get_dealers(&recipients).into_iter().chain(recipients).collect();
         // V4
-        self.check_reachable(participants.iter().copied())?;
-        self.check_stores(recipients)?;
+        context.check_reachable(participants.iter().copied())?;
+        context.check_stores(recipients)?;
         for participant in &participants {
-            self.send(*participant, DealMessage::Start(plan.clone()));
+            context.send(*participant, DealMessage::Start(plan.clone()));
         }
-        let dealing_id = plan.compute_id(self.context.id);
-        let (endorsements, started_at) = ([None; HOLDER_COUNT], self.get_now());
+        let dealing_id = plan.compute_id(context.id);
+        let (endorsements, started_at) = ([None; HOLDER_COUNT], context.get_now());
         let coordination = Coordination {
             plan,
             recipients,
@@ -266,6 +255,8 @@ impl Node {
     /// Counts a recipient's signature of the prepare claim.
     pub(super) fn count_dealing_vote(
         &mut self,
+        context: &mut Context,
+        reconciler: &Reconciler,
         sender: NodeId,
         dealing_id: DealingId,
         record: Arc<KeyRecord>,
@@ -275,6 +266,7 @@ impl Node {
         let Some(index) = find_index(&coordination.recipients, sender) else { return };
         if *coordination.record.get_or_insert_with(|| record.clone()) != record {
             return self.fail_dealing(
+                context,
                 dealing_id,
                 create_conflict("the recipients computed different records"),
             );
@@ -284,7 +276,7 @@ impl Node {
             && let Some(Coordination { plan, record: Some(record), requester, started_at, .. }) =
                 self.dealings.coordinated.remove(&dealing_id)
         {
-            self.dealings.timeout.record_sample(self.get_now() - started_at);
+            self.dealings.timeout.record_sample(context.get_now() - started_at);
             let mut waiters = Waiters::from_requester(requester);
             waiters.is_first_attempt = true;
             if let Purpose::Reshare(resharing) = &plan.purpose {
@@ -297,12 +289,13 @@ impl Node {
                         .filter(|holder| !record.holders.contains(holder)),
                 );
             }
-            self.settle_version(record, Some(certificate.into()), waiters);
+            self.settle_version(context, reconciler, record, Some(certificate.into()), waiters);
         }
     }
 
     pub(super) fn handle_dealing_refusal(
         &mut self,
+        context: &mut Context,
         sender: NodeId,
         dealing_id: DealingId,
         mut error: RequestError,
@@ -313,24 +306,24 @@ impl Node {
             let (plan, seed) = (coordination.plan.clone(), coordination.plan.get_seed());
             if let Purpose::Create(request) = &plan.purpose
                 && error.code == ErrorCode::CreationConflict
-                && self.keys.find_by_seed(seed).is_none()
+                && context.keys.find_by_seed(seed).is_none()
                 && !self.may_prepare_creation(seed, sender)
                 && let Some(coordination) = self.dealings.coordinated.get_mut(&dealing_id)
                 && let Some(requester) = coordination.requester.take()
             {
                 let request = Box::new(Request::clone(request));
-                self.emit_event(Event::RequestUnserved { requester, request });
+                context.emit_event(Event::RequestUnserved { requester, request });
             }
             // This node accepted the request, so a participant's objection is never final.
             if !error.code.is_retryable() {
                 error.code = ErrorCode::Unavailable;
             }
-            self.fail_dealing(dealing_id, error);
+            self.fail_dealing(context, dealing_id, error);
         }
     }
 
-    pub(super) fn expire_coordinations(&mut self) {
-        let (now, timeout) = (self.get_now(), self.dealings.timeout.get());
+    pub(super) fn expire_coordinations(&mut self, context: &mut Context) {
+        let (now, timeout) = (context.get_now(), self.dealings.timeout.get());
         let is_late = |coordination: &Coordination| now - coordination.started_at > timeout;
         if self.dealings.coordinated.values().any(is_late) {
             self.dealings.timeout.record_timeout();
@@ -342,41 +335,68 @@ impl Node {
                     format!("the dealing did not finish within {} ms", timeout.as_millis()),
                 )
             };
-            let error = self
+            let error = context
                 .check_reachable(coordination.participants.iter().copied())
-                .and_then(|()| self.check_stores(coordination.recipients))
+                .and_then(|()| context.check_stores(coordination.recipients))
                 .err();
             Some((*dealing_id, error.or_else(|| is_late(coordination).then(timed_out))?))
         };
         for (dealing_id, error) in
             self.dealings.coordinated.iter().filter_map(find_error).collect::<Vec<_>>()
         {
-            self.fail_dealing(dealing_id, error);
+            self.fail_dealing(context, dealing_id, error);
         }
     }
 
     /// There is no abort message (V3): the participants time out, and a prepared share is harmless.
-    fn fail_dealing(&mut self, dealing_id: DealingId, error: RequestError) {
+    fn fail_dealing(&mut self, context: &mut Context, dealing_id: DealingId, error: RequestError) {
         let Some(coordination) = self.dealings.coordinated.remove(&dealing_id) else { return };
         if let Some(requester) = coordination.requester {
-            self.respond(requester, Err(error));
+            context.respond(requester, Err(error));
         }
         let key_id = coordination.plan.get_key_id();
         if let Some(key_id) = key_id {
-            self.context.emit_event(Event::KeySuspected { sender: self.context.id, key_id });
+            context.emit_event(Event::KeySuspected { sender: context.id, key_id });
         }
-        self.resume_waiting_dealings(key_id);
+        self.resume_waiting_dealings(context, key_id);
     }
 
     /// Lets the waiting requests use the slot of a dealing or a settlement of `key_id` that has ended.
-    pub(crate) fn resume_waiting_dealings(&mut self, key_id: Option<KeyId>) {
+    pub(crate) fn resume_waiting_dealings(&mut self, context: &mut Context, key_id: Option<KeyId>) {
         let deferred = key_id.and_then(|key_id| self.dealings.deferred.remove(&key_id));
         for refresh in deferred.into_iter().flatten().rev() {
             self.dealings.waiting.push_front(refresh);
         }
         // A timer, because `start_waiting_dealings` can be among the callers.
         if !self.dealings.waiting.is_empty() {
-            self.schedule(Duration::ZERO, Self::start_waiting_dealings);
+            context.start_timer(Duration::ZERO, Timer::WaitingDealings);
         }
     }
+}
+
+/// Selects 3 dealers of `parent` among `candidates`.
+fn plan_resharing(
+    context: &mut Context,
+    reconciler: &Reconciler,
+    parent: CertifiedRecord,
+    highest: CertifiedRecord,
+    candidates: &BTreeSet<NodeId>,
+    reason: Reason,
+) -> Result<Purpose, RequestError> {
+    let is_available = |quorum: &Quorum| {
+        parent.record.get_members(*quorum).iter().all(|dealer| candidates.contains(dealer))
+    };
+    let dealers =
+        Quorum::ALL.into_iter().filter(is_available).choose(&mut context.rng).ok_or_else(|| {
+            RequestError::new(
+                ErrorCode::Unavailable,
+                format!(
+                    "key_id {} has fewer than {THRESHOLD} available dealers",
+                    parent.record.key_id
+                ),
+            )
+        })?;
+    let highest = (highest.record != parent.record).then_some(highest);
+    let known_refreshes = reconciler.list_known_refreshes(context, &parent.record.key_id);
+    Ok(Purpose::Reshare(Resharing { parent, dealers, highest, known_refreshes, reason }))
 }

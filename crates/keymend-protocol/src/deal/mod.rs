@@ -20,6 +20,7 @@ use keymend_crypto::dealing::PublicDealing;
 use serde::{Deserialize, Serialize};
 
 pub use commitment::{DealingHash, compute_dealing_hash};
+pub(crate) use participant::{Assignment, CombinedShare};
 pub use plan::{Plan, Purpose, Reason, Resharing};
 pub(crate) use seed::is_stranded;
 
@@ -29,9 +30,11 @@ use crate::api::{Request, RequestError};
 use crate::cluster::LayoutId;
 use crate::invariant::{InvariantResult, require_at_most, require_equal};
 use crate::key::{Endorsement, HeldVersion, KeyEntry, KeyRecord, Stage, VersionId};
+use crate::lifecycle::Lifecycle;
+use crate::reconcile::Reconciler;
 use crate::route::Requester;
 use crate::schedule::AdaptiveTimeout;
-use crate::{DealingId, Instant, KeyId, Limits, Node, NodeId, Seed};
+use crate::{Context, DealingId, Instant, KeyId, Limits, NodeId, Seed};
 
 /// A message of a dealing.
 #[derive(Debug, Serialize, Deserialize)]
@@ -147,53 +150,61 @@ impl Dealings {
     }
 }
 
-impl Node {
-    pub(crate) fn handle_deal_message(&mut self, sender: NodeId, message: DealMessage) {
+impl Lifecycle {
+    pub(crate) fn handle_deal_message(
+        &mut self,
+        context: &mut Context,
+        reconciler: &Reconciler,
+        sender: NodeId,
+        message: DealMessage,
+    ) {
         match message {
-            DealMessage::Start(plan) => self.join_dealing(sender, plan),
+            DealMessage::Start(plan) => self.join_dealing(context, reconciler, sender, plan),
             DealMessage::Commitment(dealing_id, hash) => {
-                self.receive_commitment(sender, dealing_id, hash)
+                self.receive_commitment(context, sender, dealing_id, hash)
             }
             DealMessage::SubShare { dealing_id, public, sub_share } => {
-                self.receive_sub_share(sender, dealing_id, *public, sub_share)
+                self.receive_sub_share(context, sender, dealing_id, *public, sub_share)
             }
-            DealMessage::Prepared { dealing_id, record, endorsement } => {
-                self.count_dealing_vote(sender, dealing_id, record, endorsement)
-            }
+            DealMessage::Prepared { dealing_id, record, endorsement } => self.count_dealing_vote(
+                context,
+                reconciler,
+                sender,
+                dealing_id,
+                record,
+                endorsement,
+            ),
             DealMessage::CheckSeed(dealing_id, layout_id, seed) => {
-                self.answer_seed_check(sender, dealing_id, layout_id, seed)
+                self.answer_seed_check(context, reconciler, sender, dealing_id, layout_id, seed)
             }
             DealMessage::SeedChecked(dealing_id, result) => {
-                self.count_seed_vote(sender, dealing_id, result)
+                self.count_seed_vote(context, sender, dealing_id, result)
             }
             DealMessage::Refused(dealing_id, error) => {
-                self.handle_dealing_refusal(sender, dealing_id, error)
+                self.handle_dealing_refusal(context, sender, dealing_id, error)
             }
         }
     }
 
     /// P6: ends the sessions that cannot finish.
-    pub(crate) fn expire_dealings(&mut self) {
-        let now = self.get_now();
+    pub(crate) fn expire_dealings(&mut self, context: &mut Context) {
+        let now = context.get_now();
         self.dealings.settled_origins.retain(|_, expires_at| *expires_at > now);
         self.dealings.lineages.retain(|(key_id, id), _| {
-            let held = self
-                .context
-                .keys
-                .get_latest(key_id)
-                .and_then(|entry| entry.find_version(&id.digest));
+            let held =
+                context.keys.get_latest(key_id).and_then(|entry| entry.find_version(&id.digest));
             held.is_some_and(|held| held.get_stage() != Stage::Settled)
         });
-        self.expire_coordinations();
-        self.expire_participations();
+        self.expire_coordinations(context);
+        self.expire_participations(context);
     }
 
     /// Remembers that the refresh `record` has settled, so that its request is not executed again.
-    pub(crate) fn remember_origin(&mut self, record: &KeyRecord) {
+    pub(crate) fn remember_origin(&mut self, context: &mut Context, record: &KeyRecord) {
         if record.is_refresh() {
             self.dealings.settled_origins.insert(
                 (record.key_id, record.origin),
-                self.get_now() + Duration::from_millis(crate::api::MAX_EXPIRY_MS),
+                context.get_now() + Duration::from_millis(crate::api::MAX_EXPIRY_MS),
             );
         }
     }

@@ -104,8 +104,8 @@ impl Node {
         };
         let is_serving = self.state == NodeState::Serving;
         let condition = Condition { is_serving, shares, faults: self.list_faults() };
-        if condition != self.health.announced {
-            self.health.announced = condition;
+        if condition != self.condition {
+            self.condition = condition;
             self.broadcast_heartbeat();
             self.review_holder_counts();
         }
@@ -116,7 +116,7 @@ impl Node {
         let has_failed_first = !is_durable
             && std::mem::replace(&mut self.health.store, StoreState::Failing)
                 == StoreState::Working;
-        if has_failed_first || self.health.announced.faults.contains(&NodeFault::StoreStalled) {
+        if has_failed_first || self.condition.faults.contains(&NodeFault::StoreStalled) {
             self.announce_condition();
         }
     }
@@ -143,11 +143,18 @@ impl Node {
             None => write_cluster_state(self, true),
         }
     }
+}
+
+impl Context {
+    /// D3: returns whether `peer` has announced a fault, so that another signer is preferable.
+    pub(crate) fn has_announced_fault(&self, peer: NodeId) -> bool {
+        self.links.get_report(peer).is_some_and(|report| !report.condition.faults.is_empty())
+    }
 
     /// Returns the condition that `node_id` has announced, if it is this node or a responsive peer.
     pub(super) fn find_condition(&self, node_id: NodeId) -> Option<&Condition> {
         if node_id == self.id {
-            return Some(&self.health.announced);
+            return Some(&self.condition);
         }
         let report = self.links.get_report(node_id).filter(|_| self.is_responsive(node_id));
         report.map(|report| &report.condition)
@@ -167,12 +174,5 @@ impl Node {
             }
         }
         Ok(())
-    }
-}
-
-impl Context {
-    /// D3: returns whether `peer` has announced a fault, so that another signer is preferable.
-    pub(crate) fn has_announced_fault(&self, peer: NodeId) -> bool {
-        self.links.get_report(peer).is_some_and(|report| !report.condition.faults.is_empty())
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use keymend_crypto::HOLDER_COUNT;
 
 use super::Health;
-use super::holders::HolderState;
+use super::holders::{HolderState, find_current_record, find_holder_state};
 use crate::api::Requirement;
 use crate::cluster::Holders;
 use crate::entry_map::EntryMap;
@@ -102,8 +102,8 @@ impl Node {
 
     /// Leaves `key_id` out of the counts while its settled version is known to be superseded.
     pub(crate) fn update_superseded_key(&mut self, key_id: KeyId) {
-        let is_superseded =
-            self.reconciler.has_task(&key_id) && self.find_current_record(&key_id).is_none();
+        let is_superseded = self.reconciler.has_task(&key_id)
+            && find_current_record(&self.context, &self.reconciler, &key_id).is_none();
         let holders =
             is_superseded.then(|| get_settled_holders(self.keys.get_entry(&key_id)?)).flatten();
         let counts = &mut self.health.counts;
@@ -125,8 +125,10 @@ impl Node {
     fn start_count(&mut self) {
         let cell_peers = self.links.get_cell_peers().iter().copied();
         let node_ids = cell_peers.chain(self.reconciler.list_other_holders()).chain([self.id]);
-        let states: BTreeMap<_, _> = (node_ids.filter(|_| self.health.announced.is_serving))
-            .filter_map(|id| Some((id, (self.find_holder_state(id)?, id == self.id))))
+        let states: BTreeMap<_, _> = (node_ids.filter(|_| self.condition.is_serving))
+            .filter_map(|id| {
+                Some((id, (find_holder_state(&self.context, &self.reconciler, id)?, id == self.id)))
+            })
             .collect();
         let counts = &mut self.health.counts;
         counts.is_review_scheduled = false;

@@ -6,8 +6,9 @@ use keymend_crypto::THRESHOLD;
 
 use super::ShareState;
 use crate::api::Requirement;
-use crate::key::{HeldVersion, KeyRecord};
-use crate::{KeyId, Node, NodeId};
+use crate::key::{CertifiedRecord, HeldVersion, KeyDetails, KeyRecord};
+use crate::reconcile::Reconciler;
+use crate::{Context, KeyId, NodeId};
 
 /// What a responsive node has shown about itself.
 #[derive(PartialEq, Eq)]
@@ -26,84 +27,118 @@ impl HolderState {
     }
 }
 
-impl Node {
-    /// Returns `None` if `holder` counts for no key.
-    ///
-    /// A holder that announces a complete recovery has every share. Its inventory is consulted only
-    /// otherwise, because a page lags behind creations, refreshes and moves.
-    pub(super) fn find_holder_state(&self, holder: NodeId) -> Option<HolderState> {
-        let condition = self.find_condition(holder)?;
-        let is_complete = condition.shares == ShareState::Complete;
-        let missing_keys = match is_complete || holder == self.id {
-            true => None,
-            false => Some(self.reconciler.get_missing_keys(holder)?.clone()),
-        };
-        Some(HolderState { can_sign: condition.can_sign(), is_complete, missing_keys })
-    }
+/// Returns `None` if `holder` counts for no key.
+///
+/// A holder that announces a complete recovery has every share. Its inventory is consulted only
+/// otherwise, because a page lags behind creations, refreshes and moves.
+pub(super) fn find_holder_state(
+    context: &Context,
+    reconciler: &Reconciler,
+    holder: NodeId,
+) -> Option<HolderState> {
+    let condition = context.find_condition(holder)?;
+    let is_complete = condition.shares == ShareState::Complete;
+    let missing_keys = match is_complete || holder == context.id {
+        true => None,
+        false => Some(reconciler.get_missing_keys(holder)?.clone()),
+    };
+    Some(HolderState { can_sign: condition.can_sign(), is_complete, missing_keys })
+}
 
-    /// Returns the holders of this node's settled version `record` that meet `requirement` now.
-    pub(crate) fn list_holders(
-        &self,
-        record: &KeyRecord,
-        requirement: Requirement,
-    ) -> impl Iterator<Item = NodeId> {
-        let key_id = record.key_id;
-        record.holders.into_iter().filter(move |holder| {
-            self.find_holder_state(*holder)
-                .is_some_and(|state| state.meets_requirement(&key_id, requirement))
-        })
-    }
+/// Returns the holders of this node's settled version `record` that meet `requirement` now.
+pub(crate) fn list_holders(
+    context: &Context,
+    reconciler: &Reconciler,
+    record: &KeyRecord,
+    requirement: Requirement,
+) -> impl Iterator<Item = NodeId> {
+    let key_id = record.key_id;
+    record.holders.into_iter().filter(move |holder| {
+        find_holder_state(context, reconciler, *holder)
+            .is_some_and(|state| state.meets_requirement(&key_id, requirement))
+    })
+}
 
-    /// Returns the holders of `version` that could sign with it now.
-    pub(crate) fn list_verified_holders(
-        &self,
-        version: &HeldVersion,
-    ) -> impl Iterator<Item = NodeId> {
-        self.list_holders(&version.record, Requirement::Signing)
-    }
+/// Returns the holders of `version` that could sign with it now.
+pub(crate) fn list_verified_holders(
+    context: &Context,
+    reconciler: &Reconciler,
+    version: &HeldVersion,
+) -> impl Iterator<Item = NodeId> {
+    list_holders(context, reconciler, &version.record, Requirement::Signing)
+}
 
-    /// Returns the record of this node's settled version, unless it knows a higher settled one.
-    pub(super) fn find_current_record(&self, key_id: &KeyId) -> Option<&KeyRecord> {
-        let version = self.find_settled(key_id)?;
-        (!self.reconciler.is_superseded(key_id, version.id)).then_some(&version.record)
-    }
+/// Returns the record of this node's settled version, unless it knows a higher settled one.
+pub(super) fn find_current_record<'a>(
+    context: &'a Context,
+    reconciler: &Reconciler,
+    key_id: &KeyId,
+) -> Option<&'a KeyRecord> {
+    let version = context.find_settled(key_id)?;
+    (!reconciler.is_superseded(key_id, version.id)).then_some(&version.record)
+}
 
-    /// Returns whether fewer than 3 holders of `key_id` outside `excluded` meet `requirement`.
-    pub(crate) fn is_key_at_risk(
-        &self,
-        key_id: &KeyId,
-        excluded: &[NodeId],
-        requirement: Requirement,
-    ) -> bool {
-        let Some(record) = self.find_current_record(key_id) else {
-            return self.reconciler.is_unrecoverable(key_id);
-        };
-        let holders = self.list_holders(record, requirement);
-        holders.filter(|holder| !excluded.contains(holder)).count() < THRESHOLD
-    }
+/// Returns whether fewer than 3 holders of `key_id` outside `excluded` meet `requirement`.
+pub(crate) fn is_key_at_risk(
+    context: &Context,
+    reconciler: &Reconciler,
+    key_id: &KeyId,
+    excluded: &[NodeId],
+    requirement: Requirement,
+) -> bool {
+    let Some(record) = find_current_record(context, reconciler, key_id) else {
+        return reconciler.is_unrecoverable(key_id);
+    };
+    let holders = list_holders(context, reconciler, record, requirement);
+    holders.filter(|holder| !excluded.contains(holder)).count() < THRESHOLD
+}
 
-    /// Returns whether this node, or each of 3 other holders, has failed to repair `key_id` for good
-    /// or is removed.
-    ///
-    /// The answer can be seconds old. A request fails only on 3 holders' answers to it (S7).
-    pub fn is_key_unrecoverable(&self, key_id: &KeyId) -> bool {
-        let has_lost_share = |holder: &&NodeId| {
-            let missing_keys = self.reconciler.get_missing_keys(**holder);
-            missing_keys.is_some_and(|keys| keys.binary_search(key_id).is_ok())
-                && self.find_condition(**holder).is_some_and(|condition| {
-                    condition.shares == ShareState::CompleteExceptUnrecoverable
-                })
-        };
-        // The holders of a version that has moved are removed too, but they are in no active layout.
-        let is_removed = |holder: NodeId| {
-            let mut layouts = self.cluster.get_active_layouts();
-            self.cluster.is_removed(holder)
-                && layouts.any(|layout| layout.find_cell(holder).is_some())
-        };
-        let has_lost_share = |holder: &&NodeId| has_lost_share(holder) || is_removed(**holder);
-        self.reconciler.is_unrecoverable(key_id)
-            || self.find_current_record(key_id).is_some_and(|record| {
-                record.holders.iter().filter(has_lost_share).count() >= THRESHOLD
+/// Returns whether this node, or each of 3 other holders, has failed to repair `key_id` for good
+/// or is removed.
+///
+/// The answer can be seconds old. A request fails only on 3 holders' answers to it (S7).
+pub(crate) fn is_key_unrecoverable(
+    context: &Context,
+    reconciler: &Reconciler,
+    key_id: &KeyId,
+) -> bool {
+    let has_lost_share = |holder: &&NodeId| {
+        let missing_keys = reconciler.get_missing_keys(**holder);
+        missing_keys.is_some_and(|keys| keys.binary_search(key_id).is_ok())
+            && context.find_condition(**holder).is_some_and(|condition| {
+                condition.shares == ShareState::CompleteExceptUnrecoverable
             })
-    }
+    };
+    // The holders of a version that has moved are removed too, but they are in no active layout.
+    let is_removed = |holder: NodeId| {
+        let mut layouts = context.cluster.get_active_layouts();
+        context.cluster.is_removed(holder)
+            && layouts.any(|layout| layout.find_cell(holder).is_some())
+    };
+    let has_lost_share = |holder: &&NodeId| has_lost_share(holder) || is_removed(**holder);
+    reconciler.is_unrecoverable(key_id)
+        || find_current_record(context, reconciler, key_id)
+            .is_some_and(|record| record.holders.iter().filter(has_lost_share).count() >= THRESHOLD)
+}
+
+/// Adds the key's status, as this node sees it, to `certified`.
+pub(crate) fn describe_key(
+    context: &Context,
+    reconciler: &Reconciler,
+    certified: CertifiedRecord,
+) -> KeyDetails {
+    let is_unrecoverable = is_key_unrecoverable(context, reconciler, &certified.record.key_id);
+    KeyDetails::new(certified, &context.cluster, is_unrecoverable)
+}
+
+/// S7. The holders in an omitted layout cannot be asked (T6).
+pub(crate) fn is_certainly_absent(
+    context: &Context,
+    reconciler: &Reconciler,
+    key_id: &KeyId,
+) -> bool {
+    context.keys.get_latest(key_id).is_none()
+        && !reconciler.has_task(key_id)
+        && reconciler.has_heard_holders(context, key_id)
+        && !context.cluster.has_omitted_layout()
 }

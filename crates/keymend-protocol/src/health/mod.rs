@@ -14,6 +14,10 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use clock::measure_clock_offset;
+pub(crate) use holders::{
+    describe_key, is_certainly_absent, is_key_at_risk, is_key_unrecoverable, list_holders,
+    list_verified_holders,
+};
 
 use crate::Time;
 use crate::api::NodeFault;
@@ -59,17 +63,9 @@ pub(crate) struct PeerReport {
 
 #[derive(Default)]
 pub(crate) struct Health {
-    /// The condition that the heartbeats carry.
-    announced: Condition,
     store: condition::StoreState,
     is_audit_stalled: bool,
     /// Whether this process has ever had its shares and enough signing setups.
     has_started: bool,
     counts: counts::HolderCounts,
-}
-
-impl Health {
-    pub(crate) fn get_announced_condition(&self) -> &Condition {
-        &self.announced
-    }
 }

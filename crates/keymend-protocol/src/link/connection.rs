@@ -169,7 +169,7 @@ impl Node {
             sent_us: now.0,
             echo_us,
             unix_ms: self.time.unix_ms,
-            condition: self.health.get_announced_condition().clone(),
+            condition: self.condition.clone(),
             erasure_tag: (!self.cluster.has_omitted_cancellation()).then(|| self.gossip.get_tag()),
         };
         self.send_on_link(link_id, Message::Link(LinkMessage::Heartbeat(heartbeat)));

@@ -26,7 +26,7 @@ use crate::cluster::{ClusterState, LayoutId, count_placeable};
 use crate::key::{CertifiedRecord, HeldVersion, KeyDetails, KeyEntry};
 use crate::route::Requester;
 use crate::schedule::TimerId;
-use crate::{KeyId, Namespace, Node, NodeId, Priority};
+use crate::{KeyId, Namespace, Node, NodeId, Priority, health};
 
 /// The scans of a page arrive together, and delay the entry node's signing while it merges them (R9).
 const MAX_MERGED_KEYS: usize = 768;
@@ -260,7 +260,7 @@ impl Node {
         let entries = self.keys.get_entries().range((start, Bound::Unbounded));
         for (scanned_count, (&key_id, entry)) in (1..).zip(entries) {
             let key = find_settled_record(entry).filter(|key| filter.is_match(&key.record));
-            keys.extend(key.map(|key| self.describe_key(key)));
+            keys.extend(key.map(|key| health::describe_key(&self.context, &self.reconciler, key)));
             if keys.len() >= max_key_count.min(self.limits.listing_keys_per_scan)
                 || scanned_count == self.limits.listing_scanned_keys
             {

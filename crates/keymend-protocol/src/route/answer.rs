@@ -3,16 +3,15 @@
 use keymend_crypto::THRESHOLD;
 
 use super::forward::Route;
-use super::{Answer, Routes, find_used_key, is_dealing};
+use super::{Answer, Routes, RoutingResult, find_used_key, is_dealing};
 use crate::api::{ErrorCode, Operation, RequestError, Response};
 use crate::attempts::{Cause, Token};
 use crate::cluster::Holders;
 use crate::key::{KeyDetails, Stage};
-use crate::schedule::JobResult;
 use crate::{Context, KeyId, NodeId, Priority};
 
 /// The output of the job that verifies a holder's response.
-pub(crate) struct RoutingResult {
+pub(crate) struct CheckedResponse {
     route_id: u64,
     holder: NodeId,
     token: Option<Token>,
@@ -20,12 +19,6 @@ pub(crate) struct RoutingResult {
     is_unverifiable: bool,
     /// `None` if the response is invalid.
     response: Option<Response>,
-}
-
-impl From<RoutingResult> for JobResult {
-    fn from(result: RoutingResult) -> Self {
-        Self::Routing(result)
-    }
 }
 
 impl Route {
@@ -192,17 +185,23 @@ impl Routes {
             (is_valid && (matches!(response, Response::Signature(_)) || is_certified()))
                 .then_some(response)
         };
-        context.start_job(priority, move || RoutingResult {
-            route_id,
-            holder,
-            token,
-            is_unverifiable,
-            response: verify(),
+        context.start_job(priority, move || {
+            RoutingResult::Response(CheckedResponse {
+                route_id,
+                holder,
+                token,
+                is_unverifiable,
+                response: verify(),
+            })
         });
     }
 
-    pub(crate) fn handle_result(&mut self, context: &mut Context, result: RoutingResult) {
-        let RoutingResult { route_id, holder, token, is_unverifiable, response } = result;
+    pub(super) fn handle_checked_response(
+        &mut self,
+        context: &mut Context,
+        result: CheckedResponse,
+    ) {
+        let CheckedResponse { route_id, holder, token, is_unverifiable, response } = result;
         if response.is_none() && !is_unverifiable {
             context
                 .report_misbehavior(holder, "its result for a forwarded request does not verify");

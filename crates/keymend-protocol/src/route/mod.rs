@@ -2,6 +2,7 @@
 
 mod answer;
 mod forward;
+mod handler;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,12 +10,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{AttemptHint, Call, ErrorCode, Operation, Request, RequestError, Response};
 use crate::attempts::AttemptBudget;
+use crate::event::Event;
 use crate::invariant::{InvariantResult, require_at_most};
-use crate::key::{CertifiedRecord, HeldVersion, KeyDetails};
-use crate::{Action, Context, KeyId, Limits, Namespace, Node, NodeId, Priority, RequestHandle};
+use crate::key::HeldVersion;
+use crate::reconcile::Reconciler;
+use crate::schedule::JobResult;
+use crate::{Action, Context, KeyId, Limits, NodeId, Priority, RequestHandle, health};
 
-pub(crate) use self::answer::RoutingResult;
 pub(crate) use self::forward::RoutingTimer;
+pub(crate) use self::handler::{AuthorizedRequest, Handler, Service, select_handler};
 
 /// A forwarded request or its answer.
 #[derive(Debug, Serialize, Deserialize)]
@@ -74,6 +78,18 @@ pub(crate) enum Origin {
     Peer { node_id: NodeId, route_id: u64 },
 }
 
+pub(crate) enum RoutingResult {
+    /// A request, which is authorized only if the check of its signature is `Ok`.
+    Request(Box<AuthorizedRequest>, Result<(), RequestError>),
+    Response(answer::CheckedResponse),
+}
+
+impl From<RoutingResult> for JobResult {
+    fn from(result: RoutingResult) -> Self {
+        Self::Routing(result)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Routes {
     forwarded: BTreeMap<u64, forward::Route>,
@@ -98,16 +114,14 @@ impl Routes {
             limits.forwarded_requests,
         )
     }
-}
 
-impl Node {
-    /// Handles a client's request. Exactly one [`Action::Respond`] follows.
-    pub fn handle_request(&mut self, handle: RequestHandle, request: Request, hint: AttemptHint) {
-        let call = Call { hint, received_at: self.get_now() };
-        self.serve_request(Requester { origin: Origin::Client(handle), call }, request);
-    }
-
-    pub(crate) fn handle_route_message(&mut self, sender: NodeId, message: RouteMessage) {
+    /// Returns the request that `message` forwards, which this node must serve.
+    pub(crate) fn handle_message(
+        &mut self,
+        context: &mut Context,
+        sender: NodeId,
+        message: RouteMessage,
+    ) -> Option<(Requester, Box<Request>)> {
         match message {
             RouteMessage::Forward { request, .. }
                 if matches!(
@@ -115,169 +129,64 @@ impl Node {
                     Operation::ListKeys { .. } | Operation::InspectKeys { .. }
                 ) =>
             {
-                self.report_misbehavior(sender, "a listing cannot be forwarded");
+                context.report_misbehavior(sender, "a listing cannot be forwarded");
             }
             RouteMessage::Forward { route_id, hint, request } => {
-                let call = Call { hint, received_at: self.get_now() };
+                let call = Call { hint, received_at: context.get_now() };
                 let requester =
                     Requester { origin: Origin::Peer { node_id: sender, route_id }, call };
                 // S6: the signing queue accounts for the payload only.
                 match crate::authorize::check_limits(&request) {
-                    Ok(()) => self.serve_request(requester, *request),
-                    Err(error) => self.respond(requester, Err(error)),
+                    Ok(()) => return Some((requester, request)),
+                    Err(error) => context.respond(requester, Err(error)),
                 }
             }
             RouteMessage::Answer { route_id, answer } => {
-                self.routes.handle_answer(&mut self.context, sender, route_id, answer)
+                self.handle_answer(context, sender, route_id, answer)
             }
         }
+        None
     }
 
-    fn serve_request(&mut self, requester: Requester, request: Request) {
-        let operation = &request.item.operation;
-        let settled = operation.get_key_id().and_then(|key_id| self.find_settled(key_id));
-        match (operation, settled) {
-            // The holders that lost their shares must confirm it.
-            _ if find_used_key(operation)
-                .is_some_and(|key_id| self.is_key_unrecoverable(key_id)) =>
-            {
-                self.reroute_request(requester, request)
+    pub(crate) fn handle_result(&mut self, context: &mut Context, result: RoutingResult) {
+        match result {
+            RoutingResult::Request(request, result) => {
+                self.handle_checked_request(context, request, result)
             }
-            (Operation::Sign(arguments), _) if self.find_signable(&arguments.key_id).is_some() => {
-                self.signing.coordinate_signature(&mut self.context, requester, request)
-            }
-            (Operation::RefreshKey(_), Some(_)) => self.coordinate_dealing(requester, request),
-            (Operation::CreateKey { .. }, _) if self.can_coordinate_creation(&request) => {
-                self.coordinate_dealing(requester, request)
-            }
-            (Operation::GetKey(_), Some(version)) => {
-                let (namespace, certified) =
-                    (version.record.descriptor.namespace, version.to_certified());
-                let certified = certified.expect("a settled version has a certificate");
-                self.authorize_then(
-                    Priority::Signing,
-                    requester,
-                    request,
-                    Some(namespace),
-                    move |node, _| {
-                        let key = node.describe_key(certified);
-                        node.respond(requester, Ok(Response::Key(key)))
-                    },
-                );
-            }
-            (Operation::ListKeys { .. }, _) => self.list_keys(requester, request),
-            (Operation::InspectKeys { .. }, _) => self.authorize_then(
-                Priority::Signing,
-                requester,
-                request,
-                None,
-                move |node, request| {
-                    if let Operation::InspectKeys { filter, cursor, limit, salt } =
-                        &request.item.operation
-                    {
-                        let result = node
-                            .inspect_keys(
-                                &request.authorization.client,
-                                filter,
-                                cursor,
-                                *limit as usize,
-                                *salt,
-                            )
-                            .map(Response::Inspection);
-                        node.respond(requester, result);
-                    }
-                },
-            ),
-            _ => self.reroute_request(requester, request),
+            RoutingResult::Response(checked) => self.handle_checked_response(context, checked),
         }
     }
+}
 
-    /// A node that is still repairing the key of this seed would turn a retry into a conflict.
-    fn can_coordinate_creation(&self, request: &Request) -> bool {
-        let seed = request.derive_seed();
-        let is_repairing =
-            self.reconciler.list_task_keys(KeyId::new(seed, [0; 24])).next().is_some_and(
-                |key_id| key_id.get_seed() == seed && self.keys.get_entry(&key_id).is_none(),
-            );
-        !is_repairing
-            && self
-                .cluster
-                .get_newest_layout()
-                .is_some_and(|placement| placement.select_holders(seed).contains(&self.id))
-    }
-
-    /// Adds the key's status, as this node sees it, to `certified`.
-    pub(crate) fn describe_key(&self, certified: CertifiedRecord) -> KeyDetails {
-        let is_unrecoverable = self.is_key_unrecoverable(&certified.record.key_id);
-        KeyDetails::new(certified, &self.cluster, is_unrecoverable)
-    }
-
-    /// Authorizes `request` fully, then continues with it, or answers `requester` with the refusal.
-    pub(crate) fn authorize_then(
+impl Routes {
+    /// Lets another holder serve `request`, because this node's versions cannot.
+    pub(crate) fn reroute_request(
         &mut self,
-        priority: Priority,
+        context: &mut Context,
+        reconciler: &Reconciler,
         requester: Requester,
         request: Request,
-        namespace: Option<Namespace>,
-        continuation: impl FnOnce(&mut Self, Request) + Send + 'static,
     ) {
-        let check = match self.authorize_request(&request, namespace) {
-            Ok(_) if self.routes.unverified_count >= self.limits.unverified_requests => {
-                let message = format!(
-                    "node_id {} has {} requests queued",
-                    self.id, self.routes.unverified_count
-                );
-                return self
-                    .respond(requester, Err(RequestError::new(ErrorCode::Overloaded, message)));
-            }
-            Ok(check) => check,
-            Err(error) => return self.refuse_request(requester, &request, error),
-        };
-        self.routes.unverified_count += 1;
-        self.compute(
-            priority,
-            move || (check.verify_request(&request), request),
-            move |node, (result, request)| {
-                node.routes.unverified_count -= 1;
-                match result {
-                    Ok(()) => continuation(node, request),
-                    Err(error) => node.refuse_request(requester, &request, error),
-                }
-            },
-        );
-    }
-
-    /// Lets another holder serve `request`, because this node's versions cannot.
-    pub(crate) fn reroute_request(&mut self, requester: Requester, request: Request) {
         let key_id = request.item.operation.get_key_id();
         let used_key_id = find_used_key(&request.item.operation);
-        let answer = if key_id.is_some_and(|key_id| self.is_certainly_absent(key_id)) {
+        let answer = if key_id
+            .is_some_and(|key_id| health::is_certainly_absent(context, reconciler, key_id))
+        {
             Answer::Absent
-        } else if used_key_id.is_some_and(|key_id| self.reconciler.is_unrecoverable(key_id)) {
+        } else if used_key_id.is_some_and(|key_id| reconciler.is_unrecoverable(key_id)) {
             Answer::Unrecoverable
         } else {
             Answer::Unable
         };
-        if let Some(key_id) = key_id.filter(|key_id| self.reconciler.may_repair_key(self, key_id)) {
-            let own_id = self.id;
-            self.reconciler.prioritize_key(&mut self.context, own_id, *key_id);
+        if let Some(key_id) = key_id.filter(|key_id| reconciler.may_repair_key(context, key_id)) {
+            context.emit_event(Event::KeyRequested { sender: context.id, key_id: *key_id });
         }
         match requester.origin {
-            Origin::Client(_) => {
-                self.routes.forward_request(&mut self.context, requester, request, &answer)
-            }
+            Origin::Client(_) => self.forward_request(context, requester, request, &answer),
             Origin::Peer { node_id, route_id } => {
-                self.send(node_id, RouteMessage::Answer { route_id, answer })
+                context.send(node_id, RouteMessage::Answer { route_id, answer })
             }
         }
-    }
-
-    /// S7. The holders in an omitted layout cannot be asked (T6).
-    pub(crate) fn is_certainly_absent(&self, key_id: &KeyId) -> bool {
-        self.keys.get_latest(key_id).is_none()
-            && !self.reconciler.has_task(key_id)
-            && self.reconciler.has_heard_holders(&self.context, key_id)
-            && !self.cluster.has_omitted_layout()
     }
 }
 

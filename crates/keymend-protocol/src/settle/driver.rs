@@ -7,10 +7,15 @@ use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
 use super::holder::get_settle_claim;
 use super::{Acknowledgement, SettleMessage, Step};
 use crate::api::{ErrorCode, RequestError, Response};
-use crate::key::{Certificate, CertifiedRecord, Claim, Endorsement, KeyRecord, Stage, VersionId};
+use crate::key::{
+    Certificate, CertificateCheck, CertifiedRecord, Claim, Endorsement, KeyRecord, Stage, VersionId,
+};
+use crate::keyring::WriteOwner;
+use crate::lifecycle::{Lifecycle, LifecycleResult};
 use crate::reconcile::ReconcileMessage;
+use crate::reconcile::Reconciler;
 use crate::route::Requester;
-use crate::{Instant, KeyId, Node, NodeId, Priority, RecordDigest};
+use crate::{Context, Instant, KeyId, NodeId, Priority, RecordDigest, health};
 
 /// Who is told when a version has settled.
 #[derive(Default)]
@@ -53,38 +58,40 @@ impl Settlement {
     }
 }
 
-impl Node {
+impl Lifecycle {
     /// Drives `record` forward from `certificate`, until 3 holders store a new settle certificate.
     pub(crate) fn settle_version(
         &mut self,
+        context: &mut Context,
+        reconciler: &Reconciler,
         record: Arc<KeyRecord>,
         certificate: Option<Arc<Certificate>>,
         waiters: Waiters,
     ) {
         let id = (record.key_id, record.compute_version_id());
         if let Some(settlement) = self.settlements.driven.get_mut(&id) {
-            if settlement.waiters.requesters.len() < self.context.limits.waiters_per_settlement {
+            if settlement.waiters.requesters.len() < context.limits.waiters_per_settlement {
                 return settlement.waiters.requesters.extend(waiters.requesters);
             }
             let error = RequestError::new(
                 ErrorCode::Overloaded,
                 format!(
                     "{} copies of this request are in progress",
-                    self.context.limits.waiters_per_settlement
+                    context.limits.waiters_per_settlement
                 ),
             );
             return waiters
                 .requesters
                 .into_iter()
-                .for_each(|requester| self.respond(requester, Err(error.clone())));
+                .for_each(|requester| context.respond(requester, Err(error.clone())));
         }
-        let reachability = self.check_reachable(record.holders);
+        let reachability = context.check_reachable(record.holders);
         let (endorsements, acknowledgements) = Default::default();
         let settlement = Settlement {
             record,
             step: Step::Prepare,
             is_last_round: false,
-            round_started_at: self.get_now(),
+            round_started_at: context.get_now(),
             endorsements,
             acknowledgements,
             rivals: Default::default(),
@@ -92,13 +99,15 @@ impl Node {
         };
         self.settlements.driven.insert(id, settlement);
         match reachability {
-            Ok(()) => self.start_round(id, certificate.map_or(Step::Prepare, Step::Store)),
-            Err(error) => self.finish_settlement(id, Err(error)),
+            Ok(()) => self.start_round(context, id, certificate.map_or(Step::Prepare, Step::Store)),
+            Err(error) => self.finish_settlement(context, reconciler, id, Err(error)),
         }
     }
 
     pub(super) fn count_settlement_vote(
         &mut self,
+        context: &mut Context,
+        reconciler: &Reconciler,
         sender: NodeId,
         key_id: KeyId,
         version: VersionId,
@@ -130,14 +139,14 @@ impl Node {
                         record: settlement.record.clone(),
                         certificate: certificate.clone(),
                     };
-                    self.confirm_settlement(id, certified);
+                    self.confirm_settlement(context, reconciler, id, certified);
                 } else if settlement.must_give_way() {
                     let message =
                         format!("a concurrent dealing replaces version {}", version.number);
                     let error = RequestError::new(ErrorCode::VersionConflict, message);
-                    self.finish_settlement(id, Err(error));
+                    self.finish_settlement(context, reconciler, id, Err(error));
                 } else if let Ok(all) = acknowledgements.try_into() {
-                    self.start_round(id, Step::Confirm(all));
+                    self.start_round(context, id, Step::Confirm(all));
                 }
             }
             (step, Step::Endorsed(claim, endorsement))
@@ -146,7 +155,7 @@ impl Node {
                 settlement.endorsements[offset] = Some(endorsement);
                 if let Some(certificate) = Certificate::assemble(claim, &settlement.endorsements) {
                     settlement.is_last_round = certificate.get_stage() == Stage::Settled;
-                    self.start_round(id, Step::Store(certificate.into()));
+                    self.start_round(context, id, Step::Store(certificate.into()));
                 }
             }
             // The last round needs only 3 holders.
@@ -156,97 +165,95 @@ impl Node {
                 let mut code =
                     if error.code.is_retryable() { error.code } else { ErrorCode::Unavailable };
                 // After a restored backup, this node may not know yet that the creation has settled.
-                if version.number == 1 && self.reconciler.is_recovery_complete(&self.context) {
-                    if self.reconciler.is_abandoned(&self.context, &key_id) {
+                if version.number == 1 && reconciler.is_recovery_complete(context) {
+                    if reconciler.is_abandoned(context, &key_id) {
                         code = ErrorCode::CreationConflict;
                     } else if is_unprepared {
                         // L2: prepared shares do not last, so they justify no final error. Dropping
                         // them is as safe now as after their timeout, and lets a retry deal again.
-                        self.update_key(key_id, |entry| entry.drop_prepared_versions(0), |_, _| {});
+                        context.write_entry(
+                            key_id,
+                            |entry| entry.drop_prepared_versions(0),
+                            WriteOwner::None,
+                        );
                         code = ErrorCode::Unavailable;
                     }
-                } else if is_unprepared && self.reconciler.is_recovery_complete(&self.context) {
-                    self.drop_misplaced_prepared_versions(key_id);
+                } else if is_unprepared && reconciler.is_recovery_complete(context) {
+                    drop_misplaced_prepared_versions(context, key_id);
                 }
-                self.finish_settlement(id, Err(RequestError::new(code, error.message)));
+                self.finish_settlement(
+                    context,
+                    reconciler,
+                    id,
+                    Err(RequestError::new(code, error.message)),
+                );
             }
             _ => {}
         }
     }
 
-    /// L4: drops the prepared versions of `key_id` whose holders differ from the newest layout's.
-    ///
-    /// They block a retirement, and this node would refuse to confirm them. They cannot have settled
-    /// without its commit, so they have erased no other version (V1).
-    fn drop_misplaced_prepared_versions(&mut self, key_id: KeyId) {
-        let versions = self.keys.get_latest(&key_id).into_iter().flat_map(|entry| &entry.versions);
-        let dropped_ids: Vec<_> = versions
-            .filter(|held| held.certificate.is_none() && self.needs_move(&held.record))
-            .map(|held| held.id)
-            .collect();
-        if !dropped_ids.is_empty() {
-            self.update_key(
-                key_id,
-                |entry| entry.versions.retain(|held| !dropped_ids.contains(&held.id)),
-                |_, _| {},
-            );
-        }
-    }
-
     /// V2: the acknowledgements can be late ones for another settle certificate of the version, so
     /// they do not show that this one is valid. If this node has stored it, it has verified it.
-    fn confirm_settlement(&mut self, id: (KeyId, VersionId), certified: CertifiedRecord) {
-        let stored = self.keys.get_latest(&id.0).and_then(|entry| entry.find_version(&id.1.digest));
+    fn confirm_settlement(
+        &mut self,
+        context: &mut Context,
+        reconciler: &Reconciler,
+        id: (KeyId, VersionId),
+        certified: CertifiedRecord,
+    ) {
+        let stored =
+            context.keys.get_latest(&id.0).and_then(|entry| entry.find_version(&id.1.digest));
         if stored.is_some_and(|held| held.certificate.as_ref() == Some(&certified.certificate)) {
-            return self.finish_settlement(id, Ok(certified));
+            return self.finish_settlement(context, reconciler, id, Ok(certified));
         }
-        let check = self.prepare_certificate_check(&certified);
-        self.compute(
-            Priority::Background,
-            move || check?.verify_signatures(),
-            move |node, result| {
-                let result = result
-                    .map_err(|error| RequestError::new(ErrorCode::Unavailable, error.to_string()));
-                node.finish_settlement(id, result.map(|()| certified));
-            },
-        );
+        let check = context.prepare_certificate_check(&certified);
+        context.start_job(Priority::Background, move || {
+            let result = (check.and_then(CertificateCheck::verify_signatures))
+                .map_err(|error| RequestError::new(ErrorCode::Unavailable, error.to_string()));
+            LifecycleResult::Settlement(id, result.map(|()| certified))
+        });
     }
 
     /// P6: repeats the requests that may have been lost, and ends the settlements that cannot finish.
-    pub(crate) fn expire_settlements(&mut self) {
-        let (now, timeout) = (self.get_now(), self.dealings.timeout.get());
+    pub(crate) fn expire_settlements(&mut self, context: &mut Context, reconciler: &Reconciler) {
+        let (now, timeout) = (context.get_now(), self.dealings.timeout.get());
         for id in self.settlements.driven.keys().copied().collect::<Vec<_>>() {
             let Some(settlement) = self.settlements.driven.get(&id) else { continue };
             let elapsed = now - settlement.round_started_at;
             let reachability = if settlement.is_last_round {
                 Ok(())
             } else {
-                self.check_reachable(settlement.record.holders)
+                context.check_reachable(settlement.record.holders)
             };
             if let Err(error) = reachability {
-                self.finish_settlement(id, Err(error));
+                self.finish_settlement(context, reconciler, id, Err(error));
             } else if elapsed > timeout {
                 let message = format!(
                     "a round of version {} did not finish within {} ms",
                     id.1.number,
                     timeout.as_millis()
                 );
-                self.finish_settlement(id, Err(RequestError::new(ErrorCode::Unavailable, message)));
+                self.finish_settlement(
+                    context,
+                    reconciler,
+                    id,
+                    Err(RequestError::new(ErrorCode::Unavailable, message)),
+                );
             } else if elapsed > timeout / 4 {
-                self.send_round(id);
+                self.send_round(context, id);
             }
         }
     }
 
-    fn start_round(&mut self, id: (KeyId, VersionId), step: Step) {
+    fn start_round(&mut self, context: &mut Context, id: (KeyId, VersionId), step: Step) {
         let Some(settlement) = self.settlements.driven.get_mut(&id) else { return };
         (settlement.endorsements, settlement.acknowledgements) = Default::default();
-        (settlement.step, settlement.round_started_at) = (step, self.context.time.monotonic);
-        self.send_round(id);
+        (settlement.step, settlement.round_started_at) = (step, context.time.monotonic);
+        self.send_round(context, id);
     }
 
     /// Sends the current round's request to the holders that have not answered it.
-    fn send_round(&mut self, (key_id, version): (KeyId, VersionId)) {
+    fn send_round(&mut self, context: &mut Context, (key_id, version): (KeyId, VersionId)) {
         let Some(settlement) = self.settlements.driven.get(&(key_id, version)) else { return };
         let has_answered: [_; HOLDER_COUNT] = std::array::from_fn(|offset| {
             settlement.endorsements[offset].is_some()
@@ -260,24 +267,28 @@ impl Node {
             .zip(has_answered)
             .filter(|(_, has_answered)| !has_answered)
         {
-            self.send(holder, SettleMessage { key_id, version, step: step.clone() });
+            context.send(holder, SettleMessage { key_id, version, step: step.clone() });
         }
     }
 
-    fn finish_settlement(
+    pub(crate) fn finish_settlement(
         &mut self,
+        context: &mut Context,
+        reconciler: &Reconciler,
         id: (KeyId, VersionId),
         result: Result<CertifiedRecord, RequestError>,
     ) {
         let Some(Settlement { waiters, .. }) = self.settlements.driven.remove(&id) else { return };
         for requester in waiters.requesters {
-            let response = result.clone().map(|key| Response::Key(self.describe_key(key)));
-            self.respond(requester, response);
+            let response = result
+                .clone()
+                .map(|key| Response::Key(health::describe_key(context, reconciler, key)));
+            context.respond(requester, response);
         }
         for holder in waiters.departing_holders {
-            self.send(holder, ReconcileMessage::Changed(id.0));
+            context.send(holder, ReconcileMessage::Changed(id.0));
         }
-        self.resume_waiting_dealings(Some(id.0));
+        self.resume_waiting_dealings(context, Some(id.0));
     }
 }
 
@@ -286,5 +297,24 @@ fn get_requested_claim(step: &Step) -> Option<Claim> {
         Step::Prepare => Some(Claim::Prepare),
         Step::Confirm(acknowledgements) => Some(get_settle_claim(acknowledgements)),
         _ => None,
+    }
+}
+
+/// L4: drops the prepared versions of `key_id` whose holders differ from the newest layout's.
+///
+/// They block a retirement, and this node would refuse to confirm them. They cannot have settled
+/// without its commit, so they have erased no other version (V1).
+fn drop_misplaced_prepared_versions(context: &mut Context, key_id: KeyId) {
+    let versions = context.keys.get_latest(&key_id).into_iter().flat_map(|entry| &entry.versions);
+    let dropped_ids: Vec<_> = versions
+        .filter(|held| held.certificate.is_none() && context.needs_move(&held.record))
+        .map(|held| held.id)
+        .collect();
+    if !dropped_ids.is_empty() {
+        context.write_entry(
+            key_id,
+            |entry| entry.versions.retain(|held| !dropped_ids.contains(&held.id)),
+            WriteOwner::None,
+        );
     }
 }

@@ -9,62 +9,59 @@ use crate::api::{ErrorCode, RequestError};
 use crate::encoding::hash_parts;
 use crate::event::Event;
 use crate::key::{
-    Certificate, CertifiedRecord, Claim, Endorsement, HeldVersion, KeyEntry, Stage, VersionId,
+    Certificate, CertificateCheck, CertifiedRecord, Claim, Endorsement, HeldVersion, KeyEntry,
+    RecordError, Stage, VersionId,
 };
-use crate::{KeyId, Node, NodeId, RecordDigest};
+use crate::lifecycle::{Lifecycle, LifecycleResult, LifecycleWrite};
+use crate::{Context, KeyId, NodeId, RecordDigest};
 
 #[derive(Clone, Copy)]
-pub(super) struct ReplyTo {
+pub(crate) struct ReplyTo {
     pub(super) driver: NodeId,
     pub(super) key_id: KeyId,
     pub(super) version: VersionId,
 }
 
-impl Node {
-    /// Returns a function, for a job, that signs a claim as this node's incarnation.
-    pub(crate) fn create_endorser(
-        &self,
-    ) -> Option<impl FnOnce(Claim, &RecordDigest) -> Endorsement + Send + use<>> {
-        let (incarnation, identity) = (self.incarnation?, self.identity.clone());
-        Some(move |claim: Claim, digest: &RecordDigest| Endorsement {
-            incarnation,
-            signature: identity.sign_message(&claim.get_signed_message(digest)),
-        })
-    }
+/// What a holder does once a write is durable.
+pub(crate) enum HolderWrite {
+    /// It has dropped the rivals of the version, and checks these acknowledgements again.
+    DroppedRivals(Option<[Acknowledgement; HOLDER_COUNT]>),
+    /// It acknowledges a certificate of this stage.
+    Certificate(Stage),
+    /// It has the settle certificate of a higher version.
+    Superseded,
+}
 
+impl Lifecycle {
     /// Signs the settle claim on `acknowledgements` or, without them, the prepare claim.
     pub(super) fn endorse_version(
         &mut self,
+        context: &mut Context,
         reply_to: ReplyTo,
         acknowledgements: Option<[Acknowledgement; HOLDER_COUNT]>,
     ) {
-        let Some(held) = self.find_durable_version(reply_to) else {
-            return self.refuse_missing_version(reply_to);
+        let Some(held) = find_durable_version(context, reply_to) else {
+            return self.refuse_missing_version(context, reply_to);
         };
         if acknowledgements.is_some() && held.get_stage() == Stage::Committed {
             // L4: this node may have repaired the version after it reported that no key remains.
             // V7: an older dealing for an omitted layout would rank above it after the adoption.
-            if self.needs_move(&held.record) || self.cluster.has_omitted_layout() {
+            if context.needs_move(&held.record) || context.cluster.has_omitted_layout() {
                 let problem = "knows a newer or an omitted layout beside that of";
-                return self.refuse_step(reply_to, ErrorCode::VersionConflict, problem);
+                return refuse_step(context, reply_to, ErrorCode::VersionConflict, problem);
             }
-            let rivals = self.list_rivals(reply_to);
+            let rivals = self.list_rivals(context, reply_to);
             if rivals.iter().any(|rival| rival.certificate.is_some()) {
                 let problem = "has committed a concurrent version above";
-                return self.refuse_step(reply_to, ErrorCode::VersionConflict, problem);
+                return refuse_step(context, reply_to, ErrorCode::VersionConflict, problem);
             }
             // V7: the certificate of a prepared rival could appear later, and undo the refresh.
             if !rivals.is_empty() {
                 let rival_ids: Vec<_> = rivals.iter().map(|rival| rival.id).collect();
-                return self.update_key(
+                return context.write_entry(
                     reply_to.key_id,
                     |entry| entry.versions.retain(|other| !rival_ids.contains(&other.id)),
-                    move |node, is_durable| match is_durable {
-                        true => node.endorse_version(reply_to, acknowledgements),
-                        false => {
-                            node.reply_to_driver(reply_to, Step::Refused(node.create_write_error()))
-                        }
-                    },
+                    LifecycleWrite::Step(reply_to, HolderWrite::DroppedRivals(acknowledgements)),
                 );
             }
         }
@@ -80,28 +77,25 @@ impl Node {
                 get_settle_claim(&all)
             }
             Some(_) => {
-                return self.refuse_step(
+                return refuse_step(
+                    context,
                     reply_to,
                     ErrorCode::Unavailable,
                     "has restarted since it committed",
                 );
             }
         };
-        let Some(endorser) = self.create_endorser() else { return };
-        self.compute_for_peer(
-            reply_to.driver,
-            move || endorser(claim, &digest),
-            move |node, endorsement| {
-                node.reply_to_driver(reply_to, Step::Endorsed(claim, endorsement))
-            },
-        );
+        let Some(endorser) = context.create_endorser() else { return };
+        context.start_peer_job(reply_to.driver, move || {
+            LifecycleResult::Endorsement(reply_to, claim, endorser(claim, &digest))
+        });
     }
 
     /// V7: returns the rivals of the version that are durable or being written, possibly twice.
-    fn list_rivals(&self, reply_to: ReplyTo) -> Vec<&HeldVersion> {
-        let Some(held) = self.find_durable_version(reply_to) else { return Vec::new() };
+    fn list_rivals<'a>(&'a self, context: &'a Context, reply_to: ReplyTo) -> Vec<&'a HeldVersion> {
+        let Some(held) = find_durable_version(context, reply_to) else { return Vec::new() };
         let entries =
-            [self.keys.get_entry(&reply_to.key_id), self.keys.get_latest(&reply_to.key_id)];
+            [context.keys.get_entry(&reply_to.key_id), context.keys.get_latest(&reply_to.key_id)];
         entries
             .into_iter()
             .flatten()
@@ -109,86 +103,105 @@ impl Node {
             .collect()
     }
 
-    pub(super) fn store_certificate(&mut self, reply_to: ReplyTo, certificate: Arc<Certificate>) {
+    pub(super) fn store_certificate(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        certificate: Arc<Certificate>,
+    ) {
         let stage = certificate.get_stage();
-        let floor = self.keys.get_latest(&reply_to.key_id).and_then(KeyEntry::get_floor);
+        let floor = context.keys.get_latest(&reply_to.key_id).and_then(KeyEntry::get_floor);
         if stage == Stage::Settled && reply_to.version.number > 1 && floor > Some(reply_to.version)
         {
-            return self.acknowledge_superseded(reply_to);
+            return self.acknowledge_superseded(context, reply_to);
         }
-        let Some(held) = self.find_durable_version(reply_to) else {
-            return self.refuse_missing_version(reply_to);
+        let Some(held) = find_durable_version(context, reply_to) else {
+            return self.refuse_missing_version(context, reply_to);
         };
         if held
             .certificate
             .as_ref()
             .is_some_and(|stored| stage == Stage::Committed || *stored == certificate)
         {
-            return self.acknowledge_certificate(reply_to, stage);
+            return self.acknowledge_certificate(context, reply_to, stage);
         }
         let certified = CertifiedRecord { record: held.record.clone(), certificate };
-        let check = self.prepare_certificate_check(&certified);
-        self.compute_for_peer(
-            reply_to.driver,
-            move || check?.verify_signatures(),
-            move |node, result| match (result, node.find_durable_version(reply_to).cloned()) {
-                (Err(error), _) => node.refuse_step(
-                    reply_to,
-                    ErrorCode::Unavailable,
-                    &format!("found that {error} in the certificate of"),
-                ),
-                // The version was erased meanwhile, so this call starts no further job.
-                (Ok(()), None) => node.store_certificate(reply_to, certified.certificate),
-                (Ok(()), Some(held)) => node.update_key(
-                    reply_to.key_id,
-                    |entry| {
-                        entry.insert_version(HeldVersion {
-                            certificate: Some(certified.certificate),
-                            ..held
-                        })
-                    },
-                    move |node, is_durable| match is_durable {
-                        true => node.acknowledge_certificate(reply_to, stage),
-                        false => {
-                            node.reply_to_driver(reply_to, Step::Refused(node.create_write_error()))
-                        }
-                    },
-                ),
-            },
-        );
+        let check = context.prepare_certificate_check(&certified);
+        context.start_peer_job(reply_to.driver, move || {
+            let result = check.and_then(CertificateCheck::verify_signatures);
+            LifecycleResult::Certificate(reply_to, result.map(|()| certified.certificate))
+        });
+    }
+
+    pub(crate) fn handle_checked_certificate(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        result: Result<Arc<Certificate>, RecordError>,
+    ) {
+        match (result, find_durable_version(context, reply_to).cloned()) {
+            (Err(error), _) => {
+                let problem = format!("found that {error} in the certificate of");
+                refuse_step(context, reply_to, ErrorCode::Unavailable, &problem);
+            }
+            // The version was erased meanwhile, so this call starts no further job.
+            (Ok(certificate), None) => self.store_certificate(context, reply_to, certificate),
+            (Ok(certificate), Some(held)) => {
+                let write = HolderWrite::Certificate(certificate.get_stage());
+                let version = HeldVersion { certificate: Some(certificate), ..held };
+                let change = |entry: &mut KeyEntry| entry.insert_version(version);
+                context.write_entry(reply_to.key_id, change, LifecycleWrite::Step(reply_to, write));
+            }
+        }
     }
 
     /// V2: a durable settle certificate of a higher version has every effect that this one would.
-    fn acknowledge_superseded(&mut self, reply_to: ReplyTo) {
-        let reply = move |node: &mut Self, is_durable| {
-            let step = match is_durable {
-                // The holder lacks the version, so it releases no commit acknowledgement.
-                true => Step::Stored(Stage::Settled, Acknowledgement::default()),
-                false => Step::Refused(node.create_write_error()),
-            };
-            node.reply_to_driver(reply_to, step);
-        };
-        self.wait_until_durable(reply_to.key_id, reply);
+    fn acknowledge_superseded(&mut self, context: &mut Context, reply_to: ReplyTo) {
+        let write = HolderWrite::Superseded;
+        match context.keys.is_writing(&reply_to.key_id) {
+            true => {
+                context.write_entry(reply_to.key_id, |_| {}, LifecycleWrite::Step(reply_to, write))
+            }
+            false => self.finish_step(context, reply_to, write, true),
+        }
     }
 
-    /// Returns the version if it is durable and no write in flight erases it.
-    fn find_durable_version(
-        &self,
-        ReplyTo { key_id, version, .. }: ReplyTo,
-    ) -> Option<&HeldVersion> {
-        self.keys.get_latest(&key_id)?.find_version(&version.digest)?;
-        self.keys.get_entry(&key_id)?.find_version(&version.digest)
+    /// Answers the driver after `write`.
+    pub(crate) fn finish_step(
+        &mut self,
+        context: &mut Context,
+        reply_to: ReplyTo,
+        write: HolderWrite,
+        is_durable: bool,
+    ) {
+        match write {
+            _ if !is_durable => {
+                let error = context.create_write_error();
+                reply_to_driver(context, reply_to, Step::Refused(error));
+            }
+            HolderWrite::DroppedRivals(acknowledgements) => {
+                self.endorse_version(context, reply_to, acknowledgements)
+            }
+            HolderWrite::Certificate(stage) => {
+                self.acknowledge_certificate(context, reply_to, stage)
+            }
+            // The holder lacks the version, so it releases no commit acknowledgement.
+            HolderWrite::Superseded => {
+                let step = Step::Stored(Stage::Settled, Acknowledgement::default());
+                reply_to_driver(context, reply_to, step);
+            }
+        }
     }
 
-    fn acknowledge_certificate(&mut self, reply_to: ReplyTo, stage: Stage) {
+    fn acknowledge_certificate(&mut self, context: &mut Context, reply_to: ReplyTo, stage: Stage) {
         let acknowledgement = self.compute_acknowledgement(&reply_to.version.digest);
         let rivals: Vec<_> =
-            self.list_rivals(reply_to).iter().map(|rival| rival.id.digest).collect();
+            self.list_rivals(context, reply_to).iter().map(|rival| rival.id.digest).collect();
         let step = match stage == Stage::Committed && !rivals.is_empty() {
             true => Step::Contested(acknowledgement, rivals),
             false => Step::Stored(stage, acknowledgement),
         };
-        self.reply_to_driver(reply_to, step);
+        reply_to_driver(context, reply_to, step);
     }
 
     fn compute_acknowledgement(&self, digest: &RecordDigest) -> Acknowledgement {
@@ -198,36 +211,62 @@ impl Node {
             .expect("a hash has 32 bytes")
     }
 
-    fn refuse_missing_version(&mut self, reply_to: ReplyTo) {
+    fn refuse_missing_version(&mut self, context: &mut Context, reply_to: ReplyTo) {
         let ReplyTo { driver, key_id, version } = reply_to;
-        let is_being_written = self
+        let is_being_written = context
             .keys
             .get_latest(&key_id)
             .is_some_and(|entry| entry.find_version(&version.digest).is_some());
         if version.number == 1
             && (is_being_written || self.may_prepare_creation(key_id.get_seed(), driver))
         {
-            return self.refuse_step(reply_to, ErrorCode::Unavailable, "is still preparing");
+            return refuse_step(context, reply_to, ErrorCode::Unavailable, "is still preparing");
         }
-        if self.keys.get_latest(&reply_to.key_id).and_then(|entry| entry.get_floor())
+        if context.keys.get_latest(&reply_to.key_id).and_then(|entry| entry.get_floor())
             < Some(reply_to.version)
         {
-            self.emit_event(Event::KeySuspected { sender: driver, key_id });
+            context.emit_event(Event::KeySuspected { sender: driver, key_id });
         }
-        self.refuse_step(reply_to, ErrorCode::VersionConflict, "does not hold");
-    }
-
-    fn refuse_step(&mut self, reply_to: ReplyTo, code: ErrorCode, problem: &str) {
-        // V2: the message can reach a client, so it does not name a key that may be unsettled.
-        let message = format!("node_id {} {problem} version {}", self.id, reply_to.version.number);
-        self.reply_to_driver(reply_to, Step::Refused(RequestError::new(code, message)));
-    }
-
-    fn reply_to_driver(&mut self, ReplyTo { driver, key_id, version }: ReplyTo, step: Step) {
-        self.send(driver, SettleMessage { key_id, version, step });
+        refuse_step(context, reply_to, ErrorCode::VersionConflict, "does not hold");
     }
 }
 
 pub(super) fn get_settle_claim(acknowledgements: &[Acknowledgement; HOLDER_COUNT]) -> Claim {
     Claim::Settle(hash_parts("keymend/1/acknowledgements", &[acknowledgements.as_flattened()]))
+}
+
+impl Context {
+    /// Returns a function, for a job, that signs a claim as this node's incarnation.
+    pub(crate) fn create_endorser(
+        &self,
+    ) -> Option<impl FnOnce(Claim, &RecordDigest) -> Endorsement + Send + use<>> {
+        let (incarnation, identity) = (self.incarnation?, self.identity.clone());
+        Some(move |claim: Claim, digest: &RecordDigest| Endorsement {
+            incarnation,
+            signature: identity.sign_message(&claim.get_signed_message(digest)),
+        })
+    }
+}
+
+/// Returns the version if it is durable and no write in flight erases it.
+fn find_durable_version(
+    context: &Context,
+    ReplyTo { key_id, version, .. }: ReplyTo,
+) -> Option<&HeldVersion> {
+    context.keys.get_latest(&key_id)?.find_version(&version.digest)?;
+    context.keys.get_entry(&key_id)?.find_version(&version.digest)
+}
+
+fn refuse_step(context: &mut Context, reply_to: ReplyTo, code: ErrorCode, problem: &str) {
+    // V2: the message can reach a client, so it does not name a key that may be unsettled.
+    let message = format!("node_id {} {problem} version {}", context.id, reply_to.version.number);
+    reply_to_driver(context, reply_to, Step::Refused(RequestError::new(code, message)));
+}
+
+pub(crate) fn reply_to_driver(
+    context: &mut Context,
+    ReplyTo { driver, key_id, version }: ReplyTo,
+    step: Step,
+) {
+    context.send(driver, SettleMessage { key_id, version, step });
 }

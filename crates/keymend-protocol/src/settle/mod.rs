@@ -16,11 +16,14 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 pub(crate) use driver::Waiters;
+pub(crate) use holder::{HolderWrite, ReplyTo, reply_to_driver};
 
 use crate::api::RequestError;
 use crate::entropy::{EntropySource, Purpose};
 use crate::key::{Certificate, Claim, Endorsement, Stage, VersionId};
-use crate::{KeyId, Node, NodeId, RecordDigest};
+use crate::lifecycle::Lifecycle;
+use crate::reconcile::Reconciler;
+use crate::{Context, KeyId, NodeId, RecordDigest};
 
 /// A holder's proof that it has committed a version in its current boot.
 ///
@@ -84,27 +87,29 @@ impl Settlements {
     }
 }
 
-impl Node {
+impl Lifecycle {
     pub(crate) fn handle_settle_message(
         &mut self,
+        context: &mut Context,
+        reconciler: &Reconciler,
         sender: NodeId,
         SettleMessage { key_id, version, step }: SettleMessage,
     ) {
-        let reply_to = holder::ReplyTo { driver: sender, key_id, version };
+        let reply_to = ReplyTo { driver: sender, key_id, version };
         match step {
-            Step::Prepare => self.endorse_version(reply_to, None),
+            Step::Prepare => self.endorse_version(context, reply_to, None),
             Step::Confirm(acknowledgements) => {
-                self.endorse_version(reply_to, Some(acknowledgements))
+                self.endorse_version(context, reply_to, Some(acknowledgements))
             }
-            Step::Store(certificate) => self.store_certificate(reply_to, certificate),
+            Step::Store(certificate) => self.store_certificate(context, reply_to, certificate),
             Step::Endorsed(..) | Step::Stored(..) | Step::Contested(..) | Step::Refused(_) => {
-                self.count_settlement_vote(sender, key_id, version, step)
+                self.count_settlement_vote(context, reconciler, sender, key_id, version, step)
             }
         }
     }
 
     /// Voids the acknowledgements given so far, because the node has lost a share while running.
-    pub(crate) fn revoke_acknowledgements(&mut self) {
-        self.settlements.acknowledgement_key = create_acknowledgement_key(&self.entropy);
+    pub(crate) fn revoke_acknowledgements(&mut self, context: &mut Context) {
+        self.settlements.acknowledgement_key = create_acknowledgement_key(&context.entropy);
     }
 }

@@ -1,24 +1,44 @@
 //! V3: settles or supersedes a version that has stalled.
 
 use super::Waiters;
-use crate::Node;
+use crate::Context;
 use crate::deal::Reason;
 use crate::event::Stall;
+use crate::lifecycle::Lifecycle;
+use crate::reconcile::Reconciler;
 
-impl Node {
+impl Lifecycle {
     /// The reconciler reports `stall` again until it is resolved.
-    pub(crate) fn advance_stalled_version(&mut self, stall: Stall) {
+    pub(crate) fn advance_stalled_version(
+        &mut self,
+        context: &mut Context,
+        reconciler: &Reconciler,
+        stall: Stall,
+    ) {
         match stall {
-            _ if !self.has_spare_dealing_capacity() => {}
-            Stall::Prepared(record) => self.settle_version(record, None, Waiters::default()),
+            _ if !self.has_spare_dealing_capacity(context) => {}
+            Stall::Prepared(record) => {
+                self.settle_version(context, reconciler, record, None, Waiters::default())
+            }
             Stall::Committed(top) | Stall::Unsettleable { top, .. }
                 if self.is_advancing_key(&top.record.key_id) => {}
-            Stall::Committed(top) => {
-                self.settle_version(top.record, Some(top.certificate), Waiters::default())
-            }
+            Stall::Committed(top) => self.settle_version(
+                context,
+                reconciler,
+                top.record,
+                Some(top.certificate),
+                Waiters::default(),
+            ),
             Stall::Unsettleable { top, parent, dealers } => {
                 // An unreachable recipient is retried in the next round (V4).
-                let _ = self.start_resharing(parent, top, &dealers, Reason::Supersede, None);
+                let _ = self.start_resharing(
+                    context,
+                    reconciler,
+                    parent,
+                    top,
+                    &dealers,
+                    Reason::Supersede,
+                );
             }
         }
     }

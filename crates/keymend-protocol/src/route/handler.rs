@@ -1,0 +1,122 @@
+//! Which subsystem serves a request, and the authorization of those that have none of their own.
+
+use super::{Requester, Routes, RoutingResult, find_used_key};
+use crate::api::{ErrorCode, Operation, Request, RequestError};
+use crate::event::Event;
+use crate::health::is_key_unrecoverable;
+use crate::key::CertifiedRecord;
+use crate::reconcile::Reconciler;
+use crate::{Context, KeyId, Namespace, Priority};
+
+/// What serves a request.
+pub(crate) enum Handler {
+    Signing,
+    Listing,
+    /// A service that starts once [`Routes::verify_request`] has accepted the request.
+    Authorized(Service),
+    OtherHolder,
+}
+
+/// What a node does for an authorized request.
+pub(crate) enum Service {
+    /// It creates or refreshes a key of this namespace.
+    Dealing(Namespace),
+    /// It returns this settled version.
+    KeyDetails(CertifiedRecord),
+    /// It reports its state per key.
+    Inspection,
+}
+
+pub(crate) struct AuthorizedRequest {
+    pub(crate) requester: Requester,
+    pub(crate) request: Request,
+    pub(crate) service: Service,
+}
+
+pub(crate) fn select_handler(
+    context: &Context,
+    reconciler: &Reconciler,
+    request: &Request,
+) -> Handler {
+    let operation = &request.item.operation;
+    // The holders that lost their shares must confirm it.
+    if find_used_key(operation)
+        .is_some_and(|key_id| is_key_unrecoverable(context, reconciler, key_id))
+    {
+        return Handler::OtherHolder;
+    }
+    let service = match operation {
+        Operation::Sign(arguments) if context.find_signable(&arguments.key_id).is_some() => {
+            return Handler::Signing;
+        }
+        Operation::Sign(_) => None,
+        Operation::ListKeys { .. } => return Handler::Listing,
+        Operation::CreateKey { namespace, .. } => {
+            can_coordinate_creation(context, reconciler, request)
+                .then_some(Service::Dealing(*namespace))
+        }
+        Operation::RefreshKey(key_id) => (context.find_settled(key_id))
+            .map(|version| Service::Dealing(version.record.descriptor.namespace)),
+        Operation::GetKey(key_id) => (context.find_settled(key_id))
+            .and_then(|version| version.to_certified().map(Service::KeyDetails)),
+        Operation::InspectKeys { .. } => Some(Service::Inspection),
+    };
+    service.map_or(Handler::OtherHolder, Handler::Authorized)
+}
+
+/// A node that is still repairing the key of this seed would turn a retry into a conflict.
+fn can_coordinate_creation(context: &Context, reconciler: &Reconciler, request: &Request) -> bool {
+    let seed = request.derive_seed();
+    let is_repairing =
+        reconciler.list_task_keys(KeyId::new(seed, [0; 24])).next().is_some_and(|key_id| {
+            key_id.get_seed() == seed && context.keys.get_entry(&key_id).is_none()
+        });
+    let newest = context.cluster.get_newest_layout();
+    !is_repairing
+        && newest.is_some_and(|placement| placement.select_holders(seed).contains(&context.id))
+}
+
+impl Routes {
+    /// Emits [`Event::RequestAuthorized`] after a job, or answers `requester` with the refusal.
+    pub(crate) fn verify_request(
+        &mut self,
+        context: &mut Context,
+        requester: Requester,
+        request: Request,
+        service: Service,
+    ) {
+        let (priority, namespace) = match &service {
+            Service::Dealing(namespace) => (Priority::Background, Some(*namespace)),
+            Service::KeyDetails(key) => (Priority::Signing, Some(key.record.descriptor.namespace)),
+            Service::Inspection => (Priority::Signing, None),
+        };
+        let check = match context.authorize_request(&request, namespace) {
+            Ok(_) if self.unverified_count >= context.limits.unverified_requests => {
+                let message =
+                    format!("node_id {} has {} requests queued", context.id, self.unverified_count);
+                return context
+                    .respond(requester, Err(RequestError::new(ErrorCode::Overloaded, message)));
+            }
+            Ok(check) => check,
+            Err(error) => return context.refuse_request(requester, &request, error),
+        };
+        self.unverified_count += 1;
+        context.start_job(priority, move || {
+            let result = check.verify_request(&request);
+            RoutingResult::Request(AuthorizedRequest { requester, request, service }.into(), result)
+        });
+    }
+
+    pub(super) fn handle_checked_request(
+        &mut self,
+        context: &mut Context,
+        checked: Box<AuthorizedRequest>,
+        result: Result<(), RequestError>,
+    ) {
+        self.unverified_count -= 1;
+        match result {
+            Ok(()) => context.emit_event(Event::RequestAuthorized(checked)),
+            Err(error) => context.refuse_request(checked.requester, &checked.request, error),
+        }
+    }
+}
