@@ -115,6 +115,9 @@ impl Node {
                 Timer::WaitingDealings => {
                     self.lifecycle.start_waiting_dealings(&mut self.context, &self.reconciler)
                 }
+                Timer::Listing(listing_id) => {
+                    self.listings.finish_listing(&mut self.context, listing_id)
+                }
                 Timer::Callback(callback) => callback(self),
             }
             self.dispatch_events();
@@ -136,6 +139,9 @@ impl Node {
             JobResult::Routing(result) => self.routes.handle_result(&mut self.context, result),
             JobResult::Lifecycle(result) => {
                 self.lifecycle.handle_result(&mut self.context, &self.reconciler, *result)
+            }
+            JobResult::Listing(checked) => {
+                self.listings.merge_verifications(&mut self.context, checked)
             }
             JobResult::Callback(callback) => callback(self),
         }
@@ -260,7 +266,12 @@ impl Node {
                     self.serve_request(requester, *request);
                 }
             }
-            Message::List(message) => self.handle_list_message(sender, message),
+            Message::List(message) => self.listings.handle_list_message(
+                &mut self.context,
+                &self.reconciler,
+                sender,
+                message,
+            ),
             Message::Deal(message) => self.lifecycle.handle_deal_message(
                 &mut self.context,
                 &self.reconciler,
@@ -320,7 +331,7 @@ impl Node {
         let Self { context, reconciler, routes, .. } = self;
         match route::select_handler(context, reconciler, &request) {
             Handler::Signing => self.signing.coordinate_signature(context, requester, request),
-            Handler::Listing => self.list_keys(requester, request),
+            Handler::Listing => self.listings.list_keys(&mut self.context, requester, request),
             Handler::Authorized(service) => {
                 routes.verify_request(context, requester, request, service)
             }

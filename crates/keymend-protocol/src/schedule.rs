@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::callback::Callback;
 use crate::lifecycle::LifecycleResult;
+use crate::list::CheckedKeys;
 use crate::reconcile::{RecoveryResult, RecoveryTimer};
 use crate::route::{RoutingResult, RoutingTimer};
 use crate::sign::{SigningResult, SigningTimer};
@@ -17,6 +18,8 @@ pub(crate) enum Timer {
     Signing(SigningTimer),
     /// A slot in the window of dealings has become free.
     WaitingDealings,
+    /// The listing with this ID accepts no further scan.
+    Listing(u64),
     Callback(Callback),
 }
 
@@ -28,6 +31,7 @@ pub(crate) enum JobResult {
     /// With the CPU time that the job counted as in the signing backlog.
     Signing(Duration, SigningResult),
     Lifecycle(Box<LifecycleResult>),
+    Listing(CheckedKeys),
     Callback(Callback),
 }
 

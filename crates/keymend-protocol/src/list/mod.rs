@@ -24,9 +24,10 @@ pub use self::cursor::{Cursor, Filter, Frontier};
 use crate::api::{ErrorCode, Operation, Request, RequestError, Response};
 use crate::cluster::{ClusterState, LayoutId, count_placeable};
 use crate::key::{CertifiedRecord, HeldVersion, KeyDetails, KeyEntry};
+use crate::reconcile::Reconciler;
 use crate::route::Requester;
-use crate::schedule::TimerId;
-use crate::{KeyId, Namespace, Node, NodeId, Priority, health};
+use crate::schedule::{JobResult, Timer, TimerId};
+use crate::{Context, KeyId, Namespace, NodeId, Priority, health};
 
 /// The scans of a page arrive together, and delay the entry node's signing while it merges them (R9).
 const MAX_MERGED_KEYS: usize = 768;
@@ -88,9 +89,23 @@ struct Listing {
     /// The layouts that were active at the start.
     layouts: Vec<LayoutId>,
     timer: TimerId,
-    is_in_grace_period: bool,
-    /// The jobs that verify certificates. They start when no further scan is accepted.
-    pending_job_count: usize,
+    phase: Phase,
+}
+
+#[derive(PartialEq, Eq)]
+enum Phase {
+    /// The scans so far do not make a page.
+    Scanning,
+    /// They do, and the remaining nodes have [`GRACE_PERIOD`] to answer.
+    GracePeriod,
+    /// No further scan is accepted, and jobs verify the certificates up to `frontier`.
+    Verifying { frontier: Frontier, job_count: usize },
+}
+
+/// The output of a job: reported keys, each with whether its certificate is valid.
+pub(crate) struct CheckedKeys {
+    listing_id: u64,
+    results: Vec<(Candidate, bool)>,
 }
 
 impl Listing {
@@ -153,68 +168,68 @@ impl Listing {
     }
 }
 
-impl Node {
+impl Listings {
     /// Answers a `ListKeys` request, which is not yet authorized, with exactly one call of `respond`.
-    pub(crate) fn list_keys(&mut self, requester: Requester, request: Request) {
-        if let Err(error) = self.start_listing(requester, &request) {
-            self.record_refusal(&request, &error);
-            self.respond(requester, Err(error));
+    pub(crate) fn list_keys(
+        &mut self,
+        context: &mut Context,
+        requester: Requester,
+        request: Request,
+    ) {
+        if let Err(error) = self.start_listing(context, requester, &request) {
+            context.record_refusal(&request, &error);
+            context.respond(requester, Err(error));
         }
     }
 
-    pub(crate) fn handle_list_message(&mut self, sender: NodeId, message: ListMessage) {
+    pub(crate) fn handle_list_message(
+        &mut self,
+        context: &mut Context,
+        reconciler: &Reconciler,
+        sender: NodeId,
+        message: ListMessage,
+    ) {
         match message {
             ListMessage::ScanRequest { listing_id, request, cursor, max_key_count } => {
-                let scan = self.scan_keys(&request, cursor, max_key_count);
-                self.send(sender, ListMessage::ScanResponse { listing_id, scan });
+                let scan = scan_keys(context, reconciler, &request, cursor, max_key_count);
+                context.send(sender, ListMessage::ScanResponse { listing_id, scan });
             }
             ListMessage::ScanResponse { listing_id, scan } => {
-                self.merge_scan(sender, listing_id, scan);
+                self.merge_scan(context, sender, listing_id, scan);
             }
         }
-    }
-
-    /// T4 and T5: returns the namespace, the cursor and the limit of an authorized listing.
-    fn authorize_listing(
-        &mut self,
-        request: &Request,
-    ) -> Result<(Option<Namespace>, Bytes, usize), RequestError> {
-        let Operation::ListKeys { namespace, cursor, limit } = &request.item.operation else {
-            return Err(RequestError::new(
-                ErrorCode::InvalidRequest,
-                "the operation is no listing",
-            ));
-        };
-        self.authorize_request(request, *namespace)?.verify_request(request)?;
-        Ok((*namespace, cursor.clone(), *limit as usize))
     }
 
     fn start_listing(
         &mut self,
+        context: &mut Context,
         requester: Requester,
         request: &Request,
     ) -> Result<(), RequestError> {
-        let (namespace, cursor, limit) = self.authorize_listing(request)?;
+        let (namespace, cursor, limit) = authorize_listing(context, request)?;
         // S6
-        if self.listings.open.len() >= self.limits.open_listings {
-            let message =
-                format!("node_id {} has {} open listings", self.id, self.limits.open_listings);
+        if self.open.len() >= context.limits.open_listings {
+            let message = format!(
+                "node_id {} has {} open listings",
+                context.id, context.limits.open_listings
+            );
             return Err(RequestError::new(ErrorCode::Overloaded, message));
         }
-        let cursor = Cursor::decode(&self.cluster, &cursor)?;
-        let filter = Filter::new(&self.cluster, namespace, cursor)?;
-        let cells = filter.find_source_cells(&self.cluster);
+        let cursor = Cursor::decode(&context.cluster, &cursor)?;
+        let filter = Filter::new(&context.cluster, namespace, cursor)?;
+        let cells = filter.find_source_cells(&context.cluster);
         let members = cells.iter().flat_map(|cell| &cell.members).map(|member| member.node_id);
-        let awaited: BTreeSet<_> = members.filter(|node_id| self.is_reachable(*node_id)).collect();
+        let awaited: BTreeSet<_> =
+            members.filter(|node_id| context.is_reachable(*node_id)).collect();
         // The page ends near the shortest scan, so each node returns more than its fair share.
         let fair_share =
             limit.min(MAX_MERGED_KEYS) * HOLDER_COUNT / awaited.len().max(HOLDER_COUNT);
         let max_key_count = fair_share + fair_share / 4 + 16;
         // A random ID keeps a late response to an earlier process out of this page.
-        let listing_id = self.rng.random();
+        let listing_id = context.rng.random();
         for node_id in &awaited {
             let request = Box::new(request.clone());
-            self.send(
+            context.send(
                 *node_id,
                 ListMessage::ScanRequest { listing_id, request, cursor, max_key_count },
             );
@@ -223,147 +238,122 @@ impl Node {
             requester,
             filter,
             limit,
-            started_at_ms: self.time.unix_ms,
+            started_at_ms: context.time.unix_ms,
             awaited,
             frontiers: BTreeMap::new(),
             candidates: Candidates::default(),
             unrecoverable: BTreeSet::new(),
             refutation_counts: BTreeMap::new(),
-            layouts: self
+            layouts: context
                 .cluster
                 .get_active_layouts()
                 .map(|placement| placement.get_id())
                 .collect(),
-            timer: self.schedule(LISTING_TIMEOUT, move |node| node.finish_listing(listing_id)),
-            is_in_grace_period: false,
-            pending_job_count: 0,
+            timer: context.start_timer(LISTING_TIMEOUT, Timer::Listing(listing_id)),
+            phase: Phase::Scanning,
         };
-        self.listings.open.insert(listing_id, listing);
+        self.open.insert(listing_id, listing);
         Ok(())
     }
 
-    fn scan_keys(
+    fn merge_scan(
         &mut self,
-        request: &Request,
-        cursor: Cursor,
-        max_key_count: usize,
-    ) -> Option<Scan> {
-        let (namespace, ..) = self.authorize_listing(request).ok()?;
-        let filter = Filter::new(&self.cluster, namespace, cursor).ok()?;
-        // A recovering node must not vouch for the absence of a key, nor one that lacks its layout (T6).
-        if !self.reconciler.is_recovery_complete(&self.context) || self.cluster.has_omitted_layout()
-        {
-            return None;
-        }
-        let start = cursor.after.map_or(Bound::Unbounded, Bound::Excluded);
-        let mut keys = Vec::new();
-        let entries = self.keys.get_entries().range((start, Bound::Unbounded));
-        for (scanned_count, (&key_id, entry)) in (1..).zip(entries) {
-            let key = find_settled_record(entry).filter(|key| filter.is_match(&key.record));
-            keys.extend(key.map(|key| health::describe_key(&self.context, &self.reconciler, key)));
-            if keys.len() >= max_key_count.min(self.limits.listing_keys_per_scan)
-                || scanned_count == self.limits.listing_scanned_keys
-            {
-                return Some(Scan { keys, frontier: Frontier::Key(key_id) });
-            }
-        }
-        Some(Scan { keys, frontier: Frontier::End })
-    }
-
-    fn merge_scan(&mut self, sender: NodeId, listing_id: u64, scan: Option<Scan>) {
-        let Some(listing) = self.listings.open.get_mut(&listing_id) else { return };
+        context: &mut Context,
+        sender: NodeId,
+        listing_id: u64,
+        scan: Option<Scan>,
+    ) {
+        let Some(listing) = self.open.get_mut(&listing_id) else { return };
         if !listing.awaited.remove(&sender) {
             return;
         }
         let scan = scan.filter(|scan| {
-            !scan.keys.iter().any(|key| key.may_name_omitted_change(&self.context.cluster))
+            !scan.keys.iter().any(|key| key.may_name_omitted_change(&context.cluster))
         });
         let is_valid = scan.is_none_or(|scan| {
-            listing.add_scan(
-                &self.context.cluster,
-                sender,
-                scan,
-                self.context.limits.listing_keys_per_scan,
-            )
+            listing.add_scan(&context.cluster, sender, scan, context.limits.listing_keys_per_scan)
         });
         if listing.awaited.is_empty() {
-            self.finish_listing(listing_id);
-        } else if !listing.is_in_grace_period
-            && listing.find_frontier(&self.context.cluster).is_some()
+            self.finish_listing(context, listing_id);
+        } else if listing.phase == Phase::Scanning
+            && listing.find_frontier(&context.cluster).is_some()
         {
-            listing.is_in_grace_period = true;
-            self.schedule(GRACE_PERIOD, move |node| node.finish_listing(listing_id));
+            listing.phase = Phase::GracePeriod;
+            context.start_timer(GRACE_PERIOD, Timer::Listing(listing_id));
         }
         if !is_valid {
-            self.report_misbehavior(sender, "a scan has an invalid key or frontier");
+            context.report_misbehavior(sender, "a scan has an invalid key or frontier");
         }
     }
 
     /// Stops accepting scans, and verifies the keys that fewer than 3 holders have reported.
-    fn finish_listing(&mut self, listing_id: u64) {
-        let Some(listing) = self.listings.open.get_mut(&listing_id) else { return };
-        if listing.pending_job_count > 0 {
+    pub(crate) fn finish_listing(&mut self, context: &mut Context, listing_id: u64) {
+        let Some(listing) = self.open.get_mut(&listing_id) else { return };
+        if matches!(listing.phase, Phase::Verifying { .. }) {
             return;
         }
         listing.awaited.clear();
         // The cells are computed again, so a layout that arrived meanwhile cannot hide a key.
-        let Some(frontier) = listing.find_frontier(&self.context.cluster) else {
-            return self.answer_listing(listing_id, None);
+        let Some(frontier) = listing.find_frontier(&context.cluster) else {
+            return self.answer_listing(context, listing_id, None);
         };
         let unverified = listing.candidates.list_unverified(frontier, listing.limit);
         if unverified.is_empty() {
-            return self.answer_listing(listing_id, Some(frontier));
+            return self.answer_listing(context, listing_id, Some(frontier));
         }
-        listing.pending_job_count = unverified.len().div_ceil(CERTIFICATES_PER_JOB);
+        let job_count = unverified.len().div_ceil(CERTIFICATES_PER_JOB);
+        listing.phase = Phase::Verifying { frontier, job_count };
         for chunk in unverified.chunks(CERTIFICATES_PER_JOB) {
             let checks: Vec<_> = (chunk.iter())
-                .map(|report| (report.clone(), self.prepare_certificate_check(&report.key)))
+                .map(|report| (report.clone(), context.prepare_certificate_check(&report.key)))
                 .collect();
-            let verify_chunk = move || {
+            context.start_job(Priority::Background, move || {
                 let results = checks.into_iter().map(|(report, check)| {
                     (report, check.and_then(|check| check.verify_signatures()).is_ok())
                 });
-                results.collect()
-            };
-            self.compute(Priority::Background, verify_chunk, move |node, results| {
-                node.merge_verifications(listing_id, frontier, results);
+                JobResult::Listing(CheckedKeys { listing_id, results: results.collect() })
             });
         }
     }
 
-    fn merge_verifications(
+    pub(crate) fn merge_verifications(
         &mut self,
-        listing_id: u64,
-        frontier: Frontier,
-        results: Vec<(Candidate, bool)>,
+        context: &mut Context,
+        CheckedKeys { listing_id, results }: CheckedKeys,
     ) {
-        let Some(listing) = self.listings.open.get_mut(&listing_id) else { return };
+        let Some(listing) = self.open.get_mut(&listing_id) else { return };
+        let Phase::Verifying { frontier, ref mut job_count } = listing.phase else { return };
         let mut forgers = BTreeSet::new();
         for (report, is_valid) in results {
             if is_valid {
                 listing.candidates.mark_verified(&report.key);
-            } else if !report.key.may_name_omitted_change(&self.context.cluster) {
+            } else if !report.key.may_name_omitted_change(&context.cluster) {
                 forgers.insert(report.sender);
             }
         }
-        listing.pending_job_count -= 1;
-        if listing.pending_job_count == 0 {
-            self.answer_listing(listing_id, Some(frontier));
+        *job_count -= 1;
+        if *job_count == 0 {
+            self.answer_listing(context, listing_id, Some(frontier));
         }
         for node_id in forgers {
-            self.report_misbehavior(node_id, "a scan has a key with an invalid certificate");
+            context.report_misbehavior(node_id, "a scan has a key with an invalid certificate");
         }
     }
 
-    fn answer_listing(&mut self, listing_id: u64, frontier: Option<Frontier>) {
-        let Some(listing) = self.listings.open.remove(&listing_id) else { return };
-        self.cancel_timer(listing.timer);
+    fn answer_listing(
+        &mut self,
+        context: &mut Context,
+        listing_id: u64,
+        frontier: Option<Frontier>,
+    ) {
+        let Some(listing) = self.open.remove(&listing_id) else { return };
+        context.cancel_timer(listing.timer);
         let requester = listing.requester;
         let describe_key = |key: CertifiedRecord| {
             // S7: only the last 2 holders list a lost key, so their report stands unless 3 refute it.
             let is_unrecoverable = listing.unrecoverable.contains(&key.record.key_id)
                 && listing.refutation_counts.get(&key.record.key_id) < Some(&THRESHOLD);
-            KeyDetails::new(key, &self.cluster, is_unrecoverable)
+            KeyDetails::new(key, &context.cluster, is_unrecoverable)
         };
         let result = match frontier {
             Some(frontier) => Ok(Response::KeyPage(listing.filter.build_page(
@@ -379,7 +369,7 @@ impl Node {
                 ),
             )),
         };
-        self.respond(requester, result);
+        context.respond(requester, result);
     }
 }
 
@@ -387,4 +377,44 @@ impl Node {
 /// been scanned before it arrived.
 fn find_settled_record(entry: &KeyEntry) -> Option<CertifiedRecord> {
     entry.get_settled().and_then(HeldVersion::to_certified).or_else(|| entry.successor.clone())
+}
+
+/// T4 and T5: returns the namespace, the cursor and the limit of an authorized listing.
+fn authorize_listing(
+    context: &mut Context,
+    request: &Request,
+) -> Result<(Option<Namespace>, Bytes, usize), RequestError> {
+    let Operation::ListKeys { namespace, cursor, limit } = &request.item.operation else {
+        return Err(RequestError::new(ErrorCode::InvalidRequest, "the operation is no listing"));
+    };
+    context.authorize_request(request, *namespace)?.verify_request(request)?;
+    Ok((*namespace, cursor.clone(), *limit as usize))
+}
+
+fn scan_keys(
+    context: &mut Context,
+    reconciler: &Reconciler,
+    request: &Request,
+    cursor: Cursor,
+    max_key_count: usize,
+) -> Option<Scan> {
+    let (namespace, ..) = authorize_listing(context, request).ok()?;
+    let filter = Filter::new(&context.cluster, namespace, cursor).ok()?;
+    // A recovering node must not vouch for the absence of a key, nor one that lacks its layout (T6).
+    if !reconciler.is_recovery_complete(context) || context.cluster.has_omitted_layout() {
+        return None;
+    }
+    let start = cursor.after.map_or(Bound::Unbounded, Bound::Excluded);
+    let mut keys = Vec::new();
+    let entries = context.keys.get_entries().range((start, Bound::Unbounded));
+    for (scanned_count, (&key_id, entry)) in (1..).zip(entries) {
+        let key = find_settled_record(entry).filter(|key| filter.is_match(&key.record));
+        keys.extend(key.map(|key| health::describe_key(context, reconciler, key)));
+        if keys.len() >= max_key_count.min(context.limits.listing_keys_per_scan)
+            || scanned_count == context.limits.listing_scanned_keys
+        {
+            return Some(Scan { keys, frontier: Frontier::Key(key_id) });
+        }
+    }
+    Some(Scan { keys, frontier: Frontier::End })
 }
