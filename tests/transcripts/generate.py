@@ -7,7 +7,7 @@ from pathlib import Path
 
 from curves import ED25519, SECP256K1
 from five_holders import sign_with_five_holders
-from oblivious import run_setup
+from pairs import run_setup
 from sharing import create_key, repair_share, reshare_key
 from signing import Setups, sign_digest
 from transcript import Transcript
@@ -26,14 +26,15 @@ def generate_transcripts() -> Iterator[tuple[str, Transcript]]:
     sign_with_five_holders(transcript, "five/child", key, [7, 2**31 - 1], 4)
     yield "ecdsa-five-holders.txt", transcript
 
-    transcript = Transcript()
-    setups: Setups = {}
-    # Each signer initiates one setup and responds in another.
-    for pair in [(1, 3), (3, 5), (5, 1)]:
-        setups[pair] = setups[pair[::-1]] = run_setup(transcript, *pair)
-    sign_digest(transcript, "root", key, [], setups)
-    sign_digest(transcript, "child", key, [7, 2**31 - 1], setups)
-    yield "ecdsa.txt", transcript
+    for file_name, is_base16 in [("ecdsa.txt", False), ("ecdsa-base16.txt", True)]:
+        transcript = Transcript()
+        setups: Setups = {}
+        # Each signer initiates one setup and responds in another.
+        for pair in [(1, 3), (3, 5), (5, 1)]:
+            setups[pair] = setups[pair[::-1]] = run_setup(transcript, *pair, is_base16)
+        sign_digest(transcript, "root", key, [], setups, vole_number=0)
+        sign_digest(transcript, "child", key, [7, 2**31 - 1], setups, vole_number=1)
+        yield file_name, transcript
 
 
 def main() -> None:

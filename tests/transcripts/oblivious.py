@@ -1,4 +1,4 @@
-"""OT extension, pairwise setup and VOLE, from docs/ecdsa.md and docs/transcripts.md.
+"""OT extension, base OTs and the binary VOLE, from docs/ecdsa-vole.md and docs/transcripts.md.
 
 Each function plays both parties. It computes each side from that side's own state, and asserts the
 protocol's checks.
@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from blake3 import blake3
 from curves import ED25519, SECP256K1, Point
 from sharing import draw_scalars
-from transcript import Stream, Transcript, encode_fields, encode_u32
+from transcript import Stream, encode_fields, encode_u32
 
 ORDER = SECP256K1.order
 COLUMN_COUNT = 128
@@ -29,7 +29,8 @@ def hash_to_scalar(label: str, *parts: bytes) -> int:
 
 
 def hash_data(label: str, *parts: bytes, data: bytes) -> bytes:
-    return blake3(data, key=hash_parts(label, *parts)).digest()
+    key = hash_parts(label, *parts, encode_u32(len(data)))
+    return blake3(data + bytes(-len(data) % 4096), key=key).digest()
 
 
 def expand_value(key: bytes, value: bytes, index: int, size: int) -> int:
@@ -89,13 +90,6 @@ class Extension:
     sender_rows: list[int]
 
 
-@dataclass
-class Setup:
-    identifier: bytes
-    zero_seed: bytes
-    directions_by_receiver: dict[int, Direction]
-
-
 def run_extension(direction: Direction, identifier: bytes, stream: Stream) -> Extension:
     nonce, beta = stream.draw_bytes(32), decode_bits(stream.draw_bytes(COLUMN_SIZE))
     key = hash_parts("column key", identifier, nonce)
@@ -105,6 +99,31 @@ def run_extension(direction: Direction, identifier: bytes, stream: Stream) -> Ex
     ]
     matrix = [first ^ second ^ beta for first, second in columns]
     matrix_bytes = b"".join(encode_bits(column, COLUMN_SIZE) for column in matrix)
+    delta, receiver_columns = direction.delta, [first for first, _ in columns]
+    sender_columns = [
+        expand_value(key, seed, i, COLUMN_SIZE) ^ get_bit(delta, i) * matrix[i]
+        for i, seed in enumerate(direction.sender_seeds)
+    ]
+    return Extension(
+        *check_extension(
+            identifier, nonce, matrix_bytes, (beta, receiver_columns), (delta, sender_columns)
+        ),
+        choices=[get_ot_bit(beta, j) for j in range(OT_COUNT)],
+        receiver_rows=transpose_columns(receiver_columns),
+        delta=delta,
+        sender_rows=transpose_columns(sender_columns),
+    )
+
+
+def check_extension(
+    identifier: bytes,
+    nonce: bytes,
+    matrix_bytes: bytes,
+    receiver: tuple[int, list[int]],
+    sender: tuple[int, list[int]],
+) -> tuple[bytes, bytes]:
+    """Runs check 1 on each party's secret and columns. Returns the request and its digest."""
+    (beta, receiver_columns), (delta, sender_columns) = receiver, sender
     matrix_digest = hash_data("matrix", identifier, nonce, data=matrix_bytes)
     halves = [hash_parts("matrix challenge", matrix_digest, bytes([half])) for half in (0, 1)]
     weights = [*split_bits(decode_bits(b"".join(halves)), 128, 4), 1]
@@ -119,23 +138,11 @@ def run_extension(direction: Direction, identifier: bytes, stream: Stream) -> Ex
         return hash_data("matrix response", matrix_digest, data=b"".join(map(encode_bits, hashes)))
 
     beta_hash = hash_column(beta)
-    tau = compute_response([hash_column(first) for first, _ in columns])
-
-    delta = direction.delta
-    sender_columns = [
-        expand_value(key, seed, i, COLUMN_SIZE) ^ get_bit(delta, i) * matrix[i]
-        for i, seed in enumerate(direction.sender_seeds)
-    ]
+    tau = compute_response([hash_column(column) for column in receiver_columns])
     hashes = [hash_column(q) ^ get_bit(delta, i) * beta_hash for i, q in enumerate(sender_columns)]
     assert compute_response(hashes) == tau, "check 1"
-    return Extension(
-        request=nonce + matrix_bytes + encode_bits(beta_hash) + tau,
-        digest=hash_parts("extension", matrix_digest, encode_bits(beta_hash), tau),
-        choices=[get_ot_bit(beta, j) for j in range(OT_COUNT)],
-        receiver_rows=transpose_columns([first for first, _ in columns]),
-        delta=delta,
-        sender_rows=transpose_columns(sender_columns),
-    )
+    request = nonce + matrix_bytes + encode_bits(beta_hash) + tau
+    return request, hash_parts("extension", matrix_digest, encode_bits(beta_hash), tau)
 
 
 def run_base_ots(
@@ -175,55 +182,17 @@ def run_base_ots(
     return direction, request, response
 
 
-def run_setup(transcript: Transcript, initiator: int, responder: int) -> Setup:
-    prefix = f"setup/{initiator}-{responder}"
-    offer_stream, reply_stream = Stream(f"{prefix}/offer"), Stream(f"{prefix}/reply")
-    initiator_value, nonce = offer_stream.draw_bytes(32), reply_stream.draw_bytes(32)
-    commitment = hash_parts("seed commitment", initiator_value)
-    offer_id = hash_parts("offer", Stream(prefix).draw_bytes(32), commitment)
-    exchange_id = hash_parts("exchange", offer_id, nonce)
-    forward, request, response = run_base_ots(offer_id, exchange_id, offer_stream, reply_stream)
-    extension = run_extension(forward, exchange_id, reply_stream)
-    responder_value = reply_stream.draw_bytes(32)
-    salt = Stream(f"{prefix}/confirmation").draw_bytes(32)
-    pad_key = hash_parts("pad key", extension.digest, salt)
-
-    def derive_seed(index: int, row: int) -> bytes:
-        return hash_parts("reverse seed", pad_key, bytes([index]), encode_bits(row))[:16]
-
-    reverse = Direction(
-        receiver_seeds=[
-            [derive_seed(i, extension.sender_rows[i] ^ c * forward.delta) for c in (0, 1)]
-            for i in range(COLUMN_COUNT)
-        ],
-        delta=sum(extension.choices[i] << i for i in range(COLUMN_COUNT)),
-        sender_seeds=[derive_seed(i, extension.receiver_rows[i]) for i in range(COLUMN_COUNT)],
-    )
-    parts = [exchange_id, pad_key, initiator_value, responder_value]
-    identifier = hash_parts("setup", *parts)
-    transcript.record_values(f"{prefix}/offer", seed_commitment=commitment, base_ot_request=request)
-    transcript.record_values(
-        f"{prefix}/reply",
-        offer_id=offer_id,
-        nonce=nonce,
-        seed_contribution=responder_value,
-        base_ot_response=response,
-        extension=extension.request,
-    )
-    transcript.record_values(
-        f"{prefix}/confirmation", setup_id=identifier, seed_contribution=initiator_value, salt=salt
-    )
-    directions = {responder: forward, initiator: reverse}
-    return Setup(identifier, hash_parts("zero seed", *parts), directions)
-
-
 GADGET = [hash_to_scalar("gadget", encode_u32(j)) for j in range(OT_COUNT)]
 
 
 @dataclass
 class Vole:
+    request: bytes
     message: bytes
+    gadget_seed: bytes
+    inputs: list[int]
     sender_outputs: list[int]
+    factor: int
     receiver_outputs: list[int]
 
 
@@ -231,38 +200,69 @@ def compute_inner_product(left: list[int], right: list[int]) -> int:
     return sum(a * b for a, b in zip(left, right, strict=True)) % ORDER
 
 
-def encode_words(scalars: list[int]) -> bytes:
-    words = [split_bits(scalar % ORDER, 32, 8) for scalar in scalars]
-    return b"".join(encode_u32(row[position]) for position in range(8) for row in words)
+def apply_gadget(gadget: list[int], rows: list[list[int]]) -> list[int]:
+    return [compute_inner_product(gadget, [row[m] for row in rows]) for m in (0, 1)]
 
 
-def run_vole(extension: Extension, inputs: list[int], stream: Stream) -> Vole:
+def encode_words(scalars: list[int], word_count: int = 8) -> bytes:
+    words = [split_bits(scalar % ORDER, 32, word_count) for scalar in scalars]
+    return b"".join(encode_u32(row[position]) for position in range(word_count) for row in words)
+
+
+def draw_sender_values(
+    extension: Extension, number: int, prefix: str
+) -> tuple[bytes, list[int], bytes]:
+    """Returns the salt, the three random inputs and K."""
+    stream = Stream(f"{prefix}/response")
     salt = stream.draw_bytes(32)
-    masked_inputs = [*inputs, SECP256K1.reduce_bytes(stream.draw_bytes(32))]
-    key = hash_parts("pad key", extension.digest, salt)
+    inputs = [SECP256K1.reduce_bytes(stream.draw_bytes(32)) for _ in range(3)]
+    return salt, inputs, hash_parts("VOLE key", extension.digest, salt, encode_bits(number, 8))
+
+
+def check_vole(
+    key: bytes,
+    body: bytes,
+    sender: tuple[list[int], list[list[int]]],
+    receiver: tuple[list[int], list[list[int]]],
+) -> bytes:
+    """Runs check 2 on each party's inputs and rows. Returns η ‖ μ."""
+    (inputs, sender_rows), (digits, receiver_rows) = sender, receiver
+
+    def compute_response(values: list[int]) -> bytes:
+        return hash_data("VOLE response", key, data=encode_words(values))
+
+    digest = hash_data("corrections", key, data=body)
+    theta = [*(hash_to_scalar("VOLE challenge", digest, bytes([m])) for m in (0, 1)), 1]
+    eta = compute_inner_product(theta, inputs)
+    mu = compute_response([compute_inner_product(theta, row) for row in sender_rows])
+    values = [
+        compute_inner_product(theta, row) - digit * eta
+        for row, digit in zip(receiver_rows, digits, strict=True)
+    ]
+    assert compute_response(values) == mu, "check 2"
+    return SECP256K1.encode_scalar(eta) + mu
+
+
+def run_binary_vole(direction: Direction, identifier: bytes, number: int, prefix: str) -> Vole:
+    extension = run_extension(direction, identifier, Stream(f"{prefix}/request"))
+    salt, inputs, key = draw_sender_values(extension, number, prefix)
     rows, beta = range(OT_COUNT), extension.choices
 
     def derive_pad(ot_index: int, row: int) -> list[int]:
         return split_bits(expand_value(key, encode_bits(row), ot_index, 96), 256, 3)
 
-    def compute_response(values: list[int]) -> bytes:
-        return hash_data("VOLE response", key, data=encode_words(values))
-
-    def apply_gadget(pads: list[list[int]]) -> list[int]:
-        return [compute_inner_product(GADGET, [pad[m] for pad in pads]) for m in (0, 1)]
-
     a = [derive_pad(j, extension.sender_rows[j]) for j in rows]
     b = [derive_pad(j, extension.sender_rows[j] ^ extension.delta) for j in rows]
-    corrections = [[a[j][m] - b[j][m] + masked_inputs[m] for j in rows] for m in range(3)]
-    correction_bytes = b"".join(map(encode_words, corrections))
-    digest = hash_data("corrections", key, data=correction_bytes)
-    theta = [*(hash_to_scalar("VOLE challenge", digest, bytes([m])) for m in (0, 1)), 1]
-    eta = compute_inner_product(theta, masked_inputs)
-    mu = compute_response([compute_inner_product(theta, pad) for pad in a])
-
+    corrections = [[a[j][m] - b[j][m] + inputs[m] for j in rows] for m in range(3)]
+    body = b"".join(map(encode_words, corrections))
     c = [derive_pad(j, extension.receiver_rows[j]) for j in rows]
     t = [[c[j][m] + beta[j] * corrections[m][j] for m in range(3)] for j in rows]
-    values = [compute_inner_product(theta, t[j]) - beta[j] * eta for j in rows]
-    assert compute_response(values) == mu, "check 2"
-    message = correction_bytes + salt + SECP256K1.encode_scalar(eta) + mu
-    return Vole(message, [-output for output in apply_gadget(a)], apply_gadget(t))
+    return Vole(
+        request=extension.request,
+        message=body + salt + check_vole(key, body, (inputs, a), (beta, t)),
+        gadget_seed=bytes(32),
+        inputs=inputs,
+        sender_outputs=[-output for output in apply_gadget(GADGET, a)],
+        factor=compute_inner_product(GADGET, beta),
+        receiver_outputs=apply_gadget(GADGET, t),
+    )

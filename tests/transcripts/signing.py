@@ -4,16 +4,8 @@ import hmac
 from itertools import permutations
 
 from curves import SECP256K1
-from oblivious import (
-    GADGET,
-    ORDER,
-    Setup,
-    compute_inner_product,
-    hash_parts,
-    hash_to_scalar,
-    run_extension,
-    run_vole,
-)
+from oblivious import ORDER, Vole, encode_bits, hash_parts, hash_to_scalar
+from pairs import Setup
 from sharing import Polynomial, evaluate_polynomial
 from transcript import Stream, Transcript
 
@@ -33,8 +25,29 @@ def derive_tweak(secret: int, chain_code: bytes, path: list[int]) -> int:
     return tweak % ORDER
 
 
+def compute_voles(
+    transcript: Transcript, prefix: str, setups: Setups, number: int
+) -> dict[tuple[int, int], Vole]:
+    """Returns one VOLE for each sender and receiver."""
+    voles = {}
+    for sender, receiver in permutations(QUORUM, 2):
+        setup, name = setups[sender, receiver], f"{prefix}/vole/{receiver}-{sender}"
+        vole = setup.vole_functions_by_receiver[receiver](setup.identifier, number, name)
+        transcript.record_values(name, request=vole.request)
+        transcript.record_values(
+            f"{name}/response", number=encode_bits(number, 8), message=vole.message
+        )
+        voles[sender, receiver] = vole
+    return voles
+
+
 def sign_digest(
-    transcript: Transcript, prefix: str, key: Polynomial, path: list[int], setups: Setups
+    transcript: Transcript,
+    prefix: str,
+    key: Polynomial,
+    path: list[int],
+    setups: Setups,
+    vole_number: int,
 ) -> None:
     curve, encode_scalar = SECP256K1, SECP256K1.encode_scalar
     stream = Stream(prefix)
@@ -47,7 +60,9 @@ def sign_digest(
     routes = list(permutations(QUORUM, 2))
     peers = {i: [j for j in QUORUM if j != i] for i in QUORUM}
 
-    # Round 1. In `extensions[i, j]`, signer i is the receiver.
+    voles = compute_voles(transcript, prefix, setups, vole_number)
+
+    # Round 1.
     streams = {i: Stream(f"{prefix}/round1/{i}") for i in QUORUM}
     nonces = {i: curve.reduce_bytes(streams[i].draw_bytes(32)) for i in QUORUM}
     phi = {i: curve.reduce_bytes(streams[i].draw_bytes(32)) for i in QUORUM}
@@ -57,28 +72,23 @@ def sign_digest(
         i: hash_parts("session nonce", context, bytes([i]), nonce_points[i], openings[i])
         for i in QUORUM
     }
-    extensions, chi, psi = {}, {}, {}
+    psi = {(i, j): phi[i] - voles[j, i].factor for i, j in routes}
     for i, j in routes:
-        setup = setups[i, j]
-        extension = run_extension(setup.directions_by_receiver[i], setup.identifier, streams[i])
-        extensions[i, j] = extension
-        chi[i, j] = compute_inner_product(GADGET, extension.choices)
-        psi[i, j] = phi[i] - chi[i, j]
         transcript.record_values(
             f"{prefix}/round1/{i}-{j}",
             context=context,
             session_nonce=nu[i],
-            setup_id=setup.identifier,
+            setup_id=setups[i, j].identifier,
+            vole_number=encode_bits(vole_number, 8),
+            gadget_seed=voles[j, i].gadget_seed,
             commitment=hash_parts(
                 "commitment", context, bytes([i, j]), encode_scalar(psi[i, j]), openings[i]
             ),
-            extension=extension.request,
         )
 
     # Round 2. In `voles[i, j]`, signer i is the sender.
     session = hash_parts("session", context, *nu.values())
-    streams = {i: Stream(f"{prefix}/round2/{i}") for i in QUORUM}
-    inputs, voles = {}, {}
+    inputs, receiver_outputs = {}, {}
     for i in QUORUM:
         weight = curve.compute_lagrange_coefficient(QUORUM, i, 0)
         zero_share = sum(
@@ -87,9 +97,12 @@ def sign_digest(
         )
         inputs[i] = [nonces[i], weight * (evaluate_polynomial(key, i) + tweak) + zero_share]
     for i, j in routes:
-        vole = voles[i, j] = run_vole(extensions[j, i], inputs[i], streams[i])
-        for value, c, d in zip(inputs[i], vole.sender_outputs, vole.receiver_outputs, strict=True):
-            assert (c + d - value * chi[j, i]) % ORDER == 0, "checks 4 and 5"
+        vole = voles[i, j]
+        offsets = [inputs[i][m] - vole.inputs[m] for m in (0, 1)]
+        outputs = [vole.receiver_outputs[m] + offsets[m] * vole.factor for m in (0, 1)]
+        receiver_outputs[i, j] = outputs
+        for value, c, d in zip(inputs[i], vole.sender_outputs, outputs, strict=True):
+            assert (c + d - value * vole.factor) % ORDER == 0, "checks 4 and 5"
         transcript.record_values(
             f"{prefix}/round2/{i}-{j}",
             session=session,
@@ -98,7 +111,7 @@ def sign_digest(
             opening=openings[i],
             key_point=curve.encode_multiple(inputs[i][1]),
             output_points=b"".join(map(curve.encode_multiple, vole.sender_outputs)),
-            vole=vole.message,
+            input_offsets=b"".join(map(encode_scalar, offsets)),
         )
 
     # Round 3.
@@ -109,7 +122,7 @@ def sign_digest(
         mask = phi[i] + sum(psi[j, i] for j in peers[i])
         u, v = (
             inputs[i][m] * mask
-            + sum(voles[i, j].sender_outputs[m] + voles[j, i].receiver_outputs[m] for j in peers[i])
+            + sum(voles[i, j].sender_outputs[m] + receiver_outputs[j, i][m] for j in peers[i])
             for m in (0, 1)
         )
         w = h * phi[i] + r * v

@@ -10,20 +10,27 @@ use std::time::{Duration, Instant};
 
 use keymend_crypto::{
     Quorum, ShareIndex,
-    ecdsa::{aggregate, start_signing},
+    ecdsa::{VoleKind, aggregate, start_signing},
 };
 use support::{Setups, TestKey, assert_valid, select_incoming};
 
 const SETUP_COUNT: usize = 30;
 const SIGNATURE_COUNT: usize = 1_000;
-const STEP_NAMES: [&str; 4] = ["round 1", "round 2", "round 3", "aggregation"];
+const STEP_NAMES: [&str; 5] = ["6 VOLEs", "round 1", "round 2", "round 3", "aggregation"];
 
 fn main() {
+    for kind in VoleKind::ALL {
+        println!("{kind:?} VOLE");
+        measure_kind(kind);
+    }
+}
+
+fn measure_kind(kind: VoleKind) {
     let rng = &mut rand::rng();
-    let connect = |_| measure_time(|| Setups::connect_all(&ShareIndex::ALL[..2], rng)).1;
+    let connect = |_| measure_time(|| Setups::connect_all(kind, &ShareIndex::ALL[..2], rng)).1;
     print_times("setup of one pair", (0..SETUP_COUNT).map(connect).collect());
 
-    let setups = Setups::connect_all(&ShareIndex::ALL, rng);
+    let setups = Setups::connect_all(kind, &ShareIndex::ALL, rng);
     let quorums = Quorum::ALL.into_iter().cycle().take(SIGNATURE_COUNT);
     let samples: Vec<_> = quorums.map(|quorum| measure_signature(&setups, quorum)).collect();
     for (step, name) in STEP_NAMES.into_iter().enumerate() {
@@ -33,22 +40,25 @@ fn main() {
 }
 
 /// Returns the time of each step, summed over the three signers.
-fn measure_signature(setups: &Setups, quorum: Quorum) -> [Duration; 4] {
+fn measure_signature(setups: &Setups, quorum: Quorum) -> [Duration; 5] {
     let rng = &mut rand::rng();
     let key = TestKey::generate_random(rng);
     let request = key.create_request(quorum, rng);
     let shares = quorum.get_indexes().map(|index| key.compute_share(index));
+    let (([first, second, third], sender_voles), vole_time) =
+        measure_time(|| setups.create_voles(quorum, rng));
     let ([first, second, third], round1_time) = measure_time(|| {
-        shares.each_ref().map(|share| {
-            let setups = setups.get_peer_setups(quorum, share.get_index());
-            start_signing(&request, share, setups, rng).expect("the setups are live")
+        [(0, first), (1, second), (2, third)].map(|(position, voles)| {
+            start_signing(&request, &shares[position], voles, rng).expect("the setups are live")
         })
     });
-    let (states, sent) =
-        ([(0, first.0), (1, second.0), (2, third.0)], [first.1, second.1, third.1]);
+    let sent = [first.1, second.1, third.1];
+    let [first_voles, second_voles, third_voles] = sender_voles;
+    let states =
+        [(0, first.0, first_voles), (1, second.0, second_voles), (2, third.0, third_voles)];
     let ([first, second, third], round2_time) = measure_time(move || {
-        states.map(|(position, state)| {
-            state.run_round2(select_incoming(&sent, position), rng).expect("the peers are honest")
+        states.map(|(position, state, voles)| {
+            state.run_round2(select_incoming(&sent, position), voles).expect("the peers are honest")
         })
     });
     let (states, sent) =
@@ -60,7 +70,7 @@ fn measure_signature(setups: &Setups, quorum: Quorum) -> [Duration; 4] {
     });
     let (signature, aggregation_time) = measure_time(|| aggregate(&request, &fragments));
     assert_valid(&request, &signature.expect("the fragments are honest"));
-    [round1_time, round2_time, round3_time, aggregation_time]
+    [vole_time, round1_time, round2_time, round3_time, aggregation_time]
 }
 
 fn measure_time<T>(operation: impl FnOnce() -> T) -> (T, Duration) {

@@ -102,6 +102,8 @@ pub enum Priority {
 pub struct Job {
     /// The scheduling class.
     pub priority: Priority,
+    /// Whether the job must stay off the event loop even with [`Priority::Signing`] (R9).
+    pub needs_worker: bool,
     pub(crate) work: Box<dyn FnOnce() -> Completion + Send>,
 }
 

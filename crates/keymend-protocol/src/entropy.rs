@@ -25,7 +25,7 @@ pub(crate) enum Purpose {
     FrostNonces,
     EcdsaSetup,
     EcdsaRound1,
-    EcdsaRound2,
+    EcdsaRefill,
     ProcessKey,
     TripleSeeds,
 }
@@ -76,13 +76,13 @@ mod tests {
         bytes
     }
 
-    /// S9: round 2 transmits the first bytes of its generator, which are round 1's nonce share.
+    /// S9: a refill transmits the first bytes of its generator, which are round 1's nonce share.
     #[test]
     fn repeated_entropy_gives_different_output_for_each_purpose() {
         let source = EntropySource::new(|bytes| bytes.fill(7));
         let nonce_share = draw_bytes(&source, Purpose::EcdsaRound1);
         assert_eq!(nonce_share, draw_bytes(&source, Purpose::EcdsaRound1));
-        assert_ne!(nonce_share, draw_bytes(&source, Purpose::EcdsaRound2));
+        assert_ne!(nonce_share, draw_bytes(&source, Purpose::EcdsaRefill));
     }
 
     /// S9

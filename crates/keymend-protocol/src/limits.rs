@@ -70,6 +70,10 @@ pub struct Limits {
     pub ecdsa_sessions: usize,
     /// Five-holder sessions that one peer can open here. Each takes less than 1 KB besides its request.
     pub five_holder_sessions_per_peer: usize,
+    /// VOLEs that this node holds or awaits as the receiver, per peer (S10).
+    pub voles_per_peer: usize,
+    /// The ECDSA requests per second that such a pool covers while it is idle.
+    pub min_vole_demand: usize,
     /// Requests that this node has forwarded to a holder.
     pub forwarded_requests: usize,
     /// Requests that wait for the verification of their client's signature.
@@ -128,6 +132,8 @@ impl Default for Limits {
             ecdsa_sessions_per_peer: 384,
             ecdsa_sessions: 1024,
             five_holder_sessions_per_peer: 2048,
+            voles_per_peer: 256,
+            min_vole_demand: 64,
             forwarded_requests: 2 * MAX_BATCH_SIZE,
             unverified_requests: 2 * MAX_BATCH_SIZE,
             open_listings: 32,

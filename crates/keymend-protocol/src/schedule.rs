@@ -76,6 +76,14 @@ impl Context {
         self.push_job(priority, None, work);
     }
 
+    /// Like [`Self::start_job`], for a signing job that is too long for the event loop.
+    pub(crate) fn start_pool_job(&mut self, work: impl FnOnce() -> JobResult + Send + 'static) {
+        self.start_job(Priority::Signing, work);
+        if let Some(Action::Compute(job)) = self.actions.back_mut() {
+            job.needs_worker = true;
+        }
+    }
+
     /// Like [`Self::start_job`], for a background job that a message of `peer` causes.
     ///
     /// S6: while `peer` has too many unfinished jobs, this has the effect of a lost message.
@@ -97,7 +105,7 @@ impl Context {
         work: impl FnOnce() -> T + Send + 'static,
     ) {
         let work = Box::new(move || Completion { result: Box::new(work().into()), peer });
-        self.actions.push_back(Action::Compute(Job { priority, work }));
+        self.actions.push_back(Action::Compute(Job { priority, needs_worker: false, work }));
     }
 
     /// Does nothing if the timer has fired.

@@ -16,7 +16,7 @@ use keymend_protocol::key::CertifiedRecord;
 use keymend_protocol::message::{Frame, Message};
 use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_protocol::settle::{SettleMessage, Step};
-use keymend_protocol::sign::{Refusal, SetupStep, SignMessage};
+use keymend_protocol::sign::{Refusal, SetupStep, SignMessage, VoleMessage};
 use keymend_protocol::{EcdsaMode, NodeId, RecordDigest};
 
 use crate::{Cluster, ClusterOptions, Verdict, create_sign_arguments};
@@ -172,6 +172,7 @@ fn derive_rare_messages(message: &Message) -> Vec<Message> {
             let refusals = reasons.map(|reason| SignMessage::Refusal { attempt_id, reason });
             let others = [
                 SignMessage::EcdsaCancel { attempt_id },
+                SignMessage::Vole(VoleMessage::Erased),
                 SignMessage::Probe,
                 SignMessage::ProbeAck { is_recovered: true },
                 SignMessage::Setup {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use keymend_crypto::{
     Scheme,
     derivation::{SigningTarget, Tweak, derive_target},
-    ecdsa::{self, PairSetup, SetupInitiator, SetupResponder, SigningRequest},
+    ecdsa::{self, PairSetup, SetupInitiator, SetupResponder, SigningRequest, VoleKind},
     frost::{self, Nonce, NonceCommitment, SigningPackage},
 };
 
@@ -82,8 +82,8 @@ fn sign_with_frost(
 fn connect_signers() -> Result<[[Arc<PairSetup>; 2]; 3]> {
     let connect_pair = || -> Result<_> {
         let (context, rng) = (rand::random(), &mut rand::rng());
-        let (initiator, offer) = SetupInitiator::start(&context, rng);
-        let (responder, reply) = SetupResponder::start(&context, &offer, rng)?;
+        let (initiator, offer) = SetupInitiator::start(&context, VoleKind::Base16, rng);
+        let (responder, reply) = SetupResponder::start(&context, VoleKind::Base16, &offer, rng)?;
         let (setup, confirmation) = initiator.finish(&reply, rng)?;
         Ok([setup, responder.finish(&confirmation)?].map(Arc::new))
     };
@@ -99,14 +99,32 @@ fn sign_with_dkls23(
     let rng = &mut rand::rng();
     let request =
         SigningRequest { attempt: rand::random(), quorum: QUORUM, target, digest: rand::random() };
-    let (first_states, first_messages): (Vec<_>, Vec<_>) = (key.shares.iter().zip(setups))
-        .map(|(share, setups)| ecdsa::start_signing(&request, share, setups.clone(), rng))
-        .collect::<Result<_, _>>()?;
+    let (mut first_states, mut first_messages) = (Vec::new(), Vec::new());
+    // Signers run in ascending order, so each list gets the order of its owner's peers.
+    let mut sender_halves: [Vec<_>; 3] = Default::default();
+    for (signer, routes) in ROUTES.into_iter().enumerate() {
+        let [first, second] = [0, 1].map(|offset| -> Result<_> {
+            let (peer, position) = routes[offset];
+            let (pending, request) = ecdsa::request_vole(&setups[signer][offset], rng)?;
+            let (half, response) = ecdsa::answer_vole_request(
+                &setups[peer][position],
+                &transmit_message(&request)?,
+                rng,
+            )?;
+            sender_halves[peer].push(half);
+            Ok(pending.finish(&transmit_message(&response)?, rng)?)
+        });
+        let (state, messages) =
+            ecdsa::start_signing(&request, &key.shares[signer], [first?, second?], rng)?;
+        first_states.push(state);
+        first_messages.push(messages);
+    }
     let (mut second_states, mut second_messages) = (Vec::new(), Vec::new());
-    for (state, routes) in first_states.into_iter().zip(ROUTES) {
+    for ((state, routes), voles) in first_states.into_iter().zip(ROUTES).zip(sender_halves) {
+        let voles = voles.try_into().ok().context("a signer is the sender of 2 VOLEs")?;
         let [first, second] =
             routes.map(|(peer, position)| transmit_message(&first_messages[peer][position]));
-        let (state, messages) = state.run_round2([&first?, &second?], rng)?;
+        let (state, messages) = state.run_round2([&first?, &second?], voles)?;
         second_states.push(state);
         second_messages.push(messages);
     }

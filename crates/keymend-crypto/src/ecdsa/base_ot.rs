@@ -8,11 +8,11 @@ use std::iter::zip;
 
 use curve25519_dalek::Scalar;
 use rand_core::CryptoRng;
-use subtle::{Choice, ConditionallySelectable};
+use subtle::ConditionallySelectable;
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use super::{
-    extension::{ReceiverSeeds, Seed, SenderSeeds},
+    extension::{ReceiverSeeds, Seed, SenderSeeds, get_bit},
     hash::{Digest, hash_parts, hash_to_seed, sample_bytes},
     parameters::BASE_OT_COUNT,
 };
@@ -143,10 +143,6 @@ fn compute_shared_points<G: Group<Scalar = Scalar>>(
     products.clear();
     products.spare_capacity_mut().zeroize();
     Some(shared_points)
-}
-
-fn get_bit(bits: &Seed, index: usize) -> Choice {
-    Choice::from((bits[index / 8] >> (index % 8)) & 1)
 }
 
 fn sample_secrets(rng: &mut impl CryptoRng) -> Zeroizing<Vec<Scalar>> {

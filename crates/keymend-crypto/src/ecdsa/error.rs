@@ -1,4 +1,4 @@
-//! Failures of the pairwise setup and of signing.
+//! Failures of the pairwise setup, of a VOLE and of signing.
 
 use std::fmt;
 
@@ -16,9 +16,9 @@ pub enum SigningError {
     /// A peer received other round 1 messages.
     #[error("signer {0} has a different session identifier")]
     SessionMismatch(ShareIndex),
-    /// A peer uses another pairwise setup.
-    #[error("signer {0} has a different setup identifier")]
-    SetupMismatch(ShareIndex),
+    /// A peer named another VOLE than the one that the caller supplied.
+    #[error("signer {0} named a different setup_id or vole_number")]
+    VoleMismatch(ShareIndex),
     /// The setup with a peer was destroyed before or during this attempt.
     #[error("the setup with signer {0} is destroyed")]
     SetupDestroyed(ShareIndex),
@@ -30,7 +30,7 @@ pub enum SigningError {
         /// The name of the field.
         field: &'static str,
     },
-    /// The message of one peer failed one of the checks 1 to 5.
+    /// The message of one peer failed one of the checks 3 to 5.
     #[error("signer {peer} failed {check}")]
     PeerCheckFailed {
         /// The sender of the message.
@@ -49,7 +49,7 @@ impl SigningError {
         match *self {
             Self::ContextMismatch(_)
             | Self::SessionMismatch(_)
-            | Self::SetupMismatch(_)
+            | Self::VoleMismatch(_)
             | Self::SetupDestroyed(_) => FailureClass::Retry,
             Self::InvalidEncoding { peer, .. }
             | Self::PeerCheckFailed { peer, check: Check::Commitment } => {
@@ -70,7 +70,7 @@ pub enum FailureClass {
     Retry,
     /// The peer sent an invalid message. Raise an alarm and avoid the peer. The setup is intact.
     InvalidMessage(ShareIndex),
-    /// The peer failed check 1, 2, 4 or 5, and the setup with it has been destroyed. Raise an
+    /// The peer failed check 4 or 5, and the setup with it has been destroyed. Raise an
     /// alarm and quarantine the peer.
     Cheating(ShareIndex),
     /// No signer can be identified. Try another quorum.
@@ -116,12 +116,26 @@ pub enum SetupError {
     /// A field has a wrong length or contains an invalid point.
     #[error("setup field {0} has an invalid encoding")]
     InvalidEncoding(&'static str),
-    /// The responder failed check 1.
-    #[error("setup responder failed {}", Check::Extension)]
+    /// The extension request or the seed trees of the peer failed check 1.
+    #[error("setup peer failed {}", Check::Extension)]
     InconsistentExtension,
     /// The initiator's seed contribution does not open its commitment.
     #[error("setup field seed_contribution does not open seed_commitment")]
     InvalidOpening,
+}
+
+/// A failed step of a VOLE.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum VoleError {
+    /// The setup was destroyed before or during this step.
+    #[error("the setup of the VOLE is destroyed")]
+    SetupDestroyed,
+    /// The peer's message has a wrong length, or a scalar is out of range. The setup is intact.
+    #[error("the VOLE message has an invalid encoding")]
+    InvalidEncoding,
+    /// The peer failed check 1 or 2, and the setup has been destroyed. Quarantine the peer.
+    #[error("the VOLE message failed {0}")]
+    CheckFailed(Check),
 }
 
 /// Why the extension or the VOLE rejected a peer's message.

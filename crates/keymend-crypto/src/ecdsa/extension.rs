@@ -2,6 +2,7 @@
 //!
 //! The sender ends with a row `W_j` per OT and the receiver with `V_j = W_j ⊕ β_j·Δ`, where `β_j`
 //! is the receiver's choice bit. A request consists of a nonce, the matrix `U`, `L(β)` and `τ`.
+//! The extension with `k = 4`, in `block_extension.rs`, shares the check.
 
 use bytes::Bytes;
 use rand_core::CryptoRng;
@@ -11,7 +12,9 @@ use zeroize::Zeroizing;
 use super::{
     error::Rejection,
     hash::{Digest, hash_buffer, hash_parts, sample_bytes},
-    kernel::{self, BitColumn, BitColumns, ChoiceMasks, Rows, SecretArray, SecretBuffer, Seeds},
+    kernel::{
+        self, BitColumn, BitColumns, ChoiceMasks, Rows, SecretArray, SecretBuffer, Seeds, xor_into,
+    },
     parameters::BASE_OT_COUNT,
 };
 
@@ -21,8 +24,6 @@ pub(super) type Seed = [u8; 16];
 /// An element of `GF(2^128)`.
 type FieldElement = [u8; 16];
 
-const REQUEST_SIZE: usize = 32 + size_of::<BitColumns>() + size_of::<FieldElement>() + 32;
-
 /// The long-term state of the extension receiver: both seeds of every base OT.
 pub(super) struct ReceiverSeeds([SecretBuffer<Seeds>; 2]);
 
@@ -30,6 +31,10 @@ impl ReceiverSeeds {
     /// Collects the seeds `get_seed(index, choice)`.
     pub(super) fn from_fn(get_seed: impl Fn(usize, u8) -> Seed) -> Self {
         Self([0, 1].map(|choice| collect_seeds(|index| get_seed(index, choice))))
+    }
+
+    pub(super) fn get_seed(&self, index: usize, choice: usize) -> Zeroizing<Seed> {
+        Zeroizing::new(kernel::read_value(&self.0[choice], index))
     }
 
     /// Samples the choice bits and returns the receiver's output and its request.
@@ -50,16 +55,27 @@ impl ReceiverSeeds {
             xor_into(masked, column);
             xor_into(masked, &choices);
         }
-        let challenge = Challenge::derive(setup_id, &nonce, &matrix);
-        let mut choice_hash = [[0; 16]];
-        kernel::hash_columns(&challenge.elements, &[*choices], &mut choice_hash);
-        let [choice_hash] = choice_hash;
-        let response = challenge.compute_response(&challenge.hash_columns(&columns));
-        let request = [&nonce, matrix.as_flattened(), &choice_hash, &response].concat();
-        let transcript = challenge.hash_transcript(&choice_hash, &response);
-        let choices = kernel::expand_choices(&choices);
-        (ReceiverOutput { choices, rows: transpose_columns(&columns), transcript }, request.into())
+        finish_request(setup_id, &nonce, matrix.as_flattened(), &choices, &columns)
     }
+}
+
+/// Appends `L(β)` and `τ` to `nonce` and `matrix`. Returns the receiver's output and the request.
+pub(super) fn finish_request(
+    setup_id: &Digest,
+    nonce: &[u8; 32],
+    matrix: &[u8],
+    choices: &BitColumn,
+    columns: &BitColumns,
+) -> (ReceiverOutput, Bytes) {
+    let challenge = Challenge::derive(setup_id, nonce, matrix);
+    let mut choice_hash = [[0; 16]];
+    kernel::hash_columns(&challenge.elements, std::slice::from_ref(choices), &mut choice_hash);
+    let [choice_hash] = choice_hash;
+    let response = challenge.compute_response(&challenge.hash_columns(columns));
+    let request = [nonce, matrix, &choice_hash, &response].concat();
+    let transcript = challenge.hash_transcript(&choice_hash, &response);
+    let choices = kernel::expand_choices(choices);
+    (ReceiverOutput { choices, rows: transpose_columns(columns), transcript }, request.into())
 }
 
 /// The long-term state of the extension sender: `Δ` and the seeds that its bits select.
@@ -74,6 +90,14 @@ impl SenderSeeds {
         Self { delta: SecretArray::allocate_copy(delta), seeds: collect_seeds(get_seed) }
     }
 
+    pub(super) fn get_delta(&self) -> &Seed {
+        &self.delta
+    }
+
+    pub(super) fn get_seed(&self, index: usize) -> Zeroizing<Seed> {
+        Zeroizing::new(kernel::read_value(&self.seeds, index))
+    }
+
     /// Runs check 1 on `request` and returns the sender's output.
     ///
     /// The outcome for a dishonest request depends on `Δ`. After [`Rejection::Inconsistent`],
@@ -83,40 +107,40 @@ impl SenderSeeds {
         setup_id: &Digest,
         request: &[u8],
     ) -> Result<SenderOutput, Rejection> {
-        let request = Request::parse(request).ok_or(Rejection::Malformed)?;
-        let challenge = Challenge::derive(setup_id, request.nonce, request.matrix);
+        let request =
+            Request::parse(request, size_of::<BitColumns>()).ok_or(Rejection::Malformed)?;
         let mut columns = SecretArray::ZERO;
         kernel::expand_columns(
             &derive_column_key(setup_id, request.nonce),
             &self.seeds,
             &mut columns,
         );
-        self.add_delta_multiples(&mut columns, |index| &request.matrix[index]);
-        let mut hashes = challenge.hash_columns(&columns);
-        self.add_delta_multiples(&mut hashes, |_| request.choice_hash);
-        // Check 1.
-        if !bool::from(challenge.compute_response(&hashes).ct_eq(request.response)) {
-            return Err(Rejection::Inconsistent);
-        }
-        Ok(SenderOutput {
-            delta: SecretArray::allocate_copy(&**self.delta),
-            rows: transpose_columns(&columns),
-            transcript: challenge.hash_transcript(request.choice_hash, request.response),
-        })
+        add_delta_multiples(&self.delta, &mut columns, |index| {
+            &request.matrix.as_chunks().0[index]
+        });
+        request.check_columns(setup_id, &self.delta, &columns)
     }
+}
 
-    /// Adds `Δ_i · get_addend(i)` to each `values[i]`.
-    fn add_delta_multiples<'a, const N: usize>(
-        &self,
-        values: &mut [[u8; N]; BASE_OT_COUNT],
-        get_addend: impl Fn(usize) -> &'a [u8; N],
-    ) {
-        for (index, value) in values.iter_mut().enumerate() {
-            let bit = Choice::from((self.delta[index / 8] >> (index % 8)) & 1);
-            let mask = u8::conditional_select(&0, &u8::MAX, bit);
-            xor_into(value, &get_addend(index).map(|byte| byte & mask));
-        }
+/// Adds `Δ_i · get_addend(i)` to each `values[i]`.
+pub(super) fn add_delta_multiples<'a, const N: usize>(
+    delta: &Seed,
+    values: &mut [[u8; N]; BASE_OT_COUNT],
+    get_addend: impl Fn(usize) -> &'a [u8; N],
+) {
+    for (index, value) in values.iter_mut().enumerate() {
+        xor_if(value, get_addend(index), get_bit(delta, index));
     }
+}
+
+/// Adds `source` to `target` if `condition` is set, in constant time.
+pub(super) fn xor_if<const N: usize>(target: &mut [u8; N], source: &[u8; N], condition: Choice) {
+    let mask = u8::conditional_select(&0, &u8::MAX, condition);
+    xor_into(target, &source.map(|byte| byte & mask));
+}
+
+pub(super) fn get_bit(bits: &Seed, index: usize) -> Choice {
+    Choice::from((bits[index / 8] >> (index % 8)) & 1)
 }
 
 /// The receiver's result of one extension.
@@ -146,19 +170,41 @@ pub(super) fn derive_pad_key(transcript: &Digest, salt: &[u8; 32]) -> Digest {
     hash_parts("pad key", &[transcript, salt])
 }
 
-struct Request<'a> {
-    nonce: &'a [u8; 32],
-    matrix: &'a BitColumns,
+/// The fields of a request.
+pub(super) struct Request<'a> {
+    pub nonce: &'a [u8; 32],
+    pub matrix: &'a [u8],
     choice_hash: &'a FieldElement,
     response: &'a Digest,
 }
 
 impl<'a> Request<'a> {
-    fn parse(bytes: &'a [u8]) -> Option<Self> {
-        let (nonce, bytes) = bytes.as_array::<REQUEST_SIZE>()?.split_first_chunk()?;
+    pub(super) fn parse(bytes: &'a [u8], matrix_size: usize) -> Option<Self> {
+        let (nonce, bytes) = bytes.split_first_chunk()?;
         let (bytes, response) = bytes.split_last_chunk()?;
-        let (bytes, choice_hash) = bytes.split_last_chunk()?;
-        Some(Self { nonce, matrix: bytes.as_chunks().0.as_array()?, choice_hash, response })
+        let (matrix, choice_hash) = bytes.split_last_chunk()?;
+        (matrix.len() == matrix_size).then_some(Self { nonce, matrix, choice_hash, response })
+    }
+
+    /// Runs check 1 on the sender's `columns`, `Q`, and returns the sender's output.
+    pub(super) fn check_columns(
+        &self,
+        setup_id: &Digest,
+        delta: &Seed,
+        columns: &BitColumns,
+    ) -> Result<SenderOutput, Rejection> {
+        let challenge = Challenge::derive(setup_id, self.nonce, self.matrix);
+        let mut hashes = challenge.hash_columns(columns);
+        add_delta_multiples(delta, &mut hashes, |_| self.choice_hash);
+        // Check 1.
+        if !bool::from(challenge.compute_response(&hashes).ct_eq(self.response)) {
+            return Err(Rejection::Inconsistent);
+        }
+        Ok(SenderOutput {
+            delta: SecretArray::allocate_copy(delta),
+            rows: transpose_columns(columns),
+            transcript: challenge.hash_transcript(self.choice_hash, self.response),
+        })
     }
 }
 
@@ -169,8 +215,8 @@ struct Challenge {
 }
 
 impl Challenge {
-    fn derive(setup_id: &Digest, nonce: &[u8; 32], matrix: &BitColumns) -> Self {
-        let matrix_digest = hash_buffer("matrix", &[setup_id, nonce], matrix.as_flattened());
+    fn derive(setup_id: &Digest, nonce: &[u8; 32], matrix: &[u8]) -> Self {
+        let matrix_digest = hash_buffer("matrix", &[setup_id, nonce], matrix);
         let bytes = [0, 1].map(|half| hash_parts("matrix challenge", &[&matrix_digest, &[half]]));
         let (elements, _) = bytes.as_flattened().as_chunks();
         let elements = std::array::from_fn(|index| u128::from_le_bytes(elements[index]));
@@ -196,15 +242,12 @@ impl Challenge {
 fn collect_seeds(get_seed: impl Fn(usize) -> Seed) -> SecretBuffer<Seeds> {
     let mut seeds = SecretArray::<Seeds>::allocate_zeros();
     for index in 0..BASE_OT_COUNT {
-        let seed = Zeroizing::new(get_seed(index));
-        for (words, word) in seeds.iter_mut().zip(seed.as_chunks().0) {
-            words[index] = *word;
-        }
+        kernel::write_value(&mut seeds, index, &Zeroizing::new(get_seed(index)));
     }
     seeds
 }
 
-fn derive_column_key(setup_id: &Digest, nonce: &[u8; 32]) -> Digest {
+pub(super) fn derive_column_key(setup_id: &Digest, nonce: &[u8; 32]) -> Digest {
     hash_parts("column key", &[setup_id, nonce])
 }
 
@@ -212,9 +255,4 @@ fn transpose_columns(columns: &BitColumns) -> SecretBuffer<Rows> {
     let mut rows = SecretArray::allocate_zeros();
     kernel::transpose_columns(columns, &mut rows);
     rows
-}
-
-/// Adds `source` to `target` bit by bit.
-pub(super) fn xor_into<const N: usize>(target: &mut [u8; N], source: &[u8; N]) {
-    target.iter_mut().zip(source).for_each(|(target, source)| *target ^= source);
 }

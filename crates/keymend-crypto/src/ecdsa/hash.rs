@@ -19,6 +19,9 @@ const DOMAIN_KEY: [u8; 32] = {
 /// The size of the longest input of [`hash_parts`], rounded up.
 const MAX_INPUT_SIZE: usize = 256;
 
+/// The size of the longest buffer that [`hash_buffer`] pads, with its padding.
+const MAX_PADDED_SIZE: usize = 16 * 1024;
+
 /// Hashes `label` and a few fixed-size `parts`, each prefixed with its length.
 ///
 /// Creating and zeroizing a `blake3::Hasher` would cost more than hashing so short an input.
@@ -37,11 +40,20 @@ pub(super) fn hash_to_seed(label: &str, parts: &[&[u8]]) -> [u8; 16] {
     Zeroizing::new(hash_parts(label, parts)).as_chunks().0[0]
 }
 
-/// Hashes a large `buffer` under a key derived from `label` and `parts`.
+/// Hashes a large `buffer` under a key derived from `label`, `parts` and its length.
 ///
-/// A prefix would misalign the buffer with BLAKE3's chunks, which are hashed in parallel.
+/// A prefix would misalign the buffer with BLAKE3's chunks. Those are hashed in parallel only in
+/// groups of 4 or more, so zeros that complete the last group save time.
 pub(super) fn hash_buffer(label: &str, parts: &[&[u8]], buffer: &[u8]) -> Digest {
-    blake3::keyed_hash(&hash_parts(label, parts), buffer).into()
+    let length = (buffer.len() as u32).to_le_bytes();
+    let key = hash_parts(label, &[parts, &[&length]].concat());
+    let padded_length = buffer.len().next_multiple_of(4096);
+    if padded_length == buffer.len() {
+        return blake3::keyed_hash(&key, buffer).into();
+    }
+    let mut padded = SecretArray::<[u8; MAX_PADDED_SIZE]>::ZERO;
+    padded[..buffer.len()].copy_from_slice(buffer);
+    blake3::keyed_hash(&key, &padded[..padded_length]).into()
 }
 
 /// Hashes `label` and `parts` to a scalar.

@@ -1,6 +1,5 @@
 //! The messages of the three signing rounds. Scalars are big-endian.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::SetupId;
@@ -13,12 +12,14 @@ pub struct Round1Message {
     pub context: [u8; 32],
     /// `ν`: the commitment to the sender's nonce point, and its part of the session identifier.
     pub session_nonce: [u8; 32],
-    /// The setup that the sender has with the recipient.
+    /// The setup of the VOLE in which the sender of this message is the receiver.
     pub setup_id: SetupId,
+    /// The number of that VOLE.
+    pub vole_number: u64,
+    /// The seed of that VOLE's gadget vector. The binary VOLE has none, and sends zeros.
+    pub gadget_seed: [u8; 32],
     /// The commitment to `mask_offset` of the sender's [`Round2Message`].
     pub commitment: [u8; 32],
-    /// The OT extension request.
-    pub extension: Bytes,
 }
 
 /// The round 2 message from one signer to another.
@@ -36,8 +37,8 @@ pub struct Round2Message {
     pub key_point: PointBytes,
     /// The sender's VOLE outputs times the generator, `Γ_1` and `Γ_2`.
     pub output_points: [PointBytes; 2],
-    /// The VOLE message.
-    pub vole: Bytes,
+    /// `δ`: the sender's nonce share and key share, minus the random inputs of its VOLE.
+    pub input_offsets: [[u8; 32]; 2],
 }
 
 /// The round 3 message from a signer to the aggregator.

@@ -3,7 +3,10 @@
 //! `docs/ecdsa.md` states the protocol and numbers its nine checks.
 //!
 //! Each pair of nodes first creates a [`PairSetup`] with [`SetupInitiator`] and
-//! [`SetupResponder`]. It serves every key. A signature then takes [`start_signing`],
+//! [`SetupResponder`]. It serves every key. On it they compute random VOLEs ahead of time, with
+//! [`request_vole`], [`answer_vole_request`] and [`PendingVole::finish`].
+//!
+//! A signature consumes one VOLE per ordered pair of signers. It takes [`start_signing`],
 //! [`AwaitingRound1::run_round2`] and [`AwaitingRound2::run_round3`] at each signer, and
 //! [`aggregate`] at the coordinator. Every array of two values is in the order of [`get_peers`].
 //!
@@ -13,8 +16,8 @@
 //!
 //! | Change | [`Check`] |
 //! |---|---|
-//! | Flip a bit of the last byte of [`Round1Message::extension`] | `Extension` |
-//! | Flip a bit of the last byte of [`Round2Message::vole`] | `Vole` |
+//! | Flip a bit of the last byte of the request of [`request_vole`] | `Extension` |
+//! | Flip a bit of the last byte of [`VoleResponse::message`] | `Vole` |
 //! | Flip a bit of [`Round2Message::opening`] | `Commitment` |
 //! | Replace `output_points[0]` of a [`Round2Message`] with its `nonce_point` | `NonceInput` |
 //! | Replace `output_points[1]` likewise | `KeyInput` |
@@ -25,6 +28,7 @@
 //! The check `NoncePoint` fails only for a signer that knows both other nonces in advance.
 
 mod base_ot;
+mod block_extension;
 mod error;
 mod extension;
 pub mod five_holder;
@@ -37,16 +41,19 @@ mod request;
 mod round1;
 mod round2;
 mod round3;
+mod seed_tree;
 mod setup;
 mod signature;
 mod signer;
+#[cfg(test)]
+mod test_support;
 #[cfg(test)]
 mod tests;
 #[cfg(all(test, target_arch = "x86_64", target_os = "linux"))]
 mod trace_tests;
 mod vole;
 
-pub use error::{Check, FailureClass, SetupError, SigningError};
+pub use error::{Check, FailureClass, SetupError, SigningError, VoleError};
 pub use message::{Fragment, Round1Message, Round2Message};
 pub use pair::{PairSetup, SetupId};
 pub use parameters::{OT_COUNT, PROTOCOL_VERSION};
@@ -55,3 +62,7 @@ pub use round1::{AwaitingRound1, start_signing};
 pub use round2::AwaitingRound2;
 pub use setup::{SetupConfirmation, SetupInitiator, SetupOffer, SetupReply, SetupResponder};
 pub use signature::{Signature, aggregate, encode_der};
+pub use vole::{
+    PendingVole, ReceiverVole, SenderVole, VoleKind, VoleResponse, answer_vole_request,
+    request_vole,
+};

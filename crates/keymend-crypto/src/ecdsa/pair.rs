@@ -4,7 +4,7 @@ use std::{
     fmt,
     sync::{
         Mutex, PoisonError,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
@@ -14,6 +14,8 @@ use rand_core::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use super::{
+    VoleKind,
+    block_extension::{ReceiverLeaves, SenderLeaves},
     error::Rejection,
     extension::{ReceiverOutput, ReceiverSeeds, SenderOutput, SenderSeeds},
     hash::{Digest, hash_to_scalar},
@@ -27,6 +29,9 @@ use super::{
 /// S1: it cannot be cloned or serialized, so a restart cannot restore a destroyed setup.
 pub struct PairSetup {
     id: SetupId,
+    kind: VoleKind,
+    /// The number of the next VOLE in which this node is the sender.
+    next_vole_number: AtomicU64,
     /// `None` once the setup is destroyed.
     secrets: Mutex<Option<PairSecrets>>,
     /// Lets [`Self::is_destroyed`] answer while another thread holds the lock.
@@ -38,19 +43,44 @@ pub struct PairSetup {
 pub struct SetupId(#[serde(with = "serde_bytes")] pub [u8; 32]);
 
 pub(super) struct PairSecrets {
-    pub sender_seeds: SenderSeeds,
-    pub receiver_seeds: ReceiverSeeds,
+    pub seeds: ExtensionSeeds,
     pub zero_seed: SecretBuffer<[u8; 32]>,
+}
+
+/// This node's seeds as the sender and as the receiver of an OT extension.
+pub(super) enum ExtensionSeeds {
+    Binary(SenderSeeds, ReceiverSeeds),
+    Base16(SenderLeaves, ReceiverLeaves),
+}
+
+impl ExtensionSeeds {
+    pub(super) const fn get_kind(&self) -> VoleKind {
+        match self {
+            Self::Binary(..) => VoleKind::Binary,
+            Self::Base16(..) => VoleKind::Base16,
+        }
+    }
 }
 
 impl PairSetup {
     pub(super) fn new(id: SetupId, secrets: PairSecrets) -> Self {
-        Self { id, secrets: Mutex::new(Some(secrets)), is_destroyed: AtomicBool::new(false) }
+        Self {
+            id,
+            kind: secrets.seeds.get_kind(),
+            next_vole_number: AtomicU64::new(0),
+            secrets: Mutex::new(Some(secrets)),
+            is_destroyed: AtomicBool::new(false),
+        }
     }
 
     /// Returns the identifier, which the signers compare in round 1.
     pub const fn get_id(&self) -> SetupId {
         self.id
+    }
+
+    /// Returns the construction on which the two nodes agreed.
+    pub const fn get_kind(&self) -> VoleKind {
+        self.kind
     }
 
     /// Returns whether a failed check or [`Self::destroy`] has erased the secrets.
@@ -69,20 +99,30 @@ impl PairSetup {
         &self,
         rng: &mut impl CryptoRng,
     ) -> Option<(ReceiverOutput, Bytes)> {
-        self.use_secrets(|secrets| secrets.receiver_seeds.create_request(&self.id.0, rng))
+        self.use_secrets(|secrets| match &secrets.seeds {
+            ExtensionSeeds::Binary(_, seeds) => seeds.create_request(&self.id.0, rng),
+            ExtensionSeeds::Base16(_, leaves) => leaves.create_request(&self.id.0, rng),
+        })
     }
 
     /// Runs check 1 as the extension sender. Returns `None` if the setup is destroyed.
     pub(super) fn accept_request(&self, request: &[u8]) -> Option<Result<SenderOutput, Rejection>> {
-        // S3: each outcome of check 1 can reveal a bit of Δ. The lock covers the check and the
+        // S3: each outcome of check 1 can reveal bits of Δ. The lock covers the check and the
         // destruction, so no request is examined after the first failure.
         self.use_secrets(|secrets| {
-            let result = secrets.sender_seeds.accept_request(&self.id.0, request);
+            let result = match &secrets.seeds {
+                ExtensionSeeds::Binary(seeds, _) => seeds.accept_request(&self.id.0, request),
+                ExtensionSeeds::Base16(leaves, _) => leaves.accept_request(&self.id.0, request),
+            };
             if matches!(result, Err(Rejection::Inconsistent)) {
                 self.is_destroyed.store(true, Ordering::SeqCst);
             }
             result
         })
+    }
+
+    pub(super) fn allocate_vole_number(&self) -> u64 {
+        self.next_vole_number.fetch_add(1, Ordering::SeqCst)
     }
 
     /// Returns the pair's term of the zero sharing, or `None` if the setup is destroyed.
@@ -133,8 +173,10 @@ mod tests {
     fn failed_check_1_erases_the_secrets_before_it_returns() {
         // The sender's seeds are unrelated to the receiver's, so every request is inconsistent.
         let secrets = PairSecrets {
-            sender_seeds: SenderSeeds::from_fn(&[1; 16], |_| [2; 16]),
-            receiver_seeds: ReceiverSeeds::from_fn(|_, choice| [choice; 16]),
+            seeds: ExtensionSeeds::Binary(
+                SenderSeeds::from_fn(&[1; 16], |_| [2; 16]),
+                ReceiverSeeds::from_fn(|_, choice| [choice; 16]),
+            ),
             zero_seed: SecretBuffer::default(),
         };
         let setup = PairSetup::new(SetupId([0; 32]), secrets);

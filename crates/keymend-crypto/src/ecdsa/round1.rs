@@ -1,21 +1,16 @@
-//! Round 1: commit to a nonce point and start a VOLE with each peer as the receiver.
+//! Round 1: commit to a nonce point and name a VOLE with each peer, as its receiver.
 //!
 //! S3: the key and the digest are fixed before a nonce is sampled; there are no presignatures.
 
-use std::sync::Arc;
-
 use k256::Scalar;
 use rand_core::CryptoRng;
-use zeroize::Zeroizing;
 
 use super::{
-    PairSetup, Round1Message, SigningError, SigningRequest, get_peers,
+    ReceiverVole, Round1Message, SigningError, SigningRequest, get_peers,
     hash::{sample_bytes, sample_scalar},
     signer::{
         Peer, Signer, SignerSecrets, compute_commitment, compute_points, compute_session_nonce,
-        try_map_peers,
     },
-    vole,
 };
 use crate::VerifiedShare;
 
@@ -27,11 +22,11 @@ pub struct AwaitingRound1 {
 
 /// Runs round 1. The caller must have authorized `request`.
 ///
-/// `setups` and the returned messages are in the order of [`get_peers`].
+/// `voles` and the returned messages are in the order of [`get_peers`].
 pub fn start_signing(
     request: &SigningRequest,
     share: &VerifiedShare,
-    setups: [Arc<PairSetup>; 2],
+    voles: [ReceiverVole; 2],
     rng: &mut impl CryptoRng,
 ) -> Result<(AwaitingRound1, [Round1Message; 2]), SigningError> {
     let index = share.get_index();
@@ -45,22 +40,21 @@ pub fn start_signing(
     let opening = sample_bytes(rng);
     let [nonce_point] = compute_points([secrets.inputs[0]]);
     let session_nonce = compute_session_nonce(&context, index, &nonce_point, &opening);
-    let [first, second] = try_map_peers(|position| {
-        let (peer_index, setup) = (peer_indexes[position], Arc::clone(&setups[position]));
-        let (extension, extension_request) =
-            setup.create_request(rng).ok_or(SigningError::SetupDestroyed(peer_index))?;
-        let factor = Zeroizing::new(vole::compute_factor(&extension));
-        let mask_offset = (secrets.mask - *factor).to_bytes().into();
-        let route = [index, peer_index];
-        let message = Round1Message {
-            context,
-            session_nonce,
-            setup_id: setup.get_id(),
-            commitment: compute_commitment(&context, route, &mask_offset, &opening),
-            extension: extension_request,
-        };
-        Ok((Peer { index: peer_index, setup, extension, factor, mask_offset }, message))
-    })?;
+    let [first, second] = voles;
+    let [first, second] =
+        [(peer_indexes[0], first), (peer_indexes[1], second)].map(|(peer_index, vole)| {
+            let mask_offset = (secrets.mask - vole.secrets.factor).to_bytes().into();
+            let route = [index, peer_index];
+            let message = Round1Message {
+                context,
+                session_nonce,
+                setup_id: vole.setup.get_id(),
+                vole_number: vole.get_number(),
+                gadget_seed: vole.secrets.gadget_seed,
+                commitment: compute_commitment(&context, route, &mask_offset, &opening),
+            };
+            (Peer { index: peer_index, vole, sender_setup: None, mask_offset }, message)
+        });
     let peers = [first.0, second.0];
     let signer = Box::new(Signer {
         index,
@@ -71,5 +65,6 @@ pub fn start_signing(
         secrets,
         peers,
     });
+    signer.require_live_setups()?;
     Ok((AwaitingRound1 { signer, session_nonce }, [first.1, second.1]))
 }

@@ -1,13 +1,14 @@
-//! Round 2: open the commitment and send the nonce and key shares into each peer's VOLE.
+//! Round 2: open the commitment and replace the random inputs of each peer's VOLE with the nonce and
+//! key shares.
 
-use rand_core::CryptoRng;
+use std::sync::Arc;
+
 use zeroize::Zeroizing;
 
 use super::{
-    AwaitingRound1, Check, Round1Message, Round2Message, SigningError,
+    AwaitingRound1, Round1Message, Round2Message, SenderVole, SigningError,
     hash::{Digest, hash_parts},
-    signer::{Signer, compute_points, try_map_peers},
-    vole,
+    signer::{Signer, compute_points},
 };
 use crate::PointBytes;
 
@@ -22,31 +23,30 @@ pub struct AwaitingRound2 {
 }
 
 impl AwaitingRound1 {
-    /// Runs round 2 on the round 1 messages of both peers. It includes check 1.
+    /// Runs round 2 on the round 1 messages of both peers, and the `voles` that they name.
     pub fn run_round2(
         self,
         messages: [&Round1Message; 2],
-        rng: &mut impl CryptoRng,
+        voles: [SenderVole; 2],
     ) -> Result<(AwaitingRound2, [Round2Message; 2]), SigningError> {
-        let session = self.derive_session(messages)?;
+        let session = self.derive_session(messages, &voles)?;
         let mut signer = self.signer;
         let Signer { index, secrets, peers, .. } = &mut *signer;
-        let extensions = try_map_peers(|position| {
-            let peer = &peers[position];
-            (peer.setup.accept_request(&messages[position].extension))
-                .ok_or(SigningError::SetupDestroyed(peer.index))?
-                .map_err(|rejection| {
-                    peer.handle_rejection(rejection, "extension", Check::Extension)
-                })
-        })?;
-        // The zero sharing hides the key share in `Y_i` and in the VOLE inputs.
-        for peer in peers.iter() {
-            let term = peer.setup.derive_zero_term(&session);
-            let term = Zeroizing::new(term.ok_or(SigningError::SetupDestroyed(peer.index))?);
-            secrets.inputs[1] += if *index > peer.index { *term } else { -*term };
+        // The zero sharing hides the key share in `Y_i` and in the VOLE inputs. Both signers take
+        // its seed from the setup of the VOLE whose sender has the higher index.
+        for (peer, vole) in peers.iter_mut().zip(&voles) {
+            peer.sender_setup = Some(Arc::clone(&vole.setup));
+            let term = match *index > peer.index {
+                true => vole.setup.derive_zero_term(&session),
+                false => peer.vole.setup.derive_zero_term(&session).map(|term| -term),
+            };
+            secrets.inputs[1] +=
+                *Zeroizing::new(term.ok_or(SigningError::SetupDestroyed(peer.index))?);
         }
-        let voles = extensions.map(|extension| vole::send_inputs(extension, &secrets.inputs, rng));
-        let [(first, _), (second, _)] = &voles;
+        let [first, second] = voles;
+        let outputs = [(first, messages[0]), (second, messages[1])]
+            .map(|(vole, message)| vole.derandomize(&secrets.inputs, &message.gadget_seed));
+        let [first, second] = outputs.each_ref().map(|output| &output.outputs);
         secrets.sender_outputs = [first[0] + second[0], first[1] + second[1]];
         let [key_point, output_points @ ..] =
             compute_points([secrets.inputs[1], first[0], first[1], second[0], second[1]]);
@@ -57,26 +57,31 @@ impl AwaitingRound1 {
             opening: signer.opening,
             key_point,
             output_points: output_points.as_chunks().0[position],
-            vole: voles[position].1.clone(),
+            input_offsets: outputs[position].input_offsets,
         });
         signer.require_live_setups()?;
         let peer_commitments = messages.map(|message| [message.session_nonce, message.commitment]);
         Ok((AwaitingRound2 { signer, session, key_point, peer_commitments }, replies))
     }
 
-    /// Compares the contexts and setups before any check runs, so that a disagreement between
+    /// Compares the contexts and VOLEs before any check runs, so that a disagreement between
     /// honest signers never destroys a setup. Returns the session identifier.
-    fn derive_session(&self, messages: [&Round1Message; 2]) -> Result<Digest, SigningError> {
+    fn derive_session(
+        &self,
+        messages: [&Round1Message; 2],
+        voles: &[SenderVole; 2],
+    ) -> Result<Digest, SigningError> {
         let signer = &self.signer;
         let mut nonces = [(signer.index, &self.session_nonce); 3];
-        for ((peer, message), nonce) in signer.peers.iter().zip(messages).zip(&mut nonces) {
+        for (position, peer) in signer.peers.iter().enumerate() {
+            let (message, vole) = (messages[position], &voles[position]);
             if message.context != signer.context {
                 return Err(SigningError::ContextMismatch(peer.index));
             }
-            if message.setup_id != peer.setup.get_id() {
-                return Err(SigningError::SetupMismatch(peer.index));
+            if (message.setup_id, message.vole_number) != (vole.setup.get_id(), vole.get_number()) {
+                return Err(SigningError::VoleMismatch(peer.index));
             }
-            *nonce = (peer.index, &message.session_nonce);
+            nonces[position] = (peer.index, &message.session_nonce);
         }
         nonces.sort_unstable();
         Ok(hash_parts("session", &[&signer.context, nonces[0].1, nonces[1].1, nonces[2].1]))

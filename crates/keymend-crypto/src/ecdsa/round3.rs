@@ -7,14 +7,14 @@ use super::{
     AwaitingRound2, Check, Fragment, Round2Message, SigningError,
     hash::{decode_scalar, reduce_bytes},
     signer::{compute_commitment, compute_session_nonce, try_map_peers},
-    vole::{self, ScalarPair},
+    vole::ScalarPair,
 };
 use crate::{
     Curve, PointBytes,
     group::{Group, dispatch},
 };
 
-/// The scalars of a round 2 message that has passed checks 2 and 3.
+/// The scalars of a round 2 message that has passed check 3.
 struct PeerScalars {
     /// The peer's `ψ`.
     mask_offset: Scalar,
@@ -23,7 +23,7 @@ struct PeerScalars {
 }
 
 impl AwaitingRound2 {
-    /// Runs round 3 on the round 2 messages of both peers. It includes checks 2 to 7.
+    /// Runs round 3 on the round 2 messages of both peers. It includes checks 3 to 7.
     pub fn run_round3(self, messages: [&Round2Message; 2]) -> Result<Fragment, SigningError> {
         for (peer, message) in self.signer.peers.iter().zip(messages) {
             if message.session != self.session {
@@ -57,7 +57,7 @@ impl AwaitingRound2 {
         })
     }
 
-    /// Runs checks 3 and 2 on the `message` of the peer at `position`.
+    /// Runs check 3 on the `message` of the peer at `position`.
     fn open_message(
         &self,
         position: usize,
@@ -79,8 +79,8 @@ impl AwaitingRound2 {
         }
         let mask_offset = decode_scalar(mask_offset)
             .ok_or(SigningError::InvalidEncoding { peer: peer.index, field: "mask_offset" })?;
-        let outputs = vole::receive_outputs(&peer.extension, &message.vole)
-            .map_err(|rejection| peer.handle_rejection(rejection, "vole", Check::Vole))?;
+        let outputs = (peer.vole.derandomize(&message.input_offsets))
+            .ok_or(SigningError::InvalidEncoding { peer: peer.index, field: "input_offsets" })?;
         Ok(PeerScalars { mask_offset, outputs })
     }
 
@@ -137,8 +137,9 @@ impl AwaitingRound2 {
     ) -> Result<(), SigningError> {
         const CASES: [(usize, usize); 4] = [(0, 0), (0, 1), (1, 0), (1, 1)];
         let peers = &self.signer.peers;
-        let mut terms = CASES
-            .map(|(position, input)| (*peers[position].factor, points.inputs[position][input]));
+        let mut terms = CASES.map(|(position, input)| {
+            (peers[position].vole.secrets.factor, points.inputs[position][input])
+        });
         let products = G::multiply_points(&terms);
         terms.iter_mut().for_each(|(factor, _)| zeroize::Zeroize::zeroize(factor));
         let outputs =

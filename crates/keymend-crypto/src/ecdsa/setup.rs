@@ -4,6 +4,9 @@
 //! One extension in that direction then supplies the 128 OTs that seed the opposite direction,
 //! which halves the curve arithmetic. The zero-sharing seed is a commit-and-open coin toss.
 //!
+//! If both nodes allow the base-16 VOLE, each also sends the seed trees of the direction in which it
+//! is the receiver, and keeps only their leaves.
+//!
 //! The messages contain secrets and need an authenticated, encrypted channel.
 
 use bytes::Bytes;
@@ -12,19 +15,23 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::{
+    VoleKind,
     base_ot::{self, BaseOtReceiver},
+    block_extension::ReceiverLeaves,
     error::{Rejection, SetupError},
-    extension::{ReceiverOutput, ReceiverSeeds, Seed, SenderSeeds, derive_pad_key, xor_into},
+    extension::{ReceiverOutput, ReceiverSeeds, Seed, SenderSeeds, derive_pad_key},
     hash::{Digest, hash_parts, hash_to_seed, sample_bytes},
-    kernel::{self, Rows, SecretArray, SecretBuffer},
-    pair::{PairSecrets, PairSetup, SetupId},
+    kernel::{self, Rows, SecretArray, SecretBuffer, xor_into},
+    pair::{ExtensionSeeds, PairSecrets, PairSetup, SetupId},
     parameters::BASE_OT_COUNT,
+    seed_tree::{self, Direction},
 };
 use crate::SecretScalar;
 
 /// The node that sent the [`SetupOffer`] and waits for the [`SetupReply`].
 pub struct SetupInitiator {
     offer_id: Digest,
+    kind: VoleKind,
     base_ot: BaseOtReceiver,
     seed_contribution: SecretScalar,
 }
@@ -35,6 +42,8 @@ pub struct SetupResponder {
     seed_commitment: Digest,
     seed_contribution: SecretScalar,
     receiver_seeds: ReceiverSeeds,
+    /// Present if the nodes agreed on the base-16 VOLE.
+    receiver_leaves: Option<ReceiverLeaves>,
     extension: ReceiverOutput,
 }
 
@@ -43,6 +52,8 @@ pub struct SetupResponder {
 pub struct SetupOffer {
     /// The hash of the initiator's random seed contribution. It also makes the offer unique.
     pub seed_commitment: [u8; 32],
+    /// The construction that the initiator prefers.
+    pub kind: VoleKind,
     /// Two points per base OT.
     pub base_ot_request: Bytes,
 }
@@ -60,6 +71,8 @@ pub struct SetupReply {
     pub base_ot_response: Bytes,
     /// The extension request that seeds the opposite direction.
     pub extension: Bytes,
+    /// The seed trees of the responder, if both nodes allow the base-16 VOLE.
+    pub seed_trees: Option<Bytes>,
 }
 
 /// The third setup message, from the initiator.
@@ -71,19 +84,27 @@ pub struct SetupConfirmation {
     pub seed_contribution: SecretScalar,
     /// The salt of the extension.
     pub salt: [u8; 32],
+    /// The seed trees of the initiator, if the reply has those of the responder.
+    pub seed_trees: Option<Bytes>,
 }
 
 impl SetupInitiator {
     /// Creates the offer. `pair_context` must identify both nodes and their boot IDs.
-    pub fn start(pair_context: &[u8; 32], rng: &mut impl CryptoRng) -> (Self, SetupOffer) {
+    ///
+    /// The setup uses the binary VOLE unless `kind` is [`VoleKind::Base16`] on both nodes.
+    pub fn start(
+        pair_context: &[u8; 32],
+        kind: VoleKind,
+        rng: &mut impl CryptoRng,
+    ) -> (Self, SetupOffer) {
         let seed_contribution = SecretScalar::from_bytes(sample_bytes(rng));
         let seed_commitment = commit_to_seed(&seed_contribution);
         let offer_id = derive_offer_id(pair_context, &seed_commitment);
         let base_ot = BaseOtReceiver::start(&offer_id, rng);
         let base_ot_request = Bytes::copy_from_slice(base_ot.get_request());
         (
-            Self { offer_id, base_ot, seed_contribution },
-            SetupOffer { seed_commitment, base_ot_request },
+            Self { offer_id, kind, base_ot, seed_contribution },
+            SetupOffer { seed_commitment, kind, base_ot_request },
         )
     }
 
@@ -99,27 +120,36 @@ impl SetupInitiator {
         let exchange_id = derive_exchange_id(&self.offer_id, &reply.nonce);
         let sender_seeds = (self.base_ot.finish(&exchange_id, &reply.base_ot_response))
             .ok_or(SetupError::InvalidEncoding("base_ot_response"))?;
-        let extension =
-            sender_seeds.accept_request(&exchange_id, &reply.extension).map_err(|rejection| {
-                match rejection {
-                    Rejection::Malformed => SetupError::InvalidEncoding("extension"),
-                    Rejection::Inconsistent => SetupError::InconsistentExtension,
-                }
-            })?;
+        let extension = (sender_seeds.accept_request(&exchange_id, &reply.extension))
+            .map_err(|rejection| convert_rejection(rejection, "extension"))?;
         let salt = sample_bytes(rng);
         let pad_key = derive_pad_key(&extension.transcript, &salt);
         let shifts = [&[0; 16], &**extension.delta];
         let receiver_seeds = ReceiverSeeds::from_fn(|index, choice| {
             derive_reverse_seed(&pad_key, &extension.rows, shifts[usize::from(choice)], index)
         });
-        let (setup_id, zero_seed) = derive_shared_values(
-            &exchange_id,
-            &pad_key,
-            [&self.seed_contribution, &reply.seed_contribution],
-        );
-        let setup =
-            PairSetup::new(setup_id, PairSecrets { sender_seeds, receiver_seeds, zero_seed });
-        Ok((setup, SetupConfirmation { setup_id, seed_contribution: self.seed_contribution, salt }))
+        let (seeds, seed_trees) = match (&reply.seed_trees, self.kind) {
+            (None, _) => (ExtensionSeeds::Binary(sender_seeds, receiver_seeds), None),
+            (Some(_), VoleKind::Binary) => return Err(SetupError::InvalidEncoding("seed_trees")),
+            (Some(trees), VoleKind::Base16) => {
+                let sender_leaves = seed_tree::evaluate_trees(
+                    &exchange_id,
+                    Direction::Forward,
+                    &sender_seeds,
+                    trees,
+                )
+                .map_err(|rejection| convert_rejection(rejection, "seed_trees"))?;
+                let (receiver_leaves, trees) =
+                    seed_tree::build_trees(&exchange_id, Direction::Reverse, &receiver_seeds);
+                (ExtensionSeeds::Base16(sender_leaves, receiver_leaves), Some(trees))
+            }
+        };
+        let seed_contribution = self.seed_contribution;
+        let contributions = [&seed_contribution, &reply.seed_contribution];
+        let (setup_id, zero_seed) =
+            derive_shared_values(seeds.get_kind(), &exchange_id, &pad_key, contributions);
+        let setup = PairSetup::new(setup_id, PairSecrets { seeds, zero_seed });
+        Ok((setup, SetupConfirmation { setup_id, seed_contribution, salt, seed_trees }))
     }
 }
 
@@ -127,6 +157,7 @@ impl SetupResponder {
     /// Answers `offer`. `pair_context` must equal the initiator's.
     pub fn start(
         pair_context: &[u8; 32],
+        kind: VoleKind,
         offer: &SetupOffer,
         rng: &mut impl CryptoRng,
     ) -> Result<(Self, SetupReply), SetupError> {
@@ -139,15 +170,26 @@ impl SetupResponder {
                 .ok_or(SetupError::InvalidEncoding("base_ot_request"))?;
         let (extension, request) = receiver_seeds.create_request(&exchange_id, rng);
         let seed_contribution = SecretScalar::from_bytes(sample_bytes(rng));
+        let (receiver_leaves, seed_trees) = ([kind, offer.kind] == [VoleKind::Base16; 2])
+            .then(|| seed_tree::build_trees(&exchange_id, Direction::Forward, &receiver_seeds))
+            .unzip();
         let reply = SetupReply {
             offer_id,
             nonce,
             seed_contribution: seed_contribution.clone(),
             base_ot_response: base_ot_response.into(),
             extension: request,
+            seed_trees,
         };
         Ok((
-            Self { exchange_id, seed_commitment, seed_contribution, receiver_seeds, extension },
+            Self {
+                exchange_id,
+                seed_commitment,
+                seed_contribution,
+                receiver_seeds,
+                receiver_leaves,
+                extension,
+            },
             reply,
         ))
     }
@@ -159,8 +201,9 @@ impl SetupResponder {
         }
         let pad_key = derive_pad_key(&self.extension.transcript, &confirmation.salt);
         let contributions = [&confirmation.seed_contribution, &self.seed_contribution];
+        let kind = if self.receiver_leaves.is_some() { VoleKind::Base16 } else { VoleKind::Binary };
         let (setup_id, zero_seed) =
-            derive_shared_values(&self.exchange_id, &pad_key, contributions);
+            derive_shared_values(kind, &self.exchange_id, &pad_key, contributions);
         if confirmation.setup_id != setup_id {
             return Err(SetupError::TranscriptMismatch);
         }
@@ -172,8 +215,28 @@ impl SetupResponder {
         let sender_seeds = SenderSeeds::from_fn(&delta, |index| {
             derive_reverse_seed(&pad_key, &self.extension.rows, &[0; 16], index)
         });
-        let receiver_seeds = self.receiver_seeds;
-        Ok(PairSetup::new(setup_id, PairSecrets { sender_seeds, receiver_seeds, zero_seed }))
+        let seeds = match (self.receiver_leaves, &confirmation.seed_trees) {
+            (None, None) => ExtensionSeeds::Binary(sender_seeds, self.receiver_seeds),
+            (Some(receiver_leaves), Some(trees)) => {
+                let sender_leaves = seed_tree::evaluate_trees(
+                    &self.exchange_id,
+                    Direction::Reverse,
+                    &sender_seeds,
+                    trees,
+                )
+                .map_err(|rejection| convert_rejection(rejection, "seed_trees"))?;
+                ExtensionSeeds::Base16(sender_leaves, receiver_leaves)
+            }
+            _ => return Err(SetupError::InvalidEncoding("seed_trees")),
+        };
+        Ok(PairSetup::new(setup_id, PairSecrets { seeds, zero_seed }))
+    }
+}
+
+fn convert_rejection(rejection: Rejection, field: &'static str) -> SetupError {
+    match rejection {
+        Rejection::Malformed => SetupError::InvalidEncoding(field),
+        Rejection::Inconsistent => SetupError::InconsistentExtension,
     }
 }
 
@@ -199,11 +262,16 @@ fn derive_reverse_seed(pad_key: &Digest, rows: &Rows, shift: &Seed, index: usize
 ///
 /// `pad_key` binds the extension request, whose check passes only if the base OTs agree.
 fn derive_shared_values(
+    kind: VoleKind,
     exchange_id: &Digest,
     pad_key: &Digest,
     [first, second]: [&SecretScalar; 2],
 ) -> (SetupId, SecretBuffer<[u8; 32]>) {
     let parts: [&[u8]; 4] = [exchange_id, pad_key, first.expose_bytes(), second.expose_bytes()];
     let zero_seed = Zeroizing::new(hash_parts("zero seed", &parts));
-    (SetupId(hash_parts("setup", &parts)), SecretArray::allocate_copy(&*zero_seed))
+    let label = match kind {
+        VoleKind::Binary => "setup",
+        VoleKind::Base16 => "base-16 setup",
+    };
+    (SetupId(hash_parts(label, &parts)), SecretArray::allocate_copy(&*zero_seed))
 }

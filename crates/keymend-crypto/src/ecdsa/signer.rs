@@ -8,9 +8,7 @@ use k256::Scalar;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use super::{
-    Check, PairSetup, SigningError, SigningRequest,
-    error::Rejection,
-    extension::ReceiverOutput,
+    Check, PairSetup, ReceiverVole, SigningError, SigningRequest,
     hash::{Digest, hash_parts},
 };
 use crate::{
@@ -43,10 +41,11 @@ pub(super) struct SignerSecrets {
 /// The state of one attempt with one other signer.
 pub(super) struct Peer {
     pub index: ShareIndex,
-    pub setup: Arc<PairSetup>,
-    pub extension: ReceiverOutput,
-    /// The factor `χ` of the VOLE in which this signer is the receiver.
-    pub factor: Zeroizing<Scalar>,
+    /// The VOLE in which this signer is the receiver.
+    pub vole: ReceiverVole,
+    /// From round 2 on, the setup of the VOLE in which this signer is the sender. While a setup is
+    /// being replaced, it can differ from that of `vole`.
+    pub sender_setup: Option<Arc<PairSetup>>,
     /// `ψ = φ_i − χ`.
     pub mask_offset: [u8; 32],
 }
@@ -54,7 +53,7 @@ pub(super) struct Peer {
 impl Signer {
     /// S3: a failure in any attempt with a peer ends all concurrent attempts with it.
     pub(super) fn require_live_setups(&self) -> Result<(), SigningError> {
-        match self.peers.iter().find(|peer| peer.setup.is_destroyed()) {
+        match self.peers.iter().find(|peer| peer.list_setups().any(|setup| setup.is_destroyed())) {
             Some(peer) => Err(SigningError::SetupDestroyed(peer.index)),
             None => Ok(()),
         }
@@ -62,22 +61,13 @@ impl Signer {
 }
 
 impl Peer {
-    /// Converts the `rejection` of the message `field` that `check` examined.
-    pub(super) fn handle_rejection(
-        &self,
-        rejection: Rejection,
-        field: &'static str,
-        check: Check,
-    ) -> SigningError {
-        match rejection {
-            Rejection::Malformed => SigningError::InvalidEncoding { peer: self.index, field },
-            Rejection::Inconsistent => self.destroy_setup(check),
-        }
+    fn list_setups(&self) -> impl Iterator<Item = &Arc<PairSetup>> {
+        self.sender_setup.iter().chain([&self.vole.setup])
     }
 
     /// S3: the outcome of `check` depended on secrets, so the setup is never used again.
     pub(super) fn destroy_setup(&self, check: Check) -> SigningError {
-        self.setup.destroy();
+        self.list_setups().for_each(|setup| setup.destroy());
         SigningError::PeerCheckFailed { peer: self.index, check }
     }
 }

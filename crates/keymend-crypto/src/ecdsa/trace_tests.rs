@@ -1,18 +1,18 @@
-//! Checks that the OT extension and the VOLE do not branch on `Δ`, the choice bits or the inputs.
+//! Checks that the seed trees, the OT extensions and the VOLEs do not branch on `Δ`, the choice bits
+//! or the inputs.
 
 use std::convert::Infallible;
 
-use k256::Scalar;
 use rand_core::{TryCryptoRng, TryRng};
 
 use super::{
-    extension::{ReceiverSeeds, Seed, SenderSeeds},
-    hash::hash_to_seed,
-    vole,
+    VoleKind, answer_vole_request,
+    hash::reduce_bytes,
+    request_vole,
+    seed_tree::{self, Direction},
+    test_support::{DealtPair, EXCHANGE_ID, deal_base_ots},
 };
 use crate::tests::tracer::assert_equal_traces;
-
-const SETUP_ID: [u8; 32] = [1; 32];
 
 /// The bytes of `Δ` or of the choice bits: none set, and a mixture.
 const PATTERNS: [u8; 2] = [0, 0x6c];
@@ -48,39 +48,49 @@ impl TryRng for PatternRng {
 
 impl TryCryptoRng for PatternRng {}
 
-fn derive_seed(index: usize, choice: u8) -> Seed {
-    hash_to_seed("test", &[&[index as u8, choice]])
-}
-
-fn create_sender(pattern: u8) -> SenderSeeds {
-    SenderSeeds::from_fn(&[pattern; 16], |index| derive_seed(index, pattern >> (index % 8) & 1))
+#[test]
+#[ignore = "needs AVX-512 IFMA; run .ci/cryptography"]
+fn seed_tree_trace_does_not_depend_on_delta() {
+    let secrets = PATTERNS.map(|pattern| {
+        let (sender, receiver) = deal_base_ots([pattern; 16]);
+        (sender, seed_tree::build_trees(&EXCHANGE_ID, Direction::Forward, &receiver).1)
+    });
+    assert_equal_traces("seed trees", &secrets, |(sender, message)| {
+        seed_tree::evaluate_trees(&EXCHANGE_ID, Direction::Forward, sender, message).unwrap()
+    });
 }
 
 #[test]
 #[ignore = "needs AVX-512 IFMA; run .ci/cryptography"]
 fn vole_sender_trace_does_not_depend_on_secrets() {
-    let receiver = ReceiverSeeds::from_fn(derive_seed);
-    let (_, request) = receiver.create_request(&SETUP_ID, &mut PatternRng::new(0x6c));
-    let inputs = [Scalar::ZERO, -Scalar::ONE];
-    let secrets = [0, 1].map(|case| (create_sender(PATTERNS[case]), inputs[case], PATTERNS[case]));
-    assert_equal_traces("VOLE sender", &secrets, |(sender, input, pattern)| {
-        let extension = sender.accept_request(&SETUP_ID, &request).unwrap();
-        vole::send_inputs(extension, &[*input; 2], &mut PatternRng::new(*pattern))
-    });
+    for kind in VoleKind::ALL {
+        let secrets = PATTERNS.map(|pattern| {
+            let DealtPair([sender, receiver]) = DealtPair::from_deltas(kind, [[pattern; 16]; 2]);
+            (sender, request_vole(&receiver, &mut PatternRng::new(0x6c)).unwrap().1, pattern)
+        });
+        assert_equal_traces("VOLE sender", &secrets, |(sender, request, pattern)| {
+            let (vole, _) =
+                answer_vole_request(sender, request, &mut PatternRng::new(*pattern)).unwrap();
+            vole.derandomize(&[-reduce_bytes(&[*pattern; 32]); 2], &[1; 32])
+        });
+    }
 }
 
 #[test]
 #[ignore = "needs AVX-512 IFMA; run .ci/cryptography"]
 fn vole_receiver_trace_does_not_depend_on_secrets() {
-    let (receiver, sender) = (ReceiverSeeds::from_fn(derive_seed), create_sender(0x6c));
-    let create_request =
-        |pattern| receiver.create_request(&SETUP_ID, &mut PatternRng::new(pattern));
-    let secrets = PATTERNS.map(|pattern| {
-        let extension = sender.accept_request(&SETUP_ID, &create_request(pattern).1).unwrap();
-        (pattern, vole::send_inputs(extension, &[Scalar::ONE; 2], &mut PatternRng::new(1)).1)
-    });
-    assert_equal_traces("VOLE receiver", &secrets, |(pattern, message)| {
-        let (extension, _) = create_request(*pattern);
-        (vole::compute_factor(&extension), vole::receive_outputs(&extension, message).unwrap())
-    });
+    for kind in VoleKind::ALL {
+        let DealtPair([sender, receiver]) = DealtPair::from_deltas(kind, [[0x6c; 16]; 2]);
+        let create_request =
+            |pattern| request_vole(&receiver, &mut PatternRng::new(pattern)).unwrap();
+        let secrets = PATTERNS.map(|pattern| {
+            let (_, request) = create_request(pattern);
+            (pattern, answer_vole_request(&sender, &request, &mut PatternRng::new(1)).unwrap().1)
+        });
+        assert_equal_traces("VOLE receiver", &secrets, |(pattern, response)| {
+            let vole =
+                create_request(*pattern).0.finish(response, &mut PatternRng::new(1)).unwrap();
+            vole.derandomize(&[[1; 32]; 2])
+        });
+    }
 }

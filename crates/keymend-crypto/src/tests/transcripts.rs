@@ -96,7 +96,10 @@ macro_rules! implement_to_bytes {
 
 implement_to_bytes!(
     u8: byte => [*byte],
+    u64: number => number.to_le_bytes(),
     bytes::Bytes: bytes => bytes,
+    Option<bytes::Bytes>: bytes => bytes.clone().unwrap_or(vec![0].into()),
+    VoleKind: kind => [*kind as u8],
     SetupId: id => id.0,
     SecretScalar: secret => secret.expose_bytes(),
     crate::VerifiedShare: share => share.expose_secret().expose_bytes(),
@@ -211,19 +214,26 @@ impl Transcript {
     }
 
     /// Returns the initiator's and the responder's end.
-    fn compare_setup(&mut self, prefix: &str) -> [PairSetup; 2] {
+    fn compare_setup(&mut self, prefix: &str, kind: VoleKind) -> [PairSetup; 2] {
         let context = Stream::new(prefix).draw_bytes();
         let name = format!("{prefix}/offer");
-        let (initiator, offer) = SetupInitiator::start(&context, &mut Stream::new(&name));
-        compare_fields!(self, &name, &offer, SetupOffer { seed_commitment, base_ot_request });
+        let (initiator, offer) = SetupInitiator::start(&context, kind, &mut Stream::new(&name));
+        compare_fields!(self, &name, &offer, SetupOffer { seed_commitment, kind, base_ot_request });
         let name = format!("{prefix}/reply");
         let (responder, reply) =
-            SetupResponder::start(&context, &offer, &mut Stream::new(&name)).unwrap();
+            SetupResponder::start(&context, kind, &offer, &mut Stream::new(&name)).unwrap();
         compare_fields!(
             self,
             &name,
             &reply,
-            SetupReply { offer_id, nonce, seed_contribution, base_ot_response, extension }
+            SetupReply {
+                offer_id,
+                nonce,
+                seed_contribution,
+                base_ot_response,
+                extension,
+                seed_trees
+            }
         );
         let name = format!("{prefix}/confirmation");
         let (setup, confirmation) = initiator.finish(&reply, &mut Stream::new(&name)).unwrap();
@@ -231,9 +241,25 @@ impl Transcript {
             self,
             &name,
             &confirmation,
-            SetupConfirmation { setup_id, seed_contribution, salt }
+            SetupConfirmation { setup_id, seed_contribution, salt, seed_trees }
         );
         [setup, responder.finish(&confirmation).unwrap()]
+    }
+
+    fn compare_vole(
+        &mut self,
+        prefix: &str,
+        [receiver, sender]: [&Arc<PairSetup>; 2],
+    ) -> (ReceiverVole, SenderVole) {
+        let (pending, request) =
+            request_vole(receiver, &mut Stream::new(&format!("{prefix}/request"))).unwrap();
+        self.compare_value(prefix, "request", &request);
+        let name = format!("{prefix}/response");
+        let (sender_half, response) =
+            answer_vole_request(sender, &request, &mut Stream::new(&name)).unwrap();
+        compare_fields!(self, &name, &response, VoleResponse { number, message });
+        let mut stream = Stream::new(&format!("{prefix}/gadget"));
+        (pending.finish(&response, &mut stream).unwrap(), sender_half)
     }
 
     fn compare_signing(
@@ -252,12 +278,18 @@ impl Transcript {
         let request = SigningRequest { attempt, quorum, target: target.unwrap(), digest };
         let list_routes = |own| get_peers(quorum, own).unwrap().map(|peer| (own, peer));
 
-        let mut round1 = ByRoute::new();
+        let (mut round1, mut sender_halves) = (ByRoute::new(), ByRoute::new());
         let signers = quorum.get_indexes().map(|own| {
-            let setups = list_routes(own).map(|route| Arc::clone(&setups[&route]));
+            let voles = list_routes(own).map(|(own, peer)| {
+                let ends = [&setups[&(own, peer)], &setups[&(peer, own)]];
+                let (receiver_half, sender_half) =
+                    self.compare_vole(&format!("{prefix}/vole/{own}-{peer}"), ends);
+                sender_halves.insert((peer, own), sender_half);
+                receiver_half
+            });
             let mut stream = Stream::new(&format!("{prefix}/round1/{own}"));
             let (signer, messages) =
-                start_signing(&request, key.get_share(own), setups, &mut stream).unwrap();
+                start_signing(&request, key.get_share(own), voles, &mut stream).unwrap();
             round1.extend(list_routes(own).into_iter().zip(messages));
             (own, signer)
         });
@@ -266,15 +298,22 @@ impl Transcript {
                 self,
                 &format!("{prefix}/round1/{sender}-{recipient}"),
                 message,
-                Round1Message { context, session_nonce, setup_id, commitment, extension }
+                Round1Message {
+                    context,
+                    session_nonce,
+                    setup_id,
+                    vole_number,
+                    gadget_seed,
+                    commitment
+                }
             );
         }
 
         let mut round2 = ByRoute::new();
         let signers = signers.map(|(own, signer)| {
-            let mut stream = Stream::new(&format!("{prefix}/round2/{own}"));
+            let voles = list_routes(own).map(|route| sender_halves.remove(&route).unwrap());
             let (signer, messages) =
-                signer.run_round2(select_incoming(&round1, quorum, own), &mut stream).unwrap();
+                signer.run_round2(select_incoming(&round1, quorum, own), voles).unwrap();
             round2.extend(list_routes(own).into_iter().zip(messages));
             (own, signer)
         });
@@ -290,7 +329,7 @@ impl Transcript {
                     opening,
                     key_point,
                     output_points,
-                    vole
+                    input_offsets
                 }
             );
         }
@@ -334,12 +373,21 @@ fn reproduce_sharing_transcripts() {
 
 #[test]
 fn reproduce_ecdsa_transcript() {
+    compare_ecdsa_transcript("ecdsa.txt", VoleKind::Binary);
+}
+
+#[test]
+fn reproduce_base16_ecdsa_transcript() {
+    compare_ecdsa_transcript("ecdsa-base16.txt", VoleKind::Base16);
+}
+
+fn compare_ecdsa_transcript(file_name: &str, kind: VoleKind) {
     run_on_real_backends(|_| {
         let key = load_sharing_transcript(Curve::Secp256k1).compare_creation(Curve::Secp256k1);
-        let mut transcript = Transcript::load_file("ecdsa.txt");
+        let mut transcript = Transcript::load_file(file_name);
         let mut setups = ByRoute::new();
         for [initiator, responder] in [[1, 3], [3, 5], [5, 1]].map(|pair| pair.map(build_index)) {
-            let ends = transcript.compare_setup(&format!("setup/{initiator}-{responder}"));
+            let ends = transcript.compare_setup(&format!("setup/{initiator}-{responder}"), kind);
             let routes = [(initiator, responder), (responder, initiator)];
             setups.extend(routes.into_iter().zip(ends.map(Arc::new)));
         }

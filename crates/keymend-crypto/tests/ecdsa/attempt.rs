@@ -6,17 +6,20 @@ use k256::Scalar;
 use keymend_crypto::{
     Quorum, ShareIndex, VerifiedShare,
     ecdsa::{
-        AwaitingRound1, AwaitingRound2, Fragment, Round1Message, Round2Message, Signature,
-        SigningError, SigningRequest, aggregate, start_signing,
+        AwaitingRound1, AwaitingRound2, Fragment, ReceiverVole, Round1Message, Round2Message,
+        SenderVole, Signature, SigningError, SigningRequest, VoleKind, aggregate, start_signing,
     },
 };
 use rand::{SeedableRng, TryCryptoRng, TryRng};
 use rand_chacha::ChaCha20Rng;
 
-use crate::support::{Setups, TestKey, select_incoming};
+use crate::support::{PerPeer, Setups, TestKey, select_incoming};
 
 /// The states of the three signers after a round, and the messages that each one sent.
 pub type Round<State, Message> = ([State; 3], [[Message; 2]; 3]);
+
+/// The signers after round 1, each with the VOLEs that its peers named.
+pub type Round1 = Round<(AwaitingRound1, [SenderVole; 2]), Round1Message>;
 
 /// The holders 1 to 3 with their setups, a key and a request.
 pub struct Fixture {
@@ -27,17 +30,24 @@ pub struct Fixture {
     pub shares: [VerifiedShare; 3],
     /// Replaces the random nonce shares.
     pub nonces: Option<[Scalar; 3]>,
+    /// Replaces the new VOLEs of the next attempt.
+    pub voles: Option<(PerPeer<ReceiverVole>, PerPeer<SenderVole>)>,
 }
 
 impl Fixture {
+    /// For tests of the rounds, which do not depend on the construction of the VOLEs.
     pub fn new(seed: u64) -> Self {
+        Self::with_kind(seed, VoleKind::Base16)
+    }
+
+    pub fn with_kind(seed: u64, kind: VoleKind) -> Self {
         let mut rng = ChaCha20Rng::seed_from_u64(seed);
         let quorum = Quorum::ALL[0];
         let key = TestKey::generate_random(&mut rng);
-        let setups = Setups::connect_all(&quorum.get_indexes(), &mut rng);
+        let setups = Setups::connect_all(kind, &quorum.get_indexes(), &mut rng);
         let request = key.create_request(quorum, &mut rng);
         let shares = quorum.get_indexes().map(|index| key.compute_share(index));
-        Self { rng, key, setups, request, shares, nonces: None }
+        Self { rng, key, setups, request, shares, nonces: None, voles: None }
     }
 
     /// Selects a new key and request for `quorum` and keeps the setups.
@@ -60,26 +70,26 @@ impl Fixture {
             .collect()
     }
 
-    pub fn run_round1(&mut self) -> Result<Round<AwaitingRound1, Round1Message>, SigningError> {
+    pub fn run_round1(&mut self) -> Result<Round1, SigningError> {
+        let (receiver_halves, sender_halves) = (self.voles.take())
+            .unwrap_or_else(|| self.setups.create_voles(self.request.quorum, &mut self.rng));
+        let mut voles = receiver_halves.into_iter().zip(sender_halves);
         collect_round([0, 1, 2].map(|position| {
-            let share = &self.shares[position];
-            let setups = self.setups.get_peer_setups(self.request.quorum, share.get_index());
+            let (receiver_halves, sender_halves) = voles.next().unwrap();
             let prefix = self.nonces.map(|nonces| nonces[position].to_bytes().into());
-            start_signing(
-                &self.request,
-                share,
-                setups,
-                &mut PrefixRng { prefix, rng: &mut self.rng },
-            )
+            let rng = &mut PrefixRng { prefix, rng: &mut self.rng };
+            let (state, messages) =
+                start_signing(&self.request, &self.shares[position], receiver_halves, rng)?;
+            Ok(((state, sender_halves), messages))
         }))
     }
 
     pub fn run_round2(
-        &mut self,
-        ([first, second, third], sent): Round<AwaitingRound1, Round1Message>,
+        &self,
+        ([first, second, third], sent): Round1,
     ) -> Result<Round<AwaitingRound2, Round2Message>, SigningError> {
-        collect_round([(0, first), (1, second), (2, third)].map(|(position, state)| {
-            state.run_round2(select_incoming(&sent, position), &mut self.rng)
+        collect_round([(0, first), (1, second), (2, third)].map(|(position, (state, voles))| {
+            state.run_round2(select_incoming(&sent, position), voles)
         }))
     }
 

@@ -1,37 +1,34 @@
-//! Holder 3 cheats against holder 1, once for each of the nine checks.
+//! Holder 3 cheats against holder 1, once for each of the checks 3 to 9.
 
-use std::{sync::Barrier, thread};
-
-use bytes::Bytes;
 use k256::{Scalar, elliptic_curve::PrimeField};
 use keymend_crypto::{
     ShareIndex,
-    ecdsa::{Check, FailureClass, Fragment, Round2Message, SigningError, aggregate},
+    ecdsa::{Check, FailureClass, Fragment, Round2Message, SigningError, VoleKind, aggregate},
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use crate::{
-    attempt::{Fixture, flip_bits, run_round3},
-    support::{TestKey, assert_valid, select_incoming},
+    attempt::{Fixture, run_round3},
+    support::{TestKey, assert_valid},
 };
 
-const HONEST_SIGNER: ShareIndex = ShareIndex::ALL[0];
-const CHEATER: ShareIndex = ShareIndex::ALL[2];
+pub const HONEST_SIGNER: ShareIndex = ShareIndex::ALL[0];
+pub const CHEATER: ShareIndex = ShareIndex::ALL[2];
 
 /// S3: the failure destroys exactly one setup, which no attempt can use afterwards. That includes
 /// the attempts that were already running. A new setup restores signing.
-fn assert_destroys_setup(check: Check, cheat: impl FnOnce(&mut Fixture) -> SigningError) {
-    let mut fixture = Fixture::new(check as u64);
+pub fn assert_destroys_setup(kind: VoleKind, cheat: impl FnOnce(&mut Fixture)) {
+    let mut fixture = Fixture::with_kind(1, kind);
+    let pooled_voles = fixture.setups.create_voles(fixture.request.quorum, &mut fixture.rng);
     let awaiting_round1 = fixture.run_round1().unwrap();
     let awaiting_round2 = fixture.reach_round3();
 
-    let error = cheat(&mut fixture);
-    assert_eq!(error, SigningError::PeerCheckFailed { peer: CHEATER, check });
-    assert_eq!(error.get_class(), FailureClass::Cheating(CHEATER));
+    cheat(&mut fixture);
     assert_eq!(fixture.list_destroyed_setups(), [(1, 3)]);
 
     let expected = Some(SigningError::SetupDestroyed(CHEATER));
+    fixture.voles = Some(pooled_voles);
     assert_eq!(fixture.run_round1().err(), expected);
     assert_eq!(fixture.run_round2(awaiting_round1).err(), expected);
     assert_eq!(run_round3(awaiting_round2).err(), expected);
@@ -39,6 +36,16 @@ fn assert_destroys_setup(check: Check, cheat: impl FnOnce(&mut Fixture) -> Signi
     fixture.setups.connect_pair(CHEATER, HONEST_SIGNER, &mut fixture.rng);
     let signature = fixture.sign_request().unwrap();
     assert_valid(&fixture.request, &signature);
+}
+
+fn assert_round2_destroys_setup(check: Check, edit: fn(&mut Round2Message)) {
+    for kind in VoleKind::ALL {
+        assert_destroys_setup(kind, |fixture| {
+            let error = edit_round2(fixture, edit);
+            assert_eq!(error, SigningError::PeerCheckFailed { peer: CHEATER, check });
+            assert_eq!(error.get_class(), FailureClass::Cheating(CHEATER));
+        });
+    }
 }
 
 fn edit_round2(fixture: &mut Fixture, edit: impl FnOnce(&mut Round2Message)) -> SigningError {
@@ -54,28 +61,6 @@ fn edit_fragments(edit: impl FnOnce(&mut [Fragment; 3])) -> SigningError {
 
 fn decode_scalar(bytes: [u8; 32]) -> Scalar {
     Scalar::from_repr(bytes.into()).expect("honest signers send canonical scalars")
-}
-
-/// The offsets are in the nonce, the first and last column, the choice hash and the response.
-#[test]
-fn check_1_detects_an_inconsistent_extension() {
-    for offset in [0, 32, 10_271, 10_272, 10_319] {
-        assert_destroys_setup(Check::Extension, |fixture| {
-            let result = fixture
-                .sign_with_edits(|message| flip_bits(&mut message.extension, offset, 1), |_| ());
-            result.unwrap_err()
-        });
-    }
-}
-
-/// The offsets are in each of the three columns, the salt, the combined input and the response.
-#[test]
-fn check_2_detects_inconsistent_corrections() {
-    for offset in [0, 16_384, 34_812, 49_152, 49_215, 49_247] {
-        assert_destroys_setup(Check::Vole, |fixture| {
-            edit_round2(fixture, |message| flip_bits(&mut message.vole, offset, 1))
-        });
-    }
 }
 
 #[test]
@@ -99,20 +84,22 @@ fn check_3_detects_a_changed_opening() {
 
 #[test]
 fn check_4_detects_a_wrong_nonce_output() {
-    assert_destroys_setup(Check::NonceInput, |fixture| {
-        edit_round2(fixture, |message| message.output_points[0] = message.nonce_point)
+    assert_round2_destroys_setup(Check::NonceInput, |message| {
+        message.output_points[0] = message.nonce_point
     });
+    assert_round2_destroys_setup(Check::NonceInput, |message| message.input_offsets[0][31] ^= 1);
 }
 
 #[test]
 fn check_5_detects_a_key_point_that_is_not_the_vole_input() {
-    let edits: [fn(&mut Round2Message); 3] = [
+    let edits: [fn(&mut Round2Message); 4] = [
+        |message| message.input_offsets[1][31] ^= 1,
         |message| message.output_points[1] = message.nonce_point,
         |message| message.key_point = message.nonce_point,
         |message| message.key_point.0[0] ^= 1,
     ];
     for edit in edits {
-        assert_destroys_setup(Check::KeyInput, |fixture| edit_round2(fixture, edit));
+        assert_round2_destroys_setup(Check::KeyInput, edit);
     }
 }
 
@@ -166,30 +153,6 @@ fn check_9_detects_a_wrong_or_negated_s() {
     assert_eq!(errors, [const { SigningError::JointCheckFailed(Check::Signature) }; 2]);
 }
 
-/// S3: of many concurrent dishonest requests, check 1 examines exactly one.
-#[test]
-fn concurrent_requests_fail_check_1_only_once() {
-    const THREAD_COUNT: usize = 8;
-    for seed in 0..5 {
-        let mut fixture = Fixture::new(seed);
-        let barrier = Barrier::new(THREAD_COUNT);
-        let errors = thread::scope(|scope| {
-            let attempts = [(); THREAD_COUNT].map(|()| fixture.run_round1().unwrap());
-            let threads = attempts.map(|([honest_signer, ..], mut sent)| {
-                flip_bits(&mut sent[2][0].extension, 32, 1);
-                let (barrier, mut rng) = (&barrier, ChaCha20Rng::from_rng(&mut fixture.rng));
-                scope.spawn(move || {
-                    barrier.wait();
-                    honest_signer.run_round2(select_incoming(&sent, 0), &mut rng).err().unwrap()
-                })
-            });
-            threads.map(|thread| thread.join().unwrap())
-        });
-        let refusal = SigningError::SetupDestroyed(CHEATER);
-        assert_eq!(errors.iter().filter(|error| **error == refusal).count(), THREAD_COUNT - 1);
-    }
-}
-
 #[test]
 fn destroys_the_setups_with_both_cheating_peers() {
     let mut fixture = Fixture::new(10);
@@ -201,44 +164,11 @@ fn destroys_the_setups_with_both_cheating_peers() {
     assert_eq!(fixture.list_destroyed_setups(), [(1, 2), (1, 3)]);
 }
 
-/// The sender's salt makes the corrections for a replayed extension request independent. With
-/// equal pads, their differences would be equal in all rows and would reveal the inputs' difference.
-#[test]
-fn replayed_extension_request_gets_independent_pads() {
-    let mut fixture = Fixture::new(11);
-    fixture.nonces = Some([Scalar::ONE; 3]);
-    let recorded = fixture.run_round1().unwrap().1[2][0].extension.clone();
-    let [first, second] = [(); 2].map(|()| {
-        let mut round1 = fixture.run_round1().unwrap();
-        round1.1[2][0].extension = recorded.clone();
-        fixture.run_round2(round1).unwrap().1[0][1].vole.slice(..512)
-    });
-    assert_ne!(first, second);
-}
-
 #[test]
 fn malformed_fields_name_the_sender_and_keep_the_setup() {
     let mut fixture = Fixture::new(12);
-    let resize = |bytes: &mut Bytes, change: isize| {
-        let mut edited = bytes.to_vec();
-        edited.resize(bytes.len().saturating_add_signed(change), 0);
-        *bytes = edited.into();
-    };
-    let fill = |bytes: &mut Bytes, range: std::ops::Range<usize>| {
-        let mut edited = bytes.to_vec();
-        edited[range].fill(0xff);
-        *bytes = edited.into();
-    };
-    let mut errors = Vec::new();
-    for change in [isize::MIN, -80, -1, 1, 512] {
-        let result =
-            fixture.sign_with_edits(|message| resize(&mut message.extension, change), |_| ());
-        errors.push(result.unwrap_err());
-        errors.push(edit_round2(&mut fixture, |message| resize(&mut message.vole, change)));
-    }
-    for range in [0..16_384, 32_768..49_152, 49_184..49_216] {
-        errors.push(edit_round2(&mut fixture, |message| fill(&mut message.vole, range)));
-    }
+    let mut errors =
+        vec![edit_round2(&mut fixture, |message| message.input_offsets[1] = [0xff; 32])];
     for point in
         [[0; 33], [0xff; 33], std::array::from_fn(|offset| if offset == 0 { 2 } else { 0xff })]
     {
@@ -253,18 +183,19 @@ fn malformed_fields_name_the_sender_and_keep_the_setup() {
     assert_eq!(fixture.list_destroyed_setups(), []);
 }
 
-/// Flips one random bit of the serialized message. Half of the flips are in the leading fields.
+/// Flips one random bit of the serialized message.
 #[test]
 fn no_corrupted_round_2_message_yields_a_signature() {
     let mut fixture = Fixture::new(13);
     let mut rng = ChaCha20Rng::seed_from_u64(14);
-    for prefix_length in [228, 49_400].repeat(25) {
+    for _ in 0..50 {
         edit_round2(&mut fixture, |message| {
             let mut encoding = postcard::to_vec(message).unwrap();
-            encoding[rng.random_range(0..prefix_length)] ^= 1 << rng.random_range(0..8);
+            let offset = rng.random_range(0..encoding.len());
+            encoding[offset] ^= 1 << rng.random_range(0..8);
             match postcard::from_bytes(&encoding) {
                 Ok(corrupted) => *message = corrupted,
-                Err(_) => message.vole.clear(),
+                Err(_) => message.input_offsets[0] = [0xff; 32],
             }
         });
         if !fixture.list_destroyed_setups().is_empty() {

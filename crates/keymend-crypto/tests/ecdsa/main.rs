@@ -7,3 +7,4 @@ mod cheating;
 mod setup;
 mod signing;
 mod support;
+mod vole;

@@ -5,7 +5,7 @@ use keymend_crypto::{
     SecretScalar,
     ecdsa::{
         PairSetup, SetupConfirmation, SetupError, SetupInitiator, SetupOffer, SetupReply,
-        SetupResponder,
+        SetupResponder, VoleKind,
     },
 };
 use rand::SeedableRng;
@@ -18,19 +18,27 @@ const CONTEXT: [u8; 32] = [1; 32];
 /// Changes to the three messages of a setup.
 struct Edits {
     responder_context: [u8; 32],
+    /// What the initiator and the responder allow.
+    kinds: [VoleKind; 2],
     offer: fn(&mut SetupOffer),
     reply: fn(&mut SetupReply),
     confirmation: fn(&mut SetupConfirmation),
 }
 
-const NO_EDITS: Edits =
-    Edits { responder_context: CONTEXT, offer: |_| (), reply: |_| (), confirmation: |_| () };
+const NO_EDITS: Edits = Edits {
+    responder_context: CONTEXT,
+    kinds: [VoleKind::Base16; 2],
+    offer: |_| (),
+    reply: |_| (),
+    confirmation: |_| (),
+};
 
 fn run_setup(seed: u64, edits: Edits) -> Result<[PairSetup; 2], SetupError> {
     let rng = &mut ChaCha20Rng::seed_from_u64(seed);
-    let (initiator, mut offer) = SetupInitiator::start(&CONTEXT, rng);
+    let (initiator, mut offer) = SetupInitiator::start(&CONTEXT, edits.kinds[0], rng);
     (edits.offer)(&mut offer);
-    let (responder, mut reply) = SetupResponder::start(&edits.responder_context, &offer, rng)?;
+    let (responder, mut reply) =
+        SetupResponder::start(&edits.responder_context, edits.kinds[1], &offer, rng)?;
     (edits.reply)(&mut reply);
     let (setup, mut confirmation) = initiator.finish(&reply, rng)?;
     (edits.confirmation)(&mut confirmation);
@@ -38,7 +46,9 @@ fn run_setup(seed: u64, edits: Edits) -> Result<[PairSetup; 2], SetupError> {
 }
 
 fn assert_fails(edits: Edits, expected: SetupError) {
-    assert_eq!(run_setup(1, edits).err(), Some(expected));
+    for kind in VoleKind::ALL {
+        assert_eq!(run_setup(1, Edits { kinds: [kind; 2], ..edits }).err(), Some(expected));
+    }
 }
 
 fn replace_first_point(bytes: &mut Bytes, point: &[u8]) {
@@ -109,5 +119,63 @@ fn rejects_wrong_lengths_and_invalid_points() {
     ];
     for (reply, field) in reply_edits {
         assert_fails(Edits { reply, ..NO_EDITS }, SetupError::InvalidEncoding(field));
+    }
+}
+
+/// S10
+#[test]
+fn uses_the_base16_vole_only_if_both_nodes_allow_it() {
+    use VoleKind::{Base16, Binary};
+    for (kinds, expected) in
+        [([Base16, Base16], Base16), ([Base16, Binary], Binary), ([Binary, Base16], Binary)]
+    {
+        let setups = run_setup(1, Edits { kinds, ..NO_EDITS }).unwrap();
+        assert_eq!(setups.map(|setup| setup.get_kind()), [expected; 2]);
+    }
+    let unrequested_trees =
+        Edits { kinds: [Binary, Base16], offer: |offer| offer.kind = Base16, ..NO_EDITS };
+    assert_eq!(
+        run_setup(1, unrequested_trees).err(),
+        Some(SetupError::InvalidEncoding("seed_trees"))
+    );
+    let removed_trees = Edits { reply: |reply| reply.seed_trees = None, ..NO_EDITS };
+    assert_eq!(run_setup(1, removed_trees).err(), Some(SetupError::TranscriptMismatch));
+}
+
+/// S10: the offsets are in both sums of the first and last level, the XOR of the tags and their hash.
+#[test]
+fn rejects_inconsistent_seed_trees() {
+    fn assert_rejected<const FIRST: usize, const SECOND: usize>() {
+        fn corrupt_trees<const FIRST: usize, const SECOND: usize>(trees: &mut Option<Bytes>) {
+            for offset in [FIRST, SECOND] {
+                flip_bits(trees.as_mut().unwrap(), offset, 1);
+            }
+        }
+        for edits in [
+            Edits {
+                reply: |reply| corrupt_trees::<FIRST, SECOND>(&mut reply.seed_trees),
+                ..NO_EDITS
+            },
+            Edits {
+                confirmation: |message| corrupt_trees::<FIRST, SECOND>(&mut message.seed_trees),
+                ..NO_EDITS
+            },
+        ] {
+            assert_eq!(run_setup(1, edits).err(), Some(SetupError::InconsistentExtension));
+        }
+    }
+    assert_rejected::<0, 16>();
+    assert_rejected::<224, 240>();
+    assert_rejected::<96, 97>();
+    assert_rejected::<5_118, 5_119>();
+}
+
+#[test]
+fn rejects_truncated_or_missing_seed_trees() {
+    for edits in [
+        Edits { reply: |reply| reply.seed_trees.as_mut().unwrap().truncate(4_960), ..NO_EDITS },
+        Edits { confirmation: |confirmation| confirmation.seed_trees = None, ..NO_EDITS },
+    ] {
+        assert_eq!(run_setup(1, edits).err(), Some(SetupError::InvalidEncoding("seed_trees")));
     }
 }

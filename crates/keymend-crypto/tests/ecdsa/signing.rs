@@ -8,7 +8,7 @@ use k256::{
 };
 use keymend_crypto::{
     Error, Quorum, ShareIndex,
-    ecdsa::{FailureClass, SigningError, encode_der, start_signing},
+    ecdsa::{FailureClass, SigningError, VoleKind, encode_der, start_signing},
 };
 
 use crate::{
@@ -19,16 +19,18 @@ use crate::{
 /// S3: the same setups serve every key.
 #[test]
 fn signs_with_every_quorum_and_both_parities() {
-    let mut fixture = Fixture::new(1);
-    fixture.setups = Setups::connect_all(&ShareIndex::ALL, &mut fixture.rng);
-    let mut parities = BTreeSet::new();
-    for quorum in Quorum::ALL.repeat(4) {
-        fixture.replace_key(quorum);
-        let signature = fixture.sign_request().unwrap();
-        assert_valid(&fixture.request, &signature);
-        parities.insert((fixture.request.target.get_point().0[0], signature.recovery_id));
+    for kind in VoleKind::ALL {
+        let mut fixture = Fixture::new(1);
+        fixture.setups = Setups::connect_all(kind, &ShareIndex::ALL, &mut fixture.rng);
+        let mut parities = BTreeSet::new();
+        for quorum in Quorum::ALL.repeat(4) {
+            fixture.replace_key(quorum);
+            let signature = fixture.sign_request().unwrap();
+            assert_valid(&fixture.request, &signature);
+            parities.insert((fixture.request.target.get_point().0[0], signature.recovery_id));
+        }
+        assert_eq!(parities, BTreeSet::from([(2, 0), (2, 1), (3, 0), (3, 1)]));
     }
-    assert_eq!(parities, BTreeSet::from([(2, 0), (2, 1), (3, 0), (3, 1)]));
 }
 
 #[test]
@@ -82,16 +84,6 @@ fn repeated_request_uses_a_new_nonce() {
     assert_ne!(first.bytes[..32], second.bytes[..32]);
 }
 
-/// If two requests expanded the seeds alike, every column would differ by the same choice bits.
-#[test]
-fn extension_requests_do_not_expose_the_choice_bits() {
-    let mut fixture = Fixture::new(10);
-    let [first, second] = [(); 2].map(|()| fixture.run_round1().unwrap().1[0][0].extension.clone());
-    let difference: Vec<u8> = first.iter().zip(&second).map(|(left, right)| left ^ right).collect();
-    let columns = difference[32..].chunks(80).take(128);
-    assert_eq!(columns.collect::<BTreeSet<_>>().len(), 128);
-}
-
 /// The zero sharing must hide the key share, also when an attempt identifier repeats.
 #[test]
 fn key_points_differ_between_attempts() {
@@ -109,6 +101,7 @@ fn disagreement_is_retryable_and_keeps_the_setups() {
     let errors = [
         fixture.sign_with_edits(|message| message.context[0] ^= 1, |_| ()),
         fixture.sign_with_edits(|message| message.setup_id.0[0] ^= 1, |_| ()),
+        fixture.sign_with_edits(|message| message.vole_number ^= 1, |_| ()),
         fixture.sign_with_edits(|_| (), |message| message.session[0] ^= 1),
         // Holder 3 sends different session nonces to holders 1 and 2.
         fixture.sign_with_edits(|message| message.session_nonce[0] ^= 1, |_| ()),
@@ -116,7 +109,8 @@ fn disagreement_is_retryable_and_keeps_the_setups() {
     .map(Result::unwrap_err);
     let expected = [
         SigningError::ContextMismatch(peer),
-        SigningError::SetupMismatch(peer),
+        SigningError::VoleMismatch(peer),
+        SigningError::VoleMismatch(peer),
         SigningError::SessionMismatch(peer),
         SigningError::SessionMismatch(ShareIndex::ALL[1]),
     ];
@@ -143,7 +137,21 @@ fn context_binds_the_attempt_the_digest_and_the_target() {
 fn rejects_a_share_outside_the_quorum() {
     let Fixture { key, request, setups, mut rng, .. } = Fixture::new(9);
     let outsider = ShareIndex::ALL[4];
-    let setups = setups.get_peer_setups(request.quorum, ShareIndex::ALL[0]);
-    let error = start_signing(&request, &key.compute_share(outsider), setups, &mut rng).err();
+    let ([voles, ..], _) = setups.create_voles(request.quorum, &mut rng);
+    let error = start_signing(&request, &key.compute_share(outsider), voles, &mut rng).err();
     assert_eq!(error, Some(SigningError::InvalidRequest(Error::IndexOutsideQuorum(outsider))));
+}
+
+/// While a setup is being replaced, each direction of a pair can take its VOLE from another one.
+#[test]
+fn signs_with_voles_of_two_setups() {
+    let mut fixture = Fixture::new(10);
+    let (quorum, rng) = (fixture.request.quorum, &mut fixture.rng);
+    let (mut receiver_halves, mut sender_halves) = fixture.setups.create_voles(quorum, rng);
+    let [first, second, _] = quorum.get_indexes();
+    fixture.setups.connect_pair(first, second, rng);
+    (receiver_halves[0][0], sender_halves[1][0]) = fixture.setups.create_vole(first, second, rng);
+    fixture.voles = Some((receiver_halves, sender_halves));
+    let signature = fixture.sign_request().unwrap();
+    assert_valid(&fixture.request, &signature);
 }

@@ -1,6 +1,6 @@
 //! Five holders in one process, shared by the ECDSA tests and the ECDSA benchmark.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use k256::{
     ProjectivePoint, Scalar,
@@ -9,7 +9,10 @@ use k256::{
 use keymend_crypto::{
     Commitments, Curve, PointBytes, Quorum, Scheme, SecretScalar, ShareIndex, VerifiedShare,
     derivation::{SigningTarget, Tweak, derive_target},
-    ecdsa::{PairSetup, SetupInitiator, SetupResponder, Signature, SigningRequest, get_peers},
+    ecdsa::{
+        PairSetup, ReceiverVole, SenderVole, SetupInitiator, SetupResponder, Signature,
+        SigningRequest, VoleKind, answer_vole_request, get_peers, request_vole,
+    },
     verify_share,
 };
 use rand::{CryptoRng, RngExt};
@@ -51,13 +54,19 @@ impl TestKey {
     }
 }
 
-/// Both ends of the setups between holders, by offset of the owner and then of the peer.
-#[derive(Default)]
-pub struct Setups([[Option<Arc<PairSetup>>; 5]; 5]);
+/// Both ends of the setups between holders.
+pub struct Setups {
+    kind: VoleKind,
+    /// By offset of the owner and then of the peer.
+    ends: [[Option<Arc<PairSetup>>; 5]; 5],
+}
+
+/// For each signer of a quorum, one value per peer.
+pub type PerPeer<T> = [[T; 2]; 3];
 
 impl Setups {
-    pub fn connect_all(indexes: &[ShareIndex], rng: &mut impl CryptoRng) -> Self {
-        let mut setups = Self::default();
+    pub fn connect_all(kind: VoleKind, indexes: &[ShareIndex], rng: &mut impl CryptoRng) -> Self {
+        let mut setups = Self { kind, ends: Default::default() };
         for (position, first) in indexes.iter().enumerate() {
             for second in &indexes[position + 1..] {
                 setups.connect_pair(*first, *second, rng);
@@ -73,21 +82,57 @@ impl Setups {
         rng: &mut impl CryptoRng,
     ) {
         let context = rng.random();
-        let (initiator, offer) = SetupInitiator::start(&context, rng);
-        let (responder, reply) = SetupResponder::start(&context, &offer, rng).expect("valid offer");
+        let (initiator, offer) = SetupInitiator::start(&context, self.kind, rng);
+        let (responder, reply) =
+            SetupResponder::start(&context, self.kind, &offer, rng).expect("valid offer");
         let (first_setup, confirmation) = initiator.finish(&reply, rng).expect("valid reply");
         let second_setup = responder.finish(&confirmation).expect("valid confirmation");
-        self.0[first.to_offset()][second.to_offset()] = Some(Arc::new(first_setup));
-        self.0[second.to_offset()][first.to_offset()] = Some(Arc::new(second_setup));
+        self.ends[first.to_offset()][second.to_offset()] = Some(Arc::new(first_setup));
+        self.ends[second.to_offset()][first.to_offset()] = Some(Arc::new(second_setup));
     }
 
     pub fn get_setup(&self, owner: ShareIndex, peer: ShareIndex) -> Arc<PairSetup> {
-        self.0[owner.to_offset()][peer.to_offset()].clone().expect("the pair is connected")
+        self.ends[owner.to_offset()][peer.to_offset()].clone().expect("the pair is connected")
     }
 
-    pub fn get_peer_setups(&self, quorum: Quorum, owner: ShareIndex) -> [Arc<PairSetup>; 2] {
-        let peers = get_peers(quorum, owner).expect("the owner is in the quorum");
-        peers.map(|peer| self.get_setup(owner, peer))
+    /// Computes one VOLE.
+    pub fn create_vole(
+        &self,
+        receiver: ShareIndex,
+        sender: ShareIndex,
+        rng: &mut impl CryptoRng,
+    ) -> (ReceiverVole, SenderVole) {
+        let (pending, request) =
+            request_vole(&self.get_setup(receiver, sender), rng).expect("live setup");
+        let (sender_half, response) =
+            answer_vole_request(&self.get_setup(sender, receiver), &request, rng)
+                .expect("valid request");
+        (pending.finish(&response, rng).expect("valid response"), sender_half)
+    }
+
+    /// Computes the six VOLEs of one signature.
+    pub fn create_voles(
+        &self,
+        quorum: Quorum,
+        rng: &mut impl CryptoRng,
+    ) -> (PerPeer<ReceiverVole>, PerPeer<SenderVole>) {
+        let routes = quorum.get_indexes().map(|owner| {
+            get_peers(quorum, owner).expect("the owner is in the quorum").map(|peer| (owner, peer))
+        });
+        let mut sender_halves = BTreeMap::new();
+        let receiver_halves = routes.map(|routes| {
+            routes.map(|(owner, peer)| {
+                let (receiver_half, sender_half) = self.create_vole(owner, peer, rng);
+                sender_halves.insert((peer, owner), sender_half);
+                receiver_half
+            })
+        });
+        (
+            receiver_halves,
+            routes.map(|routes| {
+                routes.map(|route| sender_halves.remove(&route).expect("each route has a VOLE"))
+            }),
+        )
     }
 }
 

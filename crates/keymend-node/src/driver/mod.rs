@@ -305,6 +305,7 @@ impl Driver {
         while let Some(action) = self.node.poll_action() {
             match action {
                 Action::Send { link_id, frame } => self.links.send_frame(link_id, &frame),
+                Action::Compute(job) if job.needs_worker => self.scheduler.submit_signing_job(job),
                 Action::Compute(job) => self.scheduler.add_job(job.priority, job),
                 Action::Respond { handle, result } => self.requests.add_result(handle, result),
                 Action::Audit(event) => self.record_event(event),

@@ -66,6 +66,11 @@ impl<J: Send + 'static, R: 'static> Scheduler<J, R> {
         }
     }
 
+    /// R9: starts a signing job in the pool, so that it never runs on the event loop.
+    pub fn submit_signing_job(&mut self, job: J) {
+        self.signing_pool.submit_jobs(std::iter::once(job));
+    }
+
     /// Returns the next job for the event loop, which has spent `elapsed` on jobs in this turn.
     /// Jobs that will not fit into the turn start in the pool at once. A paced turn may use half its `interval`.
     pub fn take_inline_job(&mut self, elapsed: Duration, interval: Duration) -> Option<J> {

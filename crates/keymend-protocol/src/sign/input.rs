@@ -15,6 +15,8 @@ pub(crate) enum SigningTimer {
     Seeds,
     /// Queued requests may have expired.
     Queue,
+    /// The next paced job of an ECDSA setup or pool may start.
+    PairJobs,
 }
 
 #[allow(clippy::large_enum_variant, reason = "a job's result is boxed as a whole")]

@@ -82,6 +82,9 @@ pub(crate) enum Start {
 pub(crate) enum Progress {
     /// The proposals have been sent.
     Sent,
+    /// This node has waited for a refill since [`Self::Sent`]. The signers probably wait for theirs,
+    /// so either of the remaining phases can take one more round trip.
+    Delayed,
     /// A signer's first message has arrived, which depends on the proposal alone.
     Responded(NodeId),
     /// Nothing more is needed from any peer. [`Report::Finished`] follows.

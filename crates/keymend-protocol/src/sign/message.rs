@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use keymend_crypto::ecdsa::{
-    Fragment, Round1Message, Round2Message, SetupConfirmation, SetupOffer, SetupReply,
+    Fragment, Round1Message, Round2Message, SetupConfirmation, SetupId, SetupOffer, SetupReply,
+    VoleResponse,
 };
 use keymend_crypto::frost::{NonceCommitment, SignatureShare};
 use keymend_crypto::{Curve, Quorum, THRESHOLD};
@@ -25,9 +27,9 @@ pub enum SignMessage {
     FrostStart(Box<FrostStart>),
     /// Answers [`Self::FrostStart`].
     FrostShare { attempt_id: AttemptId, share: SignatureShare },
-    /// Opens an ECDSA session, and carries the coordinator's round 1.
-    EcdsaStart { proposal: Proposal, round1: Box<Round1Message> },
-    /// Round 1 of a signer other than the coordinator. It can overtake [`Self::EcdsaStart`].
+    /// Opens an ECDSA session, and carries the coordinator's round 1 unless that waits for a refill.
+    EcdsaStart { proposal: Proposal, round1: Option<Box<Round1Message>> },
+    /// Any other round 1. It can overtake [`Self::EcdsaStart`].
     EcdsaRound1 { session_id: SessionId, message: Box<Round1Message> },
     /// Round 2 of any signer.
     EcdsaRound2 { session_id: SessionId, message: Box<Round2Message> },
@@ -45,6 +47,8 @@ pub enum SignMessage {
     ProbeAck { is_recovered: bool },
     /// A step of the pairwise ECDSA setup. The initiator numbers its exchanges in `generation`.
     Setup { generation: u64, is_urgent: bool, step: Box<SetupStep> },
+    /// A message about the pool of VOLEs between the two nodes.
+    Vole(VoleMessage),
 }
 
 impl SignMessage {
@@ -57,6 +61,10 @@ impl SignMessage {
                 Priority::Background
             }
             Self::FiveHolder(message) => message.get_priority(),
+            Self::Vole(
+                VoleMessage::Request(RefillRequest { urgency, .. })
+                | VoleMessage::Response { urgency, .. },
+            ) if *urgency != Urgency::Awaited => Priority::Background,
             _ => Priority::Signing,
         }
     }
@@ -153,4 +161,43 @@ pub enum SetupStep {
     Reply(SetupReply),
     /// The initiator's second message.
     Confirmation(SetupConfirmation),
+}
+
+/// The content of [`SignMessage::Vole`] (S10).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the variants describe their fields")]
+pub enum VoleMessage {
+    /// Starts a refill in which the recipient is the VOLEs' sender.
+    Request(RefillRequest),
+    /// Answers the request at `index` of a refill. Each has its own frame, so that a small message
+    /// waits for no whole refill.
+    Response { refill_id: u64, index: u8, urgency: Urgency, response: VoleResponse },
+    /// The sender of this message lacks halves for which the recipient may still hold the other ones.
+    Erased,
+}
+
+/// The receiver's requests for a batch of VOLEs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RefillRequest {
+    /// Identifies the refill at its receiver.
+    pub refill_id: u64,
+    /// The setup of the requests.
+    pub setup_id: SetupId,
+    /// Why the receiver needs the refill.
+    pub urgency: Urgency,
+    /// The ECDSA attempts for keys of both nodes. The recipient sees only those that it signs in.
+    pub demand_per_second: u32,
+    /// One OT extension request per VOLE.
+    pub requests: Vec<Bytes>,
+}
+
+/// Determines the priority of a refill's jobs and frames on both nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Urgency {
+    /// It enlarges the pool. Its jobs are paced, and its frames have the background priority.
+    Reserve,
+    /// It replaces VOLEs that signatures have used. Its jobs have the signing priority.
+    Replacement,
+    /// A session waits for it. Its frames have the signing priority too.
+    Awaited,
 }

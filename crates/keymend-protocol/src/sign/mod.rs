@@ -12,7 +12,10 @@ mod scheme;
 mod signer;
 
 pub(crate) use input::{SigningResult, SigningTimer};
-pub use message::{AttemptId, FrostStart, Proposal, Refusal, SessionId, SetupStep, SignMessage};
+pub use message::{
+    AttemptId, FrostStart, Proposal, RefillRequest, Refusal, SessionId, SetupStep, SignMessage,
+    Urgency, VoleMessage,
+};
 pub(crate) use planner::Planner;
 pub use scheme::Method;
 pub use scheme::five_holder;

@@ -13,6 +13,7 @@ mod secrecy;
 mod storage;
 #[cfg(test)]
 mod tests;
+mod vole;
 
 use std::collections::BTreeMap;
 
@@ -64,6 +65,7 @@ pub(crate) struct Checker {
     requests: client::Requests,
     dealings: dealing::DealingHistory,
     five_holder: five_holder::FiveHolderHistory,
+    voles: vole::VoleHistory,
     /// Whether [`Self::find_fatal_loss`] may have another answer than last time.
     is_durability_outdated: bool,
     /// The same for [`Self::check_removed_disks`].
@@ -149,6 +151,7 @@ impl Checker {
                 self.coverage.mark_if(RareState::ZombieSentFrame, is_zombie);
                 self.check_commitment_round((node_id, machine_id), *recipient, frame)?;
                 self.check_five_holder_frame(node_id, (*recipient, *recipient_machine), frame)?;
+                self.voles.check_frame(node_id, frame)?;
                 self.check_frame(cluster, machine_id, (*recipient, *recipient_machine), frame)
             }
             Observation::CommitmentReceived { dealer, dealing_id } => {

@@ -4,18 +4,20 @@ use std::collections::BTreeSet;
 
 use std::time::Duration;
 
-use keymend_crypto::ecdsa::{Fragment, Round1Message, Round2Message};
+use keymend_crypto::ecdsa::{Fragment, Round2Message, VoleResponse};
 use keymend_crypto::{PointBytes, Scheme};
 use keymend_protocol::key::{HeldVersion, KeyEntry};
-use keymend_protocol::sign::{Refusal, SignMessage};
+use keymend_protocol::sign::{Refusal, SignMessage, VoleMessage};
 use keymend_protocol::{EntropySource, Limits, Node, NodeConfig, NodeId, Time};
+use keymend_sim::ClusterOptions;
 
 use crate::fixture::{DEADLINE, Fixture, WIDE_AREA_DELAY};
 
 /// A change to one kind of ECDSA message.
 #[derive(Clone, Copy)]
 enum Cheat {
-    Round1(fn(&mut Round1Message)),
+    VoleRequest(fn(&mut bytes::Bytes)),
+    VoleResponse(fn(&mut VoleResponse)),
     Round2(fn(&mut Round2Message)),
     Fragment(fn(&mut Fragment)),
 }
@@ -23,7 +25,13 @@ enum Cheat {
 impl Cheat {
     fn apply_to(self, message: &mut SignMessage) {
         match (self, message) {
-            (Self::Round1(change), SignMessage::EcdsaRound1 { message, .. }) => change(message),
+            (Self::VoleRequest(change), SignMessage::Vole(VoleMessage::Request(refill))) => {
+                refill.requests.iter_mut().for_each(change)
+            }
+            (
+                Self::VoleResponse(change),
+                SignMessage::Vole(VoleMessage::Response { response, .. }),
+            ) => change(response),
             (Self::Round2(change), SignMessage::EcdsaRound2 { message, .. }) => change(message),
             (Self::Fragment(change), SignMessage::EcdsaFragment { fragment, .. }) => {
                 change(fragment)
@@ -41,8 +49,8 @@ fn flip_last_bit(bytes: &mut bytes::Bytes) {
 
 /// The checks that destroy the setup, with the text of their alarms.
 const DESTRUCTIVE_CHEATS: [(Cheat, &str); 4] = [
-    (Cheat::Round1(|message| flip_last_bit(&mut message.extension)), "check 1"),
-    (Cheat::Round2(|message| flip_last_bit(&mut message.vole)), "check 2"),
+    (Cheat::VoleRequest(flip_last_bit), "check 1"),
+    (Cheat::VoleResponse(|response| flip_last_bit(&mut response.message)), "check 2"),
     (Cheat::Round2(|message| message.output_points[0] = message.nonce_point), "check 4"),
     (Cheat::Round2(|message| message.output_points[1] = message.nonce_point), "check 5"),
 ];
@@ -102,11 +110,17 @@ fn signs_despite_invalid_nonce_commitments() {
 fn names_signers_that_fail_ecdsa_checks() {
     let harmless_cheats = [
         (Cheat::Round2(|message| message.opening[0] ^= 1), "check 3"),
-        (Cheat::Round2(|message| message.vole.truncate(100)), "invalid encoding"),
+        (Cheat::Round2(|message| message.input_offsets[0] = [0xff; 32]), "invalid encoding"),
+        (Cheat::VoleResponse(|response| response.message.truncate(100)), "invalid encoding"),
         (Cheat::Fragment(|fragment| fragment.numerator = [0xff; 32]), "invalid encoding"),
     ];
     for (cheat, expected) in DESTRUCTIVE_CHEATS.into_iter().chain(harmless_cheats) {
-        let mut fixture = Fixture::with_delay(Scheme::EcdsaSecp256k1, WIDE_AREA_DELAY);
+        let mut options = ClusterOptions { link_delay: WIDE_AREA_DELAY, ..Default::default() };
+        if matches!(cheat, Cheat::VoleRequest(_) | Cheat::VoleResponse(_)) {
+            // The worst case: the pools are empty, so the request waits for the refill that fails.
+            options.limits.min_vole_demand = 0;
+        }
+        let mut fixture = Fixture::with_options(Scheme::EcdsaSecp256k1, options);
         let byzantine_nodes = fixture.corrupt_chosen_holders(move |message| {
             cheat.apply_to(message);
             true
@@ -162,8 +176,13 @@ fn never_uses_destroyed_setup_and_readmits_after_quarantine() {
         fixture.keep_three_holders();
         let (coordinator, cheater) = (fixture.coordinator, fixture.peers[0]);
         let take_setup_ids = |fixture: &mut Fixture| -> BTreeSet<_> {
-            let find_id = |(_, to, message)| match message {
-                SignMessage::EcdsaStart { round1, .. } if to == cheater => Some(round1.setup_id),
+            let find_id = |(from, to, message)| match message {
+                SignMessage::EcdsaStart { round1: Some(round1), .. }
+                | SignMessage::EcdsaRound1 { message: round1, .. }
+                    if (from, to) == (coordinator, cheater) =>
+                {
+                    Some(round1.setup_id)
+                }
                 _ => None,
             };
             fixture.take_messages().into_iter().filter_map(find_id).collect()
@@ -214,6 +233,9 @@ fn readmits_cheater_that_keeps_running() {
             }
             true
         });
+        // The pools serve the first requests, whose refill then fails the check.
+        let handles = fixture.start_requests(20);
+        fixture.wait_for_result(handles[19]).0.unwrap_err();
         fixture.expect_failure();
         fixture.set_interceptor(|_, _, _| true);
         fixture.cluster.run_for(Duration::from_secs(10));

@@ -274,7 +274,7 @@ fn list_setup_ids(fixture: &mut Fixture) -> BTreeSet<SetupId> {
     fixture.take_messages();
     fixture.sign_payload();
     let find_id = |(_, _, message)| match message {
-        SignMessage::EcdsaStart { round1: message, .. }
+        SignMessage::EcdsaStart { round1: Some(message), .. }
         | SignMessage::EcdsaRound1 { message, .. } => Some(message.setup_id),
         _ => None,
     };
@@ -409,4 +409,20 @@ fn keeps_hot_key_within_deadline_when_distant_zone_is_cut_off() {
         latencies[600..].iter().all(|latency| *latency < Duration::from_millis(125)),
         "no request stays queued"
     );
+}
+
+/// No 3 of the 4 running holders are linked pairwise.
+#[test]
+fn fails_cheaply_without_a_linked_quorum() {
+    let mut fixture = Fixture::new(Scheme::EcdsaSecp256k1);
+    fixture.coordinator = NodeId(1);
+    fixture.cluster.crash_node(NodeId(5));
+    for pair in [[1, 2], [3, 4]].map(|pair| pair.map(NodeId)) {
+        fixture.cluster.block_direction(pair[0], pair[1]);
+        fixture.cluster.block_direction(pair[1], pair[0]);
+        fixture.cluster.disconnect_nodes(pair[0], pair[1]);
+    }
+    fixture.cluster.run_for(Duration::from_secs(1));
+    assert_eq!(fixture.expect_failure().code, ErrorCode::Unavailable);
+    assert_eq!(fixture.count_attempts(), 1);
 }

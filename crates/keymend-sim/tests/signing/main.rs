@@ -12,3 +12,4 @@ mod overload;
 mod renewal;
 mod requests;
 mod signer;
+mod vole_pool;

@@ -6,10 +6,13 @@
 
 use multiversion::multiversion;
 
-use super::{BitColumn, BitColumns, Rows, ScalarColumn, SecretArray, Seeds, Values, Word};
+use super::{
+    BitColumn, BitColumns, LeafSeeds, ScalarColumn, SecretArray, Seeds, UNUSED_BYTES, Values, Word,
+    xor_words,
+};
 use crate::ecdsa::{
     hash::Digest,
-    parameters::{BASE_OT_COUNT, PAD_WIDTH},
+    parameters::{BASE_OT_COUNT, BLOCK_COUNT, DIGIT_BITS, LEAF_COUNT, PAD_WIDTH},
 };
 
 const INITIAL_VALUE: [u32; 4] = [0x6a09_e667, 0xbb67_ae85, 0x3c6e_f372, 0xa54f_f53a];
@@ -37,7 +40,7 @@ const SCHEDULE: [[usize; 16]; 7] = {
 /// Expands each seed to a column of the extension matrix.
 pub fn expand_columns(key: &Digest, seeds: &Seeds, columns: &mut BitColumns) {
     let mut words = SecretArray::<[[Word; BASE_OT_COUNT]; size_of::<BitColumn>() / 4]>::ZERO;
-    expand_values(key, seeds, &[0; 16], &mut words);
+    expand_values(key, seeds, &[0; 16], 0, &mut words);
     for (index, column) in columns.iter_mut().enumerate() {
         for (output, word) in column.as_chunks_mut().0.iter_mut().zip(words.iter()) {
             *output = word[index];
@@ -45,15 +48,70 @@ pub fn expand_columns(key: &Digest, seeds: &Seeds, columns: &mut BitColumns) {
     }
 }
 
-/// Expands each `row ⊕ shift` to three 256-bit integers.
-pub fn expand_pads(
+/// Expands each seed `s_x` to a column `t_x`. For each block `b`, writes the sum of all its `t_x` to
+/// `totals[b]`, and the sum of those whose `x` has bit `n` set to `columns[4·b + n]`.
+#[multiversion(targets("x86_64+avx512f+avx512vl", "x86_64+avx2"))]
+pub fn expand_blocks(
     key: &Digest,
-    rows: &Rows,
+    seeds: &LeafSeeds,
+    totals: &mut [BitColumn; BLOCK_COUNT],
+    columns: &mut BitColumns,
+) {
+    const SKIPPED_SIZE: usize = UNUSED_BYTES.end - UNUSED_BYTES.start;
+    const WORD_COUNT: usize = (size_of::<BitColumn>() - SKIPPED_SIZE) / 4;
+    let mut words = SecretArray::<[[Word; LEAF_COUNT * BLOCK_COUNT]; WORD_COUNT]>::ZERO;
+    expand_values(key, seeds, &[0; 16], 0, &mut words);
+    for (word, leaves) in words.iter_mut().enumerate() {
+        let position = if 4 * word < UNUSED_BYTES.start { word } else { word + SKIPPED_SIZE / 4 };
+        let (leaves, _) = leaves.as_chunks_mut::<BLOCK_COUNT>();
+        // Each step sums the upper half, and folds it into the lower half for the remaining bits.
+        for bit in (0..DIGIT_BITS).rev() {
+            let (lower_half, upper_half) = leaves.split_at_mut(1 << bit);
+            let mut sum = [[0; 4]; BLOCK_COUNT];
+            for (lower, upper) in lower_half.iter_mut().zip(upper_half) {
+                xor_words(&mut sum, upper);
+                xor_words(lower, upper);
+            }
+            for block in 0..BLOCK_COUNT {
+                columns[DIGIT_BITS * block + bit].as_chunks_mut().0[position] = sum[block];
+            }
+        }
+        for block in 0..BLOCK_COUNT {
+            totals[block].as_chunks_mut().0[position] = leaves[0][block];
+        }
+    }
+}
+
+/// Expands each `value ⊕ shift` to three 256-bit integers. The indexes start at `first_index`.
+pub fn expand_pads<const N: usize>(
+    key: &Digest,
+    values: &Values<N>,
     shift: &[u8; 16],
-    pads: &mut [ScalarColumn; PAD_WIDTH],
+    first_index: u32,
+    pads: &mut [ScalarColumn<N>; PAD_WIDTH],
 ) {
     let words = pads.as_flattened_mut().as_mut_array::<{ 8 * PAD_WIDTH }>();
-    expand_values(key, rows, shift, words.expect("a pad has 8 words"));
+    expand_values(key, values, shift, first_index, words.expect("a pad has 8 words"));
+}
+
+/// Hashes each of the first `2·HALF` `values` to 128 bits. The indexes start at `first_index`.
+#[multiversion(targets("x86_64+avx512f+avx512vl", "x86_64+avx2"))]
+pub(super) fn hash_values<const HALF: usize, const N: usize>(
+    key: &Digest,
+    values: &Values<N>,
+    first_index: u32,
+    hashes: &mut Values<N>,
+) {
+    let key = read_key(key);
+    for index in 0..HALF {
+        let first = read_message(values, &[0; 16], first_index, index);
+        let second = read_message(values, &[0; 16], first_index, HALF + index);
+        let blocks = compress_twice(&key, [&first, &second], [0, 0]);
+        for word in 0..4 {
+            hashes[word][index] = blocks[0][word].to_le_bytes();
+            hashes[word][HALF + index] = blocks[1][word].to_le_bytes();
+        }
+    }
 }
 
 /// Expands each `value ⊕ shift` to `WORD_COUNT` words, which is at most two blocks.
@@ -62,30 +120,48 @@ fn expand_values<const N: usize, const WORD_COUNT: usize>(
     key: &Digest,
     values: &Values<N>,
     shift: &[u8; 16],
+    first_index: u32,
     output: &mut [[Word; N]; WORD_COUNT],
 ) {
-    let key: [u32; 8] = std::array::from_fn(|word| u32::from_le_bytes(key.as_chunks().0[word]));
+    let key = read_key(key);
     for index in 0..N {
-        let mut message = [0; 16];
-        for word in 0..4 {
-            message[word] = u32::from_le_bytes(values[word][index])
-                ^ u32::from_le_bytes(shift.as_chunks().0[word]);
-        }
-        message[4] = index as u32;
-        let blocks = compress_twice(&key, &message);
+        let message = read_message(values, shift, first_index, index);
+        let blocks = compress_twice(&key, [&message, &message], [0, 1]);
         for word in 0..WORD_COUNT {
             output[word][index] = blocks[word / 16][word % 16].to_le_bytes();
         }
     }
 }
 
-/// Returns the first two output blocks of the hash of `message`.
+#[inline(always)]
+fn read_key(key: &Digest) -> [u32; 8] {
+    std::array::from_fn(|word| u32::from_le_bytes(key.as_chunks().0[word]))
+}
+
+/// Returns the block `(value ⊕ shift) ‖ (first_index + index)` for the value at `index`.
+#[inline(always)]
+fn read_message<const N: usize>(
+    values: &Values<N>,
+    shift: &[u8; 16],
+    first_index: u32,
+    index: usize,
+) -> [u32; 16] {
+    let mut message = [0; 16];
+    for word in 0..4 {
+        message[word] =
+            u32::from_le_bytes(values[word][index]) ^ u32::from_le_bytes(shift.as_chunks().0[word]);
+    }
+    message[4] = first_index.wrapping_add(index as u32);
+    message
+}
+
+/// Returns the output block with the number `counters[n]` of the hash of each `messages[n]`.
 ///
 /// The two compressions are interleaved, because one alone waits for its own results.
 #[inline(always)]
-fn compress_twice(key: &[u32; 8], message: &[u32; 16]) -> [[u32; 16]; 2] {
+fn compress_twice(key: &[u32; 8], messages: [&[u32; 16]; 2], counters: [u32; 2]) -> [[u32; 16]; 2] {
     let mut states = [[0; 16]; 2];
-    for (counter, state) in (0..).zip(&mut states) {
+    for (state, counter) in states.iter_mut().zip(counters) {
         state[..8].copy_from_slice(key);
         state[8..12].copy_from_slice(&INITIAL_VALUE);
         state[12..].copy_from_slice(&[counter, 0, INPUT_SIZE, FLAGS]);
@@ -96,7 +172,7 @@ fn compress_twice(key: &[u32; 8], message: &[u32; 16]) -> [[u32; 16]; 2] {
             let slope = step / 4;
             let (a, b) = (step % 4, 4 + (step + slope) % 4);
             let (c, d) = (8 + (step + 2 * slope) % 4, 12 + (step + 3 * slope) % 4);
-            for state in &mut states {
+            for (state, message) in states.iter_mut().zip(messages) {
                 mix_words(state, [a, b, c, d], message[SCHEDULE[round][2 * step]], [16, 12]);
                 mix_words(state, [a, b, c, d], message[SCHEDULE[round][2 * step + 1]], [8, 7]);
             }

@@ -1,4 +1,4 @@
-//! Inner products with a public vector of 512 scalars, with one reduction per product.
+//! Inner products with a public vector of at most 512 scalars, with one reduction per product.
 
 use std::array;
 
@@ -6,10 +6,7 @@ use k256::Scalar;
 use multiversion::multiversion;
 use zeroize::Zeroizing;
 
-use super::{
-    ChoiceMasks, ScalarColumn, Word,
-    scalars::{split_into_limbs, split_into_words},
-};
+use super::{ScalarColumn, Word, scalars::split_into_words};
 use crate::ecdsa::{hash::reduce_bytes, parameters::OT_COUNT};
 
 /// With limbs of this size, 512 products of a limb and a word sum to less than `2^63`.
@@ -19,55 +16,64 @@ const LIMB_COUNT: usize = 12;
 /// One sum over all rows for each limb of the vector.
 type LimbSums = [u64; LIMB_COUNT];
 
-/// A public vector with one scalar per OT, stored limb-major.
+/// A public vector with one scalar per OT or digit, stored limb-major.
 #[repr(align(64))]
-pub struct Gadget([[u32; OT_COUNT]; LIMB_COUNT]);
+pub struct Gadget<const N: usize = OT_COUNT>([[u32; N]; LIMB_COUNT]);
 
-impl Gadget {
+impl<const N: usize> Gadget<N> {
     /// Collects the scalars `get_element(row)`.
     pub fn from_fn(get_element: impl Fn(usize) -> Scalar) -> Self {
-        let rows: Vec<[u32; LIMB_COUNT]> = (0..OT_COUNT)
-            .map(|row| split_into_limbs(&split_into_words(&get_element(row)), LIMB_BITS))
-            .collect();
-        Self(array::from_fn(|limb| array::from_fn(|row| rows[row][limb])))
+        let rows: Vec<_> = (0..N).map(|row| split_into_words(&get_element(row))).collect();
+        Self::from_column(&array::from_fn(|word| {
+            array::from_fn(|row| rows[row][word].to_le_bytes())
+        }))
+    }
+
+    /// Takes the integers of `column`, which need not be less than `q`.
+    pub fn from_column(column: &ScalarColumn<N>) -> Self {
+        let mut limbs = [[0; N]; LIMB_COUNT];
+        for (limb, output) in limbs.iter_mut().enumerate() {
+            let (word, shift) = (limb * LIMB_BITS / 32, limb * LIMB_BITS % 32);
+            let high_words = column.get(word + 1).unwrap_or(&[[0; 4]; N]);
+            for row in 0..N {
+                let low = u32::from_le_bytes(column[word][row]) >> shift;
+                let high = (u32::from_le_bytes(high_words[row]) << 1) << (31 - shift);
+                output[row] = (low | high) & ((1 << LIMB_BITS) - 1);
+            }
+        }
+        Self(limbs)
     }
 
     /// Returns the inner product with `column`.
-    pub fn multiply_column(&self, column: &ScalarColumn) -> Scalar {
+    pub fn multiply_column(&self, column: &ScalarColumn<N>) -> Scalar {
         let sums = Zeroizing::new(array::from_fn::<_, 4, _>(|pair| {
-            multiply_words(self, &column.as_chunks().0[pair])
+            multiply_words::<N, 2>(self, &column.as_chunks().0[pair])
         }));
         reduce_sums(sums.as_flattened())
     }
 
-    /// Returns the sum of the elements whose choice bit is set.
-    pub fn sum_selected(&self, masks: &ChoiceMasks) -> Scalar {
-        reduce_sums(&*Zeroizing::new([sum_masked_limbs(self, masks)]))
+    /// Returns the inner product with `digits`.
+    pub fn multiply_digits(&self, digits: &[Word; N]) -> Scalar {
+        reduce_sums(&*Zeroizing::new(multiply_words(self, array::from_ref(digits))))
     }
 }
 
-/// Handles two words per pass: their 24 sums fit in the vector registers.
+/// Handles up to two words per pass: their 24 sums fit in the vector registers.
 #[multiversion(targets("x86_64+avx512f+avx512vl", "x86_64+avx2"))]
-fn multiply_words(gadget: &Gadget, words: &[[Word; OT_COUNT]; 2]) -> [LimbSums; 2] {
-    let mut sums = [[0u64; LIMB_COUNT]; 2];
-    for row in 0..OT_COUNT {
+fn multiply_words<const N: usize, const WORD_COUNT: usize>(
+    gadget: &Gadget<N>,
+    words: &[[Word; N]; WORD_COUNT],
+) -> [LimbSums; WORD_COUNT] {
+    let mut sums = [[0u64; LIMB_COUNT]; WORD_COUNT];
+    for row in 0..N {
         unroll!(word in [0, 1] {
-            let value = u64::from(u32::from_le_bytes(words[word][row]));
-            for limb in 0..LIMB_COUNT {
-                let product = value * u64::from(gadget.0[limb][row]);
-                sums[word][limb] = sums[word][limb].wrapping_add(product);
+            if let (Some(words), Some(sums)) = (words.get(word), sums.get_mut(word)) {
+                let value = u64::from(u32::from_le_bytes(words[row]));
+                for limb in 0..LIMB_COUNT {
+                    sums[limb] = sums[limb].wrapping_add(value * u64::from(gadget.0[limb][row]));
+                }
             }
         });
-    }
-    sums
-}
-
-#[multiversion(targets("x86_64+avx512f+avx512vl", "x86_64+avx2"))]
-fn sum_masked_limbs(gadget: &Gadget, masks: &ChoiceMasks) -> LimbSums {
-    let mut sums = [0; LIMB_COUNT];
-    for (sum, limbs) in sums.iter_mut().zip(&gadget.0) {
-        let selected = limbs.iter().zip(masks).map(|(limb, mask)| limb & u32::from_le_bytes(*mask));
-        *sum = selected.fold(0, u32::wrapping_add).into();
     }
     sums
 }

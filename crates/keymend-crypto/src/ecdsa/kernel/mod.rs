@@ -25,16 +25,20 @@ mod scalars;
 #[cfg(test)]
 mod tests;
 mod transpose;
+mod tree;
 
 pub use self::{
     binary_field::hash_columns,
     buffer::{SecretArray, SecretBuffer, Zeroed},
-    expand::{expand_columns, expand_pads},
+    expand::{expand_blocks, expand_columns, expand_pads},
     gadget::Gadget,
     scalars::{ScalarColumn, add_selected, are_canonical, combine_columns, subtract_and_offset},
     transpose::transpose_columns,
+    tree::{DigitRows, DigitScalars, Digits, TreeKeys, build_trees, evaluate_trees},
 };
-use super::parameters::{BASE_OT_COUNT, OT_COUNT};
+use super::parameters::{
+    BASE_OT_COUNT, BLOCK_COUNT, DIGIT_BITS, DIGIT_COUNT, LEAF_COUNT, OT_COUNT,
+};
 
 /// The number of words of a [`BitColumn`] that hold one bit per OT.
 const CHOICE_WORD_COUNT: usize = OT_COUNT / 32;
@@ -48,6 +52,9 @@ pub type Values<const N: usize> = [[Word; N]; 4];
 /// One seed per base OT.
 pub type Seeds = Values<BASE_OT_COUNT>;
 
+/// The seeds of the extension with `k = 4`. Leaf `x` of block `b` has the index `32·x + b`.
+pub type LeafSeeds = Values<{ LEAF_COUNT * BLOCK_COUNT }>;
+
 /// One row of the extension matrix per OT.
 pub type Rows = Values<OT_COUNT>;
 
@@ -55,6 +62,9 @@ pub type Rows = Values<OT_COUNT>;
 ///
 /// Bit `b` of word `w` belongs to OT `16·b + w`.
 pub type BitColumn = [u8; (OT_COUNT + 128) / 8];
+
+/// The bytes of a [`BitColumn`] that the base-16 VOLE does not need. They are zero, and not sent.
+pub const UNUSED_BYTES: std::ops::Range<usize> = DIGIT_BITS * DIGIT_COUNT / 8..OT_COUNT / 8;
 
 /// The extension matrix.
 pub type BitColumns = [BitColumn; BASE_OT_COUNT];
@@ -65,6 +75,31 @@ pub type ChoiceMasks = [Word; OT_COUNT];
 /// Returns the value at `index`.
 pub fn read_value<const N: usize>(values: &Values<N>, index: usize) -> [u8; 16] {
     std::array::from_fn(|offset| values[offset / 4][index][offset % 4])
+}
+
+/// Stores `value` at `index`.
+pub fn write_value<const N: usize>(values: &mut Values<N>, index: usize, value: &[u8; 16]) {
+    for (words, word) in values.iter_mut().zip(value.as_chunks().0) {
+        words[index] = *word;
+    }
+}
+
+/// Adds `source` to `target` bit by bit.
+#[inline(always)]
+pub fn xor_into<const N: usize>(target: &mut [u8; N], source: &[u8; N]) {
+    target.iter_mut().zip(source).for_each(|(target, source)| *target ^= source);
+}
+
+/// Like [`xor_into`], for words.
+///
+/// Without `black_box`, the compiler vectorizes the caller's loop instead, with slow gathers.
+#[inline(always)]
+fn xor_words<const N: usize>(target: &mut [Word; N], source: &[Word; N]) {
+    let source = *std::hint::black_box(source);
+    for index in 0..N {
+        let sum = u32::from_le_bytes(target[index]) ^ u32::from_le_bytes(source[index]);
+        target[index] = sum.to_le_bytes();
+    }
 }
 
 /// Converts each of the `choices` to a mask.

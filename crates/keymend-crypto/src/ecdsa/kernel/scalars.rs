@@ -1,4 +1,4 @@
-//! Row-by-row arithmetic modulo the group order `q` on columns of 512 scalars.
+//! Row-by-row arithmetic modulo the group order `q` on columns of scalars.
 //!
 //! Inputs are arbitrary 256-bit integers and outputs are canonical. An intermediate value is a
 //! [`Sum`], so that each row is reduced once. The tests compare every operation with `k256`.
@@ -15,13 +15,13 @@ use crate::ecdsa::{
     parameters::{INPUT_COUNT, OT_COUNT, PAD_WIDTH},
 };
 
-/// One 256-bit integer per OT, word-major, least significant word first.
-pub type ScalarColumn = [[Word; OT_COUNT]; 8];
+/// One 256-bit integer per OT or digit, word-major, least significant word first.
+pub type ScalarColumn<const N: usize = OT_COUNT> = [[Word; N]; 8];
 
 /// The integer `Σ sum[w]·2^(32·w)`, whose carries have not been propagated.
-type Sum = [u64; 8];
+pub(super) type Sum = [u64; 8];
 
-const WORD_MASK: u64 = u32::MAX as u64;
+pub(super) const WORD_MASK: u64 = u32::MAX as u64;
 
 /// `2^256 − q`, which has 129 bits.
 const COMPLEMENT: [u32; 8] = [0x2fc9_bebf, 0x402d_a173, 0x50b7_5fc4, 0x4551_2319, 1, 0, 0, 0];
@@ -31,11 +31,10 @@ const LIMB_BITS: usize = 26;
 const LIMB_COUNT: usize = 10;
 
 /// Returns whether every integer of the public `column` is less than `q`.
-pub fn are_canonical(column: &ScalarColumn) -> bool {
+pub fn are_canonical<const N: usize>(column: &ScalarColumn<N>) -> bool {
     // The top word of `q` has all bits set, so almost every column is decided by that word.
     let needs_comparison = column[7].iter().fold(false, |any, word| any | (*word == [0xff; 4]));
-    !needs_comparison
-        || (0..OT_COUNT).all(|row| decode_scalar(&read_integer(column, row)).is_some())
+    !needs_comparison || (0..N).all(|row| decode_scalar(&read_integer(column, row)).is_some())
 }
 
 /// Replaces each row of `column` with `minuend − column + offset`.
@@ -68,23 +67,23 @@ pub fn add_selected(column: &mut ScalarColumn, addend: &ScalarColumn, masks: &Ch
     }
 }
 
-/// Writes `θ_1·v_1 + θ_2·v_2 + v_3 + β·offset` for each row `v` of `columns` to `output`, where
-/// `θ` are the public `challenges` and `β` is the row's choice bit.
+/// Writes `θ_1·v_1 + θ_2·v_2 + v_3 + d·offset` for each row `v` of `columns` to `output`, where
+/// `θ` are the public `challenges` and `d` is the row's digit, which is below 16.
 ///
 /// Each word of `v` is multiplied by a precomputed `θ·2^(32·w) mod q`. The sum has 292 bits
 /// instead of 513, which makes its reduction cheap.
 #[multiversion(targets("x86_64+avx512f+avx512vl+avx512dq", "x86_64+avx2"))]
-pub fn combine_columns(
+pub fn combine_columns<const N: usize>(
     challenges: &[Scalar; INPUT_COUNT],
-    columns: &[ScalarColumn; PAD_WIDTH],
+    columns: &[ScalarColumn<N>; PAD_WIDTH],
     offset: &Scalar,
-    masks: &ChoiceMasks,
-    output: &mut ScalarColumn,
+    digits: &[Word; N],
+    output: &mut ScalarColumn<N>,
 ) {
     let multiples = challenges.map(compute_word_multiples);
     let complement: [u32; LIMB_COUNT] = split_into_limbs(&COMPLEMENT, LIMB_BITS);
     let (offset, reducer) = (split_into_words(offset), Reducer::new());
-    for row in 0..OT_COUNT {
+    for row in 0..N {
         let mut limbs = [0u64; LIMB_COUNT];
         unroll!(input in [0, 1] {
             let words = read_row(&columns[input], row);
@@ -108,14 +107,14 @@ pub fn combine_columns(
         });
         sum[7] += limbs[9] << (9 * LIMB_BITS % 32);
         for word in 0..8 {
-            sum[word] += u64::from(offset[word] & u32::from_le_bytes(masks[row]));
+            sum[word] += u64::from(offset[word]) * u64::from(u32::from_le_bytes(digits[row]));
         }
         reducer.write_row(output, row, sum);
     }
 }
 
 /// Returns the big-endian integer in `row`.
-pub(super) fn read_integer(column: &ScalarColumn, row: usize) -> [u8; 32] {
+pub(super) fn read_integer<const N: usize>(column: &ScalarColumn<N>, row: usize) -> [u8; 32] {
     array::from_fn(|offset| column[7 - offset / 4][row][3 - offset % 4])
 }
 
@@ -126,7 +125,7 @@ pub(super) fn split_into_words(scalar: &Scalar) -> [u32; 8] {
 
 /// Splits an integer into `N` limbs of `limb_bits` bits, least significant limb first.
 #[inline(always)]
-pub(super) fn split_into_limbs<const N: usize>(words: &[u32; 8], limb_bits: usize) -> [u32; N] {
+fn split_into_limbs<const N: usize>(words: &[u32; 8], limb_bits: usize) -> [u32; N] {
     array::from_fn(|limb| {
         let (word, shift) = (limb * limb_bits / 32, limb * limb_bits % 32);
         let window = u64::from(words[word]) | (u64::from(*words.get(word + 1).unwrap_or(&0)) << 32);
@@ -144,7 +143,7 @@ fn compute_word_multiples(mut scalar: Scalar) -> [[u32; LIMB_COUNT]; 8] {
 }
 
 #[inline(always)]
-fn read_row(column: &ScalarColumn, row: usize) -> Sum {
+pub(super) fn read_row<const N: usize>(column: &ScalarColumn<N>, row: usize) -> Sum {
     let mut sum = [0; 8];
     for word in 0..8 {
         sum[word] = u32::from_le_bytes(column[word][row]).into();
@@ -153,13 +152,13 @@ fn read_row(column: &ScalarColumn, row: usize) -> Sum {
 }
 
 /// The final reduction of a row.
-struct Reducer {
+pub(super) struct Reducer {
     /// The value 1, hidden from the compiler so that it cannot turn a mask into a branch.
     one: u64,
 }
 
 impl Reducer {
-    fn new() -> Self {
+    pub(super) fn new() -> Self {
         Self { one: black_box(1) }
     }
 
@@ -168,7 +167,12 @@ impl Reducer {
     /// With `t` the excess of the top word, `y = sum − t·q + (2^256 − q)` is below `2^256 + 2^255`.
     /// If `y` reaches `2^256`, then `y − 2^256` is the result. Otherwise `y − (2^256 − q)` is.
     #[inline(always)]
-    fn write_row(&self, column: &mut ScalarColumn, row: usize, mut sum: Sum) {
+    pub(super) fn write_row<const N: usize>(
+        &self,
+        column: &mut ScalarColumn<N>,
+        row: usize,
+        mut sum: Sum,
+    ) {
         let factor = u64::from((sum[7] >> 32) as u32 + 1);
         sum[7] &= WORD_MASK;
         let mut carry = 0;

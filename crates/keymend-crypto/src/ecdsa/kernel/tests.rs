@@ -26,9 +26,11 @@ fn sample_integer(rng: &mut ChaCha20Rng, edge_values: &[[u8; 32]]) -> [u8; 32] {
     edge_values.get(rng.random_range(0..12)).copied().unwrap_or_else(|| rng.random())
 }
 
-fn create_column(mut get_integer: impl FnMut(usize) -> [u8; 32]) -> ScalarColumn {
+fn create_column<const N: usize>(
+    mut get_integer: impl FnMut(usize) -> [u8; 32],
+) -> ScalarColumn<N> {
     let mut column = ScalarColumn::ZERO;
-    for row in 0..OT_COUNT {
+    for row in 0..N {
         for (offset, byte) in get_integer(row).into_iter().rev().enumerate() {
             column[offset / 4][row][offset % 4] = byte;
         }
@@ -36,7 +38,7 @@ fn create_column(mut get_integer: impl FnMut(usize) -> [u8; 32]) -> ScalarColumn
     column
 }
 
-fn read_scalar(column: &ScalarColumn, row: usize) -> Scalar {
+fn read_scalar<const N: usize>(column: &ScalarColumn<N>, row: usize) -> Scalar {
     reduce_bytes(&read_integer(column, row))
 }
 
@@ -69,11 +71,17 @@ fn expansion_equals_keyed_blake3() {
     }
     let mut pads = [ScalarColumn::ZERO; 3];
     let shift: u128 = rng.random();
-    expand_pads(&key, &rows, &shift.to_le_bytes(), &mut pads);
+    expand_pads(&key, &rows, &shift.to_le_bytes(), 7, &mut pads);
     for row in 0..OT_COUNT {
         let pad: Vec<u8> = pads.as_flattened().iter().flat_map(|words| words[row]).collect();
         let value = u128::from_le_bytes(read_value(&rows, row)) ^ shift;
-        assert_eq!(pad, expand_with_library::<96>(&key, value.to_le_bytes(), row));
+        assert_eq!(pad, expand_with_library::<96>(&key, value.to_le_bytes(), 7 + row));
+    }
+    let mut hashes = Seeds::ZERO;
+    expand::hash_values::<64, 128>(&key, &seeds, 9, &mut hashes);
+    for index in 0..BASE_OT_COUNT {
+        let expected: [u8; 16] = expand_with_library(&key, read_value(&seeds, index), 9 + index);
+        assert_eq!(read_value(&hashes, index), expected);
     }
 }
 
@@ -102,7 +110,8 @@ fn scalar_operations_equal_k256() {
         let choices: BitColumn = rng.random();
         let masks = expand_choices(&choices);
         let get_choice = |row| Scalar::from(u64::from(get_bit(&choices, row)));
-        let columns = [(); 3].map(|()| create_column(|_| sample_integer(rng, &edge_values)));
+        let columns: [ScalarColumn; 3] =
+            [(); 3].map(|()| create_column(|_| sample_integer(rng, &edge_values)));
         let [offset, challenges @ ..] =
             [(); 3].map(|()| reduce_bytes(&sample_integer(rng, &edge_values)));
         let read = |index: usize, row| read_scalar(&columns[index], row);
@@ -115,19 +124,60 @@ fn scalar_operations_equal_k256() {
         add_selected(&mut output, &columns[1], &masks);
         assert_rows(&output, |row| read(0, row) + get_choice(row) * read(1, row));
 
-        combine_columns(&challenges, &columns, &offset, &masks, &mut output);
+        let digits = [(); OT_COUNT].map(|()| [rng.random_range(0..16), 0, 0, 0]);
+        let get_digit = |row: usize| Scalar::from(u64::from(digits[row][0]));
+        combine_columns(&challenges, &columns, &offset, &digits, &mut output);
         assert_rows(&output, |row| {
             challenges[0] * read(0, row)
                 + challenges[1] * read(1, row)
                 + read(2, row)
-                + get_choice(row) * offset
+                + get_digit(row) * offset
         });
 
         let gadget = Gadget::from_fn(|row| read(0, row));
         let expected: Scalar = (0..OT_COUNT).map(|row| read(0, row) * read(1, row)).sum();
         assert_eq!(gadget.multiply_column(&columns[1]), expected);
-        let expected: Scalar = (0..OT_COUNT).map(|row| read(0, row) * get_choice(row)).sum();
-        assert_eq!(gadget.sum_selected(&masks), expected);
+        let expected: Scalar = (0..OT_COUNT).map(|row| read(0, row) * get_digit(row)).sum();
+        assert_eq!(gadget.multiply_digits(&digits), expected);
+    }
+}
+
+/// The first trees have one edge value in all leaves, which gives the largest and smallest sums.
+#[test]
+fn sums_of_leaves_equal_k256() {
+    let edge_values = list_edge_values();
+    for seed in 0..200 {
+        let rng = &mut ChaCha20Rng::seed_from_u64(seed);
+        let digits = [(); 16].map(|()| [rng.random_range(0..16), 0, 0, 0]);
+        let mut sample = || sample_integer(rng, &edge_values);
+        let pads =
+            create_column(|row| edge_values.get(row % 16).copied().unwrap_or_else(&mut sample));
+        let (received, input) = (create_column(|_| sample()), reduce_bytes(&sample()));
+        let ([mut correction, mut sender_output, mut receiver_output], group) =
+            ([ScalarColumn::ZERO; 3], seed as usize % 7);
+        tree::write_sender_rows(
+            &pads,
+            &scalars::split_into_words(&input),
+            group,
+            &mut correction,
+            &mut sender_output,
+        );
+        tree::write_receiver_rows(&pads, &digits, group, &received, &mut receiver_output);
+        for lane in 0..16 {
+            let (row, digit) = (16 * group + lane, Scalar::from(u64::from(digits[lane][0])));
+            let get_pad = |leaf: u64| read_scalar(&pads, 16 * leaf as usize + lane);
+            let total: Scalar = (0..16).map(get_pad).sum();
+            let weighted: Scalar = (0..16).map(|leaf| Scalar::from(leaf) * get_pad(leaf)).sum();
+            let expected =
+                [total + input, weighted, weighted + digit * (read_scalar(&received, row) - total)];
+            let actual = [&correction, &sender_output, &receiver_output]
+                .map(|column| read_integer(column, row));
+            assert_eq!(
+                actual,
+                expected.map(|scalar| <[u8; 32]>::from(scalar.to_bytes())),
+                "row {row}"
+            );
+        }
     }
 }
 
@@ -137,13 +187,17 @@ fn inner_product_of_the_largest_values_does_not_overflow() {
     let negated_count = -Scalar::from(OT_COUNT as u64);
     let product = gadget.multiply_column(&create_column(|_| [0xff; 32]));
     assert_eq!(product, negated_count * reduce_bytes(&[0xff; 32]));
-    assert_eq!(gadget.sum_selected(&[[0xff; 4]; OT_COUNT]), negated_count);
+    assert_eq!(
+        gadget.multiply_digits(&[[15, 0, 0, 0]; OT_COUNT]),
+        negated_count * Scalar::from(15u64)
+    );
 }
 
 #[test]
 fn only_integers_below_the_group_order_are_canonical() {
     for value in list_edge_values() {
-        let column = create_column(|row| if row == OT_COUNT - 1 { value } else { [1; 32] });
+        let column: ScalarColumn =
+            create_column(|row| if row == OT_COUNT - 1 { value } else { [1; 32] });
         assert_eq!(are_canonical(&column), reduce_bytes(&value).to_bytes()[..] == value[..]);
     }
 }

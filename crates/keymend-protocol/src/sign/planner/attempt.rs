@@ -30,6 +30,8 @@ pub(super) struct Attempt {
     pub(super) phase: Phase,
     /// Whether `phase` has exceeded its timeout.
     pub(super) is_overdue: bool,
+    /// The time that a refill can add to a phase. See [`Progress::Delayed`].
+    refill_time: Option<Duration>,
     pub(super) token: Option<Token>,
 }
 
@@ -49,7 +51,10 @@ pub(super) enum Phase {
 impl Attempt {
     /// Returns when the phase is overdue. This node's own jobs never are: a hedge would wait too.
     pub(super) fn get_due_time(&self, context: &Context) -> Option<Instant> {
-        let get_timeout = |peer| context.peer_health[peer].get_timeout(context.get_now());
+        let get_timeout = |peer| {
+            context.peer_health[peer].get_timeout(context.get_now())
+                + self.refill_time.unwrap_or_default()
+        };
         match self.phase {
             Phase::Computing | Phase::Aggregating => None,
             Phase::Proposed(since) => {
@@ -67,7 +72,9 @@ impl Attempt {
         let [longest, second] = round_trips.fold([Duration::ZERO; 2], |[longest, second], next| {
             [longest.max(next), second.max(longest.min(next))]
         });
-        longest + (longest + second) * (self.method.get_delay_count() - 2) / 2
+        longest
+            + (longest + second) * (self.method.get_delay_count() - 2) / 2
+            + self.refill_time.unwrap_or_default()
     }
 }
 
@@ -120,6 +127,7 @@ impl Planner {
             created_at: now,
             phase,
             is_overdue: false,
+            refill_time: None,
             token: self.budget.record_attempt(cause, index),
         });
     }
@@ -145,13 +153,26 @@ impl Planner {
         let now = context.get_now();
         attempt.phase = match (progress, attempt.phase) {
             (Progress::Sent, _) => Phase::Proposed(now),
+            (Progress::Delayed, phase) => {
+                let round_trips =
+                    attempt.peers.iter().map(|peer| context.peer_health[peer].get_round_trip());
+                attempt.refill_time = round_trips.max();
+                if matches!(phase, Phase::Acknowledged(_)) {
+                    Phase::Acknowledged(now)
+                } else {
+                    phase
+                }
+            }
             (Progress::Complete, _) => Phase::Aggregating,
             (Progress::Responded(sender), Phase::Proposed(since))
                 if attempt.unresponsive_peers.contains(&sender) =>
             {
                 let health = context.get_health(sender);
-                health.record_response(now, now - since);
-                if attempt.unresponsive_peers.len() == attempt.peers.len() {
+                let is_sample = attempt.refill_time.is_none();
+                if is_sample {
+                    health.record_response(now, now - since);
+                }
+                if is_sample && attempt.unresponsive_peers.len() == attempt.peers.len() {
                     let delay = (now - since).saturating_sub(health.get_round_trip());
                     self.common_delay.record_sample(now, delay.max(coordination.own_delay));
                 }

@@ -30,6 +30,6 @@ impl Planner {
                 attempts.filter(|attempt| attempt.peers.contains(peer_id)).count(),
             )?;
         }
-        self.schemes.check_invariants(has_jobs)
+        self.schemes.check_invariants(&context.limits, has_jobs)
     }
 }

@@ -117,6 +117,7 @@ impl Planner {
         match timer {
             SigningTimer::Seeds => self.schemes.handle_seed_timer(context),
             SigningTimer::Queue => self.expire_requests(context),
+            SigningTimer::PairJobs => self.schemes.resume_pair_jobs(context),
             SigningTimer::Coordination(signing_id) => self.resume_coordination(context, signing_id),
         }
         self.handle_reports(context);

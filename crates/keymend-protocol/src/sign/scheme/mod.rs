@@ -3,15 +3,20 @@
 //! A scheme runs the attempts that the planner starts, and answers other coordinators. It decides
 //! no retry and calls nothing in the planner: it queues [`Report`]s.
 
+mod background;
 mod early;
 mod ecdsa;
+mod ecdsa_attempt;
+mod ecdsa_round;
 pub mod five_holder;
 mod frost;
 mod method;
 mod nonce;
 mod peer;
 mod pool;
+mod refill;
 mod setup;
+mod vole_pool;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -26,7 +31,7 @@ use crate::authorize::SignatureCheck;
 use crate::invariant::{InvariantResult, require_at_most, require_equal};
 use crate::key::HeldVersion;
 use crate::schedule::JobResult;
-use crate::{Context, NodeId, Priority};
+use crate::{Context, Limits, NodeId, Priority};
 
 /// A signer refuses new attempts while its jobs need this much CPU time (S6).
 const MAX_SIGNER_BACKLOG: Duration = Duration::from_millis(60);
@@ -40,9 +45,9 @@ pub(crate) struct Schemes {
     refilled_pools: BTreeSet<(NodeId, Curve)>,
     five_holder: five_holder::FiveHolderState,
     frost_attempts: BTreeMap<AttemptId, Box<frost::FrostAttempt>>,
-    ecdsa_attempts: BTreeMap<AttemptId, Box<ecdsa::EcdsaAttempt>>,
+    ecdsa_attempts: BTreeMap<AttemptId, Box<ecdsa_attempt::EcdsaAttempt>>,
     ecdsa_sessions: BTreeMap<SessionId, Box<ecdsa::Session>>,
-    setups: setup::Scheduler,
+    pacer: background::Pacer,
     /// The estimated CPU time of the unfinished signing jobs.
     backlog: Duration,
     serial_count: u64,
@@ -56,7 +61,10 @@ pub(crate) enum SchemeResult {
     Nonces(nonce::NonceBatch),
     FrostShare(frost::ShareResult),
     Setup(setup::SetupResult),
-    EcdsaRound(ecdsa::RoundResult),
+    Refill(refill::RefillResult),
+    /// The result of a paced job, with its cost.
+    Paced(Duration, Box<SchemeResult>),
+    EcdsaRound(ecdsa_round::RoundResult),
     Aggregate(AttemptId, Box<Result<Aggregate, AggregateError>>),
 }
 
@@ -99,6 +107,7 @@ impl Schemes {
             SignMessage::Setup { generation, is_urgent, step } => {
                 self.accept_setup_step(context, sender, generation, is_urgent, *step);
             }
+            SignMessage::Vole(message) => self.accept_vole_message(context, sender, message),
             // The planner handles these.
             SignMessage::Refusal { .. } | SignMessage::Probe | SignMessage::ProbeAck { .. } => {}
         }
@@ -110,6 +119,11 @@ impl Schemes {
             SchemeResult::Nonces(batch) => self.send_commitments(context, batch),
             SchemeResult::FrostShare(result) => self.release_frost_share(context, result),
             SchemeResult::Setup(result) => self.finish_setup_job(context, result),
+            SchemeResult::Refill(result) => self.finish_refill_job(context, result),
+            SchemeResult::Paced(cost, result) => {
+                self.start_pause(context, cost);
+                self.handle_result(context, *result);
+            }
             SchemeResult::EcdsaRound(result) => self.finish_round(context, result),
             SchemeResult::Aggregate(attempt_id, result) => {
                 self.reports.push_back(Report::Finished(attempt_id, result));
@@ -183,12 +197,27 @@ impl Schemes {
         });
     }
 
-    pub(super) fn check_invariants(&self, has_jobs: bool) -> InvariantResult {
+    pub(super) fn check_invariants(&self, limits: &Limits, has_jobs: bool) -> InvariantResult {
         require_equal("the unhandled report count", self.reports.len(), 0)?;
         for (peer_id, peer) in &self.peers {
             let sessions = self.ecdsa_sessions.keys().filter(|id| id.coordinator == *peer_id);
             require_equal("a peer's session_count", peer.session_count, sessions.count())?;
+            let pool = &peer.process.voles;
+            require_at_most(
+                "a peer's sender half count",
+                pool.sender_halves.len(),
+                vole_pool::get_sender_capacity(limits),
+            )?;
+            let closed =
+                pool.waiters.iter().filter(|(_, id)| !self.ecdsa_sessions.contains_key(id));
+            require_equal("the closed sessions that wait for a VOLE", closed.count(), 0)?;
+            require_equal(
+                "the halves that a waiting session could take",
+                pool.waiters.len().min(pool.receiver_halves.len()),
+                0,
+            )?;
             if !has_jobs {
+                require_equal("a peer's answer_job_count", peer.answer_job_count, 0)?;
                 require_equal("a peer's backlog", peer.backlog, Duration::ZERO)?;
                 let pending_counts = peer.process.nonces.iter().map(|pool| pool.pending_count);
                 require_equal("a peer's pending nonce count", pending_counts.sum(), 0usize)?;
@@ -197,7 +226,6 @@ impl Schemes {
         if has_jobs {
             return Ok(());
         }
-        require_equal("the signing backlog", self.backlog, Duration::ZERO)?;
-        require_at_most("the setups' background_job_count", self.setups.background_job_count, 0)
+        require_equal("the signing backlog", self.backlog, Duration::ZERO)
     }
 }

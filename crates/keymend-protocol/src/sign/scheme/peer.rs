@@ -8,8 +8,10 @@ use super::Schemes;
 use super::ecdsa::EarlyMessages;
 use super::pool::{CommitmentPool, NoncePool};
 use super::setup::{Pairing, Quarantine};
+use super::vole_pool::VolePool;
 use crate::api::NodeState;
 use crate::sign::interface::Report;
+use crate::sign::{SignMessage, VoleMessage};
 use crate::{BootId, Context, NodeId};
 
 /// What this node shares with one peer.
@@ -22,6 +24,8 @@ pub(super) struct Peer {
     pub(super) session_count: usize,
     /// The estimated CPU time of the unfinished FROST jobs that the peer requested.
     pub(super) backlog: Duration,
+    /// The unfinished jobs that answer the peer's refills.
+    pub(super) answer_job_count: usize,
 }
 
 /// S1: the state that belongs to one process of the peer.
@@ -35,7 +39,16 @@ pub(super) struct ProcessState {
     /// By curve: the peer's commitments, for this node as coordinator.
     pub(super) commitments: [CommitmentPool; 2],
     pub(super) pairing: Pairing,
+    pub(super) voles: VolePool,
     pub(super) early_messages: EarlyMessages,
+}
+
+impl ProcessState {
+    /// S10: erases every half of a VOLE that no session holds. An early round 1 message holds one.
+    pub(super) fn erase_voles(&mut self) {
+        self.voles.erase_halves();
+        self.early_messages = EarlyMessages::default();
+    }
 }
 
 impl Schemes {
@@ -49,6 +62,7 @@ impl Schemes {
         let serial = self.allocate_serial();
         let peer = self.get_peer(peer_id);
         peer.process.commitments.iter_mut().for_each(CommitmentPool::discard_commitments);
+        peer.process.voles.discard_refills();
         let is_new = peer.process.boot_id != Some(boot_id);
         if is_new {
             peer.process = ProcessState { boot_id: Some(boot_id), serial, ..Default::default() };
@@ -65,6 +79,7 @@ impl Schemes {
     /// Called each second while serving, when serving starts, and when a scheme's first key arrives.
     pub(crate) fn handle_tick(&mut self, context: &mut Context, is_recovered: bool) {
         self.five_holder.handle_tick(context, is_recovered);
+        self.pacer.is_recovered = is_recovered;
         self.expire_ecdsa_sessions(context);
         self.renew_setups(context);
     }
@@ -86,6 +101,7 @@ impl Schemes {
         }
         if peer_id != context.id {
             self.advance_setup(context, peer_id);
+            self.advance_refills(context, peer_id);
         }
     }
 
@@ -99,19 +115,24 @@ impl Schemes {
     /// Fails the peer's attempts at once. The ECDSA setup survives a reconnection (S3).
     pub(crate) fn handle_peer_disconnected(&mut self, context: &mut Context, peer_id: NodeId) {
         let Some(peer) = self.peers.get_mut(&peer_id) else { return };
+        peer.process.voles.discard_refills();
         // T2: a fenced incarnation loses its nonces with its links.
         peer.process.nonces.iter_mut().for_each(NoncePool::evict_nonces);
         peer.process.commitments.iter_mut().for_each(CommitmentPool::discard_commitments);
         self.abort_sessions_with(context, peer_id);
     }
 
-    /// S9: erases every nonce and open session, including the nonces that jobs are generating.
+    /// S9: erases every nonce, VOLE and open session, including those that jobs are generating.
     pub(crate) fn erase_secrets(&mut self, context: &mut Context) {
         self.five_holder.erase_seeds();
         for peer_id in self.peers.keys().copied().collect::<Vec<_>>() {
             let serial = self.allocate_serial();
             let process = &mut self.get_peer(peer_id).process;
             process.serial = serial;
+            if !process.voles.sender_halves.is_empty() && context.has_link(peer_id) {
+                context.send(peer_id, SignMessage::Vole(VoleMessage::Erased));
+            }
+            process.erase_voles();
             for pool in &mut process.nonces {
                 pool.evict_nonces();
                 pool.pending_count = 0;

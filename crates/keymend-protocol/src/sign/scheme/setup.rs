@@ -4,15 +4,15 @@
 //! generation replaces a lower one, and a lost message is sent again instead of recomputed.
 //!
 //! S9: a setup opens the recorded traffic that used it, so it expires. The initiator replaces it
-//! well before that, and both nodes sign with the old one until the new one is ready.
+//! well before that, and both nodes sign with the old one until the new one has a pool of VOLEs.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use keymend_crypto::Scheme;
 use keymend_crypto::ecdsa::{
-    PairSetup, SetupConfirmation, SetupError, SetupInitiator, SetupOffer, SetupReply,
-    SetupResponder,
+    PairSetup, SetupConfirmation, SetupError, SetupId, SetupInitiator, SetupOffer, SetupReply,
+    SetupResponder, VoleKind,
 };
 
 use rand::RngExt;
@@ -21,10 +21,10 @@ use super::{SchemeResult, Schemes};
 use crate::encoding::hash_parts;
 use crate::entropy::Purpose;
 use crate::sign::{SetupStep, SignMessage};
-use crate::{Context, Instant, NodeId, Priority};
+use crate::{Context, EcdsaMode, Instant, NodeId};
 
-/// A job takes several milliseconds, and others must not queue behind dozens of them (R9).
-const MAX_BACKGROUND_JOB_COUNT: usize = 2;
+/// How long a setup outlives its replacement, whose pool fills meanwhile.
+const RETIREMENT_DURATION: Duration = Duration::from_secs(30);
 /// Limits the CPU time that a peer can claim by asking for new setups.
 const MIN_EXCHANGE_INTERVAL: Duration = Duration::from_millis(200);
 const BACKGROUND_RESEND_INTERVAL: Duration = Duration::from_millis(900);
@@ -39,6 +39,8 @@ pub(super) struct Pairing {
     stage: Stage,
     /// The setup that stays in use while `stage` replaces it.
     replaced: Option<Arc<PairSetup>>,
+    /// The previous setup, whose VOLEs remain usable, and when it is destroyed.
+    retired: Option<(Arc<PairSetup>, Instant)>,
     /// When the initiator starts to replace the setup in use, and when both nodes destroy it.
     renews_at: Instant,
     expires_at: Instant,
@@ -67,6 +69,7 @@ enum Work {
     Offer,
     Reply(SetupOffer),
     Confirm(SetupInitiator, SetupReply),
+    Finish(SetupResponder, SetupConfirmation),
 }
 
 impl Pairing {
@@ -86,8 +89,29 @@ impl Pairing {
         self.set_stage(Stage::Queued(Box::new(work)));
     }
 
-    /// Destroys the setup in use. An exchange that replaces it continues.
+    /// Returns a live setup, which the peer can consider the current one.
+    pub(super) fn find_setup_by_id(&self, setup_id: SetupId) -> Option<&Arc<PairSetup>> {
+        let mut setups =
+            self.find_current().into_iter().chain(self.retired.iter().map(|(setup, _)| setup));
+        setups.find(|setup| setup.get_id() == setup_id && !setup.is_destroyed())
+    }
+
+    fn find_current(&self) -> Option<&Arc<PairSetup>> {
+        match &self.stage {
+            Stage::Ready(setup, _) => Some(setup),
+            _ => self.replaced.as_ref(),
+        }
+    }
+
+    fn destroy_retired(&mut self) {
+        if let Some((setup, _)) = self.retired.take() {
+            setup.destroy();
+        }
+    }
+
+    /// Destroys the setups in use. An exchange that replaces them continues.
     fn destroy_setup(&mut self) {
+        self.destroy_retired();
         if let Some(setup) = self.replaced.take() {
             setup.destroy();
         }
@@ -105,15 +129,31 @@ impl Pairing {
 }
 
 impl Work {
-    fn run(self, context: &[u8; 32], rng: &mut impl rand::CryptoRng) -> Result<Stage, SetupError> {
+    fn estimate_cost(&self) -> Duration {
+        Duration::from_millis(match self {
+            Self::Offer | Self::Confirm(..) => 3,
+            Self::Reply(_) => 8,
+            Self::Finish(..) => 1,
+        })
+    }
+
+    fn run(
+        self,
+        context: &[u8; 32],
+        kind: VoleKind,
+        rng: &mut impl rand::CryptoRng,
+    ) -> Result<Stage, SetupError> {
         Ok(match self {
-            Self::Offer => Stage::Offered(Box::new(SetupInitiator::start(context, rng))),
+            Self::Offer => Stage::Offered(Box::new(SetupInitiator::start(context, kind, rng))),
             Self::Reply(offer) => {
-                Stage::Replied(Box::new(SetupResponder::start(context, &offer, rng)?))
+                Stage::Replied(Box::new(SetupResponder::start(context, kind, &offer, rng)?))
             }
             Self::Confirm(initiator, reply) => {
                 let (setup, confirmation) = initiator.finish(&reply, rng)?;
                 Stage::Ready(Arc::new(setup), Some(Box::new(confirmation)))
+            }
+            Self::Finish(responder, confirmation) => {
+                Stage::Ready(Arc::new(responder.finish(&confirmation)?), None)
             }
         })
     }
@@ -126,28 +166,17 @@ pub(super) struct Quarantine {
     offense_count: u32,
 }
 
-/// Limits the setup jobs that no request waits for.
-#[derive(Default)]
-pub(super) struct Scheduler {
-    pub(super) background_job_count: usize,
-}
-
 /// The output of the job with `serial`.
 pub(crate) struct SetupResult {
     peer_id: NodeId,
     serial: u64,
-    is_urgent: bool,
     result: Result<Stage, SetupError>,
 }
 
 impl Schemes {
     /// Returns the setup with `peer_id`, unless it is unfinished or destroyed.
     pub(super) fn find_setup(&self, peer_id: NodeId) -> Option<&Arc<PairSetup>> {
-        let pairing = &self.peers.get(&peer_id)?.process.pairing;
-        let setup = match &pairing.stage {
-            Stage::Ready(setup, _) => setup,
-            _ => pairing.replaced.as_ref()?,
-        };
+        let setup = self.peers.get(&peer_id)?.process.pairing.find_current()?;
         (!setup.is_destroyed()).then_some(setup)
     }
 
@@ -164,6 +193,11 @@ impl Schemes {
             {
                 pairing.start_renewal(Work::Offer);
             }
+            if pairing.retired.as_ref().is_some_and(|(_, expires_at)| now >= *expires_at) {
+                pairing.destroy_retired();
+            }
+            peer.process.voles.remove_destroyed();
+            peer.process.voles.expire_refills(now);
         }
     }
 
@@ -182,6 +216,7 @@ impl Schemes {
         let peer = self.get_peer(peer_id);
         peer.process.pairing.destroy_setup();
         peer.process.pairing.set_stage(Stage::Missing);
+        peer.process.erase_voles();
         if now >= peer.quarantine.ends_at {
             peer.quarantine.ends_at =
                 now + QUARANTINE_DURATION * (1 << peer.quarantine.offense_count.min(6));
@@ -270,11 +305,8 @@ impl Schemes {
             }
             (SetupStep::Confirmation(confirmation), Stage::Replied(_)) if is_current => {
                 if let Stage::Replied(replied) = std::mem::take(&mut pairing.stage) {
-                    let result = replied
-                        .0
-                        .finish(&confirmation)
-                        .map(|setup| Stage::Ready(Arc::new(setup), None));
-                    return self.finish_setup_step(context, peer_id, result);
+                    pairing
+                        .set_stage(Stage::Queued(Box::new(Work::Finish(replied.0, confirmation))));
                 }
             }
             // The initiator finished an exchange that this node has forgotten. The next request names it.
@@ -290,17 +322,24 @@ impl Schemes {
         self.advance_setup(context, peer_id);
     }
 
-    fn start_setup_job(&mut self, context: &mut Context, peer_id: NodeId) {
-        let (now, serial) = (context.get_now(), self.allocate_serial());
-        let has_slot = self.setups.background_job_count < MAX_BACKGROUND_JOB_COUNT;
-        let Some(pair_context) = self.derive_pair_context(context, peer_id) else { return };
+    /// Starts the queued job of the setup with `peer_id`, if there is one that may start.
+    pub(super) fn start_setup_job(&mut self, context: &mut Context, peer_id: NodeId) {
+        let (now, has_free_slot) = (context.get_now(), self.pacer.has_free_slot());
+        let is_eligible = context.has_link(peer_id) && !self.is_quarantined(context, peer_id);
         let pairing = self.get_pairing(peer_id);
         let Stage::Queued(work) = &pairing.stage else { return };
-        let (is_urgent, is_new_exchange) =
-            (pairing.is_urgent, !matches!(**work, Work::Confirm(..)));
-        if !(is_urgent || has_slot) || (is_new_exchange && now < pairing.next_exchange_at) {
+        let is_new_exchange = matches!(**work, Work::Offer | Work::Reply(_));
+        // The initiator already uses a setup that it has confirmed.
+        let is_paced = !pairing.is_urgent && !matches!(**work, Work::Finish(..));
+        if !is_eligible
+            || (is_paced && !has_free_slot)
+            || (is_new_exchange && now < pairing.next_exchange_at)
+        {
             return;
         }
+        let Some(pair_context) = self.derive_pair_context(context, peer_id) else { return };
+        let serial = self.allocate_serial();
+        let pairing = self.get_pairing(peer_id);
         let Stage::Queued(work) = std::mem::replace(&mut pairing.stage, Stage::Computing(serial))
         else {
             return;
@@ -311,35 +350,23 @@ impl Schemes {
         if matches!(*work, Work::Offer) {
             pairing.generation = serial.max(pairing.generation.saturating_add(1));
         }
-        self.setups.background_job_count += usize::from(!is_urgent);
-        let priority = if is_urgent { Priority::Signing } else { Priority::Background };
         let entropy = context.entropy.clone();
-        context.start_job(priority, move || {
+        let kind = match context.ecdsa_mode {
+            EcdsaMode::Baseline => VoleKind::Binary,
+            EcdsaMode::Compact => VoleKind::Base16,
+        };
+        self.start_pair_job(context, peer_id, is_paced, work.estimate_cost(), move || {
             let result =
-                work.run(&pair_context, &mut entropy.create_generator(Purpose::EcdsaSetup));
-            SchemeResult::Setup(SetupResult { peer_id, serial, is_urgent, result })
+                work.run(&pair_context, kind, &mut entropy.create_generator(Purpose::EcdsaSetup));
+            SchemeResult::Setup(SetupResult { peer_id, serial, result })
         });
     }
 
     pub(super) fn finish_setup_job(&mut self, context: &mut Context, job: SetupResult) {
-        let SetupResult { peer_id, serial, is_urgent, result } = job;
-        self.setups.background_job_count -= usize::from(!is_urgent);
+        let SetupResult { peer_id, serial, result } = job;
         if matches!(self.get_pairing(peer_id).stage, Stage::Computing(running) if running == serial)
         {
             self.finish_setup_step(context, peer_id, result);
-        }
-        self.start_queued_setup_jobs(context);
-    }
-
-    fn start_queued_setup_jobs(&mut self, context: &mut Context) {
-        let queued = self
-            .peers
-            .iter()
-            .filter(|(_, peer)| matches!(peer.process.pairing.stage, Stage::Queued(_)));
-        for peer_id in queued.map(|(peer_id, _)| *peer_id).collect::<Vec<_>>() {
-            if self.setups.background_job_count < MAX_BACKGROUND_JOB_COUNT {
-                self.advance_setup(context, peer_id);
-            }
         }
     }
 
@@ -362,13 +389,17 @@ impl Schemes {
         let Stage::Ready(_, confirmation) = &pairing.stage else {
             return self.advance_setup(context, peer_id);
         };
+        let confirmation = confirmation.clone();
         pairing.is_urgent = false;
-        // Open sessions finish with the old setup. It is erased with the last of them.
-        pairing.replaced = None;
+        pairing.destroy_retired();
+        let retired_until = pairing.expires_at.min(now + RETIREMENT_DURATION);
+        pairing.retired = pairing.replaced.take().map(|setup| (setup, retired_until));
         (pairing.renews_at, pairing.expires_at) = (now + renewal_delay, now + lifetime);
-        if let Some(confirmation) = confirmation.clone() {
+        if let Some(confirmation) = confirmation {
             self.send_setup_step(context, peer_id, SetupStep::Confirmation(*confirmation));
         }
+        self.get_vole_pool(peer_id).remove_destroyed();
+        self.advance_refills(context, peer_id);
     }
 
     fn send_setup_step(&mut self, context: &mut Context, peer_id: NodeId, step: SetupStep) {

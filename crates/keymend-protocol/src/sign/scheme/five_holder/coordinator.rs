@@ -137,6 +137,7 @@ impl Schemes {
         context: &mut Context,
         plan: AttemptPlan,
     ) -> Option<Start> {
+        self.record_ecdsa_demand(context, &plan.version.record, 1);
         let state = &mut self.five_holder;
         state.sequence += 1;
         let (sequence, version) = (state.sequence, &plan.version);

@@ -147,6 +147,7 @@ impl Schemes {
             expires_at: proposal.get_deadline(now),
         };
         state.sessions.entry(coordinator).or_default().insert(id.attempt_id, Box::new(session));
+        self.record_ecdsa_demand(context, &record, 1);
         self.start_signing_job(context, 2 * ROUND_COST, move || {
             let target = verify_request(&check, &request, &record.descriptor);
             FiveHolderResult::HolderPoint(

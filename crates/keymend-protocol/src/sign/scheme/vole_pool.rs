@@ -1,0 +1,250 @@
+//! The random VOLEs that two processes have computed ahead, and how many they need (S1, S10).
+//!
+//! The receiver of each direction decides the pool's size. The reserve covers all ECDSA requests for
+//! keys that both nodes hold, whichever holders sign them now, because after a failure the two may
+//! have to sign them all. `journal/vole-pool.md` has the measurements.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use keymend_crypto::ecdsa::{
+    PairSetup, PendingVole, ReceiverVole, Round1Message, SenderVole, VoleResponse,
+};
+
+use crate::sign::{RefillRequest, SessionId, Urgency};
+use crate::{Instant, Limits};
+
+/// The reserve lasts for this long and for [`COVERED_ROUND_TRIPS`]. That covers the requests which
+/// accumulate until a failure is detected, and then TCP's slow start.
+const COVERED_TIME: Duration = Duration::from_millis(100);
+const COVERED_ROUND_TRIPS: u32 = 6;
+/// A refill replaces what this time consumes, so that a busy pair needs few packets and jobs, and an
+/// idle link gets no burst.
+const BATCH_TIME: Duration = Duration::from_secs(2);
+const MIN_BATCH_SIZE: usize = 2;
+/// Keeps a job below 1 ms.
+pub(super) const MAX_BATCH_SIZE: usize = 8;
+/// After this time a refill counts as lost. Nothing of it is ever sent again. It is long, because
+/// a slow link would otherwise carry only responses that nobody awaits any more.
+const REFILL_TIMEOUT: Duration = Duration::from_secs(60);
+/// The same for a refill that sessions wait for, and for a request that this node has not answered.
+const SHORT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Both directions of the pool with one process of a peer.
+#[derive(Default)]
+pub(super) struct VolePool {
+    /// Oldest first, so those of a replaced setup are used first.
+    pub(super) receiver_halves: VecDeque<ReceiverVole>,
+    /// Oldest first.
+    pub(super) sender_halves: VecDeque<SenderVole>,
+    /// The unfinished refills of `receiver_halves`, by ID.
+    pub(super) refills: BTreeMap<u64, Refill>,
+    /// The peer's requests that wait for a job or for their setup, with their times of arrival.
+    pub(super) requests: VecDeque<(Instant, RefillRequest)>,
+    /// The sessions that found `receiver_halves` empty, and when, oldest first.
+    pub(super) waiters: VecDeque<(Instant, SessionId)>,
+    /// The ECDSA attempts for keys that both nodes hold.
+    pub(super) demand: EventRate,
+    /// The attempts among them in which both nodes are signers of the three-holder protocol.
+    usage: EventRate,
+    /// The receiver halves that refills have yielded.
+    pub(super) throughput: EventRate,
+    /// The receiver halves that were used and have not been requested again.
+    consumed_count: usize,
+}
+
+/// One batch of VOLEs at its receiver.
+pub(super) struct Refill {
+    pub(super) count: usize,
+    pub(super) urgency: Urgency,
+    pub(super) started_at: Instant,
+    /// Each request with its first response. It is empty while a job runs.
+    pub(super) exchanges: Vec<(PendingVole, Option<VoleResponse>)>,
+}
+
+impl Refill {
+    pub(super) fn is_answered(&self) -> bool {
+        !self.exchanges.is_empty() && self.exchanges.iter().all(|(_, response)| response.is_some())
+    }
+}
+
+impl VolePool {
+    /// S10: removes a half for `session_id`, or makes that session wait for one.
+    pub(super) fn take_receiver_half(
+        &mut self,
+        now: Instant,
+        session_id: SessionId,
+    ) -> Option<ReceiverVole> {
+        self.usage.record_events(now, 1);
+        self.consumed_count += 1;
+        let half = self.receiver_halves.pop_front();
+        self.waiters.extend(half.is_none().then_some((now, session_id)));
+        half
+    }
+
+    /// S10: removes the half that `message` names, so that no second message can name it.
+    pub(super) fn take_sender_half(&mut self, message: &Round1Message) -> Option<SenderVole> {
+        let offset = self.sender_halves.iter().position(|half| {
+            half.get_number() == message.vole_number
+                && half.get_setup().get_id() == message.setup_id
+        })?;
+        self.sender_halves.remove(offset)
+    }
+
+    /// S10: evicts the oldest halves beyond the limit. A correct peer has abandoned those.
+    pub(super) fn insert_sender_half(&mut self, limits: &Limits, half: SenderVole) {
+        if self.sender_halves.len() >= get_sender_capacity(limits) {
+            self.sender_halves.pop_front();
+        }
+        self.sender_halves.push_back(half);
+    }
+
+    /// S6: beyond the limit, this has the effect of a lost message.
+    pub(super) fn queue_request(&mut self, now: Instant, limits: &Limits, request: RefillRequest) {
+        self.demand.raise_rate(now, request.demand_per_second);
+        let queued_count: usize =
+            self.requests.iter().map(|(_, queued)| queued.requests.len()).sum();
+        if queued_count < limits.voles_per_peer {
+            self.requests.push_back((now, request));
+        }
+    }
+
+    /// Returns the size and the urgency of the refill that should start now with `setup`.
+    pub(super) fn plan_refill(
+        &mut self,
+        now: Instant,
+        limits: &Limits,
+        round_trip: Duration,
+        overdue_after: Duration,
+        setup: &PairSetup,
+    ) -> Option<(usize, Urgency)> {
+        let batch_size =
+            self.usage.estimate_count(now, BATCH_TIME).clamp(MIN_BATCH_SIZE, MAX_BATCH_SIZE);
+        let is_current = |half: &ReceiverVole| std::ptr::eq(half.get_setup(), setup);
+        let held_count = self.receiver_halves.iter().filter(|half| is_current(half)).count();
+        let requested_count: usize = self.refills.values().map(|refill| refill.count).sum();
+        let free_count = limits.voles_per_peer.saturating_sub(held_count + requested_count);
+
+        // A new session does not rely on a refill that is overdue, and so may be lost.
+        let (waiter_count, awaited_count) = self.count_awaited(now, Duration::MAX);
+        let (new_waiter_count, timely_count) = self.count_awaited(now, overdue_after);
+        let unserved_count = waiter_count
+            .saturating_sub(awaited_count)
+            .max(new_waiter_count.saturating_sub(timely_count));
+        if unserved_count > 0 && awaited_count < limits.voles_per_peer {
+            let count = unserved_count.clamp(batch_size, MAX_BATCH_SIZE);
+            return Some((count.min(limits.voles_per_peer - awaited_count), Urgency::Awaited));
+        }
+
+        let covered_time = COVERED_TIME + COVERED_ROUND_TRIPS * round_trip;
+        let min_count = limits.min_vole_demand * covered_time.as_millis() as usize / 1000;
+        let max_count = limits.voles_per_peer.saturating_sub(MAX_BATCH_SIZE).max(1);
+        let reserve = self.demand.estimate_count(now, covered_time).max(min_count).min(max_count);
+        if held_count >= reserve && held_count < self.receiver_halves.len() {
+            // No session must start on a replaced setup just before that is destroyed.
+            self.receiver_halves.retain(is_current);
+        }
+        let spare_count = requested_count.saturating_sub(self.waiters.len());
+        let is_needed = held_count + spare_count < reserve && free_count > 0;
+        // Like TCP's window, this one at most doubles per round trip and shrinks on an idle link. A
+        // larger burst would wait in the socket, ahead of small messages.
+        let window = self.throughput.estimate_count(now, covered_time).max(MIN_BATCH_SIZE);
+        let (count, urgency) = match self.consumed_count {
+            0 => (window.min(MAX_BATCH_SIZE), Urgency::Reserve),
+            _ => (batch_size, Urgency::Replacement),
+        };
+        (is_needed && spare_count < window + self.usage.estimate_count(now, covered_time))
+            .then_some((count.min(free_count), urgency))
+    }
+
+    /// Returns how many sessions began to wait within `duration`, and how many VOLEs were requested
+    /// for sessions in that time. A refill of a lower urgency can be behind any amount of traffic.
+    fn count_awaited(&self, now: Instant, duration: Duration) -> (usize, usize) {
+        let waiters = self.waiters.iter().filter(|(since, _)| now - *since < duration);
+        let refills = self.refills.values().filter(|refill| {
+            refill.urgency == Urgency::Awaited && now - refill.started_at < duration
+        });
+        (waiters.count(), refills.map(|refill| refill.count).sum())
+    }
+
+    pub(super) fn insert_refill(&mut self, refill_id: u64, refill: Refill) {
+        self.consumed_count = self.consumed_count.saturating_sub(refill.count);
+        self.refills.insert(refill_id, refill);
+    }
+
+    /// S10: erases the halves of destroyed setups.
+    pub(super) fn remove_destroyed(&mut self) {
+        self.receiver_halves.retain(|half| !half.get_setup().is_destroyed());
+        self.sender_halves.retain(|half| !half.get_setup().is_destroyed());
+    }
+
+    pub(super) fn expire_refills(&mut self, now: Instant) {
+        self.refills.retain(|_, refill| {
+            now - refill.started_at
+                < if refill.urgency == Urgency::Awaited { SHORT_TIMEOUT } else { REFILL_TIMEOUT }
+        });
+        self.requests.retain(|(received_at, _)| now - *received_at < SHORT_TIMEOUT);
+    }
+
+    /// Forgets the unanswered requests of both nodes.
+    pub(super) fn discard_refills(&mut self) {
+        self.refills.clear();
+        self.requests.clear();
+    }
+
+    /// S9: erases every half, and the refills that would yield more.
+    pub(super) fn erase_halves(&mut self) {
+        self.receiver_halves.clear();
+        self.sender_halves.clear();
+        self.discard_refills();
+    }
+}
+
+/// Returns the most sender halves per peer. The excess over the receiver's limit covers round 1
+/// messages in transit, and the halves of a replaced setup.
+pub(super) fn get_sender_capacity(limits: &Limits) -> usize {
+    limits.voles_per_peer + Limits::default().voles_per_peer
+}
+
+/// An exponentially weighted rate.
+#[derive(Default)]
+pub(super) struct EventRate {
+    /// Each event counts as 1,000 at first.
+    weight: u64,
+    step_number: u64,
+}
+
+impl EventRate {
+    /// The weight loses an eighth per step, so it is that of the events of 8 steps.
+    const STEP_US: u64 = 62_500;
+
+    pub(super) fn record_events(&mut self, now: Instant, count: usize) {
+        self.raise_weight(now, self.get_weight(now) + 1000 * count as u64);
+    }
+
+    pub(super) fn get_rate(&self, now: Instant) -> u32 {
+        self.estimate_count(now, Duration::from_secs(1)) as u32
+    }
+
+    /// Raises the estimate to at least `rate` events per second.
+    pub(super) fn raise_rate(&mut self, now: Instant, rate: u32) {
+        self.raise_weight(now, u64::from(rate) * 8 * Self::STEP_US / 1000);
+    }
+
+    fn raise_weight(&mut self, now: Instant, weight: u64) {
+        (self.weight, self.step_number) = (self.get_weight(now).max(weight), now.0 / Self::STEP_US);
+    }
+
+    /// Returns the expected number of events in `duration`, rounded down.
+    fn estimate_count(&self, now: Instant, duration: Duration) -> usize {
+        (u128::from(self.get_weight(now)) * duration.as_micros() / u128::from(8000 * Self::STEP_US))
+            as usize
+    }
+
+    fn get_weight(&self, now: Instant) -> u64 {
+        match (now.0 / Self::STEP_US).saturating_sub(self.step_number) {
+            step_count @ ..100 => (0..step_count).fold(self.weight, |weight, _| weight * 7 / 8),
+            _ => 0,
+        }
+    }
+}
