@@ -6,10 +6,10 @@ use keymend_protocol::api::{
     AttemptHint, ErrorCode, KeyPresence, NodeStatus, Request, RequestError, Response,
 };
 use keymend_protocol::cluster::{
-    ChangeCursor, ChangePage, ClusterState, MergeOutcome, OperatorChain, SignedChange,
+    ChangeCursor, ClusterState, MergeOutcome, OperatorChain, SignedChange,
 };
-use keymend_protocol::{ClusterId, KeyId};
-use tokio::sync::oneshot;
+use keymend_protocol::{ClientRequest, ClientVerifier, ClusterId, KeyId};
+use tokio::sync::{oneshot, watch};
 
 use crate::driver::{Event, EventSender};
 
@@ -28,18 +28,16 @@ pub(crate) type UploadSnapshot = (Arc<ClusterState>, OperatorChain);
 pub struct NodeHandle {
     cluster_id: ClusterId,
     events: EventSender,
+    verifier: watch::Receiver<Arc<ClientVerifier>>,
 }
 
 /// A call of a [`NodeHandle`] method, with the channel for its result.
 pub(crate) enum Command {
-    SubmitRequests(Vec<Request>, AttemptHint, oneshot::Sender<BatchResults>),
+    SubmitRequests(Vec<ClientRequest>, AttemptHint, oneshot::Sender<BatchResults>),
+    RefuseRequest(Box<Request>, oneshot::Sender<RequestError>),
     GetStatus(oneshot::Sender<NodeStatus>),
     GetKeyPresence(KeyId, oneshot::Sender<KeyPresence>),
-    ReadChanges {
-        start: ChangeCursor,
-        max_bytes: usize,
-        reply: oneshot::Sender<ChangePage>,
-    },
+    GetClusterSnapshot(oneshot::Sender<Arc<ClusterState>>),
     GetOmittedChanges(oneshot::Sender<Vec<SignedChange>>),
     GetUploadSnapshot(Option<u64>, oneshot::Sender<Result<UploadSnapshot, RequestError>>),
     StageChanges(
@@ -52,8 +50,12 @@ pub(crate) enum Command {
 }
 
 impl NodeHandle {
-    pub(crate) fn new(cluster_id: ClusterId, events: EventSender) -> Self {
-        Self { cluster_id, events }
+    pub(crate) fn new(
+        cluster_id: ClusterId,
+        events: EventSender,
+        verifier: watch::Receiver<Arc<ClientVerifier>>,
+    ) -> Self {
+        Self { cluster_id, events, verifier }
     }
 
     /// Returns the ID of the node's cluster.
@@ -63,19 +65,32 @@ impl NodeHandle {
 
     /// Executes `requests` concurrently, and returns exactly one result for each, in order.
     pub async fn submit_requests(&self, requests: Vec<Request>) -> BatchResults {
+        let requests = requests.into_iter().map(Into::into).collect();
         self.submit_hinted_requests(requests, AttemptHint::default()).await
     }
 
     /// Like [`Self::submit_requests`], with what the client knows about its call.
     pub(crate) async fn submit_hinted_requests(
         &self,
-        requests: Vec<Request>,
+        requests: Vec<ClientRequest>,
         hint: AttemptHint,
     ) -> BatchResults {
         let request_count = requests.len();
         self.call_node(|reply| Command::SubmitRequests(requests, hint, reply))
             .await
             .unwrap_or_else(|error| vec![Err(error); request_count])
+    }
+
+    /// Returns the verifier of the node's present cluster state.
+    pub(crate) fn get_client_verifier(&self) -> Arc<ClientVerifier> {
+        self.verifier.borrow().clone()
+    }
+
+    /// Returns the error for a request that the verifier has rejected, and counts and audits it.
+    pub(crate) async fn refuse_request(&self, request: Box<Request>) -> RequestError {
+        let (Ok(error) | Err(error)) =
+            self.call_node(|reply| Command::RefuseRequest(request, reply)).await;
+        error
     }
 
     /// Returns the node's status.
@@ -90,7 +105,8 @@ impl NodeHandle {
 
     /// Returns every change in the node's cluster state.
     pub async fn get_cluster_changes(&self) -> Result<Vec<SignedChange>, RequestError> {
-        Ok(self.read_changes(ChangeCursor::FIRST, usize::MAX).await?.changes)
+        let state = self.get_cluster_snapshot().await?;
+        Ok(state.read_page((ChangeCursor::FIRST, None), usize::MAX, |_| true).changes)
     }
 
     /// Returns the changes that a rotation omitted on this node (T6).
@@ -98,13 +114,9 @@ impl NodeHandle {
         self.call_node(Command::GetOmittedChanges).await
     }
 
-    /// Returns one page of the node's cluster state.
-    pub(crate) async fn read_changes(
-        &self,
-        start: ChangeCursor,
-        max_bytes: usize,
-    ) -> Result<ChangePage, RequestError> {
-        self.call_node(|reply| Command::ReadChanges { start, max_bytes, reply }).await
+    /// Returns the node's cluster state, for use on another thread.
+    pub(crate) async fn get_cluster_snapshot(&self) -> Result<Arc<ClusterState>, RequestError> {
+        self.call_node(Command::GetClusterSnapshot).await
     }
 
     /// Returns what another thread needs to verify the next page of an upload.

@@ -26,7 +26,6 @@ mod workers;
 pub use config::{Arithmetic, AuditConfig, Config, LogFormat, LogLevel, SealingKeySource};
 pub use error::NodeError;
 pub use handle::NodeHandle;
-pub use http::create_router;
 pub use identity::initialize_node;
 pub use node_server::NodeServer;
 pub use peer::probe_peer_address;

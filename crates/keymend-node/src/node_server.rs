@@ -8,12 +8,13 @@ use std::time::{Duration, Instant};
 use hyper_util::server::graceful::GracefulShutdown;
 use keymend_crypto::identity::SigningKey;
 use keymend_protocol::api::NodeState;
-use keymend_protocol::{EntropySource, Node, NodeConfig, NodeId};
+use keymend_protocol::{ClientVerifier, EntropySource, Node, NodeConfig, NodeId};
 use rand::Rng;
 use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::task::coop::unconstrained;
 use tokio_rustls::TlsAcceptor;
@@ -23,7 +24,7 @@ use crate::identity::open_directory;
 use crate::listener::bind_listener;
 use crate::metrics::Metrics;
 use crate::peer::Connector;
-use crate::server::{HttpServer, create_acceptor, create_health_router};
+use crate::server::{HttpServer, TimeBudget, create_acceptor, create_health_router};
 use crate::storage::{AuditWriter, ClusterStore, StoreWriter, StoredData, load_entries};
 use crate::{Config, NodeError, NodeHandle};
 
@@ -42,6 +43,7 @@ pub struct NodeServer {
     connector: Connector,
     acceptor: TlsAcceptor,
     metrics: Arc<Metrics>,
+    anonymous_budget: Arc<TimeBudget>,
     peer_listener: TcpListener,
     api_listener: TcpListener,
     metrics_listener: Option<TcpListener>,
@@ -65,7 +67,10 @@ impl NodeServer {
         let (cluster_store, cluster) = ClusterStore::load_state(&directory, file_state)?;
 
         let (events, receiver) = EventSender::create_channel();
-        let handle = NodeHandle::new(cluster.get_cluster_id(), events.clone());
+        let verifier = watch::Sender::new(ClientVerifier::from_state(&cluster).into());
+        let handle =
+            NodeHandle::new(cluster.get_cluster_id(), events.clone(), verifier.subscribe());
+        let anonymous_budget = Arc::new(TimeBudget::new());
         let metrics = Arc::new(Metrics::new());
         let connector = Connector::new(&key, config.peer_listen.ip());
         let services = Services {
@@ -91,6 +96,8 @@ impl NodeServer {
             )?,
             events: events.clone(),
             metrics: Arc::clone(&metrics),
+            anonymous_budget: Arc::clone(&anonymous_budget),
+            verifier,
         };
         let node_id = config.node_id;
         let (public_key, key_count) = (const_hex::encode(key.get_public_key().0), entries.len());
@@ -129,6 +136,7 @@ impl NodeServer {
             connector,
             acceptor,
             metrics,
+            anonymous_budget,
             peer_listener,
             api_listener,
             metrics_listener,
@@ -153,13 +161,14 @@ impl NodeServer {
 
         let health_router = create_health_router(self.handle.clone(), Arc::clone(&self.metrics));
         let api_router = crate::http::create_router(self.handle).merge(health_router.clone());
-        let api_server =
-            HttpServer::new(api_router, Some(self.acceptor), Arc::clone(&self.metrics));
+        let create_server = |router, acceptor| {
+            HttpServer::new(router, acceptor, self.metrics.clone(), self.anonymous_budget.clone())
+        };
+        let api_server = create_server(api_router, Some(self.acceptor));
         let connections = GracefulShutdown::new();
         let serve_metrics = async {
             let Some(listener) = self.metrics_listener else { return pending().await };
-            let server = HttpServer::new(health_router, None, self.metrics);
-            server.accept_clients(listener, &connections).await
+            create_server(health_router, None).accept_clients(listener, &connections).await
         };
         let early_result = tokio::select! {
             () = stop_signal => None,

@@ -3,14 +3,11 @@
 mod support;
 
 use std::fs;
-use std::sync::Arc;
 
 use keymend_node::{Config, NodeError, SealingKeySource, initialize_node};
 use keymend_store::SealingKey;
-use rustls::{ClientConfig, RootCertStore};
 use support::{TestCluster, TestNode, exchange_bytes};
 use tokio::net::TcpStream;
-use tokio_rustls::TlsConnector;
 
 const CONFIG_TEXT: &str = r#"node_id = 7
 cluster_file = "cluster.json"
@@ -95,27 +92,13 @@ async fn refused_start_names_the_cause_and_changes_nothing() {
 #[tokio::test]
 async fn node_keeps_serving_after_malformed_and_oversized_requests() {
     let mut cluster = TestCluster::new();
-    let certified = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
-    let pem_path = cluster.directory.path().join("api.pem");
-    let pem_text = certified.cert.pem() + &certified.signing_key.serialize_pem();
-    fs::write(&pem_path, pem_text.replace('\n', "\r\n")).unwrap();
-    let config = cluster.configs.get_mut(&1).unwrap();
-    (config.tls_certificate, config.tls_key) = (Some(pem_path.clone()), Some(pem_path));
+    cluster.configure_certificate(1);
+    let config = &cluster.configs[&1];
     let (peer_address, api_address) = (config.peer_listen, config.api_listen);
     cluster.start_all().await;
 
-    let mut roots = RootCertStore::empty();
-    roots.add(certified.cert.der().clone()).unwrap();
-    let client =
-        ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
-            .with_safe_default_protocol_versions()
-            .unwrap()
-            .with_root_certificates(roots)
-            .with_no_client_auth();
-    let connector = TlsConnector::from(Arc::new(client));
     let send_request = async |head: &str, body_length: usize| {
-        let socket = TcpStream::connect(api_address).await.unwrap();
-        let stream = connector.connect("localhost".try_into().unwrap(), socket).await.unwrap();
+        let stream = cluster.connect_tls(1, &[]).await;
         let head = format!("{head}\r\nconnection: close\r\ncontent-length: {body_length}\r\n\r\n");
         exchange_bytes(stream, (head + &" ".repeat(body_length)).as_bytes()).await
     };

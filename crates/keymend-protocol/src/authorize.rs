@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use keymend_crypto::identity::{PreparedPublicKey, PublicKey};
 
 use crate::api::{
-    ErrorCode, MAX_BATCH_SIZE, MAX_EXPIRY_MS, MAX_MESSAGE_BYTES, MAX_PAGE_SIZE, NodeState,
+    Call, ErrorCode, MAX_BATCH_SIZE, MAX_EXPIRY_MS, MAX_MESSAGE_BYTES, MAX_PAGE_SIZE, NodeState,
     Operation, Request, RequestError,
 };
 use crate::cluster::{KeyStatus, Permission};
@@ -47,11 +47,20 @@ pub(crate) struct SignatureCheck {
     cluster_id: ClusterId,
     client: Arc<PreparedPublicKey>,
     verified_batches: Arc<Mutex<VecDeque<Vec<u8>>>>,
+    is_verified: bool,
 }
 
 impl SignatureCheck {
+    /// Omits the check if this node has made it when the request of `call` arrived.
+    pub(crate) fn for_call(self, call: &Call) -> Self {
+        Self { is_verified: call.is_verified, ..self }
+    }
+
     /// T4: verifies that the client signed `request`, with all its arguments, for this cluster.
     pub(crate) fn verify_request(&self, request: &Request) -> Result<(), RequestError> {
+        if self.is_verified {
+            return Ok(());
+        }
         let message = request.get_signed_message(self.cluster_id);
         let is_batch = !request.proof.is_empty();
         let lock_batches = || self.verified_batches.lock().unwrap_or_else(PoisonError::into_inner);
@@ -121,6 +130,7 @@ impl Context {
             cluster_id: self.cluster.get_cluster_id(),
             client,
             verified_batches: self.verifiers.verified_batches.clone(),
+            is_verified: false,
         })
     }
 

@@ -11,6 +11,7 @@ mod audit_budget;
 mod authorize;
 mod backlog;
 mod callback;
+mod client_verifier;
 pub mod cluster;
 mod context;
 mod counters;
@@ -47,6 +48,7 @@ mod version;
 pub use action::{
     Action, Alarm, AuditEvent, Completion, Job, LinkId, Priority, RequestHandle, WriteId,
 };
+pub use client_verifier::{ClientRequest, ClientVerifier};
 pub(crate) use context::Context;
 pub use counters::{Counter, DropCause};
 pub use ecdsa_mode::EcdsaMode;

@@ -21,8 +21,8 @@ use crate::schedule::{JobResult, Timer};
 use crate::sign::Planner;
 use crate::sweep::Sweep;
 use crate::{
-    Action, Alarm, BootId, Completion, Context, Counter, Instant, KeyId, Limits, NodeId,
-    RequestHandle, Time, WriteId,
+    Action, Alarm, BootId, ClientRequest, Completion, Context, Counter, Instant, KeyId, Limits,
+    NodeId, RequestHandle, Time, WriteId,
 };
 
 /// The settings of a node.
@@ -321,8 +321,14 @@ impl Node {
     }
 
     /// Handles a client's request. Exactly one [`Action::Respond`] follows.
-    pub fn handle_request(&mut self, handle: RequestHandle, request: Request, hint: AttemptHint) {
-        let call = Call { hint, received_at: self.get_now() };
+    pub fn handle_request(
+        &mut self,
+        handle: RequestHandle,
+        request: impl Into<ClientRequest>,
+        hint: AttemptHint,
+    ) {
+        let ClientRequest { request, is_verified } = request.into();
+        let call = Call { hint, received_at: self.get_now(), is_verified };
         self.serve_request(Requester { origin: Origin::Client(handle), call }, request);
     }
 

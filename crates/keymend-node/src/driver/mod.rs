@@ -6,6 +6,7 @@
 
 mod background;
 mod clock;
+mod commands;
 mod event;
 mod pacing;
 mod requests;
@@ -19,13 +20,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use keymend_protocol::api::{ErrorCode, NodeState, NodeStatus, RequestError};
-use keymend_protocol::cluster::{ClusterState, MergeOutcome, SignedChange};
+use keymend_protocol::api::NodeState;
+use keymend_protocol::cluster::{ClusterState, MergeOutcome};
 use keymend_protocol::message::Frame;
 use keymend_protocol::{
-    Action, AuditEvent, Completion, Job, LinkId, LinkInfo, Node, NodeId, Priority, WriteId,
+    Action, AuditEvent, ClientVerifier, Completion, Job, LinkId, LinkInfo, Node, NodeId, Priority,
+    StateDigest, WriteId,
 };
 use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::sync::watch;
 
 use self::background::BackgroundInputs;
 pub(crate) use self::clock::Clock;
@@ -35,9 +38,10 @@ pub(crate) use self::pacing::{pause_thread, record_wake_up};
 use self::requests::PendingRequests;
 use self::scheduler::Scheduler;
 use self::status_log::StatusLog;
-use crate::handle::{Command, MergeReply};
+use crate::handle::MergeReply;
 use crate::metrics::Metrics;
 use crate::peer::{Connection, Connector, LinkSet};
+use crate::server::TimeBudget;
 use crate::storage::{AuditWriter, StoreWriter, Write};
 
 /// Bounds the time between two polls of the sockets.
@@ -58,6 +62,8 @@ pub(crate) struct Driver {
     pending_merges: Vec<(MergeOutcome, MergeReply)>,
     /// A copy of the cluster state, so that a request does not cost one.
     cluster_snapshot: Option<Arc<ClusterState>>,
+    /// The state whose clients the HTTP handlers have.
+    published_digest: Option<StateDigest>,
     /// The writes of this turn.
     writes: Vec<(WriteId, Write)>,
     /// Reused for each read.
@@ -75,6 +81,8 @@ pub(crate) struct Services {
     pub audit: AuditWriter,
     pub events: EventSender,
     pub metrics: Arc<Metrics>,
+    pub anonymous_budget: Arc<TimeBudget>,
+    pub verifier: watch::Sender<Arc<ClientVerifier>>,
 }
 
 impl Driver {
@@ -92,6 +100,7 @@ impl Driver {
             background: BackgroundInputs::default(),
             pending_merges: Vec::new(),
             cluster_snapshot: None,
+            published_digest: None,
             writes: Vec::new(),
             frames: Vec::new(),
             unix_ms: 0,
@@ -156,6 +165,7 @@ impl Driver {
             now = self.run_background_slice();
         }
         self.report_status(now);
+        self.publish_clients();
 
         let node_deadline = self.node.get_next_timeout();
         let node_deadline = node_deadline.map(|time| self.services.clock.convert_instant(time));
@@ -198,73 +208,6 @@ impl Driver {
             }
             Event::FileChanged(path) => self.node.report_changed_file(path.display().to_string()),
             Event::Stop => self.is_stopping = true,
-        }
-    }
-
-    fn handle_command(&mut self, command: Command) {
-        match command {
-            Command::SubmitRequests(requests, hint, reply) => {
-                for (handle, request) in self.requests.register_batch(requests, reply) {
-                    self.node.handle_request(handle, request, hint);
-                }
-            }
-            Command::GetStatus(reply) => {
-                *self.services.metrics.signing_counters.lock() = self.node.list_counters();
-                let audit_remaining_days =
-                    self.services.metrics.audit_remaining_days.get().try_into().ok();
-                let retained_damage = self.services.metrics.retained_damage.get() as usize;
-                drop(reply.send(NodeStatus {
-                    audit_remaining_days,
-                    retained_damage,
-                    ..self.node.get_status()
-                }));
-            }
-            Command::GetKeyPresence(key_id, reply) => {
-                let _ = reply.send(self.node.get_key_presence(&key_id));
-            }
-            Command::ReadChanges { start, max_bytes, reply } => {
-                let state = self.node.get_cluster_state();
-                drop(reply.send(state.read_page((start, None), max_bytes, |_| true)));
-            }
-            Command::GetOmittedChanges(reply) => {
-                let omitted = self.node.get_cluster_state().list_omitted_changes();
-                drop(reply.send(omitted.map(|(_, change)| change.clone()).collect()));
-            }
-            Command::GetUploadSnapshot(upload_id, reply) => {
-                let state = self.node.get_cluster_state();
-                self.cluster_snapshot.take_if(|copy| copy.get_digest() != state.get_digest());
-                let copy = self.cluster_snapshot.get_or_insert_with(|| state.clone().into());
-                let chain = self.node.clone_upload_chain(upload_id);
-                drop(reply.send(chain.map(|chain| (Arc::clone(copy), chain))));
-            }
-            Command::StageChanges(upload_id, changes, reply) => {
-                drop(reply.send(self.node.stage_changes(upload_id, &changes)));
-            }
-            Command::SubmitChanges(changes, reply) => self.submit_changes(&changes, reply),
-            Command::SubmitStagedChanges(upload_id, reply) => {
-                match self.node.list_staged_changes(upload_id) {
-                    Ok(changes) => self.submit_changes(&changes, reply),
-                    Err(error) => drop(reply.send(Err(error))),
-                }
-            }
-        }
-    }
-
-    fn submit_changes(&mut self, changes: &[SignedChange], reply: MergeReply) {
-        self.pending_merges.retain(|(_, reply)| !reply.is_closed());
-        self.pending_merges.push((self.node.submit_changes(changes), reply));
-        self.answer_merges(true);
-    }
-
-    /// T3: a merge succeeds only when its result is durable.
-    fn answer_merges(&mut self, has_write_succeeded: bool) {
-        let is_stored = self.node.get_stored_digest() == self.node.get_cluster_state().get_digest();
-        if is_stored || !has_write_succeeded {
-            for (outcome, reply) in self.pending_merges.drain(..) {
-                let message = "the node cannot store the cluster state";
-                let error = || RequestError::new(ErrorCode::Unavailable, message);
-                let _ = reply.send(is_stored.then_some(outcome).ok_or_else(error));
-            }
         }
     }
 

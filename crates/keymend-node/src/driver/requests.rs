@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use keymend_protocol::RequestHandle;
-use keymend_protocol::api::{Request, RequestError, Response};
+use keymend_protocol::api::{RequestError, Response};
+use keymend_protocol::{ClientRequest, RequestHandle};
 use tokio::sync::oneshot;
 
 use crate::handle::BatchResults;
@@ -34,15 +34,15 @@ impl PendingRequests {
     /// Returns the requests with their handles, or none if the caller has already cancelled them.
     pub fn register_batch(
         &mut self,
-        mut requests: Vec<Request>,
+        mut requests: Vec<ClientRequest>,
         reply: oneshot::Sender<BatchResults>,
-    ) -> impl Iterator<Item = (RequestHandle, Request)> + use<> {
+    ) -> impl Iterator<Item = (RequestHandle, ClientRequest)> + use<> {
         let first_handle = self.next_handle;
         if requests.is_empty() || reply.is_closed() {
             requests.clear();
             let _ = reply.send(Vec::new());
         } else {
-            let create_item = |request: &Request| ((&request.item.operation).into(), None);
+            let create_item = |request: &ClientRequest| ((&request.item.operation).into(), None);
             let items = requests.iter().map(create_item).collect();
             let batch =
                 Batch { items, missing_count: requests.len(), started_at: Instant::now(), reply };

@@ -1,8 +1,9 @@
 //! The routes that need no client signature: the node's status and the cluster state.
 
+use std::sync::Arc;
 use std::time::SystemTime;
 
-use axum::extract::State;
+use axum::extract::{Extension, State};
 use axum::http::header::{DATE, ETAG, IF_NONE_MATCH};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
@@ -17,6 +18,7 @@ use super::error::{HttpError, Json, JsonResult};
 use super::extract::{PathKeyId, Query, RawBody};
 use super::upload::{describe_refusal, verify_page};
 use crate::NodeHandle;
+use crate::server::Caller;
 
 /// Returns this node's status, with its clock in the `Date` header.
 #[utoipa::path(
@@ -53,6 +55,7 @@ pub(super) async fn get_key_presence(
 pub(super) async fn get_cluster(
     State(node): State<NodeHandle>,
     Query(ClusterQuery { cursor }): Query<ClusterQuery>,
+    Extension(caller): Extension<Arc<Caller>>,
     headers: HeaderMap,
 ) -> Result<Response, HttpError> {
     let parse_cursor = |text: String| {
@@ -68,10 +71,14 @@ pub(super) async fn get_cluster(
     if known_tags.is_some_and(|tags| tags.contains(&tag)) {
         return Ok((StatusCode::NOT_MODIFIED, [(ETAG, tag)]).into_response());
     }
-    let ChangePage { changes, next } = node.read_changes(start, max_bytes).await?;
-    let next_cursor = next.map(|cursor| cursor.to_string());
-    let page = ClusterPage { cluster_id: node.get_cluster_id(), changes, next_cursor };
-    Ok(([(ETAG, tag)], Json(page)).into_response())
+    let state = node.get_cluster_snapshot().await?;
+    let encode_page = move || {
+        let ChangePage { changes, next } = state.read_page((start, None), max_bytes, |_| true);
+        let next_cursor = next.map(|cursor| cursor.to_string());
+        let page = ClusterPage { cluster_id: state.get_cluster_id(), changes, next_cursor };
+        ([(ETAG, tag)], Json(page)).into_response()
+    };
+    Ok(caller.run_on_thread(encode_page).await)
 }
 
 /// Returns the changes that this node applied, that a rotation omitted, and that await a decision.
@@ -94,13 +101,14 @@ pub(super) async fn get_omitted_changes(State(node): State<NodeHandle>) -> JsonR
 )]
 pub(super) async fn submit_changes(
     State(node): State<NodeHandle>,
+    Extension(caller): Extension<Arc<Caller>>,
     RawBody(body): RawBody,
 ) -> Result<StatusCode, HttpError> {
     let decode_page = move || {
         let ClusterFile { cluster_id, changes } = decode_json(&body)?;
         Ok(UploadPage { cluster_id, changes, upload_id: None, is_last: true })
     };
-    let changes = verify_page(&node, decode_page).await?.changes;
+    let changes = verify_page(&node, &caller, decode_page).await?.changes;
     check_outcome(&node.submit_changes(changes).await?)?;
     Ok(StatusCode::NO_CONTENT)
 }
@@ -114,10 +122,11 @@ pub(super) async fn submit_changes(
 )]
 pub(super) async fn upload_page(
     State(node): State<NodeHandle>,
+    Extension(caller): Extension<Arc<Caller>>,
     RawBody(body): RawBody,
 ) -> JsonResult<UploadReceipt> {
     let UploadPage { changes, upload_id, is_last, .. } =
-        verify_page(&node, move || decode_json(&body)).await?;
+        verify_page(&node, &caller, move || decode_json(&body)).await?;
     let (upload_id, outcome) = node.stage_changes(upload_id, changes).await?;
     check_outcome(&outcome)?;
     if is_last {

@@ -3,44 +3,14 @@
 use axum::body::Bytes;
 use axum::extract::{FromRequest, FromRequestParts, Path, Request};
 use axum::http::StatusCode;
-use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
-use keymend_api::{
-    HINT_HEADER, MAX_BODY_BYTES, decode_json, decode_query, parse_authorization, parse_hint,
-};
+use keymend_api::{MAX_BODY_BYTES, decode_query};
 use keymend_protocol::KeyId;
-use keymend_protocol::api::{AttemptHint, Authorization, ErrorCode, RequestError};
 use serde::de::DeserializeOwned;
 use utoipa::IntoParams;
 
 use super::error::HttpError;
-
-/// The parsed `Authorization` header. Every signer and dealer verifies it (T4).
-pub(super) struct Signed(pub(super) Authorization);
-
-impl<S: Sync> FromRequestParts<S> for Signed {
-    type Rejection = HttpError;
-
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, HttpError> {
-        let header = parts.headers.get(AUTHORIZATION).ok_or_else(|| {
-            RequestError::new(ErrorCode::Unauthenticated, "the Authorization header is missing")
-        })?;
-        Ok(Self(parse_authorization(header.to_str().unwrap_or_default())?))
-    }
-}
-
-/// The parsed [`HINT_HEADER`], which is optional.
-pub(super) struct Hinted(pub(super) AttemptHint);
-
-impl<S: Sync> FromRequestParts<S> for Hinted {
-    type Rejection = HttpError;
-
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, HttpError> {
-        let header = parts.headers.get(HINT_HEADER);
-        Ok(Self(parse_hint(header.and_then(|value| value.to_str().ok()).unwrap_or_default())?))
-    }
-}
 
 /// The `{key_id}` segment of the path.
 #[derive(IntoParams)]
@@ -70,18 +40,7 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
     }
 }
 
-/// The JSON body, whatever its `Content-Type`.
-pub(super) struct Body<T>(pub(super) T);
-
-impl<S: Sync, T: DeserializeOwned> FromRequest<S> for Body<T> {
-    type Rejection = HttpError;
-
-    async fn from_request(request: Request, state: &S) -> Result<Self, HttpError> {
-        Ok(Self(decode_json(&RawBody::from_request(request, state).await?.0)?))
-    }
-}
-
-/// The bytes of the body.
+/// The bytes of the JSON body, whatever its `Content-Type`.
 pub(super) struct RawBody(pub(super) Bytes);
 
 impl<S: Sync> FromRequest<S> for RawBody {

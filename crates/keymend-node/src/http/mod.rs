@@ -5,6 +5,7 @@ mod error;
 mod extract;
 mod keys;
 mod openapi;
+mod submission;
 #[cfg(test)]
 mod tests;
 mod upload;
@@ -16,7 +17,7 @@ pub(crate) use self::error::HttpError;
 use crate::NodeHandle;
 
 /// Returns the `/v1` routes of `node`. Unknown routes and methods get a JSON error.
-pub fn create_router(node: NodeHandle) -> Router {
+pub(crate) fn create_router(node: NodeHandle) -> Router {
     Router::new()
         .route("/v1/keys", post(keys::create_key).get(keys::list_keys))
         .route("/v1/keys/{key_id}", get(keys::get_key))

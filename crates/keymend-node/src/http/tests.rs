@@ -1,5 +1,8 @@
 //! What the routes pass to the protocol, and how they refuse bad input.
 
+use std::sync::Arc;
+use std::time::SystemTime;
+
 use axum::body::{Body, to_bytes};
 use keymend_api::{
     BatchBody, ErrorResponse, ItemBody, MAX_BODY_BYTES, SignBody, format_authorization,
@@ -12,7 +15,7 @@ use keymend_protocol::api::{
     Authorization, ErrorCode, InspectFilter, Item, MAX_BATCH_SIZE, MAX_MESSAGE_BYTES, Operation,
     Payload, Request, SignArguments, sign_batch,
 };
-use keymend_protocol::{ClusterId, KeyId, NodeId, RequestId};
+use keymend_protocol::{ClientVerifier, ClusterId, KeyId, NodeId, RequestId};
 use serde_json::{Value, json};
 use tower_service::Service;
 
@@ -20,8 +23,10 @@ use super::create_router;
 use crate::NodeHandle;
 use crate::driver::{Event, EventSender};
 use crate::handle::Command;
+use crate::server::Caller;
 
 const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
+const CLIENT_SEED: [u8; 32] = [2; 32];
 const KEY_ID: KeyId = KeyId([0xab; 40]);
 const REQUEST_ID: RequestId = RequestId([0xcd; 16]);
 
@@ -33,7 +38,16 @@ struct Exchange {
 }
 
 fn sign_items(items: &[Item]) -> Authorization {
-    sign_batch(&SigningKey::from_seed(&[2; 32]), CLUSTER_ID, 1000, items)
+    let expires_at_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 200_000;
+    sign_batch(&SigningKey::from_seed(&CLIENT_SEED), CLUSTER_ID, expires_at_ms, items)
+}
+
+fn create_test_router(cluster_id: ClusterId, events: EventSender) -> axum::Router {
+    let client = SigningKey::from_seed(&CLIENT_SEED).get_public_key();
+    let (_, verifier) =
+        tokio::sync::watch::channel(ClientVerifier::new(cluster_id, [client]).into());
+    create_router(NodeHandle::new(cluster_id, events, verifier))
+        .layer(axum::Extension(Caller::create_isolated()))
 }
 
 async fn call_with_header(route: &str, header: Option<&str>, body: String) -> Exchange {
@@ -45,12 +59,14 @@ async fn call_with_header(route: &str, header: Option<&str>, body: String) -> Ex
     let (sender, mut events) = EventSender::create_channel();
     let received = tokio::spawn(async move {
         match events.recv().await {
-            Some(Event::Command(Command::SubmitRequests(requests, _, _))) => requests,
+            Some(Event::Command(Command::SubmitRequests(requests, _, _))) => {
+                requests.iter().map(|request| Request::clone(request)).collect()
+            }
+            Some(Event::Command(Command::RefuseRequest(request, _))) => vec![*request],
             _ => Vec::new(),
         }
     });
-    let call = create_router(NodeHandle::new(CLUSTER_ID, sender))
-        .call(request.body(Body::from(body)).unwrap());
+    let call = create_test_router(CLUSTER_ID, sender).call(request.body(Body::from(body)).unwrap());
     let (head, body) = call.await.unwrap().into_parts();
     assert_eq!(head.headers["content-type"], "application/json");
     let body: Value = serde_json::from_slice(&to_bytes(body, usize::MAX).await.unwrap()).unwrap();
@@ -299,7 +315,7 @@ async fn event_loop_receives_only_new_changes_whose_signatures_are_all_valid() {
     use keymend_protocol::cluster::{ClusterState, MergeOutcome, OperatorSet, SignedChange};
     let operator = SigningKey::from_seed(&[1; 32]);
     let operators = OperatorSet::new(1, [operator.get_public_key()]).unwrap();
-    let state = std::sync::Arc::new(ClusterState::create_cluster([0; 16], operators));
+    let state = Arc::new(ClusterState::create_cluster([0; 16], operators));
     let sign_rate = |rate| {
         let change = state.propose_records(vec![state.propose_move_rate(rate)]);
         state.sign_change(&change, [&operator], 0)
@@ -315,7 +331,7 @@ async fn event_loop_receives_only_new_changes_whose_signatures_are_all_valid() {
             let cluster_id = state.get_cluster_id();
             let body = json!({ "cluster_id": cluster_id, "changes": changes, "is_last": false });
             let request = axum::http::Request::post(path).body(Body::from(body.to_string()));
-            let call = create_router(NodeHandle::new(cluster_id, sender)).call(request.unwrap());
+            let call = create_test_router(cluster_id, sender).call(request.unwrap());
             let (response, mut received) = (tokio::spawn(call), None);
             while let Some(Event::Command(command)) = events.recv().await {
                 match command {

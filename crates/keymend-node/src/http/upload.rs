@@ -7,41 +7,33 @@ use keymend_api::UploadPage;
 use keymend_protocol::ChangeDigest;
 use keymend_protocol::api::RequestError;
 use keymend_protocol::cluster::ChangeError;
-use tokio::sync::Semaphore;
 
 use super::error::HttpError;
 use crate::NodeHandle;
-
-/// Limits the checks to one thread.
-static THREAD_PERMIT: Semaphore = Semaphore::const_new(1);
+use crate::server::Caller;
 
 /// Returns the result of `decode_page` with only the changes that the node lacks, all of them valid.
 pub(super) async fn verify_page(
     node: &NodeHandle,
+    caller: &Caller,
     decode_page: impl FnOnce() -> Result<UploadPage, RequestError> + Send + 'static,
 ) -> Result<UploadPage, HttpError> {
-    let page = run_on_thread(decode_page).await?;
+    let page = caller.run_on_thread(decode_page).await?;
     let (cluster_id, expected_id) = (page.cluster_id, node.get_cluster_id());
     if cluster_id != expected_id {
         let message = format!("cluster_id {cluster_id} differs from this node's, {expected_id}");
         return Err(HttpError::new(StatusCode::BAD_REQUEST, message));
     }
     let (state, chain) = node.get_upload_snapshot(page.upload_id).await?;
-    run_on_thread(move || {
-        let changes = page.changes.into_iter().map(|change| (change.compute_digest(), change));
-        let changes: BTreeMap<_, _> =
-            changes.filter(|(digest, _)| !state.get_changes().contains_key(digest)).collect();
-        chain.verify_changes(&changes).map_err(|refusal| describe_refusal(&refusal))?;
-        Ok(UploadPage { changes: changes.into_values().collect(), ..page })
-    })
-    .await
-}
-
-async fn run_on_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    let permit = THREAD_PERMIT.acquire().await;
-    // The thread holds the permit, because it outlives a request that is cancelled.
-    let task = tokio::task::spawn_blocking(move || (work(), permit).0);
-    task.await.expect("the checks do not panic")
+    caller
+        .run_on_thread(move || {
+            let changes = page.changes.into_iter().map(|change| (change.compute_digest(), change));
+            let changes: BTreeMap<_, _> =
+                changes.filter(|(digest, _)| !state.get_changes().contains_key(digest)).collect();
+            chain.verify_changes(&changes).map_err(|refusal| describe_refusal(&refusal))?;
+            Ok(UploadPage { changes: changes.into_values().collect(), ..page })
+        })
+        .await
 }
 
 pub(super) fn describe_refusal((digest, error): &(ChangeDigest, ChangeError)) -> HttpError {

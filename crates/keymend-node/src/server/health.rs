@@ -13,6 +13,7 @@ use keymend_protocol::api::NodeStatus;
 use crate::NodeHandle;
 use crate::metrics::Metrics;
 
+pub(super) const LIVENESS_PATH: &str = "/livez";
 const OPEN_METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 type HealthState = State<(NodeHandle, Arc<Metrics>)>;
@@ -22,7 +23,7 @@ type Failure = (StatusCode, String);
 pub(crate) fn create_health_router(node: NodeHandle, metrics: Arc<Metrics>) -> Router {
     Router::new()
         // Handlers share the event loop's thread, so this answer proves that the loop runs.
-        .route("/livez", get(async || "ok\n"))
+        .route(LIVENESS_PATH, get(async || "ok\n"))
         .route("/readyz", get(check_readiness))
         .route("/metrics", get(encode_metrics))
         .with_state((node, metrics))

@@ -1,16 +1,22 @@
 //! Accepts HTTP connections, and limits their number, their requests and their duration.
 
-mod budget;
+mod caller;
+mod connection;
 mod health;
+mod memory;
 mod slots;
+mod time_budget;
 mod tls;
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
 use axum::http::{HeaderValue, Request};
 use axum::response::{IntoResponse, Response};
 use hyper::body::Incoming;
@@ -22,20 +28,26 @@ use keymend_api::WARM_UP_HEADER;
 use keymend_protocol::api::{ErrorCode, RequestError};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::task::{JoinSet, yield_now};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tower_service::Service;
 
-use self::budget::RequestBudget;
+pub(crate) use self::caller::Caller;
+use self::caller::Resources;
+use self::connection::Connection;
 pub(crate) use self::health::create_health_router;
-use self::slots::{Activity, ConnectionSlots, RequestGuard};
+use self::slots::ConnectionSlots;
+use self::time_budget::SlicedReader;
+pub(crate) use self::time_budget::TimeBudget;
 pub(crate) use self::tls::create_acceptor;
 use crate::http::HttpError;
 use crate::listener::{HANDSHAKE_TIMEOUT, accept_connection};
 use crate::metrics::Metrics;
 
-/// Further connections replace idle ones, or else wait in the listen backlog.
+/// Further connections replace anonymous or idle ones, or else wait in the listen backlog.
 const MAX_CONNECTION_COUNT: usize = 2048;
+const ACCEPTS_PER_TURN: usize = 16;
 const MAX_STREAM_COUNT: usize = 4096;
 /// Covers reading the body and executing the request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -50,12 +62,18 @@ pub(crate) struct HttpServer {
     /// `None` serves plain HTTP.
     acceptor: Option<TlsAcceptor>,
     builder: auto::Builder<TokioExecutor>,
-    budget: RequestBudget,
+    resources: Arc<Resources>,
+    anonymous_budget: Arc<TimeBudget>,
     metrics: Arc<Metrics>,
 }
 
 impl HttpServer {
-    pub fn new(router: Router, acceptor: Option<TlsAcceptor>, metrics: Arc<Metrics>) -> Arc<Self> {
+    pub fn new(
+        router: Router,
+        acceptor: Option<TlsAcceptor>,
+        metrics: Arc<Metrics>,
+        anonymous_budget: Arc<TimeBudget>,
+    ) -> Arc<Self> {
         let mut builder = auto::Builder::new(TokioExecutor::new());
         builder
             .http1()
@@ -75,7 +93,14 @@ impl HttpServer {
             .initial_stream_window_size(HTTP2_WINDOW_BYTES)
             .initial_connection_window_size(HTTP2_WINDOW_BYTES)
             .auto_date_header(false);
-        Arc::new(Self { router, acceptor, builder, budget: RequestBudget::new(), metrics })
+        Arc::new(Self {
+            router,
+            acceptor,
+            builder,
+            resources: Resources::new(),
+            anonymous_budget,
+            metrics,
+        })
     }
 
     /// Accepts connections until it is dropped. They last until `shutdown` ends them.
@@ -84,55 +109,104 @@ impl HttpServer {
         listener: TcpListener,
         shutdown: &GracefulShutdown,
     ) -> Infallible {
-        let mut slots = ConnectionSlots::new(MAX_CONNECTION_COUNT);
-        loop {
-            let (socket, address) = accept_connection(&listener).await;
-            let (server, watcher) = (Arc::clone(&self), shutdown.watcher());
-            let serve_connection = move |activity| async move {
-                if let Err(error) = server.serve_socket(socket, watcher, activity).await {
-                    tracing::debug!(%address, %error, "HTTP connection failed");
+        let mut slots = ConnectionSlots::new(MAX_CONNECTION_COUNT, self.anonymous_budget.clone());
+        let accept_all = async {
+            loop {
+                for _ in 0..ACCEPTS_PER_TURN {
+                    let (socket, address) = accept_connection(&listener).await;
+                    let serve_connection = |connection| {
+                        Arc::clone(&self).serve_connection(
+                            (socket, shutdown.watcher()),
+                            address,
+                            connection,
+                        )
+                    };
+                    slots.spawn_connection(address.ip(), serve_connection).await;
                 }
-            };
-            slots.spawn_connection(serve_connection).await;
+                yield_now().await;
+            }
+        };
+        // The listener takes its turns like a source of its own.
+        let source = Connection::new(self.anonymous_budget.clone(), Arc::default());
+        source.throttle_transport(accept_all).await
+    }
+
+    async fn serve_connection(
+        self: Arc<Self>,
+        socket: (TcpStream, Watcher),
+        address: SocketAddr,
+        connection: Arc<Connection>,
+    ) {
+        let mut transport = pin!(
+            connection.throttle_transport(Box::pin(self.serve_socket(socket, connection.clone())))
+        );
+        let result = tokio::select! {
+            result = &mut transport => result,
+            () = connection.eviction.notified() => match connection.is_authenticated() {
+                true => transport.await,
+                false => Err("an unauthenticated client does not read its responses".into()),
+            },
+        };
+        if let Err(error) = result {
+            tracing::debug!(%address, %error, "HTTP connection failed");
         }
     }
 
     async fn serve_socket(
         self: Arc<Self>,
-        socket: TcpStream,
-        watcher: Watcher,
-        activity: Activity,
+        (socket, watcher): (TcpStream, Watcher),
+        connection: Arc<Connection>,
     ) -> Result<(), axum::BoxError> {
-        // Choosing the version here spares hyper its detection, which has no timeout.
-        let builder = self.builder.clone();
+        let (reader, writer) = socket.into_split();
+        let socket = tokio::io::join(SlicedReader(reader), writer);
         let Some(acceptor) = &self.acceptor else {
-            return self.serve_stream(builder.http1_only(), socket, watcher, activity).await;
+            return self.serve_stream(false, socket, watcher, connection).await;
         };
         let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
         let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
-        let builder = if is_http2 { builder.http2_only() } else { builder.http1_only() };
-        self.serve_stream(builder, stream, watcher, activity).await
+        self.serve_stream(is_http2, stream, watcher, connection).await
     }
 
+    /// Choosing the version with `is_http2` spares hyper its detection, which has no timeout.
     async fn serve_stream(
         self: Arc<Self>,
-        builder: auto::Builder<TokioExecutor>,
+        is_http2: bool,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         watcher: Watcher,
-        activity: Activity,
+        connection: Arc<Connection>,
     ) -> Result<(), axum::BoxError> {
+        let (builder, stream) = (self.builder.clone(), TokioIo::new(stream));
+        let handle_request = move |request| {
+            let caller = Caller::new(self.resources.clone(), connection.clone(), &request);
+            Arc::clone(&self).handle_request(request, caller)
+        };
+        if is_http2 {
+            let builder = builder.http2_only();
+            return watcher
+                .watch(builder.serve_connection(stream, service_fn(handle_request)))
+                .await;
+        }
+        // Inside the connection's task, a request would hold the turn for which that task waits.
         let service = service_fn(move |request| {
-            Arc::clone(&self).handle_request(request, activity.start_request())
+            let mut task = JoinSet::from_iter([handle_request(request)]);
+            async move {
+                task.join_next().await.expect("the set has a task").map(|Ok(response)| response)
+            }
         });
-        watcher.watch(builder.serve_connection(TokioIo::new(stream), service)).await
+        watcher.watch(builder.http1_only().serve_connection(stream, service)).await
     }
 
     async fn handle_request(
         self: Arc<Self>,
         request: Request<Incoming>,
-        _guard: RequestGuard,
+        caller: Arc<Caller>,
     ) -> Result<Response, Infallible> {
-        let result = timeout(REQUEST_TIMEOUT, self.route_request(request)).await;
+        let response = pin!(self.route_request(request, &caller));
+        let result = tokio::select! {
+            biased;
+            error = caller.wait_for_eviction() => Ok(Err(error)),
+            result = timeout(REQUEST_TIMEOUT, caller.charge_polls(response)) => result,
+        };
         let result = result.unwrap_or_else(|_| {
             let message = format!("the request exceeded its timeout of {REQUEST_TIMEOUT:?}");
             Err(RequestError::new(ErrorCode::Unavailable, message))
@@ -149,12 +223,24 @@ impl HttpServer {
         Ok(response)
     }
 
-    async fn route_request(&self, request: Request<Incoming>) -> Result<Response, RequestError> {
-        let (parts, body) = request.into_parts();
-        let (body, _reservation) = self.budget.read_body(body).await?;
-        let Ok(response) = self.router.clone().call(Request::from_parts(parts, body)).await;
+    async fn route_request(
+        &self,
+        request: Request<Incoming>,
+        caller: &Arc<Caller>,
+    ) -> Result<Response, RequestError> {
+        let (mut parts, body) = request.into_parts();
+        parts.extensions.insert(Arc::clone(caller));
+        let is_liveness_probe = parts.uri.path() == health::LIVENESS_PATH;
+        let call_router = |body| self.router.clone().call(Request::from_parts(parts, body));
+        // A refusal would cost as much as this answer, and would restart a working node.
+        let Ok(response) = if is_liveness_probe {
+            call_router(Body::empty()).await
+        } else {
+            let body = caller.read_body(body).await?;
+            caller.run_handler(|| call_router(body)).await
+        };
         let (parts, body) = response.into_parts();
-        Ok(Response::from_parts(parts, self.budget.charge_response(body).await?))
+        Ok(Response::from_parts(parts, caller.charge_response(body).await?))
     }
 }
 
@@ -167,7 +253,8 @@ mod tests {
     /// S6: the server queues a reset for each malformed request.
     #[tokio::test]
     async fn closes_a_connection_after_too_many_stream_errors() {
-        let server = HttpServer::new(Router::new(), None, Arc::new(Metrics::new()));
+        let budget = Arc::new(TimeBudget::new());
+        let server = HttpServer::new(Router::new(), None, Arc::new(Metrics::new()), budget.clone());
         let mut input = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0".to_vec();
         for stream_id in (1u32..).step_by(2).take(2 * MAX_STREAM_COUNT) {
             // A complete request whose only header is `:method GET`.
@@ -176,11 +263,10 @@ mod tests {
         let (mut client, stream) = duplex(1 << 20);
         client.write_all(&input).await.unwrap();
         client.shutdown().await.unwrap();
-        let (builder, shutdown) = (server.builder.clone().http2_only(), GracefulShutdown::new());
-        let error = server
-            .serve_stream(builder, stream, shutdown.watcher(), Activity::new())
-            .await
-            .unwrap_err();
+        let (connection, shutdown) =
+            (Connection::new(budget, Arc::default()), GracefulShutdown::new());
+        let error =
+            server.serve_stream(true, stream, shutdown.watcher(), connection).await.unwrap_err();
         assert!(format!("{error:?}").contains("ENHANCE_YOUR_CALM"), "{error:?}");
     }
 }

@@ -1,123 +1,139 @@
-//! Limits the number of connections, and closes an idle one when a new one needs its slot (S6).
+//! Limits the number of connections, and decides which one a new connection replaces (S6).
 
+use std::collections::HashMap;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep};
 
-/// A connection that was used more recently keeps its slot. This exceeds the handshake timeout.
+use super::connection::{Connection, SourceQueue};
+use super::time_budget::TimeBudget;
+
+/// An authenticated connection that was used more recently keeps its slot.
 const MIN_IDLE_DURATION: Duration = Duration::from_secs(6);
+/// A new connection keeps its slot for this long, which covers its handshake and a request.
+const MIN_ANONYMOUS_AGE: Duration = Duration::from_secs(1);
+/// Anonymous connections can take one in this many slots from idle authenticated ones.
+const ANONYMOUS_SLOT_DIVISOR: usize = 8;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The tasks of a listener's connections.
 pub(super) struct ConnectionSlots {
     capacity: usize,
-    connections: Vec<(Activity, AbortHandle)>,
+    budget: Arc<TimeBudget>,
+    sources: HashMap<IpAddr, Arc<SourceQueue>>,
+    /// Oldest first.
+    connections: Vec<(Arc<Connection>, AbortHandle)>,
 }
-
-/// The use of one connection.
-#[derive(Clone)]
-pub(super) struct Activity(Arc<Mutex<Usage>>);
-
-struct Usage {
-    open_request_count: usize,
-    last_used_at: Instant,
-}
-
-/// Marks a connection as busy until it is dropped.
-pub(super) struct RequestGuard(Activity);
 
 impl ConnectionSlots {
-    pub fn new(capacity: usize) -> Self {
-        Self { capacity, connections: Vec::new() }
+    pub fn new(capacity: usize, budget: Arc<TimeBudget>) -> Self {
+        Self { capacity, budget, sources: HashMap::new(), connections: Vec::new() }
     }
 
     /// Waits for a slot, and runs `serve_connection` in it.
     pub async fn spawn_connection<F: Future<Output = ()> + Send + 'static>(
         &mut self,
-        serve_connection: impl FnOnce(Activity) -> F,
+        address: IpAddr,
+        serve_connection: impl FnOnce(Arc<Connection>) -> F,
     ) {
         while self.connections.len() >= self.capacity && !self.release_slot() {
             sleep(POLL_INTERVAL).await;
         }
-        let activity = Activity::new();
-        let task = tokio::spawn(serve_connection(activity.clone()));
-        self.connections.push((activity, task.abort_handle()));
+        let source = Arc::clone(self.sources.entry(address).or_default());
+        let connection = Connection::new(Arc::clone(&self.budget), source);
+        let task = tokio::spawn(serve_connection(Arc::clone(&connection)));
+        self.connections.push((connection, task.abort_handle()));
     }
 
-    /// Removes the closed connections, or else closes the one that has been idle the longest.
+    /// Removes the closed connections, or else closes one.
     fn release_slot(&mut self) -> bool {
         self.connections.retain(|(_, task)| !task.is_finished());
-        if self.connections.len() < self.capacity {
-            return true;
+        self.sources.retain(|_, source| Arc::strong_count(source) > 1);
+        self.connections.len() < self.capacity
+            || self
+                .find_replaceable()
+                .map(|index| self.connections.remove(index).1.abort())
+                .is_some()
+    }
+
+    /// Returns the index of the oldest anonymous connection, or else of the longest idle one.
+    fn find_replaceable(&self) -> Option<usize> {
+        let (now, mut anonymous_count, mut longest_idle) = (Instant::now(), 0, None);
+        for (index, (connection, _)) in self.connections.iter().enumerate() {
+            let usage = *connection.usage.lock();
+            if !usage.is_authenticated && now - connection.opened_at >= MIN_ANONYMOUS_AGE {
+                return Some(index);
+            }
+            anonymous_count += usize::from(!usage.is_authenticated);
+            let idle_duration = now - usage.last_used_at;
+            if usage.open_request_count == 0 && idle_duration >= MIN_IDLE_DURATION {
+                longest_idle = longest_idle.max(Some((idle_duration, index)));
+            }
         }
-        let now = Instant::now();
-        let durations =
-            self.connections.iter().map(|(activity, _)| activity.get_idle_duration(now));
-        let longest =
-            durations.zip(0..).max().filter(|(duration, _)| *duration >= MIN_IDLE_DURATION);
-        longest.map(|(_, index)| self.connections.swap_remove(index).1.abort()).is_some()
-    }
-}
-
-impl Activity {
-    pub fn new() -> Self {
-        Self(Arc::new(Mutex::new(Usage { open_request_count: 0, last_used_at: Instant::now() })))
-    }
-
-    pub fn start_request(&self) -> RequestGuard {
-        self.0.lock().open_request_count += 1;
-        RequestGuard(self.clone())
-    }
-
-    fn get_idle_duration(&self, now: Instant) -> Duration {
-        let usage = self.0.lock();
-        if usage.open_request_count == 0 { now - usage.last_used_at } else { Duration::ZERO }
-    }
-}
-
-impl Drop for RequestGuard {
-    fn drop(&mut self) {
-        let mut usage = self.0.0.lock();
-        usage.open_request_count -= 1;
-        usage.last_used_at = Instant::now();
+        let (_, index) = longest_idle?;
+        (anonymous_count < self.capacity.div_ceil(ANONYMOUS_SLOT_DIVISOR)).then_some(index)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::net::Ipv4Addr;
+
     use tokio::sync::oneshot;
     use tokio::time::timeout;
 
     use super::*;
 
     /// Returns a sender that is closed once the connection is.
-    async fn open_connection(slots: &mut ConnectionSlots, is_busy: bool) -> oneshot::Sender<()> {
+    async fn open_connection(
+        slots: &mut ConnectionSlots,
+        is_authenticated: bool,
+        is_busy: bool,
+    ) -> oneshot::Sender<()> {
         let (sender, receiver) = oneshot::channel();
-        let serve_connection = move |activity: Activity| async move {
-            let _request = is_busy.then(|| activity.start_request());
+        let serve_connection = move |connection: Arc<Connection>| async move {
+            connection.usage.lock().is_authenticated = is_authenticated;
+            connection.usage.lock().open_request_count = is_busy.into();
             let _ = receiver.await;
         };
-        slots.spawn_connection(serve_connection).await;
+        slots.spawn_connection(Ipv4Addr::LOCALHOST.into(), serve_connection).await;
         sleep(POLL_INTERVAL).await;
         sender
+    }
+
+    fn list_closed(senders: &[oneshot::Sender<()>]) -> Vec<bool> {
+        senders.iter().map(oneshot::Sender::is_closed).collect()
     }
 
     /// S6
     #[tokio::test(start_paused = true)]
     async fn new_connection_replaces_only_the_longest_idle_one() {
-        let (mut slots, mut senders) = (ConnectionSlots::new(3), Vec::new());
+        let (mut slots, mut senders) =
+            (ConnectionSlots::new(3, TimeBudget::new().into()), Vec::new());
         for is_busy in [true, false, false, true] {
-            senders.push(open_connection(&mut slots, is_busy).await);
+            senders.push(open_connection(&mut slots, true, is_busy).await);
         }
-        let is_closed: Vec<_> = senders.iter().map(oneshot::Sender::is_closed).collect();
-        assert_eq!(is_closed, [false, true, false, false]);
+        assert_eq!(list_closed(&senders), [false, true, false, false]);
 
-        senders.push(open_connection(&mut slots, true).await);
-        assert!(timeout(3 * MIN_IDLE_DURATION, open_connection(&mut slots, true)).await.is_err());
+        senders.push(open_connection(&mut slots, true, true).await);
+        assert!(
+            timeout(3 * MIN_IDLE_DURATION, open_connection(&mut slots, true, true)).await.is_err()
+        );
         senders.pop();
-        assert!(timeout(MIN_IDLE_DURATION, open_connection(&mut slots, true)).await.is_ok());
+        assert!(timeout(MIN_IDLE_DURATION, open_connection(&mut slots, true, true)).await.is_ok());
+    }
+
+    /// S6
+    #[tokio::test(start_paused = true)]
+    async fn anonymous_connections_take_only_their_share_from_idle_clients() {
+        let (mut slots, mut senders) =
+            (ConnectionSlots::new(3, TimeBudget::new().into()), Vec::new());
+        for is_authenticated in [true, true, true, false, false, false] {
+            senders.push(open_connection(&mut slots, is_authenticated, !is_authenticated).await);
+        }
+        assert_eq!(list_closed(&senders), [true, false, false, true, true, false]);
     }
 }

@@ -3,6 +3,8 @@
 #![allow(dead_code, reason = "each test binary uses a subset")]
 #![allow(clippy::unwrap_used, reason = "test support")]
 
+pub mod api;
+
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::{Duration, Instant, SystemTime};
@@ -14,8 +16,8 @@ use keymend_crypto::derivation::Tweak;
 use keymend_crypto::identity::SigningKey;
 use keymend_node::{Config, NodeError, NodeHandle, NodeServer, SealingKeySource, initialize_node};
 use keymend_protocol::api::{
-    Item, NodeStatus, Operation, Payload, Request, RequestError, Response, SignArguments,
-    sign_batch,
+    Authorization, Item, NodeStatus, Operation, Payload, Request, RequestError, Response,
+    SignArguments, sign_batch,
 };
 use keymend_protocol::cluster::{
     Cell, ClientRecord, ClusterState, Grant, Incarnation, Layout, Member, NodeRecord, OperatorSet,
@@ -199,6 +201,11 @@ impl TestCluster {
         wait_until(&description, async || condition(&handle.get_status().await.unwrap())).await;
     }
 
+    pub fn sign_items(&self, items: &[Item]) -> Authorization {
+        let expires_at_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 60_000;
+        sign_batch(&self.client, self.state.get_cluster_id(), expires_at_ms, items)
+    }
+
     pub async fn submit_operations(
         &self,
         node_id: u32,
@@ -206,8 +213,7 @@ impl TestCluster {
     ) -> Vec<Result<Response, RequestError>> {
         let create_item = |operation| Item { request_id: RequestId(rand::random()), operation };
         let items: Vec<Item> = operations.into_iter().map(create_item).collect();
-        let expires_at_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 60_000;
-        let signed = sign_batch(&self.client, self.state.get_cluster_id(), expires_at_ms, &items);
+        let signed = self.sign_items(&items);
         self.get_handle(node_id).submit_requests(Request::split_batch(signed, items)).await
     }
 

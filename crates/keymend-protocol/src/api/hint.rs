@@ -25,6 +25,8 @@ pub struct AttemptHint {
 pub(crate) struct Call {
     pub(crate) hint: AttemptHint,
     pub(crate) received_at: Instant,
+    /// Whether this node has verified the client's signature on arrival.
+    pub(crate) is_verified: bool,
 }
 
 impl Call {

@@ -132,7 +132,7 @@ impl Routes {
                 context.report_misbehavior(sender, "a listing cannot be forwarded");
             }
             RouteMessage::Forward { route_id, hint, request } => {
-                let call = Call { hint, received_at: context.get_now() };
+                let call = Call { hint, received_at: context.get_now(), is_verified: false };
                 let requester =
                     Requester { origin: Origin::Peer { node_id: sender, route_id }, call };
                 // S6: the signing queue accounts for the payload only.

@@ -146,7 +146,7 @@ impl Planner {
                 .emit_event(Event::RequestUnserved { requester, request: Box::new(request) });
         };
         let check = match context.authorize_request(&request, Some(record.descriptor.namespace)) {
-            Ok(check) => check,
+            Ok(check) => check.for_call(&requester.call),
             Err(error) => return context.refuse_request(requester, &request, error),
         };
         context.add_count(

@@ -1,0 +1,108 @@
+//! Answers the calls of a [`crate::NodeHandle`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keymend_protocol::ClientVerifier;
+use keymend_protocol::api::{ErrorCode, NodeStatus, RequestError};
+use keymend_protocol::cluster::{ClusterState, SignedChange};
+
+use super::Driver;
+use crate::handle::{Command, MergeReply};
+use crate::server::TimeBudget;
+
+impl Driver {
+    /// S6: only client requests need a credential, so all other commands use the anonymous budget.
+    pub(super) fn handle_command(&mut self, command: Command) {
+        if matches!(command, Command::SubmitRequests(..)) {
+            return self.execute_command(command);
+        }
+        let digest = self.node.get_cluster_state().get_digest();
+        let ((), cpu_time) = TimeBudget::measure_work(|| self.execute_command(command));
+        // The operators have signed a command that changes the state.
+        if digest == self.node.get_cluster_state().get_digest() {
+            self.services.anonymous_budget.charge_time(cpu_time);
+        }
+    }
+
+    /// Gives the HTTP handlers the clients of a changed cluster state.
+    pub(super) fn publish_clients(&mut self) {
+        let state = self.node.get_cluster_state();
+        if self.published_digest.replace(state.get_digest()) != Some(state.get_digest()) {
+            self.services.verifier.send_replace(ClientVerifier::from_state(state).into());
+        }
+    }
+
+    fn get_cluster_snapshot(&mut self) -> Arc<ClusterState> {
+        let state = self.node.get_cluster_state();
+        self.cluster_snapshot.take_if(|copy| copy.get_digest() != state.get_digest());
+        Arc::clone(self.cluster_snapshot.get_or_insert_with(|| state.clone().into()))
+    }
+
+    fn execute_command(&mut self, command: Command) {
+        match command {
+            Command::SubmitRequests(requests, hint, reply) => {
+                for (handle, request) in self.requests.register_batch(requests, reply) {
+                    self.node.handle_request(handle, request, hint);
+                }
+            }
+            Command::RefuseRequest(request, reply) => {
+                let error = self.node.refuse_unverified_request(&request);
+                let operation = (&request.item.operation).into();
+                self.services.metrics.count_request(operation, Some(error.code), Duration::ZERO);
+                drop(reply.send(error));
+            }
+            Command::GetStatus(reply) => {
+                *self.services.metrics.signing_counters.lock() = self.node.list_counters();
+                let audit_remaining_days =
+                    self.services.metrics.audit_remaining_days.get().try_into().ok();
+                let retained_damage = self.services.metrics.retained_damage.get() as usize;
+                drop(reply.send(NodeStatus {
+                    audit_remaining_days,
+                    retained_damage,
+                    ..self.node.get_status()
+                }));
+            }
+            Command::GetKeyPresence(key_id, reply) => {
+                let _ = reply.send(self.node.get_key_presence(&key_id));
+            }
+            Command::GetClusterSnapshot(reply) => drop(reply.send(self.get_cluster_snapshot())),
+            Command::GetOmittedChanges(reply) => {
+                let omitted = self.node.get_cluster_state().list_omitted_changes();
+                drop(reply.send(omitted.map(|(_, change)| change.clone()).collect()));
+            }
+            Command::GetUploadSnapshot(upload_id, reply) => {
+                let chain = self.node.clone_upload_chain(upload_id);
+                drop(reply.send(chain.map(|chain| (self.get_cluster_snapshot(), chain))));
+            }
+            Command::StageChanges(upload_id, changes, reply) => {
+                drop(reply.send(self.node.stage_changes(upload_id, &changes)));
+            }
+            Command::SubmitChanges(changes, reply) => self.submit_changes(&changes, reply),
+            Command::SubmitStagedChanges(upload_id, reply) => {
+                match self.node.list_staged_changes(upload_id) {
+                    Ok(changes) => self.submit_changes(&changes, reply),
+                    Err(error) => drop(reply.send(Err(error))),
+                }
+            }
+        }
+    }
+
+    fn submit_changes(&mut self, changes: &[SignedChange], reply: MergeReply) {
+        self.pending_merges.retain(|(_, reply)| !reply.is_closed());
+        self.pending_merges.push((self.node.submit_changes(changes), reply));
+        self.answer_merges(true);
+    }
+
+    /// T3: a merge succeeds only when its result is durable.
+    pub(super) fn answer_merges(&mut self, has_write_succeeded: bool) {
+        let is_stored = self.node.get_stored_digest() == self.node.get_cluster_state().get_digest();
+        if is_stored || !has_write_succeeded {
+            for (outcome, reply) in self.pending_merges.drain(..) {
+                let message = "the node cannot store the cluster state";
+                let error = || RequestError::new(ErrorCode::Unavailable, message);
+                let _ = reply.send(is_stored.then_some(outcome).ok_or_else(error));
+            }
+        }
+    }
+}

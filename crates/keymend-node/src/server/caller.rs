@@ -1,0 +1,236 @@
+//! The resources of one HTTP request, which depend on whether its credential is verified (S6).
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+
+use axum::body::{Body, Bytes, HttpBody, to_bytes};
+use axum::http::Request;
+use axum::http::header::AUTHORIZATION;
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use keymend_api::MAX_BODY_BYTES;
+use keymend_protocol::api::{ErrorCode, RequestError};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore};
+use tokio::task::{spawn_blocking, yield_now};
+use tokio::time::Instant;
+
+use super::connection::Connection;
+use super::memory::{ChargedBytes, MemoryPool, Reservation};
+
+/// Holds the largest body and the most streams with which a new connection can start.
+const ANONYMOUS_POOL_BYTES: usize = 32 << 20;
+const CLIENT_POOL_BYTES: usize = 48 << 20;
+/// The approximate memory of a stream apart from its contents. Its execution needs as much again.
+const STREAM_OVERHEAD_BYTES: usize = 4 * 1024;
+const MAX_UNCHARGED_RESPONSE_BYTES: u64 = 16 * 1024;
+const CLIENT_THREAD_COUNT: usize = 2;
+
+/// The memory and the threads of one listener.
+pub(super) struct Resources {
+    anonymous_memory: Arc<MemoryPool>,
+    request_memory: Arc<MemoryPool>,
+    /// Separate, so that clients that do not read large responses cannot block signing.
+    response_memory: Arc<MemoryPool>,
+    anonymous_thread: Arc<Semaphore>,
+    client_threads: Arc<Semaphore>,
+}
+
+/// One open request. Its handler finds this among the request's extensions.
+pub(crate) struct Caller {
+    resources: Arc<Resources>,
+    connection: Arc<Connection>,
+    has_authorization: bool,
+    /// Whether it uses the resources of anonymous traffic.
+    is_anonymous: AtomicBool,
+    /// The bytes that have arrived, not the length that the request declares, and their reservation.
+    memory: Mutex<(usize, Option<Reservation>)>,
+    eviction: Arc<Notify>,
+}
+
+impl Resources {
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self {
+            anonymous_memory: MemoryPool::new("unauthenticated requests", ANONYMOUS_POOL_BYTES),
+            request_memory: MemoryPool::new("open requests", CLIENT_POOL_BYTES),
+            response_memory: MemoryPool::new("unsent responses", CLIENT_POOL_BYTES),
+            anonymous_thread: Semaphore::new(1).into(),
+            client_threads: Semaphore::new(CLIENT_THREAD_COUNT).into(),
+        })
+    }
+}
+
+impl Caller {
+    pub(super) fn new<B>(
+        resources: Arc<Resources>,
+        connection: Arc<Connection>,
+        request: &Request<B>,
+    ) -> Arc<Self> {
+        connection.usage.lock().open_request_count += 1;
+        let has_authorization = request.headers().contains_key(AUTHORIZATION);
+        // RFC 9113, section 6.5.2, gives a header's size.
+        let header_sizes =
+            request.headers().iter().map(|(name, value)| name.as_str().len() + value.len() + 32);
+        let target_length =
+            request.uri().path_and_query().map_or(0, |target| target.as_str().len());
+        Arc::new(Self {
+            is_anonymous: (!has_authorization || !connection.has_credit()).into(),
+            memory: (STREAM_OVERHEAD_BYTES + target_length + header_sizes.sum::<usize>(), None)
+                .into(),
+            eviction: Arc::default(),
+            resources,
+            connection,
+            has_authorization,
+        })
+    }
+
+    /// Returns the first request of a new listener.
+    #[cfg(test)]
+    pub(crate) fn create_isolated() -> Arc<Self> {
+        let connection = Connection::new(super::TimeBudget::new().into(), Arc::default());
+        Self::new(Resources::new(), connection, &Request::new(()))
+    }
+
+    /// Moves a request whose credential is valid to the resources of clients.
+    pub(crate) fn record_verification(&self) -> Result<(), RequestError> {
+        self.is_anonymous.store(false, Relaxed);
+        self.connection.record_verification();
+        self.add_bytes(STREAM_OVERHEAD_BYTES, None)
+    }
+
+    /// Runs `work` outside the event loop. Anonymous callers share half of one thread.
+    pub(crate) async fn run_on_thread<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let is_anonymous = self.is_anonymous();
+        let (threads, _position) = match is_anonymous {
+            true => {
+                (&self.resources.anonymous_thread, Some(self.connection.thread_queue.lock().await))
+            }
+            false => (&self.resources.client_threads, None),
+        };
+        let permit = Arc::clone(threads).acquire_owned().await;
+        let (reply, result) = tokio::sync::oneshot::channel();
+        spawn_blocking(move || {
+            // The thread holds the permit, because it outlives a request that is cancelled.
+            let (_permit, (result, cpu_time)) = (permit, super::TimeBudget::measure_work(work));
+            drop(reply.send(result));
+            thread::sleep(cpu_time * is_anonymous.into());
+        });
+        result.await.expect("the work does not panic")
+    }
+
+    /// Runs `future`, at the cost of the time budget while the request is anonymous.
+    pub(super) fn charge_polls<T>(
+        &self,
+        future: impl Future<Output = T>,
+    ) -> impl Future<Output = T> {
+        self.connection.charge_polls(future, || self.is_anonymous())
+    }
+
+    /// Returns once a newer request has taken this one's memory.
+    pub(super) async fn wait_for_eviction(&self) -> RequestError {
+        self.eviction.notified().await;
+        self.get_pool().create_refusal()
+    }
+
+    /// Reading stops beyond [`MAX_BODY_BYTES`], and the route then refuses the body.
+    pub(super) async fn read_body(&self, mut body: Incoming) -> Result<Body, RequestError> {
+        self.add_bytes(0, Some(&self.eviction))?;
+        let mut bytes = Vec::new();
+        while bytes.len() <= MAX_BODY_BYTES
+            && let Some(frame) = body.frame().await
+        {
+            let frame = frame.map_err(|error| {
+                RequestError::new(
+                    ErrorCode::InvalidRequest,
+                    format!("cannot read the body: {error}"),
+                )
+            })?;
+            if let Some(chunk) = frame.data_ref() {
+                self.add_bytes(chunk.len(), Some(&self.eviction))?;
+                bytes.extend_from_slice(chunk);
+            }
+        }
+        Ok(bytes.into())
+    }
+
+    /// Waits for a credit or a turn, and runs `handler`.
+    pub(super) async fn run_handler<F: Future>(&self, handler: impl FnOnce() -> F) -> F::Output {
+        let turn = self.connection.acquire_request_turn(self.has_authorization).await;
+        self.is_anonymous.store(turn.is_some(), Relaxed);
+        let mut response = std::pin::pin!(handler());
+        if let Some(_turn) = turn {
+            // The event loop answers a query meanwhile, so its cost is known before the next turn.
+            tokio::select! {
+                biased;
+                response = &mut response => return response,
+                () = async { if self.is_anonymous() { yield_now().await } } => {}
+            }
+        }
+        response.await
+    }
+
+    /// Charges a response body for as long as it exists.
+    pub(super) async fn charge_response(&self, body: Body) -> Result<Body, RequestError> {
+        let (pool, eviction) = match self.connection.is_authenticated() {
+            true if body.size_hint().lower() <= MAX_UNCHARGED_RESPONSE_BYTES => return Ok(body),
+            true => (&self.resources.response_memory, None),
+            false => (&self.resources.anonymous_memory, Some(&self.connection.eviction)),
+        };
+        self.memory.lock().1 = None;
+        let bytes = to_bytes(body, usize::MAX).await.expect("response bodies are in memory");
+        let _reservation = pool.reserve_bytes(STREAM_OVERHEAD_BYTES + bytes.len(), eviction)?;
+        Ok(Bytes::from_owner(ChargedBytes { bytes, _reservation }).into())
+    }
+
+    fn is_anonymous(&self) -> bool {
+        self.is_anonymous.load(Relaxed)
+    }
+
+    fn get_pool(&self) -> &Arc<MemoryPool> {
+        let Resources { anonymous_memory, request_memory, .. } = &*self.resources;
+        if self.is_anonymous() { anonymous_memory } else { request_memory }
+    }
+
+    /// Replaces the reservation, so a pool evicts the request that has been stalled the longest.
+    fn add_bytes(
+        &self,
+        byte_count: usize,
+        eviction: Option<&Arc<Notify>>,
+    ) -> Result<(), RequestError> {
+        let (total_count, reservation) = &mut *self.memory.lock();
+        (*total_count, *reservation) = (*total_count + byte_count, None);
+        *reservation = Some(self.get_pool().reserve_bytes(*total_count, eviction)?);
+        Ok(())
+    }
+}
+
+impl Drop for Caller {
+    fn drop(&mut self) {
+        let mut usage = self.connection.usage.lock();
+        usage.open_request_count -= 1;
+        usage.last_used_at = Instant::now();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// S6
+    #[tokio::test]
+    async fn unsent_responses_block_only_large_responses() {
+        let caller = Caller::create_isolated();
+        caller.record_verification().unwrap();
+        let charge_bytes = |length| caller.charge_response(vec![0; length].into());
+        let unsent_body = charge_bytes(CLIENT_POOL_BYTES).await.unwrap();
+        assert_eq!(charge_bytes(1 << 20).await.unwrap_err().code, ErrorCode::Overloaded);
+        assert!(charge_bytes(1000).await.is_ok() && caller.add_bytes(1 << 20, None).is_ok());
+        drop(unsent_body);
+        assert!(charge_bytes(1 << 20).await.is_ok());
+    }
+}

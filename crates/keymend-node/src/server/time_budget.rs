@@ -1,0 +1,127 @@
+//! Limits the event loop's time for traffic without a verified credential (S6).
+
+use std::cell::Cell;
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::io::{AsyncRead, ReadBuf};
+use tokio::sync::{Mutex as FifoMutex, MutexGuard};
+use tokio::task::yield_now;
+use tokio::time::{Instant, sleep_until};
+
+/// Anonymous work gets one part in this many of the elapsed time.
+const TIME_DIVISOR: u32 = 8;
+/// The share of this much elapsed time can be saved for a burst.
+const BURST_WINDOW: Duration = Duration::from_secs(1);
+/// After this much anonymous work, every other task runs.
+const SLICE_DURATION: Duration = Duration::from_micros(500);
+
+thread_local! {
+    /// When a [`SlicedReader`] stops reading.
+    static SLICE_END: Cell<Option<Instant>> = const { Cell::new(None) };
+}
+
+/// A token bucket of CPU time, with a FIFO queue.
+pub(crate) struct TimeBudget {
+    queue: FifoMutex<()>,
+    usage: Mutex<Usage>,
+}
+
+struct Usage {
+    /// When the charged work will be within the share again.
+    available_at: Instant,
+    /// The work since other tasks last ran.
+    slice_time: Duration,
+}
+
+impl TimeBudget {
+    pub fn new() -> Self {
+        let usage = Usage { available_at: get_window_start(), slice_time: Duration::ZERO };
+        Self { queue: FifoMutex::new(()), usage: Mutex::new(usage) }
+    }
+
+    /// Waits until the budget has time left. Later callers wait until the result is dropped.
+    pub(super) async fn acquire_turn(&self) -> MutexGuard<'_, ()> {
+        let turn = self.queue.lock().await;
+        loop {
+            let Usage { available_at, slice_time } = *self.usage.lock();
+            if available_at > Instant::now() {
+                sleep_until(available_at).await;
+            } else if slice_time >= SLICE_DURATION {
+                yield_now().await;
+            } else {
+                return turn;
+            }
+            self.usage.lock().slice_time = Duration::ZERO;
+        }
+    }
+
+    /// Runs `work` as one slice, and returns its result and its CPU time. Elapsed time would also
+    /// count the wait for a core.
+    pub fn measure_work<T>(work: impl FnOnce() -> T) -> (T, Duration) {
+        let get_cpu_time =
+            || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let start = get_cpu_time();
+        SLICE_END.set(Some(Instant::now() + SLICE_DURATION));
+        let result = work();
+        SLICE_END.set(None);
+        (result, get_cpu_time().saturating_sub(start))
+    }
+
+    pub fn charge_time(&self, cpu_time: Duration) {
+        let mut usage = self.usage.lock();
+        usage.available_at = usage.available_at.max(get_window_start()) + cpu_time * TIME_DIVISOR;
+        usage.slice_time += cpu_time;
+    }
+
+    pub(super) fn refund_time(&self, cpu_time: Duration) {
+        let available_at = &mut self.usage.lock().available_at;
+        *available_at = available_at.checked_sub(cpu_time * TIME_DIVISOR).unwrap_or(*available_at);
+    }
+}
+
+fn get_window_start() -> Instant {
+    let now = Instant::now();
+    now.checked_sub(BURST_WINDOW).unwrap_or(now)
+}
+
+/// Suspends its task when the slice of [`TimeBudget::measure_work`] has ended. Otherwise one poll
+/// of a connection would decode everything that its socket has buffered.
+pub(super) struct SlicedReader<R>(pub R);
+
+impl<R: AsyncRead + Unpin> AsyncRead for SlicedReader<R> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if SLICE_END.get().is_some_and(|end| Instant::now() >= end) {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        Pin::new(&mut self.0).poll_read(context, buffer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// S6
+    #[tokio::test(start_paused = true)]
+    async fn grants_a_fixed_share_of_the_elapsed_time_after_one_burst() {
+        let (budget, mut granted) = (TimeBudget::new(), Duration::ZERO);
+        tokio::time::sleep(100 * BURST_WINDOW).await;
+        let start = Instant::now();
+        while start.elapsed() < 7 * BURST_WINDOW && granted < 8 * BURST_WINDOW {
+            drop(budget.acquire_turn().await);
+            budget.charge_time(SLICE_DURATION);
+            granted += SLICE_DURATION;
+        }
+        assert!(granted.abs_diff(BURST_WINDOW) <= 2 * SLICE_DURATION, "{granted:?}");
+    }
+}
