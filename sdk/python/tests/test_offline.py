@@ -8,9 +8,10 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from keymend import ClientKey, ClusterState, InvalidInputError, RefusedError, SignRequest, Taproot
-from keymend._dispatch import Call, Pacing, _record_error
+from keymend._dispatch import Call, _record_error
 from keymend._encoding import hash_parts, label_parts
 from keymend._items import build_create_item, build_sign_item
+from keymend._pacing import Cause, Pacing
 from keymend._verification import verify_descriptor
 from keymend.placement import Layout
 
@@ -172,14 +173,19 @@ def test_names_a_bad_creation_field(namespace, scheme, message):
         build_create_item(ClientKey(bytes(32)), namespace, scheme, bytes(16))
 
 
-def test_extra_attempts_are_a_bounded_fraction_of_the_traffic(monkeypatch):
+@pytest.mark.parametrize(
+    ("cause", "expected_count"),
+    [(Cause.SILENCE, 2048 + 999), (Cause.SLOWNESS, 256 + 99), (Cause.OVERLOAD, 256 + 999)],
+)
+def test_extra_attempts_are_a_bounded_fraction_of_the_traffic(monkeypatch, cause, expected_count):
     """S6."""
     monkeypatch.setattr("time.monotonic", lambda: 0.0)
     pacing, granted_count = Pacing(), 0
     for _ in range(10_000):
-        pacing.record_request()
-        granted_count += pacing.acquire_attempt()
-    assert 2000 <= granted_count <= 2200
+        pacing.record_calls(1)
+        granted_count += pacing.acquire_tokens(cause, 1)
+    assert granted_count == expected_count
+    assert [pacing.acquire_log_line() for _ in range(2)] == [True, False]
 
 
 def test_only_three_holders_make_a_refusal_final():

@@ -1,16 +1,19 @@
 """The attempts of signed items: routing, hedging (S5) and retries."""
 
 import asyncio
+import logging
 import math
 import random
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Generic
+from urllib.parse import urlencode
 
 from keymend._dealing_reports import DealingReports
 from keymend._encoding import Json, reject_malformed, require
 from keymend._items import CREATE_PATH, REFRESH_PATH, SIGN_PATH, Item, T
+from keymend._pacing import LATENCY_TARGET_S, Cause, Pacing
 from keymend._transport import Transport, parse_error
 from keymend._verification import has_conflicting_status
 from keymend.errors import (
@@ -25,46 +28,16 @@ from keymend.errors import (
 _FAULTY_NODE_COUNT = 2
 # The holders, and 2 other nodes in case only this client cannot reach the holders.
 _NODES_PER_PASS = 7
-_MIN_HEDGE_DELAY_S = 0.03
 _UNHEDGED_CHECK_INTERVAL_S = 0.4
 _MIN_BACKOFF_S = 0.01
 _MAX_BACKOFF_S = 0.5
 _MAX_GROUP_SIZE = 32
 _MAX_GROUP_MESSAGE_DIGITS = 2 << 20
-_TOKENS_PER_REQUEST = 0.2
-_TOKENS_PER_SECOND = 50
-_MAX_TOKEN_COUNT = 200
+# A batch may take as long as one more single request for this many items.
+_ITEMS_PER_HEDGE_DELAY = 16
+_MAX_INTERVAL_FACTOR = 4
 
-
-class Pacing:
-    """Adapts the hedge delay, and keeps extra attempts from amplifying an overload (S6)."""
-
-    def __init__(self) -> None:
-        self._token_count: float = _MAX_TOKEN_COUNT
-        self._refilled_at = time.monotonic()
-        self._latency_s = self._deviation_s = _MIN_HEDGE_DELAY_S / 2
-
-    def record_request(self) -> float:
-        """Credit a first attempt, and return the delay before its hedge."""
-        self._token_count += _TOKENS_PER_REQUEST
-        return max(_MIN_HEDGE_DELAY_S, self._latency_s + 4 * self._deviation_s)
-
-    def record_latency(self, latency_s: float) -> None:
-        """Record the duration of a successful attempt, with the weights of RFC 6298."""
-        self._deviation_s += (abs(latency_s - self._latency_s) - self._deviation_s) / 4
-        self._latency_s += (latency_s - self._latency_s) / 8
-
-    def acquire_attempt(self) -> bool:
-        """Take one hedge, or one retry after a retryable refusal, from the budget."""
-        now = time.monotonic()
-        refill = (now - self._refilled_at) * _TOKENS_PER_SECOND
-        self._token_count, self._refilled_at = (
-            min(_MAX_TOKEN_COUNT, self._token_count + refill),
-            now,
-        )
-        is_allowed = self._token_count >= 1
-        self._token_count -= is_allowed
-        return is_allowed
+_logger = logging.getLogger("keymend")
 
 
 @dataclass
@@ -125,9 +98,15 @@ class Dispatch(Generic[T]):
         self._is_hedged = self._path == SIGN_PATH or self._path.startswith("/v1/keys/")
         self._attempts: dict[asyncio.Task[None], tuple[int, float]] = {}
         self._tried: set[int] = set()
+        self._batch_factor = 1 + (1 << len(calls[0].proof) // 32) // _ITEMS_PER_HEDGE_DELAY
+        self._started_at = time.monotonic()
+        self._deadline = math.inf
+        self._silent_node_ids: list[int] = []
+        self._last_error: object = None
 
     async def run_until(self, deadline: float, first_node_id: int) -> None:
         """Set the outcome of every call by `deadline`, a time of the event loop."""
+        self._deadline, calls = deadline, self._calls
         try:
             async with asyncio.timeout_at(deadline):
                 await self._run_attempts(first_node_id)
@@ -139,16 +118,40 @@ class Dispatch(Generic[T]):
         finally:
             for task in self._attempts:
                 task.cancel()
+        if self._path == SIGN_PATH:
+            self._log_outcome(calls)
+
+    def _get_age(self) -> float:
+        return time.monotonic() - self._started_at
+
+    def _log_outcome(self, calls: list[Call[T]]) -> None:
+        """Log a call that has failed or, unless it is a batch item, was late."""
+        failed = [c for c in calls if isinstance(c.outcome, KeymendError) and c.outcome.retryable]
+        is_late = self._get_age() >= LATENCY_TARGET_S and not calls[0].proof
+        if (failed or is_late) and self._pacing.acquire_log_line():
+            _logger.warning(
+                "slow or failed request: request_id=%s duration_ms=%d is_signed=%s"
+                " tried_nodes=%s silent_nodes=%s last_error=%r",
+                (call := (failed or calls)[0]).item.fields["request_id"],
+                1000 * self._get_age(),
+                not isinstance(call.outcome, KeymendError),
+                sorted(self._tried),
+                self._silent_node_ids,
+                str(call.outcome if failed else self._last_error),
+            )
 
     async def _run_attempts(self, first_node_id: int) -> None:
-        delay_s = self._pacing.record_request() if self._is_hedged else _UNHEDGED_CHECK_INTERVAL_S
+        delay_s = _UNHEDGED_CHECK_INTERVAL_S
+        if self._is_hedged:
+            self._pacing.record_calls(len(self._calls))
+            factor = min(self._batch_factor, _MAX_INTERVAL_FACTOR)
+            delay_s = self._pacing.get_check_interval() * factor
         failure_count = 0
         self._start_attempt(first_node_id)
         while self._calls:
             if self._attempts and not await self._wait_for_attempt(delay_s):
                 if self._is_hedged:
-                    self._start_hedge()
-                    delay_s *= 2
+                    self._start_hedge(delay_s)
                 else:
                     await self._abandon_unreachable()
                 continue
@@ -168,23 +171,51 @@ class Dispatch(Generic[T]):
         self._calls = [call for call in self._calls if not call.is_finished]
         return bool(done)
 
-    def _start_hedge(self) -> None:
-        for node_id, started_at in self._attempts.values():
-            health = self._transport.health[node_id]
-            health.is_suspect |= health.answered_at < started_at
-        for _ in range(_FAULTY_NODE_COUNT):
-            if (selected := self._select_node()) is not None and self._pacing.acquire_attempt():
-                self._start_attempt(selected)
+    def _is_silent(self, node_id: int, started_at: float, interval_s: float) -> bool:
+        """Check whether the node answers anything. A batch can take long, so it needs a probe."""
+        if self._batch_factor == 1 and self._transport.health[node_id].answered_at < started_at:
+            return True
+        return self._transport.is_probe_overdue(node_id, interval_s)
+
+    def _start_hedge(self, interval_s: float) -> None:
+        attempts = list(self._attempts.values())
+        silent_node_ids = [n for n, start in attempts if self._is_silent(n, start, interval_s)]
+        slow_s = max(LATENCY_TARGET_S / 3, self._pacing.get_check_interval()) * self._batch_factor
+        if len(silent_node_ids) == len(attempts):
+            cause, self._silent_node_ids = Cause.SILENCE, silent_node_ids
+            for node_id in silent_node_ids:
+                self._transport.health[node_id].is_suspect = True
+        elif time.monotonic() - attempts[-1][1] >= slow_s:
+            cause = Cause.SLOWNESS
+        else:
+            return
+        is_last_round = 0 < LATENCY_TARGET_S - self._get_age() < 2 * interval_s
+        for _ in range(_FAULTY_NODE_COUNT if is_last_round else 1):
+            selected = self._select_node()
+            if selected is not None and self._pacing.acquire_tokens(cause, len(self._calls)):
+                self._start_attempt(selected, is_speculative=cause is Cause.SLOWNESS)
 
     async def _start_retry(self, failure_count: int) -> None:
+        self._last_error = error = self._calls[0].outcome
+        delay_s = 0.0
         if (exponent := failure_count - _FAULTY_NODE_COUNT - 1) >= 0:
             backoff_s = min(_MAX_BACKOFF_S, _MIN_BACKOFF_S * 2 ** min(exponent, 8))
-            await asyncio.sleep(backoff_s * random.uniform(0.5, 1))
-        error = self._calls[0].outcome
-        needs_budget = isinstance(error, RefusedError) and error.retryable
-        node_id = self._select_node()
-        if node_id is not None and (not needs_budget or self._pacing.acquire_attempt()):
-            self._start_attempt(node_id)
+            delay_s = backoff_s * random.uniform(0.5, 1)
+        if self._is_hedged and isinstance(error, RefusedError) and error.code == "overloaded":
+            if self._attempts:
+                return
+            is_early = not delay_s and self._get_age() < LATENCY_TARGET_S / 2
+            # S6: a late request only gets the capacity that the others leave.
+            if not (is_early and self._pacing.acquire_tokens(Cause.OVERLOAD, len(self._calls))):
+                delay_s += max(0, LATENCY_TARGET_S - self._get_age())
+        await asyncio.sleep(delay_s)
+        if not self._is_hedged or self._attempts or self._get_age() < LATENCY_TARGET_S:
+            self._start_attempt(self._select_node())
+            return
+        async with self._pacing.late_retries:
+            self._start_attempt(self._select_node())
+            if self._attempts:
+                await asyncio.wait(self._attempts, timeout=LATENCY_TARGET_S / 3)
 
     async def _abandon_unreachable(self) -> None:
         """L2: this client's probes and attempts, and a holder's own word, end a creation early."""
@@ -224,23 +255,34 @@ class Dispatch(Generic[T]):
             self._tried = call.refusers | {node_id for node_id, _ in self._attempts.values()}
         return min(candidates, key=transport.rank_node, default=None)
 
-    def _start_attempt(self, node_id: int) -> None:
-        self._tried.add(node_id)
-        task = asyncio.create_task(self._run_attempt(node_id, self._calls))
-        self._attempts[task] = node_id, time.monotonic()
+    def _start_attempt(self, node_id: int | None, *, is_speculative: bool = False) -> None:
+        if node_id is not None:
+            self._tried.add(node_id)
+            headers = self._headers | {"Keymend-Hint": self._format_hint(is_speculative)}
+            task = asyncio.create_task(self._run_attempt(node_id, self._calls, headers))
+            self._attempts[task] = node_id, time.monotonic()
 
-    async def _run_attempt(self, node_id: int, calls: list[Call[T]]) -> None:
+    def _format_hint(self, is_speculative: bool) -> str:
+        # The rest of the time is for the response, which in a batch also has the signed items.
+        remaining_s = max(0, self._deadline - asyncio.get_running_loop().time()) * 15 / 16
+        hint = {"age_ms": int(1000 * self._get_age()), "remaining_ms": int(1000 * remaining_s)}
+        hint.update(zip(("failed_node", "second_failed_node"), self._silent_node_ids, strict=False))
+        return urlencode(hint) + ("&speculative=true" if is_speculative else "")
+
+    async def _run_attempt(
+        self, node_id: int, calls: list[Call[T]], headers: dict[str, str]
+    ) -> None:
         started_at = time.monotonic()
         try:
-            outcomes = await self._send_calls(node_id, calls)
+            outcomes = await self._send_calls(node_id, calls, headers)
         except KeymendError as error:
             for call in calls:
                 _record_error(call, node_id, error)
             return
-        if self._is_hedged:
-            self._pacing.record_latency(time.monotonic() - started_at)
         has_synced = False
-        results = (outcome.get("result") for outcome in outcomes if isinstance(outcome, dict))
+        results = [outcome.get("result") for outcome in outcomes if isinstance(outcome, dict)]
+        if self._is_hedged and any(results):
+            self._pacing.record_latency((time.monotonic() - started_at) / self._batch_factor)
         if any(has_conflicting_status(self._transport.state, result) for result in results):
             await self._transport.sync_state(node_id)
             has_synced = True
@@ -253,15 +295,15 @@ class Dispatch(Generic[T]):
                     has_synced = True
                 self._verify_outcome(call, node_id, outcome)
 
-    async def _send_calls(self, node_id: int, calls: list[Call[T]]) -> list[Json]:
+    async def _send_calls(
+        self, node_id: int, calls: list[Call[T]], headers: dict[str, str]
+    ) -> list[Json]:
         send, path = self._transport.send_request, self._path
         if path not in (SIGN_PATH, CREATE_PATH, REFRESH_PATH):
             query = calls[0].item.fields
-            return [
-                {"result": await send(node_id, "GET", path, params=query, headers=self._headers)}
-            ]
+            return [{"result": await send(node_id, "GET", path, params=query, headers=headers)}]
         items = [call.item.fields | {"proof": call.proof.hex()} for call in calls]
-        body = await send(node_id, "POST", path, json={"items": items}, headers=self._headers)
+        body = await send(node_id, "POST", path, json={"items": items}, headers=headers)
         with reject_malformed("the response"):
             results = list(body["results"])
         require(len(results) == len(calls), f"{len(results)} results for {len(calls)} items")

@@ -121,6 +121,16 @@ class Transport:
             self._start_probe(node_id)
         return health.is_unreachable, health.is_suspect, health.in_flight_count, random.random()
 
+    def is_probe_overdue(self, node_id: int, timeout_s: float) -> bool:
+        """Probe a node that has not answered for `timeout_s`, and say if a probe is that old."""
+        health, now = self.health[node_id], time.monotonic()
+        is_overdue = (
+            health.is_unreachable or health.answered_at < health.probed_at <= now - timeout_s
+        )
+        if now - health.answered_at >= timeout_s:
+            self._start_probe(node_id)
+        return is_overdue
+
     async def confirm_reachable(self, node_id: int) -> bool:
         """Return whether the node has answered recently or answers a probe in time."""
         health = self.health[node_id]

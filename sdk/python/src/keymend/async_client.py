@@ -10,7 +10,7 @@ from typing import Self, TypeVar
 
 from keymend._change import VERSION
 from keymend._dealing_reports import DealingReports
-from keymend._dispatch import Call, Dispatch, Pacing, build_groups
+from keymend._dispatch import Call, Dispatch, build_groups
 from keymend._encoding import Json, hash_parts
 from keymend._items import (
     Item,
@@ -23,6 +23,7 @@ from keymend._items import (
     generate_request_id,
 )
 from keymend._listing import Listing
+from keymend._pacing import Pacing
 from keymend._state_file import load_state
 from keymend._transport import Transport
 from keymend.cluster import ClusterState
