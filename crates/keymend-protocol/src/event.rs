@@ -6,10 +6,22 @@ use std::sync::Arc;
 use crate::api::Request;
 use crate::key::{CertifiedRecord, KeyEntry, KeyRecord};
 use crate::route::{AuthorizedRequest, Requester};
-use crate::{KeyId, NodeId};
+use crate::{BootId, KeyId, NodeId};
 
 /// Something that a subsystem has done or found. `Node::dispatch_events` lists the receivers.
 pub(crate) enum Event {
+    /// A heartbeat interval has passed, or the node has started to serve.
+    Tick,
+    /// `peer` has a new authenticated link, which does not just renew a responsive one.
+    PeerConnected { peer: NodeId, boot_id: BootId },
+    /// The peer has no link any more, or an attempt to connect to it has failed.
+    PeerDisconnected(NodeId),
+    /// A peer has announced another condition (D3).
+    PeerConditionChanged,
+    /// The node has applied a new cluster state.
+    ClusterChanged { has_new_cell_peer: bool, have_omissions_changed: bool },
+    /// T2: another incarnation has replaced this one.
+    Fenced,
     /// The node holds its first key of a scheme.
     SchemeAdded,
     /// A request from `sender`, which can be this node, needs a version that this node lacks.

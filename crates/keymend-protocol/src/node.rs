@@ -6,7 +6,7 @@ use std::time::Duration;
 use keymend_crypto::identity::SigningKey;
 
 use crate::api::{AttemptHint, Call, NodeState, Request, Response};
-use crate::cluster::ClusterState;
+use crate::cluster::{ClusterState, MergeOutcome, SignedChange};
 use crate::entropy::EntropySource;
 use crate::event::Event;
 use crate::health::{self, Health};
@@ -14,7 +14,7 @@ use crate::key::KeyEntry;
 use crate::keyring::WriteOwner;
 use crate::lifecycle::Lifecycle;
 use crate::list::Listings;
-use crate::message::Message;
+use crate::message::{Frame, Message};
 use crate::reconcile::Reconciler;
 use crate::route::{self, AuthorizedRequest, Handler, Origin, Requester, Routes, Service};
 use crate::schedule::{JobResult, Timer};
@@ -22,7 +22,7 @@ use crate::sign::Planner;
 use crate::sweep::Sweep;
 use crate::{
     Action, Alarm, BootId, ClientRequest, Completion, Context, Counter, Instant, KeyId, Limits,
-    NodeId, RequestHandle, Time, WriteId,
+    LinkId, NodeId, RequestHandle, Time, WriteId,
 };
 
 /// The settings of a node.
@@ -86,6 +86,7 @@ impl Node {
         node.reconciler.plan_range_pass(&node.context);
         node.apply_cluster_state();
         node.start_heartbeats();
+        node.dispatch_events();
         node
     }
 
@@ -176,48 +177,80 @@ impl Node {
         self.write_cluster_state(|_, _| {});
     }
 
-    /// Passes each queued event to the subsystems that depend on it.
+    /// Handles the queued events, and the messages that links have released.
+    ///
+    /// T3, S1: a message follows all earlier events, so it meets no outdated state of its sender.
     pub(crate) fn dispatch_events(&mut self) {
-        while let Some(event) = self.context.events.pop_front() {
-            match event {
-                Event::SchemeAdded => {
-                    self.schedule(Duration::ZERO, Self::maintain_signing);
+        loop {
+            while let Some(event) = self.context.events.pop_front() {
+                self.handle_event(event);
+            }
+            let Some((sender, message)) = self.context.links.pop_released_message() else { return };
+            self.handle_message(sender, message);
+        }
+    }
+
+    /// Passes `event` to the subsystems that depend on it.
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::Tick => match self.context.state {
+                NodeState::Serving => self.handle_tick(),
+                // T3: its own repair does not wait.
+                NodeState::Merging => self.reconciler.exchange_inventories(&mut self.context),
+                _ => {}
+            },
+            Event::PeerConnected { peer, boot_id } => self.handle_peer_connected(peer, boot_id),
+            Event::PeerDisconnected(peer) => self.handle_peer_disconnected(peer),
+            Event::PeerConditionChanged => self.review_holder_counts(),
+            Event::ClusterChanged { has_new_cell_peer, have_omissions_changed } => {
+                if has_new_cell_peer {
+                    self.reconciler.reopen_recovery();
+                    self.review_holder_counts();
                 }
-                Event::KeyRequested { sender, key_id } => {
-                    self.reconciler.prioritize_key(&mut self.context, sender, key_id)
+                self.reconciler
+                    .void_unreadable_inventories(&mut self.context, have_omissions_changed);
+                if self.context.state == NodeState::UpgradeRequired {
+                    self.announce_condition();
                 }
-                Event::RequestUnserved { requester, request } => self.routes.reroute_request(
+                self.erase_destroyed_keys();
+            }
+            // The answers to the requests that the closed links have ended come first.
+            Event::Fenced => self.context.actions.push_back(Action::Exit),
+            Event::SchemeAdded => {
+                self.schedule(Duration::ZERO, Self::maintain_signing);
+            }
+            Event::KeyRequested { sender, key_id } => {
+                self.reconciler.prioritize_key(&mut self.context, sender, key_id)
+            }
+            Event::RequestUnserved { requester, request } => self.routes.reroute_request(
+                &mut self.context,
+                &self.reconciler,
+                requester,
+                *request,
+            ),
+            Event::KeySuspected { sender, key_id } => {
+                self.reconciler.check_key_for(&mut self.context, sender, key_id)
+            }
+            Event::RequestAuthorized(authorized) => self.serve_authorized_request(*authorized),
+            Event::VersionSettled(record) => {
+                self.lifecycle.remember_origin(&mut self.context, &record)
+            }
+            Event::KeyStateChanged(key_id) => self.update_superseded_key(key_id),
+            Event::VersionStalled(stall) => {
+                self.lifecycle.advance_stalled_version(&mut self.context, &self.reconciler, stall)
+            }
+            Event::EntryChanged { key_id, previous, entry } => {
+                self.reconciler.update_inventories(
                     &mut self.context,
-                    &self.reconciler,
-                    requester,
-                    *request,
-                ),
-                Event::KeySuspected { sender, key_id } => {
-                    self.reconciler.check_key_for(&mut self.context, sender, key_id)
-                }
-                Event::RequestAuthorized(authorized) => self.serve_authorized_request(*authorized),
-                Event::VersionSettled(record) => {
-                    self.lifecycle.remember_origin(&mut self.context, &record)
-                }
-                Event::KeyStateChanged(key_id) => self.update_superseded_key(key_id),
-                Event::VersionStalled(stall) => self.lifecycle.advance_stalled_version(
-                    &mut self.context,
-                    &self.reconciler,
-                    stall,
-                ),
-                Event::EntryChanged { key_id, previous, entry } => {
-                    self.reconciler.update_inventories(
-                        &mut self.context,
-                        key_id,
-                        previous.as_deref(),
-                        &entry,
-                    );
-                    self.reconciler.update_unsettled_key(&mut self.context, key_id, &entry);
-                    self.count_entry_change(key_id, previous.as_deref(), &entry);
-                    self.sweep.backlog.update_key(key_id, &entry);
-                    self.sweep.has_stale_record |=
-                        self.context.has_stale_forwarding_record(&key_id, &entry);
-                }
+                    key_id,
+                    previous.as_deref(),
+                    &entry,
+                );
+                self.reconciler.update_unsettled_key(&mut self.context, key_id, &entry);
+                self.count_entry_change(key_id, previous.as_deref(), &entry);
+                self.sweep.backlog.update_key(key_id, &entry);
+                self.sweep.has_stale_record |=
+                    self.context.has_stale_forwarding_record(&key_id, &entry);
             }
         }
     }
@@ -228,6 +261,7 @@ impl Node {
         while self.actions.is_empty() {
             let message = self.loopback.pop_front()?;
             self.handle_message(self.id, message);
+            self.dispatch_events();
         }
         self.actions.pop_front()
     }
@@ -291,7 +325,6 @@ impl Node {
                 self.reconciler.handle_repair_message(&mut self.context, sender, message)
             }
         }
-        self.dispatch_events();
     }
 
     /// Called for each new authenticated link, unless it only renews a responsive one.
@@ -330,6 +363,7 @@ impl Node {
         let ClientRequest { request, is_verified } = request.into();
         let call = Call { hint, received_at: self.get_now(), is_verified };
         self.serve_request(Requester { origin: Origin::Client(handle), call }, request);
+        self.dispatch_events();
     }
 
     /// Passes `request` to the subsystem that serves it.
@@ -367,5 +401,34 @@ impl Node {
     /// Returns whether `key_id` has too few shares left. The answer can be seconds old.
     pub fn is_key_unrecoverable(&self, key_id: &KeyId) -> bool {
         health::is_key_unrecoverable(&self.context, &self.reconciler, key_id)
+    }
+
+    /// Handles a frame that arrived on `link_id`.
+    pub fn handle_frame(&mut self, link_id: LinkId, frame: Frame) {
+        if let Some((sender, message)) = self.receive_frame(link_id, frame) {
+            self.handle_message(sender, message);
+        }
+        self.dispatch_events();
+    }
+
+    /// Forgets a link that the transport or the other end closed.
+    pub fn handle_link_closed(&mut self, link_id: LinkId) {
+        self.remove_link(link_id);
+        self.dispatch_events();
+    }
+
+    /// Handles an [`Action::Dial`] that produced no link.
+    pub fn handle_dial_failed(&mut self, node_id: NodeId) {
+        self.record_dial_failure(node_id);
+        self.dispatch_events();
+    }
+
+    /// Merges the `changes` that an operator submits, then stores and spreads the new ones.
+    ///
+    /// They are durable once [`Self::get_stored_digest`] equals the digest of the cluster state.
+    pub fn submit_changes(&mut self, changes: &[SignedChange]) -> MergeOutcome {
+        let outcome = self.merge_submitted_changes(changes);
+        self.dispatch_events();
+        outcome
     }
 }

@@ -8,7 +8,7 @@ use rand::RngExt;
 
 use super::process::Challenge;
 use super::{Claim, HEARTBEAT_INTERVAL, Heartbeat, Introduction, Link, LinkInfo, LinkMessage};
-use crate::api::NodeState;
+use crate::event::Event;
 use crate::health::{PeerReport, measure_clock_offset};
 use crate::message::{Frame, Message};
 use crate::{Action, Alarm, Instant, LinkId, Node, NodeId, Time};
@@ -57,17 +57,17 @@ impl Node {
     }
 
     /// Forgets a link that the transport or the other end closed.
-    pub fn handle_link_closed(&mut self, link_id: LinkId) {
+    pub(crate) fn remove_link(&mut self, link_id: LinkId) {
         let Some(link) = self.links.links.remove(&link_id) else { return };
         if let Some(dialed) = link.dialed.filter(|_| !link.is_authenticated) {
-            self.handle_dial_failed(dialed);
+            self.record_dial_failure(dialed);
         }
         let Some(Claim { node_id, .. }) = link.claim else { return };
         if let Some(peer) =
             self.links.peers.get_mut(&node_id).filter(|peer| peer.link_id == Some(link_id))
         {
             peer.link_id = None;
-            self.handle_peer_disconnected(node_id);
+            self.emit_event(Event::PeerDisconnected(node_id));
             self.schedule_dial(node_id);
         }
     }
@@ -77,9 +77,14 @@ impl Node {
         self.links.links.get(&link_id).is_some_and(|link| link.is_authenticated)
     }
 
-    /// Handles a frame that arrived on `link_id`.
-    pub fn handle_frame(&mut self, link_id: LinkId, Frame { state_tag, load, message }: Frame) {
-        let Some(link) = self.context.links.links.get_mut(&link_id) else { return };
+    /// Handles a frame that arrived on `link_id`. Returns its message with the sender, if that is
+    /// for another subsystem and need not be held.
+    pub(crate) fn receive_frame(
+        &mut self,
+        link_id: LinkId,
+        Frame { state_tag, load, message }: Frame,
+    ) -> Option<(NodeId, Message)> {
+        let link = self.context.links.links.get_mut(&link_id)?;
         link.last_received_at = self.context.time.monotonic;
         if let Some(sender) = link.get_sender() {
             self.context
@@ -105,6 +110,7 @@ impl Node {
             message => return self.deliver_when_merged(link_id, state_tag, message),
         }
         self.compare_cluster_state(link_id, state_tag);
+        None
     }
 
     pub(crate) fn start_heartbeats(&mut self) {
@@ -124,12 +130,7 @@ impl Node {
                 .gossip
                 .staging
                 .expire_pages(&node.context.cluster, node.context.time.monotonic);
-            match node.context.state {
-                NodeState::Serving => node.handle_tick(),
-                // T3: its own repair does not wait.
-                NodeState::Merging => node.reconciler.exchange_inventories(&mut node.context),
-                _ => {}
-            }
+            node.emit_event(Event::Tick);
             node.start_heartbeats();
         });
     }
@@ -216,7 +217,7 @@ impl Node {
             self.review_link(link_id);
         }
         if has_changed {
-            self.review_holder_counts();
+            self.emit_event(Event::PeerConditionChanged);
         }
         let sender = self.context.links.links.get(&link_id).and_then(Link::get_sender);
         if let Some((peer, echo_us)) = sender
@@ -332,7 +333,7 @@ impl Node {
         for message in peer.dialer.take_queue() {
             self.send_on_link(link_id, message);
         }
-        self.handle_peer_connected(node_id, process.boot_id);
+        self.emit_event(Event::PeerConnected { peer: node_id, boot_id: process.boot_id });
     }
 
     fn has_link_expired(&self, link_id: LinkId) -> bool {
@@ -355,7 +356,7 @@ impl Node {
     fn close_link(&mut self, link_id: LinkId) {
         if self.links.links.contains_key(&link_id) {
             self.actions.push_back(Action::Close(link_id));
-            self.handle_link_closed(link_id);
+            self.remove_link(link_id);
         }
     }
 }

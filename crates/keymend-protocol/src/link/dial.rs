@@ -7,6 +7,7 @@ use rand::RngExt;
 
 use super::startup::list_required_cells;
 use crate::api::NodeState;
+use crate::event::Event;
 use crate::message::Message;
 use crate::{Action, Context, Instant, Node, NodeId};
 
@@ -40,20 +41,22 @@ impl Dialer {
 
 impl Node {
     /// Handles an [`Action::Dial`] that produced no link.
-    pub fn handle_dial_failed(&mut self, node_id: NodeId) {
+    pub(crate) fn record_dial_failure(&mut self, node_id: NodeId) {
         let peer = self.context.links.peers.entry(node_id).or_default();
         let had_queue = !peer.dialer.take_queue().is_empty();
         peer.dialer.is_active = false;
         peer.dialer.failure_count += 1;
         peer.dialer.last_failure_at = Some(self.context.time.monotonic);
         if had_queue {
-            self.handle_peer_disconnected(node_id);
+            self.emit_event(Event::PeerDisconnected(node_id));
         }
         self.schedule_dial(node_id);
     }
 
     /// Selects the permanent peers. Their number depends on the cell size, not on the cluster size.
-    pub(super) fn select_permanent_peers(&mut self) {
+    ///
+    /// Returns whether a cell peer is new.
+    pub(super) fn select_permanent_peers(&mut self) -> bool {
         let mut cell_peers = BTreeSet::new();
         let mut gossip_peers = BTreeSet::new();
         for placement in self.cluster.get_active_layouts() {
@@ -88,11 +91,9 @@ impl Node {
             gossip_peers.extend(node_ids.filter(|node_id| !cell_peers.contains(node_id)));
         }
         cell_peers.remove(&self.id);
-        if !cell_peers.is_subset(&self.links.cell_peers) {
-            self.reconciler.reopen_recovery();
-            self.review_holder_counts();
-        }
+        let has_new_cell_peer = !cell_peers.is_subset(&self.links.cell_peers);
         (self.links.cell_peers, self.links.gossip_peers) = (cell_peers, gossip_peers);
+        has_new_cell_peer
     }
 
     pub(super) fn dial_permanent_peers(&mut self) {

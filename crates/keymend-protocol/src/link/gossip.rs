@@ -10,9 +10,12 @@ use super::staging::Staging;
 use super::{Link, LinkMessage, startup};
 use crate::api::{CellMerge, NodeState, StartupStatus};
 use crate::cluster::{ClusterState, MergeOutcome, SignedChange};
+use crate::event::Event;
 use crate::keyring::WriteOwner;
 use crate::message::Message;
-use crate::{Action, Alarm, AuditEvent, ChangeDigest, Context, Instant, LinkId, Node, StateDigest};
+use crate::{
+    Action, Alarm, AuditEvent, ChangeDigest, Context, Instant, LinkId, Node, NodeId, StateDigest,
+};
 
 /// The cell peers to which a node passes a change. A node that all of them miss, about 1 in 400,
 /// pulls it when it sees the next frame.
@@ -100,9 +103,7 @@ impl LinkSync {
 
 impl Node {
     /// Merges the `changes` that an operator submits, then stores and spreads the new ones.
-    ///
-    /// They are durable once [`Self::get_stored_digest`] equals the digest of the cluster state.
-    pub fn submit_changes(&mut self, changes: &[SignedChange]) -> MergeOutcome {
+    pub(crate) fn merge_submitted_changes(&mut self, changes: &[SignedChange]) -> MergeOutcome {
         let outcome = self.cluster.merge_submission(changes);
         self.publish_merge(outcome)
     }
@@ -117,7 +118,7 @@ impl Node {
         changes: &[SignedChange],
     ) -> MergeOutcome {
         if !self.is_link_key_approved(link_id) {
-            let outcome = self.submit_changes(changes);
+            let outcome = self.merge_submitted_changes(changes);
             if !self.is_link_key_approved(link_id) {
                 return outcome;
             }
@@ -190,7 +191,7 @@ impl Node {
         self.gossip.stored_digest
     }
 
-    /// Brings the node's identity, links and state machines in line with its cluster state.
+    /// Brings the node's identity and links in line with its cluster state.
     pub(crate) fn apply_cluster_state(&mut self) {
         self.update_tag();
         let omissions: BTreeSet<_> =
@@ -225,18 +226,16 @@ impl Node {
             }
             (_, None) => NodeState::AwaitingApproval,
         };
-        self.select_permanent_peers();
-        self.reconciler.void_unreadable_inventories(&mut self.context, omissions != reported);
+        let has_new_cell_peer = self.select_permanent_peers();
+        let have_omissions_changed = omissions != reported;
+        // It precedes the queued events, whose receivers already read the new state.
+        self.events.push_front(Event::ClusterChanged { has_new_cell_peer, have_omissions_changed });
         for link_id in self.list_links() {
             self.review_link(link_id);
         }
         if self.state == NodeState::Fenced {
-            return self.actions.push_back(Action::Exit);
+            return self.emit_event(Event::Fenced);
         }
-        if self.state == NodeState::UpgradeRequired {
-            self.announce_condition();
-        }
-        self.erase_destroyed_keys();
         self.dial_permanent_peers();
         self.try_start_serving();
         self.release_all_links();
@@ -286,16 +285,22 @@ impl Node {
         });
     }
 
-    /// T2, T3: delivers `message` once its link is authenticated and its sender's state is merged.
-    pub(super) fn deliver_when_merged(&mut self, link_id: LinkId, tag: u64, message: Message) {
+    /// T2, T3: returns `message` with its sender, or holds it until its link is authenticated and
+    /// its sender's state is merged.
+    pub(super) fn deliver_when_merged(
+        &mut self,
+        link_id: LinkId,
+        tag: u64,
+        message: Message,
+    ) -> Option<(NodeId, Message)> {
         let now = self.get_now();
-        let Some(link) = self.context.links.links.get_mut(&link_id) else { return };
+        let link = self.context.links.links.get_mut(&link_id)?;
         if let Some(sender) = link.get_sender().filter(|_| {
             can_handle(self.context.state, &message)
                 && link.sync.is_merged(&self.context.gossip, tag)
         }) {
             self.context.links.peers.entry(sender).or_default().last_used_at = now;
-            return self.handle_message(sender, message);
+            return Some((sender, message));
         }
         let (max_count, max_bytes) =
             if link.is_authenticated { HOLD_LIMITS } else { UNAUTHENTICATED_HOLD_LIMITS };
@@ -305,6 +310,7 @@ impl Node {
             link.sync.held.push_back(HeldMessage { tag, received_at: now, byte_count, message });
         }
         self.compare_cluster_state(link_id, tag);
+        None
     }
 
     /// Starts a merge if the other end of `link_id`, whose state has `tag`, may know more.
@@ -369,7 +375,7 @@ impl Node {
         if can_start {
             self.state = NodeState::Serving;
             self.select_permanent_peers();
-            self.handle_tick();
+            self.emit_event(Event::Tick);
         }
         can_start
     }
@@ -384,7 +390,9 @@ impl Node {
         let now = self.get_now();
         let Some(link) = self.context.links.links.get_mut(&link_id) else { return };
         link.sync.held.retain(|held| now - held.received_at < HOLD_TIMEOUT);
-        let Some(sender) = link.get_sender() else { return };
+        if !link.is_authenticated {
+            return;
+        }
         let is_ready = |HeldMessage { tag, received_at, .. }: &HeldMessage| {
             link.sync.is_merged(&self.context.gossip, *tag)
                 || Some(*received_at) < link.sync.merged_until
@@ -394,9 +402,7 @@ impl Node {
         let (released, kept): (Vec<_>, Vec<_>) =
             ready.partition(|held| can_handle(self.context.state, &held.message));
         kept.into_iter().rev().for_each(|held| link.sync.held.push_front(held));
-        for HeldMessage { message, .. } in released {
-            self.handle_message(sender, message);
-        }
+        self.links.released.extend(released.into_iter().map(|held| (link_id, held.message)));
     }
 }
 

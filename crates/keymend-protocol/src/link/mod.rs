@@ -13,7 +13,7 @@ mod pull;
 mod staging;
 mod startup;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use keymend_crypto::identity::PublicKey;
@@ -112,6 +112,8 @@ pub(crate) struct Links {
     gossip_peers: BTreeSet<NodeId>,
     /// The peers whose link should have been replaced by now (S9).
     overdue_peers: BTreeSet<NodeId>,
+    /// The held messages that the current input has released.
+    released: VecDeque<(LinkId, Message)>,
 }
 
 struct Link {
@@ -198,6 +200,16 @@ impl Links {
     /// Returns the smoothed round trip of heartbeats with `peer`.
     pub(crate) fn get_round_trip(&self, peer: NodeId) -> Option<Duration> {
         self.peers.get(&peer)?.round_trip
+    }
+
+    /// Returns the next released message with its sender. T2: those of a closed link are dropped.
+    pub(crate) fn pop_released_message(&mut self) -> Option<(NodeId, Message)> {
+        loop {
+            let (link_id, message) = self.released.pop_front()?;
+            if let Some(sender) = self.links.get(&link_id).and_then(Link::get_sender) {
+                return Some((sender, message));
+            }
+        }
     }
 
     fn find_link(&self, peer: NodeId) -> Option<&Link> {
