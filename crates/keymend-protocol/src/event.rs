@@ -38,6 +38,10 @@ pub(crate) enum Event {
     KeyStateChanged(KeyId),
     /// V3: it is this node's turn to advance a version.
     VersionStalled(Stall),
+    /// L4: it is this node's turn to move a key to its holders in the newest layout.
+    MoveDue(Move),
+    /// R7: a share in memory has failed the commitment check, and is no longer in the key's entry.
+    ShareCorrupted(KeyId),
     /// `entry` has replaced the durable entry of a key.
     EntryChanged { key_id: KeyId, previous: Option<Arc<KeyEntry>>, entry: Arc<KeyEntry> },
 }
@@ -50,4 +54,12 @@ pub(crate) enum Stall {
     Committed(CertifiedRecord),
     /// `top` lacks the holders to settle. The `dealers` hold `parent`, and can supersede it.
     Unsettleable { top: CertifiedRecord, parent: CertifiedRecord, dealers: BTreeSet<NodeId> },
+}
+
+/// A key that the `dealers`, who hold its settled version `parent`, can move.
+pub(crate) struct Move {
+    pub(crate) parent: CertifiedRecord,
+    /// This node's highest committed version.
+    pub(crate) highest: CertifiedRecord,
+    pub(crate) dealers: BTreeSet<NodeId>,
 }

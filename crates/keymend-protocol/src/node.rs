@@ -239,6 +239,13 @@ impl Node {
             Event::VersionStalled(stall) => {
                 self.lifecycle.advance_stalled_version(&mut self.context, &self.reconciler, stall)
             }
+            Event::MoveDue(due) => {
+                self.lifecycle.start_move(&mut self.context, &self.reconciler, due)
+            }
+            Event::ShareCorrupted(key_id) => {
+                self.lifecycle.revoke_acknowledgements(&mut self.context);
+                self.reconciler.check_key(&mut self.context, key_id);
+            }
             Event::EntryChanged { key_id, previous, entry } => {
                 self.reconciler.update_inventories(
                     &mut self.context,

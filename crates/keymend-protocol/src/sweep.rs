@@ -10,7 +10,7 @@ use keymend_crypto::verify_share;
 
 use crate::backlog::{MoveBacklog, is_misplaced};
 use crate::cluster::LayoutId;
-use crate::deal::Reason;
+use crate::event::{Event, Move};
 use crate::key::{HeldVersion, KeyEntry, KeyRecord};
 use crate::schedule::RateLimiter;
 use crate::{Alarm, Context, Instant, KeyId, Node, NodeId, Priority, health};
@@ -173,10 +173,13 @@ impl Node {
     }
 
     fn start_queued_moves(&mut self) {
+        let mut slot_count = self.lifecycle.count_spare_slots(&self.context);
         for _ in 0..self.limits.swept_keys_per_slice {
             match self.sweep.move_queue.front().copied() {
                 None => return,
-                Some(key_id) if self.move_key(key_id) => drop(self.sweep.move_queue.pop_front()),
+                Some(key_id) if self.move_key(key_id, &mut slot_count) => {
+                    self.sweep.move_queue.pop_front();
+                }
                 Some(_) => break,
             }
         }
@@ -185,8 +188,8 @@ impl Node {
         }
     }
 
-    /// Returns false if the rate limit or the window of dealings postpones the move.
-    fn move_key(&mut self, key_id: KeyId) -> bool {
+    /// Returns false if the rate limit postpones the move, or `slot_count` is 0. A move decrements it.
+    fn move_key(&mut self, key_id: KeyId, slot_count: &mut usize) -> bool {
         let Some(entry) = self.keys.get_entry(&key_id).cloned() else { return true };
         let Some(settled) = entry.get_settled().filter(|settled| self.needs_move(&settled.record))
         else {
@@ -203,28 +206,15 @@ impl Node {
         else {
             return true;
         };
-        if !self.lifecycle.has_spare_dealing_capacity(&self.context)
+        if *slot_count == 0
             || self.sweep.move_limiter.try_acquire(self.time.monotonic, rate).is_err()
         {
             return false;
         }
         let dealers =
             health::list_verified_holders(&self.context, &self.reconciler, settled).collect();
-        // V4: the next pass tries again. The other holders may already have moved the key.
-        if self
-            .lifecycle
-            .start_resharing(
-                &mut self.context,
-                &self.reconciler,
-                parent,
-                highest,
-                &dealers,
-                Reason::Move,
-            )
-            .is_err()
-        {
-            self.reconciler.check_key(&mut self.context, key_id);
-        }
+        *slot_count -= 1;
+        self.emit_event(Event::MoveDue(Move { parent, highest, dealers }));
         true
     }
 
@@ -271,9 +261,8 @@ impl Node {
                 let mut entry = node.keys.get_entry(&key_id).cloned().unwrap_or_default();
                 entry.versions.retain(is_intact);
                 node.set_durable_entry(key_id, Arc::new(entry));
-                node.lifecycle.revoke_acknowledgements(&mut node.context);
                 node.raise_alarm(Alarm::ShareCorrupted { key_id });
-                node.reconciler.check_key(&mut node.context, key_id);
+                node.emit_event(Event::ShareCorrupted(key_id));
             }
         });
     }

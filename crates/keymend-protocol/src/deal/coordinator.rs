@@ -14,7 +14,7 @@ use super::seed::get_key_range;
 use super::{DealMessage, Plan, Purpose, Reason, Resharing};
 use crate::api::{ErrorCode, Operation, Request, RequestError, Requirement};
 use crate::cluster::Holders;
-use crate::event::Event;
+use crate::event::{Event, Move};
 use crate::key::{
     Certificate, CertifiedRecord, Claim, Endorsement, HeldVersion, KeyRecord, find_index,
 };
@@ -57,8 +57,13 @@ impl Lifecycle {
 
     /// Returns whether the window has room for a dealing that no client waits for.
     pub(crate) fn has_spare_dealing_capacity(&self, context: &Context) -> bool {
-        self.dealings.coordinated.len() + self.settlements.count_sessions()
-            < context.limits.dealing_window.div_ceil(2)
+        self.count_spare_slots(context) > 0
+    }
+
+    /// Counts the dealings that can start although no client waits for them.
+    pub(crate) fn count_spare_slots(&self, context: &Context) -> usize {
+        let session_count = self.dealings.coordinated.len() + self.settlements.count_sessions();
+        context.limits.dealing_window.div_ceil(2).saturating_sub(session_count)
     }
 
     pub(crate) fn start_waiting_dealings(
@@ -206,6 +211,17 @@ impl Lifecycle {
     ) -> Result<(), RequestError> {
         let purpose = plan_resharing(context, reconciler, parent, highest, candidates, reason)?;
         self.start_dealing(context, purpose, None)
+    }
+
+    pub(crate) fn start_move(&mut self, context: &mut Context, reconciler: &Reconciler, due: Move) {
+        let Move { parent, highest, dealers } = due;
+        let key_id = parent.record.key_id;
+        let result =
+            self.start_resharing(context, reconciler, parent, highest, &dealers, Reason::Move);
+        // V4: the next pass tries again. The other holders may already have moved the key.
+        if result.is_err() {
+            context.emit_event(Event::KeySuspected { sender: context.id, key_id });
+        }
     }
 
     /// Returns whether this node is coordinating a dealing or settlement of `key_id`.
