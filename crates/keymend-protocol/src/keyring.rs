@@ -16,21 +16,27 @@ use crate::event::Event;
 use crate::key::KeyEntry;
 use crate::lifecycle::LifecycleWrite;
 use crate::reconcile::RecoveryWrite;
-use crate::{Action, AuditEvent, Context, Instant, KeyId, Seed, WriteId};
+use crate::{Action, AuditEvent, Context, Instant, KeyId, Seed, StateDigest, WriteId};
 
 /// Who learns whether a write is durable, after the events of the write have been dispatched (R7).
 pub(crate) enum WriteOwner {
     None,
     Recovery(RecoveryWrite),
     Lifecycle(Box<LifecycleWrite>),
+    /// The links have merged changes into the state with this digest.
+    Gossip(StateDigest),
     Callback(WriteCallback),
 }
 
 pub(crate) struct PendingWrite {
     started_at: Instant,
-    /// `None` for a write of the cluster state.
-    pub(crate) entry: Option<EntryWrite>,
+    pub(crate) content: WriteContent,
     pub(crate) owner: WriteOwner,
+}
+
+pub(crate) enum WriteContent {
+    Entry(EntryWrite),
+    ClusterState(StateDigest),
 }
 
 pub(crate) struct EntryWrite {
@@ -129,7 +135,7 @@ impl Context {
         }
         let entry = Arc::new(entry);
         let written = EntryWrite { key_id, entry: entry.clone(), is_destroyed };
-        let write_id = self.register_write(Some(written), owner.into());
+        let write_id = self.register_write(WriteContent::Entry(written), owner.into());
         self.keys.staged.insert(key_id, (write_id, entry.clone()));
         self.actions.push_back(Action::PersistKey {
             write_id,
@@ -138,28 +144,40 @@ impl Context {
         });
     }
 
+    /// Writes the cluster state once, and tells `owner` whether it is durable.
+    pub(crate) fn write_cluster_state(&mut self, owner: WriteOwner) {
+        let content = WriteContent::ClusterState(self.cluster.get_digest());
+        let write_id = self.register_write(content, owner);
+        let changes = self.cluster.list_stored_changes();
+        self.actions.push_back(Action::PersistCluster { write_id, changes });
+    }
+
     /// Returns the ID for a write whose outcome goes to `owner`.
-    pub(crate) fn register_write(
-        &mut self,
-        entry: Option<EntryWrite>,
-        owner: WriteOwner,
-    ) -> WriteId {
+    fn register_write(&mut self, content: WriteContent, owner: WriteOwner) -> WriteId {
         self.keys.write_count += 1;
         let write_id = WriteId(self.keys.write_count);
         self.keys
             .writes
-            .insert(write_id, PendingWrite { started_at: self.time.monotonic, entry, owner });
+            .insert(write_id, PendingWrite { started_at: self.time.monotonic, content, owner });
         write_id
     }
 
-    /// Applies the outcome of `write`, and returns whether the owner's change is durable.
-    pub(crate) fn finish_entry_write(
+    /// Applies the outcome of a write, and returns whether the owner's change is durable.
+    pub(crate) fn finish_write(
         &mut self,
         write_id: WriteId,
-        write: EntryWrite,
+        content: WriteContent,
         is_durable: bool,
     ) -> bool {
-        let EntryWrite { key_id, entry, is_destroyed } = write;
+        let EntryWrite { key_id, entry, is_destroyed } = match content {
+            WriteContent::Entry(write) => write,
+            WriteContent::ClusterState(digest) => {
+                if is_durable {
+                    self.gossip.set_stored_digest(digest);
+                }
+                return is_durable;
+            }
+        };
         if self.keys.staged.get(&key_id).is_some_and(|(newest, _)| *newest == write_id) {
             self.keys.staged.remove(&key_id);
         }

@@ -1,12 +1,13 @@
 //! The state of a node, and the dispatch of its inputs.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keymend_crypto::identity::SigningKey;
 
-use crate::api::{AttemptHint, Call, NodeState, Request, Response};
-use crate::cluster::{ClusterState, MergeOutcome, SignedChange};
+use crate::api::{AttemptHint, Call, NodeState, Request, RequestError, Response};
+use crate::cluster::{ClusterState, MergeOutcome, OperatorChain, SignedChange};
 use crate::entropy::EntropySource;
 use crate::event::Event;
 use crate::health::{self, Health};
@@ -22,7 +23,7 @@ use crate::sign::Planner;
 use crate::sweep::Sweep;
 use crate::{
     Action, Alarm, BootId, ClientRequest, Completion, Context, Counter, Instant, KeyId, Limits,
-    LinkId, NodeId, RequestHandle, Time, WriteId,
+    LinkId, LinkInfo, NodeId, RequestHandle, StateDigest, Time, WriteId, link,
 };
 
 /// The settings of a node.
@@ -84,8 +85,7 @@ impl Node {
             node.dispatch_events();
         }
         node.reconciler.plan_range_pass(&node.context);
-        node.apply_cluster_state();
-        node.start_heartbeats();
+        link::start_links(&mut node.context);
         node.dispatch_events();
         node
     }
@@ -119,6 +119,7 @@ impl Node {
                 Timer::Listing(listing_id) => {
                     self.listings.finish_listing(&mut self.context, listing_id)
                 }
+                Timer::Link(timer) => link::handle_timer(&mut self.context, timer),
                 Timer::Callback(callback) => callback(self),
             }
             self.dispatch_events();
@@ -153,10 +154,8 @@ impl Node {
     pub fn handle_write_finished(&mut self, write_id: WriteId, mut is_durable: bool) {
         let Some(write) = self.context.keys.take_write(write_id) else { return };
         self.record_write_outcome(is_durable);
-        if let Some(entry) = write.entry {
-            is_durable = self.context.finish_entry_write(write_id, entry, is_durable);
-            self.dispatch_events();
-        }
+        is_durable = self.context.finish_write(write_id, write.content, is_durable);
+        self.dispatch_events();
         match write.owner {
             WriteOwner::None => {}
             WriteOwner::Recovery(write) => {
@@ -164,6 +163,9 @@ impl Node {
             }
             WriteOwner::Lifecycle(write) => {
                 self.lifecycle.handle_write(&mut self.context, *write, is_durable)
+            }
+            WriteOwner::Gossip(digest) => {
+                link::handle_state_write(&mut self.context, digest, is_durable)
             }
             WriteOwner::Callback(callback) => callback(self, is_durable),
         }
@@ -174,7 +176,7 @@ impl Node {
     pub fn report_changed_file(&mut self, path: String) {
         self.raise_alarm(Alarm::FileChanged { path });
         // D3: this write fails unless the driver has restored the file, so an idle node says so too.
-        self.write_cluster_state(|_, _| {});
+        self.write_cluster_state(WriteOwner::None);
     }
 
     /// Handles the queued events, and the messages that links have released.
@@ -412,7 +414,7 @@ impl Node {
 
     /// Handles a frame that arrived on `link_id`.
     pub fn handle_frame(&mut self, link_id: LinkId, frame: Frame) {
-        if let Some((sender, message)) = self.receive_frame(link_id, frame) {
+        if let Some((sender, message)) = link::receive_frame(&mut self.context, link_id, frame) {
             self.handle_message(sender, message);
         }
         self.dispatch_events();
@@ -420,13 +422,13 @@ impl Node {
 
     /// Forgets a link that the transport or the other end closed.
     pub fn handle_link_closed(&mut self, link_id: LinkId) {
-        self.remove_link(link_id);
+        link::remove_link(&mut self.context, link_id);
         self.dispatch_events();
     }
 
     /// Handles an [`Action::Dial`] that produced no link.
     pub fn handle_dial_failed(&mut self, node_id: NodeId) {
-        self.record_dial_failure(node_id);
+        link::record_dial_failure(&mut self.context, node_id);
         self.dispatch_events();
     }
 
@@ -434,8 +436,52 @@ impl Node {
     ///
     /// They are durable once [`Self::get_stored_digest`] equals the digest of the cluster state.
     pub fn submit_changes(&mut self, changes: &[SignedChange]) -> MergeOutcome {
-        let outcome = self.merge_submitted_changes(changes);
+        let outcome = link::merge_submitted_changes(&mut self.context, changes);
         self.dispatch_events();
         outcome
+    }
+
+    /// Registers a link whose TLS handshake has finished.
+    pub fn handle_link_opened(&mut self, link_id: LinkId, info: LinkInfo) {
+        link::handle_link_opened(&mut self.context, link_id, info);
+    }
+
+    /// Verifies and keeps one page of an upload, without applying it. The first has no `upload_id`.
+    ///
+    /// Returns the `upload_id` of the next page.
+    pub fn stage_changes(
+        &mut self,
+        upload_id: Option<u64>,
+        changes: &[SignedChange],
+    ) -> Result<(u64, MergeOutcome), RequestError> {
+        link::stage_changes(&mut self.context, upload_id, changes)
+    }
+
+    /// Returns the operator chain under which the next page of an upload must be valid.
+    pub fn clone_upload_chain(
+        &self,
+        upload_id: Option<u64>,
+    ) -> Result<OperatorChain, RequestError> {
+        link::clone_upload_chain(&self.context, upload_id)
+    }
+
+    /// Returns the changes of an upload, for [`Self::submit_changes`].
+    pub fn list_staged_changes(&self, upload_id: u64) -> Result<Vec<SignedChange>, RequestError> {
+        link::list_staged_changes(&self.context, upload_id)
+    }
+
+    /// Returns whether the other end of `link_id` is a node's current incarnation.
+    pub fn is_link_authenticated(&self, link_id: LinkId) -> bool {
+        self.context.links.is_authenticated(link_id)
+    }
+
+    /// Returns the peers whose link works but could not be renewed in time, as of the last tick (S9).
+    pub fn get_overdue_renewals(&self) -> &BTreeSet<NodeId> {
+        self.context.links.get_overdue_peers()
+    }
+
+    /// Returns the digest of the cluster state that is durable.
+    pub fn get_stored_digest(&self) -> StateDigest {
+        self.context.gossip.get_stored_digest()
     }
 }

@@ -10,7 +10,7 @@ use crate::api::{
 use crate::cluster::Permission;
 use crate::encoding::hash_parts;
 use crate::key::{HeldVersion, Stage};
-use crate::{KeyId, Node, NodeId, RecordDigest, health};
+use crate::{KeyId, Node, NodeId, RecordDigest, health, link};
 
 impl Node {
     /// Returns the node's status. The cost does not depend on the number of keys.
@@ -36,8 +36,8 @@ impl Node {
             is_ready: self.is_ready(),
             faults: self.list_faults(),
             clock_offset_ms: self.clock_offset_ms,
-            startup: self.get_startup_status(),
-            stored_state_digest: self.get_stored_digest(),
+            startup: link::get_startup_status(&self.context),
+            stored_state_digest: self.gossip.get_stored_digest(),
             keys: KeyCounts {
                 held: self.keys.count_held(),
                 unsettled: self.reconciler.list_unsettled_keys().filter(is_unsettled).count(),
@@ -134,7 +134,7 @@ impl Node {
                 .links
                 .get_round_trip(node_id)
                 .map(|round_trip| round_trip.as_micros() as u64),
-            is_renewal_overdue: self.get_overdue_renewals().contains(&node_id),
+            is_renewal_overdue: self.links.get_overdue_peers().contains(&node_id),
             peer_format: self.links.get_format(node_id),
             can_sign: is_responsive && self.can_sign_with(node_id),
         }

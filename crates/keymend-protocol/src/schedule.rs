@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::callback::Callback;
 use crate::lifecycle::LifecycleResult;
+use crate::link::LinkTimer;
 use crate::list::CheckedKeys;
 use crate::reconcile::{RecoveryResult, RecoveryTimer};
 use crate::route::{RoutingResult, RoutingTimer};
@@ -20,6 +21,7 @@ pub(crate) enum Timer {
     WaitingDealings,
     /// The listing with this ID accepts no further scan.
     Listing(u64),
+    Link(LinkTimer),
     Callback(Callback),
 }
 

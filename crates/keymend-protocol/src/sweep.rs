@@ -107,7 +107,7 @@ impl Node {
                 && self.reconciler.is_abandoned_in_present_state(&self.context, key_id)
         });
         // A status names the stored state, and a rotation in memory can have omitted its layout.
-        let is_state_stored = self.get_stored_digest() == self.cluster.get_digest();
+        let is_state_stored = self.gossip.get_stored_digest() == self.cluster.get_digest();
         Some(durable.len() + staged.count() - abandoned.count()).filter(|count| {
             *count > 0 || (is_state_stored && self.reconciler.is_recovery_complete(&self.context))
         })

@@ -8,8 +8,9 @@ use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
 use super::clock::{MAX_CLOCK_OFFSET_MS, compute_median_offset};
 use super::{Condition, ShareState};
 use crate::api::{ErrorCode, KeyState, NodeFault, NodeState, RequestError};
+use crate::keyring::WriteOwner;
 use crate::link::UNRESPONSIVE_AFTER;
-use crate::{Context, Node, NodeId};
+use crate::{Context, Node, NodeId, link};
 
 /// The store is stalled while a write has been pending for longer than this.
 const MAX_WRITE_AGE: Duration = Duration::from_secs(3);
@@ -106,7 +107,7 @@ impl Node {
         let condition = Condition { is_serving, shares, faults: self.list_faults() };
         if condition != self.condition {
             self.condition = condition;
-            self.broadcast_heartbeat();
+            link::broadcast_heartbeat(&mut self.context);
             self.review_holder_counts();
         }
     }
@@ -130,12 +131,12 @@ impl Node {
         }
         self.health.store = StoreState::Probing;
         let write_cluster_state = |node: &mut Self, _| {
-            node.write_cluster_state(|node, _| {
+            node.write_cluster_state(WriteOwner::Callback(Box::new(|node, _| {
                 if node.health.store == StoreState::Probing {
                     node.health.store = StoreState::Working;
                     node.announce_condition();
                 }
-            })
+            })))
         };
         let first_key = self.keys.get_entries().range(..).next().map(|(key_id, _)| *key_id);
         match first_key {

@@ -5,7 +5,11 @@ use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 
+use super::connection::review_link;
+use super::dial::{dial_permanent_peers, select_permanent_peers};
+use super::input::LinkTimer;
 use super::pull::Transfer;
+use super::pull::request_changes;
 use super::staging::Staging;
 use super::{Link, LinkMessage, startup};
 use crate::api::{CellMerge, NodeState, StartupStatus};
@@ -13,9 +17,7 @@ use crate::cluster::{ClusterState, MergeOutcome, SignedChange};
 use crate::event::Event;
 use crate::keyring::WriteOwner;
 use crate::message::Message;
-use crate::{
-    Action, Alarm, AuditEvent, ChangeDigest, Context, Instant, LinkId, Node, NodeId, StateDigest,
-};
+use crate::{Alarm, AuditEvent, ChangeDigest, Context, Instant, LinkId, NodeId, StateDigest};
 
 /// The cell peers to which a node passes a change. A node that all of them miss, about 1 in 400,
 /// pulls it when it sees the next frame.
@@ -64,6 +66,15 @@ impl Gossip {
         }
     }
 
+    /// Returns the digest of the cluster state that is durable.
+    pub(crate) fn get_stored_digest(&self) -> StateDigest {
+        self.stored_digest
+    }
+
+    pub(crate) fn set_stored_digest(&mut self, digest: StateDigest) {
+        self.stored_digest = digest;
+    }
+
     pub(crate) fn get_tag(&self) -> u64 {
         self.tag
     }
@@ -101,309 +112,278 @@ impl LinkSync {
     }
 }
 
-impl Node {
-    /// Merges the `changes` that an operator submits, then stores and spreads the new ones.
-    pub(crate) fn merge_submitted_changes(&mut self, changes: &[SignedChange]) -> MergeOutcome {
-        let outcome = self.cluster.merge_submission(changes);
-        self.publish_merge(outcome)
-    }
+/// Merges the `changes` that an operator submits, then stores and spreads the new ones.
+pub(crate) fn merge_submitted_changes(
+    context: &mut Context,
+    changes: &[SignedChange],
+) -> MergeOutcome {
+    let outcome = context.cluster.merge_submission(changes);
+    publish_merge(context, outcome)
+}
 
-    /// Merges the `changes` that arrived on `link_id`.
-    ///
-    /// T10: anyone can open a link, so they are a submission until this node's own state approves
-    /// the link's key. That includes a node that awaits its approval, since it spreads them later.
-    pub(super) fn merge_peer_changes(
-        &mut self,
-        link_id: LinkId,
-        changes: &[SignedChange],
-    ) -> MergeOutcome {
-        if !self.is_link_key_approved(link_id) {
-            let outcome = self.merge_submitted_changes(changes);
-            if !self.is_link_key_approved(link_id) {
-                return outcome;
-            }
-        }
-        let outcome = self.cluster.merge_changes(changes);
-        self.publish_merge(outcome)
-    }
-
-    fn is_link_key_approved(&self, link_id: LinkId) -> bool {
-        let Some(link) = self.links.links.get(&link_id) else { return false };
-        let current =
-            link.claim.and_then(|claim| self.cluster.get_current_incarnation(claim.node_id));
-        current.is_some_and(|(incarnation, _)| incarnation.public_key == link.public_key)
-    }
-
-    fn publish_merge(&mut self, outcome: MergeOutcome) -> MergeOutcome {
-        if outcome.accepted.is_empty() {
+/// Merges the `changes` that arrived on `link_id`.
+///
+/// T10: anyone can open a link, so they are a submission until this node's own state approves
+/// the link's key. That includes a node that awaits its approval, since it spreads them later.
+pub(super) fn merge_peer_changes(
+    context: &mut Context,
+    link_id: LinkId,
+    changes: &[SignedChange],
+) -> MergeOutcome {
+    if !is_link_key_approved(context, link_id) {
+        let outcome = merge_submitted_changes(context, changes);
+        if !is_link_key_approved(context, link_id) {
             return outcome;
         }
-        for change in &outcome.accepted {
-            let operators = change.list_approvers().map(|key| const_hex::encode(key.0)).collect();
-            self.record_event(AuditEvent::ChangeAccepted {
-                change: change.compute_digest(),
-                operators,
-            });
-        }
-        self.persist_cluster_state();
-        self.update_tag();
-        self.add_reordered_tags(&outcome.accepted);
-        self.note_confirmations(&outcome.accepted);
-        let changes =
-            if is_small(&outcome.accepted) { outcome.accepted.clone() } else { Vec::new() };
-        for link_id in self.select_gossip_links() {
-            self.send_on_link(
-                link_id,
-                Message::Link(LinkMessage::Changes { page: None, changes: changes.clone() }),
-            );
-        }
-        self.apply_cluster_state();
-        outcome
     }
+    let outcome = context.cluster.merge_changes(changes);
+    publish_merge(context, outcome)
+}
 
-    fn note_confirmations(&mut self, accepted: &[SignedChange]) {
-        for signed in accepted.iter().filter(|_| self.context.state != NodeState::Serving) {
-            let digests = startup::list_confirmed_states(
-                &self.context.cluster,
-                signed,
-                (self.context.id, self.context.boot_id),
-            );
-            self.context.gossip.confirmed_tags.extend(digests.into_iter().map(compute_tag));
-        }
+fn is_link_key_approved(context: &Context, link_id: LinkId) -> bool {
+    let Some(link) = context.links.links.get(&link_id) else { return false };
+    let current =
+        link.claim.and_then(|claim| context.cluster.get_current_incarnation(claim.node_id));
+    current.is_some_and(|(incarnation, _)| incarnation.public_key == link.public_key)
+}
+
+fn publish_merge(context: &mut Context, outcome: MergeOutcome) -> MergeOutcome {
+    if outcome.accepted.is_empty() {
+        return outcome;
     }
-
-    /// Returns a few random links within the cell, and all other links.
-    fn select_gossip_links(&mut self) -> Vec<LinkId> {
-        let is_in_cell = |link_id: &LinkId| {
-            let sender = self.links.links[link_id].get_sender();
-            sender.is_some_and(|peer| {
-                self.links.cell_peers.contains(&peer) && self.is_responsive(peer)
-            })
-        };
-        let (cell_links, mut links): (Vec<_>, Vec<_>) =
-            self.list_links().into_iter().partition(is_in_cell);
-        links.extend(cell_links.sample(&mut self.rng, FAN_OUT));
-        links
-    }
-
-    /// Returns the digest of the cluster state that is durable.
-    pub fn get_stored_digest(&self) -> StateDigest {
-        self.gossip.stored_digest
-    }
-
-    /// Brings the node's identity and links in line with its cluster state.
-    pub(crate) fn apply_cluster_state(&mut self) {
-        self.update_tag();
-        let omissions: BTreeSet<_> =
-            self.cluster.list_omitted_changes().map(|(digest, _)| digest).collect();
-        let reported = std::mem::replace(&mut self.gossip.reported_omissions, omissions.clone());
-        for &change in omissions.difference(&reported) {
-            self.raise_alarm(Alarm::ChangeOmitted { change });
-        }
-        let public_key = self.identity.get_public_key();
-        let current = self
-            .cluster
-            .get_current_incarnation(self.id)
-            .filter(|(incarnation, _)| incarnation.public_key == public_key);
-        self.incarnation = current.map(|(_, digest)| digest);
-        let was_approved = self
-            .cluster
-            .get_incarnations()
-            .values()
-            .any(|other| other.node_id == self.id && other.public_key == public_key);
-        let needs_upgrade = self.cluster.get_min_versions().find_node_upgrade().is_some();
-        self.state = match (self.state, current) {
-            (NodeState::Fenced, _) => return,
-            // C1
-            (_, Some(_)) if needs_upgrade => NodeState::UpgradeRequired,
-            (NodeState::AwaitingApproval | NodeState::UpgradeRequired, Some(_)) => {
-                NodeState::Merging
-            }
-            (state, Some(_)) => state,
-            // T2
-            (_, None) if was_approved && self.cluster.get_nodes().contains_key(&self.id) => {
-                NodeState::Fenced
-            }
-            (_, None) => NodeState::AwaitingApproval,
-        };
-        let has_new_cell_peer = self.select_permanent_peers();
-        let have_omissions_changed = omissions != reported;
-        // It precedes the queued events, whose receivers already read the new state.
-        self.events.push_front(Event::ClusterChanged { has_new_cell_peer, have_omissions_changed });
-        for link_id in self.list_links() {
-            self.review_link(link_id);
-        }
-        if self.state == NodeState::Fenced {
-            return self.emit_event(Event::Fenced);
-        }
-        self.dial_permanent_peers();
-        self.try_start_serving();
-        self.release_all_links();
-    }
-
-    fn update_tag(&mut self) {
-        self.context.gossip.tag = compute_tag(self.context.cluster.get_digest());
-        self.context.gossip.past_tags.insert(self.context.gossip.tag);
-    }
-
-    fn add_reordered_tags(&mut self, accepted: &[SignedChange]) {
-        let Gossip { recent_changes, past_tags, .. } = &mut self.context.gossip;
-        accepted.iter().for_each(|change| recent_changes.push_front(change.compute_digest()));
-        recent_changes.truncate(RECENT_CHANGE_COUNT);
-        for mask in 1..1 << recent_changes.len() {
-            let subset = recent_changes.iter().enumerate().filter(|(bit, _)| mask >> bit & 1 == 1);
-            let excluded: Vec<_> = subset.map(|(_, digest)| *digest).collect();
-            past_tags.insert(compute_tag(self.context.cluster.compute_digest_without(&excluded)));
-        }
-    }
-
-    fn persist_cluster_state(&mut self) {
-        let digest = self.cluster.get_digest();
-        self.write_cluster_state(move |node, is_durable| {
-            if !is_durable && digest == node.cluster.get_digest() {
-                node.schedule(WRITE_RETRY_DELAY, Self::persist_cluster_state);
-            }
+    for change in &outcome.accepted {
+        let operators = change.list_approvers().map(|key| const_hex::encode(key.0)).collect();
+        context.record_event(AuditEvent::ChangeAccepted {
+            change: change.compute_digest(),
+            operators,
         });
     }
-
-    /// Writes the cluster state once, and tells `continuation` whether it is durable.
-    pub(crate) fn write_cluster_state(
-        &mut self,
-        continuation: impl FnOnce(&mut Self, bool) + Send + 'static,
-    ) {
-        let digest = self.context.cluster.get_digest();
-        let callback = Box::new(move |node: &mut Self, is_durable| {
-            if is_durable {
-                node.context.gossip.stored_digest = digest;
-            }
-            continuation(node, is_durable);
-        });
-        let write_id = self.register_write(None, WriteOwner::Callback(callback));
-        self.context.actions.push_back(Action::PersistCluster {
-            write_id,
-            changes: self.context.cluster.list_stored_changes(),
-        });
+    persist_cluster_state(context);
+    update_tag(context);
+    add_reordered_tags(context, &outcome.accepted);
+    note_confirmations(context, &outcome.accepted);
+    let changes = if is_small(&outcome.accepted) { outcome.accepted.clone() } else { Vec::new() };
+    for link_id in select_gossip_links(context) {
+        context.send_on_link(
+            link_id,
+            Message::Link(LinkMessage::Changes { page: None, changes: changes.clone() }),
+        );
     }
+    apply_cluster_state(context);
+    outcome
+}
 
-    /// T2, T3: returns `message` with its sender, or holds it until its link is authenticated and
-    /// its sender's state is merged.
-    pub(super) fn deliver_when_merged(
-        &mut self,
-        link_id: LinkId,
-        tag: u64,
-        message: Message,
-    ) -> Option<(NodeId, Message)> {
-        let now = self.get_now();
-        let link = self.context.links.links.get_mut(&link_id)?;
-        if let Some(sender) = link.get_sender().filter(|_| {
-            can_handle(self.context.state, &message)
-                && link.sync.is_merged(&self.context.gossip, tag)
-        }) {
-            self.context.links.peers.entry(sender).or_default().last_used_at = now;
-            return Some((sender, message));
-        }
-        let (max_count, max_bytes) =
-            if link.is_authenticated { HOLD_LIMITS } else { UNAUTHENTICATED_HOLD_LIMITS };
-        let byte_count = postcard::serialized_size(&message).unwrap_or(usize::MAX);
-        let held_bytes: usize = link.sync.held.iter().map(|held| held.byte_count).sum();
-        if link.sync.held.len() < max_count && byte_count <= max_bytes - held_bytes {
-            link.sync.held.push_back(HeldMessage { tag, received_at: now, byte_count, message });
-        }
-        self.compare_cluster_state(link_id, tag);
-        None
+fn note_confirmations(context: &mut Context, accepted: &[SignedChange]) {
+    for signed in accepted.iter().filter(|_| context.state != NodeState::Serving) {
+        let digests =
+            startup::list_confirmed_states(&context.cluster, signed, (context.id, context.boot_id));
+        context.gossip.confirmed_tags.extend(digests.into_iter().map(compute_tag));
     }
+}
 
-    /// Starts a merge if the other end of `link_id`, whose state has `tag`, may know more.
-    pub(super) fn compare_cluster_state(&mut self, link_id: LinkId, tag: u64) {
-        let Some(link) = self.context.links.links.get_mut(&link_id) else { return };
-        link.sync.announced_tag = Some(tag);
-        if !link.sync.is_merged(&self.context.gossip, tag) && !link.sync.is_waiting {
-            link.sync.is_waiting = true;
-            if self.context.gossip.requested_tag.replace(tag) != Some(tag) {
-                self.request_changes(link_id);
-            }
-            self.schedule(SYNC_INTERVAL, move |node| {
-                node.repeat_sync_request(link_id, SYNC_INTERVAL)
-            });
-        }
-        if self.try_start_serving() {
-            self.release_all_links();
-        } else {
-            self.release_held_messages(link_id);
-        }
-        // Concurrent changes give peers many different tags, so a request cannot wait for the timer.
-        if let Some(link) = self.context.links.links.get(&link_id)
-            && link.is_authenticated
-            && link.sync.held.iter().any(|held| can_handle(self.context.state, &held.message))
-            && !link.sync.has_open_request
-        {
-            self.request_changes(link_id);
-        }
-    }
-
-    fn repeat_sync_request(&mut self, link_id: LinkId, interval: Duration) {
-        let Some(Link { sync, .. }) = self.context.links.links.get_mut(&link_id) else { return };
-        let mut tags = sync.held.iter().map(|held| held.tag).chain(sync.announced_tag);
-        sync.is_waiting = !tags.all(|tag| sync.is_merged(&self.context.gossip, tag));
-        if sync.is_waiting {
-            self.request_changes(link_id);
-            let interval = (2 * interval).min(super::HEARTBEAT_INTERVAL);
-            self.schedule(interval, move |node| node.repeat_sync_request(link_id, interval));
-        } else if sync.transfer.take().is_some() {
-            sync.has_open_request = false;
-        }
-    }
-
-    /// Returns what the node waits for, while it is merging.
-    pub(crate) fn get_startup_status(&self) -> Option<StartupStatus> {
-        (self.state == NodeState::Merging)
-            .then(|| StartupStatus { boot_id: self.boot_id, cells: self.count_merges() })
-    }
-
-    /// T3: only an authenticated link counts, and only once all of its state is merged.
-    fn count_merges(&self) -> Vec<CellMerge> {
-        self.count_peers(|sync| {
-            sync.announced_tag.is_some_and(|tag| sync.is_merged(&self.gossip, tag))
+/// Returns a few random links within the cell, and all other links.
+fn select_gossip_links(context: &mut Context) -> Vec<LinkId> {
+    let is_in_cell = |link_id: &LinkId| {
+        let sender = context.links.links[link_id].get_sender();
+        sender.is_some_and(|peer| {
+            context.links.cell_peers.contains(&peer) && context.is_responsive(peer)
         })
-    }
+    };
+    let (cell_links, mut links): (Vec<_>, Vec<_>) =
+        context.links.list_link_ids().into_iter().partition(is_in_cell);
+    links.extend(cell_links.sample(&mut context.rng, FAN_OUT));
+    links
+}
 
-    /// T3: starts to serve once a majority or the operators vouch for the node's state.
-    fn try_start_serving(&mut self) -> bool {
-        let can_start = self.state == NodeState::Merging
-            && (!self.gossip.confirmed_tags.is_disjoint(&self.gossip.past_tags)
-                || startup::has_majorities(&self.count_merges()));
-        if can_start {
-            self.state = NodeState::Serving;
-            self.select_permanent_peers();
-            self.emit_event(Event::Tick);
-        }
-        can_start
+/// Brings the node's identity and links in line with its cluster state.
+pub(crate) fn apply_cluster_state(context: &mut Context) {
+    update_tag(context);
+    let omissions: BTreeSet<_> =
+        context.cluster.list_omitted_changes().map(|(digest, _)| digest).collect();
+    let reported = std::mem::replace(&mut context.gossip.reported_omissions, omissions.clone());
+    for &change in omissions.difference(&reported) {
+        context.raise_alarm(Alarm::ChangeOmitted { change });
     }
+    let public_key = context.identity.get_public_key();
+    let current = context
+        .cluster
+        .get_current_incarnation(context.id)
+        .filter(|(incarnation, _)| incarnation.public_key == public_key);
+    context.incarnation = current.map(|(_, digest)| digest);
+    let was_approved = context
+        .cluster
+        .get_incarnations()
+        .values()
+        .any(|other| other.node_id == context.id && other.public_key == public_key);
+    let needs_upgrade = context.cluster.get_min_versions().find_node_upgrade().is_some();
+    context.state = match (context.state, current) {
+        (NodeState::Fenced, _) => return,
+        // C1
+        (_, Some(_)) if needs_upgrade => NodeState::UpgradeRequired,
+        (NodeState::AwaitingApproval | NodeState::UpgradeRequired, Some(_)) => NodeState::Merging,
+        (state, Some(_)) => state,
+        // T2
+        (_, None) if was_approved && context.cluster.get_nodes().contains_key(&context.id) => {
+            NodeState::Fenced
+        }
+        (_, None) => NodeState::AwaitingApproval,
+    };
+    let has_new_cell_peer = select_permanent_peers(context);
+    let have_omissions_changed = omissions != reported;
+    // It precedes the queued events, whose receivers already read the new state.
+    context.events.push_front(Event::ClusterChanged { has_new_cell_peer, have_omissions_changed });
+    for link_id in context.links.list_link_ids() {
+        review_link(context, link_id);
+    }
+    if context.state == NodeState::Fenced {
+        return context.emit_event(Event::Fenced);
+    }
+    dial_permanent_peers(context);
+    try_start_serving(context);
+    release_all_links(context);
+}
 
-    fn release_all_links(&mut self) {
-        for link_id in self.list_links() {
-            self.release_held_messages(link_id);
-        }
-    }
+fn update_tag(context: &mut Context) {
+    context.gossip.tag = compute_tag(context.cluster.get_digest());
+    context.gossip.past_tags.insert(context.gossip.tag);
+}
 
-    fn release_held_messages(&mut self, link_id: LinkId) {
-        let now = self.get_now();
-        let Some(link) = self.context.links.links.get_mut(&link_id) else { return };
-        link.sync.held.retain(|held| now - held.received_at < HOLD_TIMEOUT);
-        if !link.is_authenticated {
-            return;
-        }
-        let is_ready = |HeldMessage { tag, received_at, .. }: &HeldMessage| {
-            link.sync.is_merged(&self.context.gossip, *tag)
-                || Some(*received_at) < link.sync.merged_until
-        };
-        let ready_count = link.sync.held.iter().take_while(|held| is_ready(held)).count();
-        let ready = link.sync.held.drain(..ready_count);
-        let (released, kept): (Vec<_>, Vec<_>) =
-            ready.partition(|held| can_handle(self.context.state, &held.message));
-        kept.into_iter().rev().for_each(|held| link.sync.held.push_front(held));
-        self.links.released.extend(released.into_iter().map(|held| (link_id, held.message)));
+fn add_reordered_tags(context: &mut Context, accepted: &[SignedChange]) {
+    let Gossip { recent_changes, past_tags, .. } = &mut context.gossip;
+    accepted.iter().for_each(|change| recent_changes.push_front(change.compute_digest()));
+    recent_changes.truncate(RECENT_CHANGE_COUNT);
+    for mask in 1..1 << recent_changes.len() {
+        let subset = recent_changes.iter().enumerate().filter(|(bit, _)| mask >> bit & 1 == 1);
+        let excluded: Vec<_> = subset.map(|(_, digest)| *digest).collect();
+        past_tags.insert(compute_tag(context.cluster.compute_digest_without(&excluded)));
     }
+}
+
+pub(super) fn persist_cluster_state(context: &mut Context) {
+    context.write_cluster_state(WriteOwner::Gossip(context.cluster.get_digest()));
+}
+
+/// Repeats a failed write of the state with `digest`, unless a newer state has replaced it.
+pub(crate) fn handle_state_write(context: &mut Context, digest: StateDigest, is_durable: bool) {
+    if !is_durable && digest == context.cluster.get_digest() {
+        context.start_timer(WRITE_RETRY_DELAY, LinkTimer::RepeatWrite);
+    }
+}
+
+/// T2, T3: returns `message` with its sender, or holds it until its link is authenticated and
+/// its sender's state is merged.
+pub(super) fn deliver_when_merged(
+    context: &mut Context,
+    link_id: LinkId,
+    tag: u64,
+    message: Message,
+) -> Option<(NodeId, Message)> {
+    let now = context.get_now();
+    let link = context.links.links.get_mut(&link_id)?;
+    if let Some(sender) = link.get_sender().filter(|_| {
+        can_handle(context.state, &message) && link.sync.is_merged(&context.gossip, tag)
+    }) {
+        context.links.peers.entry(sender).or_default().last_used_at = now;
+        return Some((sender, message));
+    }
+    let (max_count, max_bytes) =
+        if link.is_authenticated { HOLD_LIMITS } else { UNAUTHENTICATED_HOLD_LIMITS };
+    let byte_count = postcard::serialized_size(&message).unwrap_or(usize::MAX);
+    let held_bytes: usize = link.sync.held.iter().map(|held| held.byte_count).sum();
+    if link.sync.held.len() < max_count && byte_count <= max_bytes - held_bytes {
+        link.sync.held.push_back(HeldMessage { tag, received_at: now, byte_count, message });
+    }
+    compare_cluster_state(context, link_id, tag);
+    None
+}
+
+/// Starts a merge if the other end of `link_id`, whose state has `tag`, may know more.
+pub(super) fn compare_cluster_state(context: &mut Context, link_id: LinkId, tag: u64) {
+    let Some(link) = context.links.links.get_mut(&link_id) else { return };
+    link.sync.announced_tag = Some(tag);
+    if !link.sync.is_merged(&context.gossip, tag) && !link.sync.is_waiting {
+        link.sync.is_waiting = true;
+        if context.gossip.requested_tag.replace(tag) != Some(tag) {
+            request_changes(context, link_id);
+        }
+        context.start_timer(SYNC_INTERVAL, LinkTimer::RepeatSync(link_id, SYNC_INTERVAL));
+    }
+    if try_start_serving(context) {
+        release_all_links(context);
+    } else {
+        release_held_messages(context, link_id);
+    }
+    // Concurrent changes give peers many different tags, so a request cannot wait for the timer.
+    if let Some(link) = context.links.links.get(&link_id)
+        && link.is_authenticated
+        && link.sync.held.iter().any(|held| can_handle(context.state, &held.message))
+        && !link.sync.has_open_request
+    {
+        request_changes(context, link_id);
+    }
+}
+
+pub(super) fn repeat_sync_request(context: &mut Context, link_id: LinkId, interval: Duration) {
+    let Some(Link { sync, .. }) = context.links.links.get_mut(&link_id) else { return };
+    let mut tags = sync.held.iter().map(|held| held.tag).chain(sync.announced_tag);
+    sync.is_waiting = !tags.all(|tag| sync.is_merged(&context.gossip, tag));
+    if sync.is_waiting {
+        request_changes(context, link_id);
+        let interval = (2 * interval).min(super::HEARTBEAT_INTERVAL);
+        context.start_timer(interval, LinkTimer::RepeatSync(link_id, interval));
+    } else if sync.transfer.take().is_some() {
+        sync.has_open_request = false;
+    }
+}
+
+/// Returns what the node waits for, while it is merging.
+pub(crate) fn get_startup_status(context: &Context) -> Option<StartupStatus> {
+    (context.state == NodeState::Merging)
+        .then(|| StartupStatus { boot_id: context.boot_id, cells: count_merges(context) })
+}
+
+/// T3: only an authenticated link counts, and only once all of its state is merged.
+fn count_merges(context: &Context) -> Vec<CellMerge> {
+    context.count_peers(|sync| {
+        sync.announced_tag.is_some_and(|tag| sync.is_merged(&context.gossip, tag))
+    })
+}
+
+/// T3: starts to serve once a majority or the operators vouch for the node's state.
+fn try_start_serving(context: &mut Context) -> bool {
+    let can_start = context.state == NodeState::Merging
+        && (!context.gossip.confirmed_tags.is_disjoint(&context.gossip.past_tags)
+            || startup::has_majorities(&count_merges(context)));
+    if can_start {
+        context.state = NodeState::Serving;
+        select_permanent_peers(context);
+        context.emit_event(Event::Tick);
+    }
+    can_start
+}
+
+fn release_all_links(context: &mut Context) {
+    for link_id in context.links.list_link_ids() {
+        release_held_messages(context, link_id);
+    }
+}
+
+fn release_held_messages(context: &mut Context, link_id: LinkId) {
+    let now = context.get_now();
+    let Some(link) = context.links.links.get_mut(&link_id) else { return };
+    link.sync.held.retain(|held| now - held.received_at < HOLD_TIMEOUT);
+    if !link.is_authenticated {
+        return;
+    }
+    let is_ready = |HeldMessage { tag, received_at, .. }: &HeldMessage| {
+        link.sync.is_merged(&context.gossip, *tag) || Some(*received_at) < link.sync.merged_until
+    };
+    let ready_count = link.sync.held.iter().take_while(|held| is_ready(held)).count();
+    let ready = link.sync.held.drain(..ready_count);
+    let (released, kept): (Vec<_>, Vec<_>) =
+        ready.partition(|held| can_handle(context.state, &held.message));
+    kept.into_iter().rev().for_each(|held| link.sync.held.push_front(held));
+    context.links.released.extend(released.into_iter().map(|held| (link_id, held.message)));
 }
 
 /// T3: a merging node does nothing for others.

@@ -3,10 +3,13 @@
 //! TLS proves that the other end owns a key. A link is *authenticated* while that key is the
 //! current incarnation of the node ID that the other end claims (T2). Until then it carries only
 //! cluster state, which authenticates itself.
+//!
+//! Every subsystem sends, so [`Links`] and [`Gossip`] are part of the [`Context`].
 
 mod connection;
 mod dial;
 mod gossip;
+mod input;
 mod page;
 mod process;
 mod pull;
@@ -21,10 +24,14 @@ use keymend_crypto::repair::MaskSeed;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-pub(crate) use gossip::Gossip;
+pub(crate) use connection::{broadcast_heartbeat, handle_link_opened, receive_frame, remove_link};
+pub(crate) use dial::record_dial_failure;
+pub(crate) use gossip::{Gossip, get_startup_status, handle_state_write, merge_submitted_changes};
+pub(crate) use input::{LinkTimer, handle_timer, start_links};
 pub(crate) use process::ProcessKey;
 pub use process::ProcessProof;
 pub use pull::{PageHeader, PageRequest};
+pub(crate) use staging::{clone_upload_chain, list_staged_changes, stage_changes};
 
 use crate::cluster::SignedChange;
 use crate::health::{Condition, PeerReport};
@@ -212,6 +219,19 @@ impl Links {
         }
     }
 
+    /// Returns whether the other end of `link_id` is a node's current incarnation.
+    pub(crate) fn is_authenticated(&self, link_id: LinkId) -> bool {
+        self.links.get(&link_id).is_some_and(|link| link.is_authenticated)
+    }
+
+    pub(crate) fn get_overdue_peers(&self) -> &BTreeSet<NodeId> {
+        &self.overdue_peers
+    }
+
+    fn list_link_ids(&self) -> Vec<LinkId> {
+        self.links.keys().copied().collect()
+    }
+
     fn find_link(&self, peer: NodeId) -> Option<&Link> {
         self.links.get(&self.peers.get(&peer)?.link_id?)
     }
@@ -234,7 +254,7 @@ impl Context {
         peer.last_used_at = now;
         match peer.link_id {
             Some(link_id) => self.send_on_link(link_id, message.into()),
-            None => self.send_after_dial(recipient, message.into()),
+            None => dial::send_after_dial(self, recipient, message.into()),
         }
     }
 
@@ -249,7 +269,7 @@ impl Context {
 
     /// Like [`Self::is_responsive`], but also true for a node that can be dialed on demand.
     pub(crate) fn is_reachable(&self, peer: NodeId) -> bool {
-        self.is_responsive(peer) || self.can_dial_on_demand(peer)
+        self.is_responsive(peer) || dial::can_dial_on_demand(self, peer)
     }
 
     fn send_on_link(&mut self, link_id: LinkId, message: Message) {

@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use super::gossip::merge_peer_changes;
 use super::staging::StagedPages;
 use super::{HEARTBEAT_INTERVAL, LinkMessage};
 use crate::api::NodeState;
 use crate::cluster::{ChangeCursor, ChangeError, ChangePage, MergeOutcome, SignedChange};
 use crate::message::Message;
-use crate::{Alarm, ChangeDigest, Instant, LinkId, Node};
+use crate::{Alarm, ChangeDigest, Context, Instant, LinkId};
 
 /// Asks for the changes from `start` up to `end` that are not among `known`.
 #[derive(Debug, Serialize, Deserialize)]
@@ -48,129 +49,121 @@ pub(super) struct Transfer {
     has_refusal: bool,
 }
 
-impl Node {
-    /// Starts a pull, or requests again the page that a transfer has awaited for too long.
-    pub(super) fn request_changes(&mut self, link_id: LinkId) {
-        let now = self.get_now();
-        let Some(link) = self.links.links.get_mut(&link_id) else { return };
-        link.sync.has_open_request = true;
-        match &mut link.sync.transfer {
-            None => self.request_change_page(link_id, now.0, ChangeCursor::FIRST),
-            Some(transfer) if now - transfer.requested_at >= HEARTBEAT_INTERVAL => {
-                transfer.requested_at = now;
-                let Transfer { sent_us, next, .. } = *transfer;
-                self.request_change_page(link_id, sent_us, next);
-            }
-            Some(_) => {}
+/// Starts a pull, or requests again the page that a transfer has awaited for too long.
+pub(super) fn request_changes(context: &mut Context, link_id: LinkId) {
+    let now = context.get_now();
+    let Some(link) = context.links.links.get_mut(&link_id) else { return };
+    link.sync.has_open_request = true;
+    match &mut link.sync.transfer {
+        None => request_change_page(context, link_id, now.0, ChangeCursor::FIRST),
+        Some(transfer) if now - transfer.requested_at >= HEARTBEAT_INTERVAL => {
+            transfer.requested_at = now;
+            let Transfer { sent_us, next, .. } = *transfer;
+            request_change_page(context, link_id, sent_us, next);
         }
+        Some(_) => {}
     }
+}
 
-    fn request_change_page(&mut self, link_id: LinkId, sent_us: u64, start: ChangeCursor) {
-        let digest_count = self.limits.state_page_bytes.div_ceil(size_of::<ChangeDigest>());
-        let mut changes = self.cluster.scan_changes(start);
-        let known = changes.by_ref().take(digest_count).map(|(_, digest, _)| digest).collect();
-        let end = changes.next().map(|(cursor, ..)| cursor);
-        drop(changes);
-        let request = PageRequest { sent_us, start, end, known };
-        self.send_on_link(link_id, Message::Link(LinkMessage::SyncRequest(request)));
+fn request_change_page(context: &mut Context, link_id: LinkId, sent_us: u64, start: ChangeCursor) {
+    let digest_count = context.limits.state_page_bytes.div_ceil(size_of::<ChangeDigest>());
+    let mut changes = context.cluster.scan_changes(start);
+    let known = changes.by_ref().take(digest_count).map(|(_, digest, _)| digest).collect();
+    let end = changes.next().map(|(cursor, ..)| cursor);
+    drop(changes);
+    let request = PageRequest { sent_us, start, end, known };
+    context.send_on_link(link_id, Message::Link(LinkMessage::SyncRequest(request)));
+}
+
+pub(super) fn answer_page_request(context: &mut Context, link_id: LinkId, request: &PageRequest) {
+    let PageRequest { sent_us, start, end, ref known } = *request;
+    let ChangePage { changes, next } =
+        context.cluster.read_page((start, end), context.limits.state_page_bytes, |digest| {
+            !known.contains(digest)
+        });
+    if let Some(link) = context.links.links.get_mut(&link_id).filter(|_| next.is_some()) {
+        link.sync.paged_at = context.time.monotonic;
     }
+    let page = Some(PageHeader { sent_us, start, next });
+    context.send_on_link(link_id, Message::Link(LinkMessage::Changes { page, changes }));
+}
 
-    pub(super) fn answer_page_request(&mut self, link_id: LinkId, request: &PageRequest) {
-        let PageRequest { sent_us, start, end, ref known } = *request;
-        let ChangePage { changes, next } = self.context.cluster.read_page(
-            (start, end),
-            self.context.limits.state_page_bytes,
-            |digest| !known.contains(digest),
-        );
-        if let Some(link) = self.context.links.links.get_mut(&link_id).filter(|_| next.is_some()) {
-            link.sync.paged_at = self.context.time.monotonic;
-        }
-        let page = Some(PageHeader { sent_us, start, next });
-        self.send_on_link(link_id, Message::Link(LinkMessage::Changes { page, changes }));
+/// Handles an answer of a peer whose state has `tag`.
+pub(super) fn handle_change_page(
+    context: &mut Context,
+    link_id: LinkId,
+    tag: u64,
+    PageHeader { sent_us, start, next }: PageHeader,
+    changes: &[SignedChange],
+) {
+    if start == ChangeCursor::FIRST && next.is_none() {
+        return finish_pull(context, link_id, tag, sent_us, changes, false);
     }
+    let now = context.get_now();
+    let Some(link) = context.links.links.get_mut(&link_id) else { return };
+    let is_expected = match &link.sync.transfer {
+        Some(transfer) => (transfer.sent_us, transfer.next) == (sent_us, start),
+        None => start == ChangeCursor::FIRST && link.sync.is_waiting,
+    };
+    if !is_expected || next.is_some_and(|next| next <= start) {
+        return;
+    }
+    link.sync.paged_at = now;
+    let (tag, mut pages, mut has_refusal) = match link.sync.transfer.take() {
+        Some(transfer) => (transfer.tag, transfer.pages, transfer.has_refusal),
+        None => (tag, StagedPages::new(&context.cluster), false),
+    };
+    let Some(outcome) = context.gossip.staging.add_page(&context.cluster, now, &mut pages, changes)
+    else {
+        return request_changes(context, link_id);
+    };
+    report_fork(context, link_id, &outcome);
+    has_refusal |= !outcome.refused.is_empty();
+    let Some(next) = next else {
+        return match context.gossip.staging.list_changes(&pages) {
+            Some(changes) => finish_pull(context, link_id, tag, sent_us, &changes, has_refusal),
+            None => request_changes(context, link_id),
+        };
+    };
+    // While another link is ahead with the same changes, this one continues only on its timer.
+    let is_redundant = !changes.is_empty()
+        && outcome.accepted.is_empty()
+        && now - context.gossip.staging.progressed_at < HEARTBEAT_INTERVAL;
+    let transfer = Transfer { sent_us, tag, next, requested_at: now, pages, has_refusal };
+    context.links.links.entry(link_id).and_modify(|link| link.sync.transfer = Some(transfer));
+    if !is_redundant {
+        request_change_page(context, link_id, sent_us, next);
+    }
+}
 
-    /// Handles an answer of a peer whose state has `tag`.
-    pub(super) fn handle_change_page(
-        &mut self,
-        link_id: LinkId,
-        tag: u64,
-        PageHeader { sent_us, start, next }: PageHeader,
-        changes: &[SignedChange],
-    ) {
-        if start == ChangeCursor::FIRST && next.is_none() {
-            return self.finish_pull(link_id, tag, sent_us, changes, false);
-        }
-        let now = self.get_now();
-        let Some(link) = self.context.links.links.get_mut(&link_id) else { return };
-        let is_expected = match &link.sync.transfer {
-            Some(transfer) => (transfer.sent_us, transfer.next) == (sent_us, start),
-            None => start == ChangeCursor::FIRST && link.sync.is_waiting,
-        };
-        if !is_expected || next.is_some_and(|next| next <= start) {
-            return;
-        }
-        link.sync.paged_at = now;
-        let (tag, mut pages, mut has_refusal) = match link.sync.transfer.take() {
-            Some(transfer) => (transfer.tag, transfer.pages, transfer.has_refusal),
-            None => (tag, StagedPages::new(&self.context.cluster), false),
-        };
-        let Some(outcome) =
-            self.context.gossip.staging.add_page(&self.context.cluster, now, &mut pages, changes)
-        else {
-            return self.request_changes(link_id);
-        };
-        self.report_fork(link_id, &outcome);
+/// Merges all that the peer knew at the local time `sent_us`, when its state had `tag`.
+fn finish_pull(
+    context: &mut Context,
+    link_id: LinkId,
+    tag: u64,
+    sent_us: u64,
+    changes: &[SignedChange],
+    mut has_refusal: bool,
+) {
+    if !changes.is_empty() {
+        let outcome = merge_peer_changes(context, link_id, changes);
+        report_fork(context, link_id, &outcome);
         has_refusal |= !outcome.refused.is_empty();
-        let Some(next) = next else {
-            return match self.context.gossip.staging.list_changes(&pages) {
-                Some(changes) => self.finish_pull(link_id, tag, sent_us, &changes, has_refusal),
-                None => self.request_changes(link_id),
-            };
-        };
-        // While another link is ahead with the same changes, this one continues only on its timer.
-        let is_redundant = !changes.is_empty()
-            && outcome.accepted.is_empty()
-            && now - self.context.gossip.staging.progressed_at < HEARTBEAT_INTERVAL;
-        let transfer = Transfer { sent_us, tag, next, requested_at: now, pages, has_refusal };
-        self.context
-            .links
-            .links
-            .entry(link_id)
-            .and_modify(|link| link.sync.transfer = Some(transfer));
-        if !is_redundant {
-            self.request_change_page(link_id, sent_us, next);
-        }
     }
-
-    /// Merges all that the peer knew at the local time `sent_us`, when its state had `tag`.
-    fn finish_pull(
-        &mut self,
-        link_id: LinkId,
-        tag: u64,
-        sent_us: u64,
-        changes: &[SignedChange],
-        mut has_refusal: bool,
-    ) {
-        if !changes.is_empty() {
-            let outcome = self.merge_peer_changes(link_id, changes);
-            self.report_fork(link_id, &outcome);
-            has_refusal |= !outcome.refused.is_empty();
-        }
-        let Some(link) = self.context.links.links.get_mut(&link_id) else { return };
-        link.sync.has_open_request = link.sync.transfer.is_some();
-        // T3: a refused change can be a revocation, so a starting node repeats the pull.
-        if !has_refusal || self.context.state == NodeState::Serving {
-            link.sync.merged_tag = Some(tag);
-        }
-        link.sync.merged_until = link.sync.merged_until.max(Some(Instant(sent_us)));
+    let Some(link) = context.links.links.get_mut(&link_id) else { return };
+    link.sync.has_open_request = link.sync.transfer.is_some();
+    // T3: a refused change can be a revocation, so a starting node repeats the pull.
+    if !has_refusal || context.state == NodeState::Serving {
+        link.sync.merged_tag = Some(tag);
     }
+    link.sync.merged_until = link.sync.merged_until.max(Some(Instant(sent_us)));
+}
 
-    fn report_fork(&mut self, link_id: LinkId, outcome: &MergeOutcome) {
-        if self.is_link_authenticated(link_id)
-            && let Some((change, _)) =
-                outcome.refused.iter().find(|(_, error)| matches!(error, ChangeError::Fork { .. }))
-        {
-            self.raise_alarm(Alarm::OperatorFork { change: *change });
-        }
+fn report_fork(context: &mut Context, link_id: LinkId, outcome: &MergeOutcome) {
+    if context.links.is_authenticated(link_id)
+        && let Some((change, _)) =
+            outcome.refused.iter().find(|(_, error)| matches!(error, ChangeError::Fork { .. }))
+    {
+        context.raise_alarm(Alarm::OperatorFork { change: *change });
     }
 }

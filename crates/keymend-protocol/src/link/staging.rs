@@ -14,7 +14,7 @@ use rand::RngExt;
 
 use crate::api::{ErrorCode, RequestError};
 use crate::cluster::{ClusterState, MergeOutcome, OperatorChain, SignedChange};
-use crate::{ChangeDigest, Instant, Node};
+use crate::{ChangeDigest, Context, Instant};
 
 /// The pages are dropped when no other follows for this long.
 const STAGING_TIMEOUT: Duration = Duration::from_secs(60);
@@ -116,58 +116,53 @@ impl Staging {
     }
 }
 
-impl Node {
-    /// Verifies and keeps one page of an upload, without applying it. The first has no `upload_id`.
-    ///
-    /// Returns the `upload_id` of the next page.
-    pub fn stage_changes(
-        &mut self,
-        upload_id: Option<u64>,
-        changes: &[SignedChange],
-    ) -> Result<(u64, MergeOutcome), RequestError> {
-        let (now, staging) = (self.get_now(), &mut self.context.gossip.staging);
-        let (upload_id, mut pages) = match upload_id {
-            None | Some(EMPTY_UPLOAD_ID) => (
-                self.context.rng.random_range(1..=u32::MAX).into(),
-                StagedPages::new(&self.context.cluster),
-            ),
-            Some(id) => (id, staging.uploads.remove(&id).ok_or_else(|| reject_upload(id))?.0),
-        };
-        let outcome = (staging.add_page(&self.context.cluster, now, &mut pages, changes))
-            .ok_or_else(|| reject_upload(upload_id))?;
-        if pages.digests.is_empty() {
-            return Ok((EMPTY_UPLOAD_ID, outcome));
+pub(crate) fn stage_changes(
+    context: &mut Context,
+    upload_id: Option<u64>,
+    changes: &[SignedChange],
+) -> Result<(u64, MergeOutcome), RequestError> {
+    let (now, staging) = (context.get_now(), &mut context.gossip.staging);
+    let (upload_id, mut pages) = match upload_id {
+        None | Some(EMPTY_UPLOAD_ID) => {
+            (context.rng.random_range(1..=u32::MAX).into(), StagedPages::new(&context.cluster))
         }
-        let smallest = staging.uploads.iter().min_by_key(|(_, (pages, _))| pages.byte_count);
-        if let Some((&id, _)) = smallest.filter(|_| staging.uploads.len() == MAX_UPLOAD_COUNT) {
-            staging.uploads.remove(&id);
-        }
-        staging.uploads.insert(upload_id, (pages, now));
-        Ok((upload_id, outcome))
+        Some(id) => (id, staging.uploads.remove(&id).ok_or_else(|| reject_upload(id))?.0),
+    };
+    let outcome = (staging.add_page(&context.cluster, now, &mut pages, changes))
+        .ok_or_else(|| reject_upload(upload_id))?;
+    if pages.digests.is_empty() {
+        return Ok((EMPTY_UPLOAD_ID, outcome));
     }
+    let smallest = staging.uploads.iter().min_by_key(|(_, (pages, _))| pages.byte_count);
+    if let Some((&id, _)) = smallest.filter(|_| staging.uploads.len() == MAX_UPLOAD_COUNT) {
+        staging.uploads.remove(&id);
+    }
+    staging.uploads.insert(upload_id, (pages, now));
+    Ok((upload_id, outcome))
+}
 
-    /// Returns the operator chain under which the next page of an upload must be valid.
-    pub fn clone_upload_chain(
-        &self,
-        upload_id: Option<u64>,
-    ) -> Result<OperatorChain, RequestError> {
-        let Some(id) = upload_id.filter(|id| *id != EMPTY_UPLOAD_ID) else {
-            return Ok(self.cluster.clone_chain());
-        };
-        let Staging { uploads, pools, .. } = &self.gossip.staging;
-        let pool = uploads.get(&id).and_then(|(pages, _)| pools.get(&pages.operator_link));
-        Ok(pool.ok_or_else(|| reject_upload(id))?.chain.clone_chain())
-    }
+pub(crate) fn clone_upload_chain(
+    context: &Context,
+    upload_id: Option<u64>,
+) -> Result<OperatorChain, RequestError> {
+    let Some(id) = upload_id.filter(|id| *id != EMPTY_UPLOAD_ID) else {
+        return Ok(context.cluster.clone_chain());
+    };
+    let Staging { uploads, pools, .. } = &context.gossip.staging;
+    let pool = uploads.get(&id).and_then(|(pages, _)| pools.get(&pages.operator_link));
+    Ok(pool.ok_or_else(|| reject_upload(id))?.chain.clone_chain())
+}
 
-    /// Returns the changes of an upload, for [`Self::submit_changes`].
-    pub fn list_staged_changes(&self, upload_id: u64) -> Result<Vec<SignedChange>, RequestError> {
-        if upload_id == EMPTY_UPLOAD_ID {
-            return Ok(Vec::new());
-        }
-        let staging = &self.gossip.staging;
-        (staging.uploads.get(&upload_id).and_then(|(pages, _)| staging.list_changes(pages)))
-            .ok_or_else(|| reject_upload(upload_id))
+pub(crate) fn list_staged_changes(
+    context: &Context,
+    upload_id: u64,
+) -> Result<Vec<SignedChange>, RequestError> {
+    if upload_id == EMPTY_UPLOAD_ID {
+        return Ok(Vec::new());
     }
+    let staging = &context.gossip.staging;
+    (staging.uploads.get(&upload_id).and_then(|(pages, _)| staging.list_changes(pages)))
+        .ok_or_else(|| reject_upload(upload_id))
 }
 
 fn reject_upload(upload_id: u64) -> RequestError {
