@@ -8,7 +8,7 @@ use keymend_crypto::identity::{PreparedPublicKey, PublicKey};
 
 use crate::api::{Authorization, ErrorCode, MAX_EXPIRY_MS, Request, RequestError};
 use crate::cluster::ClusterState;
-use crate::{ClusterId, Node};
+use crate::{ClusterId, Context};
 
 /// The enrolled clients of one cluster state.
 #[derive(Debug)]
@@ -18,7 +18,7 @@ pub struct ClientVerifier {
     keys: BTreeMap<PublicKey, OnceLock<PreparedPublicKey>>,
 }
 
-/// A request for [`Node::handle_request`]. A coordinator does not repeat the signature check of a
+/// A request for [`crate::Node::handle_request`]. A coordinator does not repeat the signature check of a
 /// [`ClientVerifier`], but makes every other check.
 #[derive(Clone, Debug)]
 pub struct ClientRequest {
@@ -92,20 +92,17 @@ impl ClientVerifier {
     }
 }
 
-impl Node {
-    /// Returns the error for a request that a [`ClientVerifier`] has rejected, and audits it.
-    pub fn refuse_unverified_request(&mut self, request: &Request) -> RequestError {
-        let result =
-            self.context.admit_request(request).and_then(|check| check.verify_request(request));
-        let error = result.err().unwrap_or_else(|| {
-            RequestError::new(
-                ErrorCode::Unavailable,
-                "the credential was invalid when the request arrived",
-            )
-        });
-        self.context.record_refusal(request, &error);
-        error
-    }
+/// Returns the error for a request that a [`ClientVerifier`] has rejected, and audits it.
+pub(crate) fn refuse_unverified_request(context: &mut Context, request: &Request) -> RequestError {
+    let result = context.admit_request(request).and_then(|check| check.verify_request(request));
+    let error = result.err().unwrap_or_else(|| {
+        RequestError::new(
+            ErrorCode::Unavailable,
+            "the credential was invalid when the request arrived",
+        )
+    });
+    context.record_refusal(request, &error);
+    error
 }
 
 #[cfg(test)]

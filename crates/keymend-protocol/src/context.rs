@@ -27,7 +27,7 @@ use crate::{
 const MAX_PROBLEM_LENGTH: usize = 256;
 
 /// What a subsystem can reach besides its own state. It has only what at least two of them need.
-pub struct Context {
+pub(crate) struct Context {
     pub(crate) id: NodeId,
     pub(crate) boot_id: BootId,
     pub(crate) process_key: ProcessKey,
@@ -40,7 +40,7 @@ pub struct Context {
     pub(crate) cluster: ClusterState,
     pub(crate) limits: Limits,
     /// The ECDSA protocols that this node takes part in.
-    pub ecdsa_mode: crate::EcdsaMode,
+    pub(crate) ecdsa_mode: crate::EcdsaMode,
     pub(crate) time: Time,
     pub(crate) started_at: Instant,
     /// The offset from the peers' clocks, as of the last tick.
@@ -136,14 +136,14 @@ impl Context {
         self.actions.extend(event.map(Action::Audit));
     }
 
-    /// Logs the summaries that are due at `now`. Before it exits, a driver passes `None` for all.
-    pub fn flush_audit_summaries(&mut self, now: Option<Instant>) {
+    /// Logs the summaries that are due at `now`, or all for `None`.
+    pub(crate) fn flush_audit_summaries(&mut self, now: Option<Instant>) {
         self.actions.extend(self.audit_budget.take_summaries(now).into_iter().map(Action::Audit));
         self.audit_budget.remove_expired_causes(self.time.unix_ms);
     }
 
-    /// Counts `alarm` and logs it. A driver calls this for the faults that it detects itself.
-    pub fn raise_alarm(&mut self, alarm: Alarm) {
+    /// Counts `alarm` and logs it.
+    pub(crate) fn raise_alarm(&mut self, alarm: Alarm) {
         self.alarm_count += 1;
         self.last_alarm_at = Some(self.get_now());
         self.record_event(AuditEvent::Alarm { alarm });

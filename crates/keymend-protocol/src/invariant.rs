@@ -2,7 +2,7 @@
 
 use std::fmt::Debug;
 
-use crate::Node;
+use crate::report::NodeView;
 
 /// A counter or an index differs from the value that its state implies. That is a bug.
 #[derive(Debug, thiserror::Error)]
@@ -33,21 +33,20 @@ pub(crate) fn require_at_most(name: &'static str, actual: usize, limit: usize) -
     Err(InvariantError { name, actual: actual.to_string(), expected: format!("at most {limit}") })
 }
 
-impl Node {
-    /// Recomputes what the node counts incrementally, in time linear in its state. A leaked slot
-    /// would otherwise reduce its capacity unnoticed.
-    ///
-    /// Call it once [`Self::poll_action`] has returned `None`. `has_jobs` says whether the driver
-    /// still has an unfinished job of this node, since those occupy slots too.
-    pub fn check_invariants(&self, has_jobs: bool) -> InvariantResult {
+impl NodeView<'_> {
+    pub(crate) fn check_invariants(&self, has_jobs: bool) -> InvariantResult {
         if !has_jobs {
-            require_equal("the peers' job count", self.peer_job_counts.values().sum(), 0usize)?;
+            require_equal(
+                "the peers' job count",
+                self.context.peer_job_counts.values().sum(),
+                0usize,
+            )?;
         }
-        self.signing.check_invariants(&self.context, has_jobs)?;
-        self.routes.check_invariants(&self.limits, has_jobs)?;
-        self.lifecycle.dealings.check_invariants(&self.limits, has_jobs)?;
-        self.check_holder_counts()?;
-        self.sweep.backlog.check_invariants(self.keys.get_entries())?;
-        self.reconciler.check_invariants(&self.limits)
+        self.signing.check_invariants(self.context, has_jobs)?;
+        self.routes.check_invariants(&self.context.limits, has_jobs)?;
+        self.lifecycle.dealings.check_invariants(&self.context.limits, has_jobs)?;
+        self.health.check_holder_counts(self.context)?;
+        self.sweep.backlog.check_invariants(self.context.keys.get_entries())?;
+        self.reconciler.check_invariants(&self.context.limits)
     }
 }

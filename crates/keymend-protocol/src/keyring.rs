@@ -10,9 +10,9 @@ use keymend_crypto::Scheme;
 
 use crate::api::{ErrorCode, RequestError};
 use crate::audit_budget::Cause;
-use crate::callback::WriteCallback;
 use crate::entry_map::EntryMap;
 use crate::event::Event;
+use crate::health::ProbeWrite;
 use crate::key::KeyEntry;
 use crate::lifecycle::LifecycleWrite;
 use crate::reconcile::RecoveryWrite;
@@ -25,7 +25,8 @@ pub(crate) enum WriteOwner {
     Lifecycle(Box<LifecycleWrite>),
     /// The links have merged changes into the state with this digest.
     Gossip(StateDigest),
-    Callback(WriteCallback),
+    /// D3: the write tests whether a failing store works again.
+    Probe(ProbeWrite),
 }
 
 pub(crate) struct PendingWrite {

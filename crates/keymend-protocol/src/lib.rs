@@ -10,7 +10,6 @@ pub mod attempts;
 mod audit_budget;
 mod authorize;
 mod backlog;
-mod callback;
 mod client_verifier;
 pub mod cluster;
 mod context;

@@ -1,4 +1,6 @@
-//! The state of a node, and the dispatch of its inputs.
+//! The subsystems of a node, and the dispatch of its inputs and events.
+//!
+//! The fields of [`Node`] are private, so only this module can change more than one subsystem.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -6,7 +8,10 @@ use std::time::Duration;
 
 use keymend_crypto::identity::SigningKey;
 
-use crate::api::{AttemptHint, Call, NodeState, Request, RequestError, Response};
+use crate::api::{
+    AttemptHint, Call, KeyPresence, KeyReport, NodeFault, NodeState, NodeStatus, Request,
+    RequestError, Response,
+};
 use crate::cluster::{ClusterState, MergeOutcome, OperatorChain, SignedChange};
 use crate::entropy::EntropySource;
 use crate::event::Event;
@@ -17,13 +22,15 @@ use crate::lifecycle::Lifecycle;
 use crate::list::Listings;
 use crate::message::{Frame, Message};
 use crate::reconcile::Reconciler;
+use crate::report::NodeView;
 use crate::route::{self, AuthorizedRequest, Handler, Origin, Requester, Routes, Service};
 use crate::schedule::{JobResult, Timer};
-use crate::sign::Planner;
-use crate::sweep::Sweep;
+use crate::sign::{Planner, SignMessage};
+use crate::sweep::{self, Sweep};
 use crate::{
-    Action, Alarm, BootId, ClientRequest, Completion, Context, Counter, Instant, KeyId, Limits,
-    LinkId, LinkInfo, NodeId, RequestHandle, StateDigest, Time, WriteId, link,
+    Action, Alarm, BootId, ClientRequest, Completion, Context, Counter, Instant, InvariantError,
+    KeyId, Limits, LinkId, LinkInfo, NodeId, RequestHandle, StateDigest, Time, WriteId,
+    client_verifier, link,
 };
 
 /// The settings of a node.
@@ -44,16 +51,17 @@ pub struct NodeConfig {
 /// A driver calls [`Self::set_time`], then any `handle_` methods, then [`Self::poll_action`] until
 /// it returns `None`. It calls [`Self::handle_timeout`] once [`Self::get_next_timeout`] has passed.
 pub struct Node {
-    pub(crate) context: Context,
-    pub(crate) signing: Planner,
-    pub(crate) listings: Listings,
-    pub(crate) routes: Routes,
-    pub(crate) lifecycle: Lifecycle,
-    pub(crate) reconciler: Reconciler,
-    pub(crate) sweep: Sweep,
-    pub(crate) health: Health,
+    context: Context,
+    signing: Planner,
+    listings: Listings,
+    routes: Routes,
+    lifecycle: Lifecycle,
+    reconciler: Reconciler,
+    sweep: Sweep,
+    health: Health,
 }
 
+/// The inputs and outputs.
 impl Node {
     /// Starts a node from its stored state.
     pub fn new(
@@ -92,7 +100,7 @@ impl Node {
 
     /// Advances the clocks.
     pub fn set_time(&mut self, time: Time) {
-        if time.has_jumped_since(std::mem::replace(&mut self.time, time)) {
+        if time.has_jumped_since(std::mem::replace(&mut self.context.time, time)) {
             // S9: another run of this process may have used them.
             self.signing.erase_secrets(&mut self.context);
             self.lifecycle.close_participations(|_| true);
@@ -100,27 +108,25 @@ impl Node {
         }
     }
 
-    /// Returns when [`Self::handle_timeout`] is due.
-    pub fn get_next_timeout(&self) -> Option<Instant> {
-        self.context.timers.get_next_timeout()
-    }
-
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self) {
         let now = self.context.get_now();
         while let Some(timer) = self.context.timers.pop_due_timer(now) {
+            let Self { context, reconciler, .. } = self;
             match timer {
-                Timer::Recovery(timer) => self.reconciler.handle_timer(&mut self.context, timer),
-                Timer::Signing(timer) => self.signing.handle_timer(&mut self.context, timer),
-                Timer::Routing(timer) => self.routes.handle_timer(&mut self.context, timer),
+                Timer::Recovery(timer) => reconciler.handle_timer(context, timer),
+                Timer::Signing(timer) => self.signing.handle_timer(context, timer),
+                Timer::Routing(timer) => self.routes.handle_timer(context, timer),
                 Timer::WaitingDealings => {
-                    self.lifecycle.start_waiting_dealings(&mut self.context, &self.reconciler)
+                    self.lifecycle.start_waiting_dealings(context, reconciler)
                 }
-                Timer::Listing(listing_id) => {
-                    self.listings.finish_listing(&mut self.context, listing_id)
+                Timer::Listing(listing_id) => self.listings.finish_listing(context, listing_id),
+                Timer::Link(timer) => link::handle_timer(context, timer),
+                Timer::Sweep(timer) => {
+                    self.sweep.handle_timer(context, reconciler, &self.lifecycle, timer)
                 }
-                Timer::Link(timer) => link::handle_timer(&mut self.context, timer),
-                Timer::Callback(callback) => callback(self),
+                Timer::HolderCounts => self.health.start_count(context, reconciler),
+                Timer::SigningSetup => self.maintain_signing(),
             }
             self.dispatch_events();
         }
@@ -131,21 +137,17 @@ impl Node {
         if let Some(peer) = peer {
             self.context.peer_job_counts.entry(peer).and_modify(|count| *count -= 1);
         }
+        let Self { context, reconciler, .. } = self;
         match *result {
-            JobResult::Recovery(result) => {
-                self.reconciler.handle_result(&mut self.context, *result)
-            }
-            JobResult::Signing(cost, result) => {
-                self.signing.handle_result(&mut self.context, cost, result)
-            }
-            JobResult::Routing(result) => self.routes.handle_result(&mut self.context, result),
+            JobResult::Recovery(result) => reconciler.handle_result(context, *result),
+            JobResult::Signing(cost, result) => self.signing.handle_result(context, cost, result),
+            JobResult::Routing(result) => self.routes.handle_result(context, result),
             JobResult::Lifecycle(result) => {
-                self.lifecycle.handle_result(&mut self.context, &self.reconciler, *result)
+                self.lifecycle.handle_result(context, reconciler, *result)
             }
-            JobResult::Listing(checked) => {
-                self.listings.merge_verifications(&mut self.context, checked)
-            }
-            JobResult::Callback(callback) => callback(self),
+            JobResult::Listing(checked) => self.listings.merge_verifications(context, checked),
+            JobResult::HolderCounts(tally) => self.health.finish_count(context, tally),
+            JobResult::CorruptKeys(key_ids) => sweep::drop_corrupt_shares(context, key_ids),
         }
         self.dispatch_events();
     }
@@ -153,7 +155,7 @@ impl Node {
     /// Continues after a write. `is_durable` is false if the write or its fsync failed.
     pub fn handle_write_finished(&mut self, write_id: WriteId, mut is_durable: bool) {
         let Some(write) = self.context.keys.take_write(write_id) else { return };
-        self.record_write_outcome(is_durable);
+        self.health.record_write_outcome(&mut self.context, &self.reconciler, is_durable);
         is_durable = self.context.finish_write(write_id, write.content, is_durable);
         self.dispatch_events();
         match write.owner {
@@ -167,199 +169,36 @@ impl Node {
             WriteOwner::Gossip(digest) => {
                 link::handle_state_write(&mut self.context, digest, is_durable)
             }
-            WriteOwner::Callback(callback) => callback(self, is_durable),
+            WriteOwner::Probe(write) => {
+                self.health.continue_probe(&mut self.context, &self.reconciler, write)
+            }
         }
         self.dispatch_events();
     }
 
     /// D2: raises the alarm for a file that has changed under the driver.
     pub fn report_changed_file(&mut self, path: String) {
-        self.raise_alarm(Alarm::FileChanged { path });
+        self.context.raise_alarm(Alarm::FileChanged { path });
         // D3: this write fails unless the driver has restored the file, so an idle node says so too.
-        self.write_cluster_state(WriteOwner::None);
-    }
-
-    /// Handles the queued events, and the messages that links have released.
-    ///
-    /// T3, S1: a message follows all earlier events, so it meets no outdated state of its sender.
-    pub(crate) fn dispatch_events(&mut self) {
-        loop {
-            while let Some(event) = self.context.events.pop_front() {
-                self.handle_event(event);
-            }
-            let Some((sender, message)) = self.context.links.pop_released_message() else { return };
-            self.handle_message(sender, message);
-        }
-    }
-
-    /// Passes `event` to the subsystems that depend on it.
-    fn handle_event(&mut self, event: Event) {
-        match event {
-            Event::Tick => match self.context.state {
-                NodeState::Serving => self.handle_tick(),
-                // T3: its own repair does not wait.
-                NodeState::Merging => self.reconciler.exchange_inventories(&mut self.context),
-                _ => {}
-            },
-            Event::PeerConnected { peer, boot_id } => self.handle_peer_connected(peer, boot_id),
-            Event::PeerDisconnected(peer) => self.handle_peer_disconnected(peer),
-            Event::PeerConditionChanged => self.review_holder_counts(),
-            Event::ClusterChanged { has_new_cell_peer, have_omissions_changed } => {
-                if has_new_cell_peer {
-                    self.reconciler.reopen_recovery();
-                    self.review_holder_counts();
-                }
-                self.reconciler
-                    .void_unreadable_inventories(&mut self.context, have_omissions_changed);
-                if self.context.state == NodeState::UpgradeRequired {
-                    self.announce_condition();
-                }
-                self.erase_destroyed_keys();
-            }
-            // The answers to the requests that the closed links have ended come first.
-            Event::Fenced => self.context.actions.push_back(Action::Exit),
-            Event::SchemeAdded => {
-                self.schedule(Duration::ZERO, Self::maintain_signing);
-            }
-            Event::KeyRequested { sender, key_id } => {
-                self.reconciler.prioritize_key(&mut self.context, sender, key_id)
-            }
-            Event::RequestUnserved { requester, request } => self.routes.reroute_request(
-                &mut self.context,
-                &self.reconciler,
-                requester,
-                *request,
-            ),
-            Event::KeySuspected { sender, key_id } => {
-                self.reconciler.check_key_for(&mut self.context, sender, key_id)
-            }
-            Event::RequestAuthorized(authorized) => self.serve_authorized_request(*authorized),
-            Event::VersionSettled(record) => {
-                self.lifecycle.remember_origin(&mut self.context, &record)
-            }
-            Event::KeyStateChanged(key_id) => self.update_superseded_key(key_id),
-            Event::VersionStalled(stall) => {
-                self.lifecycle.advance_stalled_version(&mut self.context, &self.reconciler, stall)
-            }
-            Event::MoveDue(due) => {
-                self.lifecycle.start_move(&mut self.context, &self.reconciler, due)
-            }
-            Event::ShareCorrupted(key_id) => {
-                self.lifecycle.revoke_acknowledgements(&mut self.context);
-                self.reconciler.check_key(&mut self.context, key_id);
-            }
-            Event::EntryChanged { key_id, previous, entry } => {
-                self.reconciler.update_inventories(
-                    &mut self.context,
-                    key_id,
-                    previous.as_deref(),
-                    &entry,
-                );
-                self.reconciler.update_unsettled_key(&mut self.context, key_id, &entry);
-                self.count_entry_change(key_id, previous.as_deref(), &entry);
-                self.sweep.backlog.update_key(key_id, &entry);
-                self.sweep.has_stale_record |=
-                    self.context.has_stale_forwarding_record(&key_id, &entry);
-            }
-        }
+        self.context.write_cluster_state(WriteOwner::None);
     }
 
     /// Returns the next output.
     pub fn poll_action(&mut self) -> Option<Action> {
         self.dispatch_events();
-        while self.actions.is_empty() {
-            let message = self.loopback.pop_front()?;
-            self.handle_message(self.id, message);
+        while self.context.actions.is_empty() {
+            let message = self.context.loopback.pop_front()?;
+            self.handle_message(self.context.id, message);
             self.dispatch_events();
         }
-        self.actions.pop_front()
-    }
-
-    /// Returns the node's cluster state.
-    pub fn get_cluster_state(&self) -> &ClusterState {
-        &self.cluster
-    }
-
-    /// Returns what the node has counted since it started.
-    pub fn list_counters(&self) -> Vec<(Counter, u64)> {
-        self.context.counters.values.clone().into_iter().collect()
-    }
-
-    /// Returns whether the node serves requests. Unlike [`Self::get_status`], this takes constant time.
-    pub fn get_state(&self) -> NodeState {
-        self.state
+        self.context.actions.pop_front()
     }
 
     /// While the audit log cannot be written, the node neither signs nor deals. It still repairs.
     pub fn set_audit_available(&mut self, is_available: bool) {
-        if std::mem::replace(&mut self.is_audit_available, is_available) != is_available {
-            self.announce_condition();
+        if std::mem::replace(&mut self.context.is_audit_available, is_available) != is_available {
+            self.health.announce_condition(&mut self.context, &self.reconciler);
         }
-    }
-
-    /// Handles a message from the current incarnation of `sender`, whose cluster state is merged.
-    pub(crate) fn handle_message(&mut self, sender: NodeId, message: Message) {
-        match message {
-            Message::Link(_) => {}
-            Message::Sign(message) => self.handle_sign_message(sender, message),
-            Message::Route(message) => {
-                if let Some((requester, request)) =
-                    self.routes.handle_message(&mut self.context, sender, message)
-                {
-                    self.serve_request(requester, *request);
-                }
-            }
-            Message::List(message) => self.listings.handle_list_message(
-                &mut self.context,
-                &self.reconciler,
-                sender,
-                message,
-            ),
-            Message::Deal(message) => self.lifecycle.handle_deal_message(
-                &mut self.context,
-                &self.reconciler,
-                sender,
-                message,
-            ),
-            Message::Settle(message) => self.lifecycle.handle_settle_message(
-                &mut self.context,
-                &self.reconciler,
-                sender,
-                message,
-            ),
-            Message::Reconcile(message) => {
-                self.reconciler.handle_reconcile_message(&mut self.context, sender, message)
-            }
-            Message::Repair(message) => {
-                self.reconciler.handle_repair_message(&mut self.context, sender, message)
-            }
-        }
-    }
-
-    /// Called for each new authenticated link, unless it only renews a responsive one.
-    pub(crate) fn handle_peer_connected(&mut self, peer: NodeId, boot_id: BootId) {
-        self.signing.handle_peer_connected(&mut self.context, peer, boot_id);
-        self.reconciler.handle_peer_connected(&mut self.context, peer, boot_id);
-        self.review_holder_counts();
-    }
-
-    /// Called when `peer` has no link any more, or an attempt to connect to it failed.
-    pub(crate) fn handle_peer_disconnected(&mut self, peer: NodeId) {
-        self.signing.handle_peer_disconnected(&mut self.context, peer);
-        self.routes.reroute_from_peer(&mut self.context, peer);
-        self.lifecycle.expire_sessions(&mut self.context, &self.reconciler);
-    }
-
-    /// Called once per heartbeat interval, so that periodic work shares one wake-up.
-    pub(crate) fn handle_tick(&mut self) {
-        self.maintain_signing();
-        self.routes.expire_routes(&mut self.context);
-        self.lifecycle.expire_sessions(&mut self.context, &self.reconciler);
-        self.reconciler.exchange_inventories(&mut self.context);
-        self.reconciler
-            .watch_unsettled_keys(&mut self.context, self.lifecycle.dealings.timeout.get());
-        self.review_health();
-        self.start_sweep();
     }
 
     /// Handles a client's request. Exactly one [`Action::Respond`] follows.
@@ -370,46 +209,14 @@ impl Node {
         hint: AttemptHint,
     ) {
         let ClientRequest { request, is_verified } = request.into();
-        let call = Call { hint, received_at: self.get_now(), is_verified };
+        let call = Call { hint, received_at: self.context.get_now(), is_verified };
         self.serve_request(Requester { origin: Origin::Client(handle), call }, request);
         self.dispatch_events();
     }
 
-    /// Passes `request` to the subsystem that serves it.
-    fn serve_request(&mut self, requester: Requester, request: Request) {
-        let Self { context, reconciler, routes, .. } = self;
-        match route::select_handler(context, reconciler, &request) {
-            Handler::Signing => self.signing.coordinate_signature(context, requester, request),
-            Handler::Listing => self.listings.list_keys(&mut self.context, requester, request),
-            Handler::Authorized(service) => {
-                routes.verify_request(context, requester, request, service)
-            }
-            Handler::OtherHolder => routes.reroute_request(context, reconciler, requester, request),
-        }
-    }
-
-    fn serve_authorized_request(&mut self, authorized: AuthorizedRequest) {
-        let AuthorizedRequest { requester, request, service } = authorized;
-        let result = match service {
-            Service::Dealing(_) => {
-                return self.lifecycle.coordinate_dealing(
-                    &mut self.context,
-                    &self.reconciler,
-                    requester,
-                    request,
-                );
-            }
-            Service::KeyDetails(certified) => {
-                Ok(Response::Key(health::describe_key(&self.context, &self.reconciler, certified)))
-            }
-            Service::Inspection => self.inspect_keys(&request).map(Response::Inspection),
-        };
-        self.context.respond(requester, result);
-    }
-
-    /// Returns whether `key_id` has too few shares left. The answer can be seconds old.
-    pub fn is_key_unrecoverable(&self, key_id: &KeyId) -> bool {
-        health::is_key_unrecoverable(&self.context, &self.reconciler, key_id)
+    /// Returns the error for a request that a [`crate::ClientVerifier`] has rejected, and audits it.
+    pub fn refuse_unverified_request(&mut self, request: &Request) -> RequestError {
+        client_verifier::refuse_unverified_request(&mut self.context, request)
     }
 
     /// Handles a frame that arrived on `link_id`.
@@ -457,6 +264,230 @@ impl Node {
         link::stage_changes(&mut self.context, upload_id, changes)
     }
 
+    /// While the audit log is stalled, the node still signs, but its peers prefer other signers.
+    pub fn set_audit_stalled(&mut self, is_stalled: bool) {
+        self.health.set_audit_stalled(&mut self.context, &self.reconciler, is_stalled);
+    }
+
+    /// Counts and logs an alarm for a fault that the driver has detected.
+    pub fn raise_alarm(&mut self, alarm: Alarm) {
+        self.context.raise_alarm(alarm);
+    }
+
+    /// Logs the summaries that are due at `now`. Before it exits, a driver passes `None` for all.
+    pub fn flush_audit_summaries(&mut self, now: Option<Instant>) {
+        self.context.flush_audit_summaries(now);
+    }
+}
+
+/// The calls between subsystems.
+impl Node {
+    /// Handles the queued events, and the messages that links have released.
+    ///
+    /// T3, S1: a message follows all earlier events, so it meets no outdated state of its sender.
+    fn dispatch_events(&mut self) {
+        loop {
+            while let Some(event) = self.context.events.pop_front() {
+                self.handle_event(event);
+            }
+            let Some((sender, message)) = self.context.links.pop_released_message() else { return };
+            self.handle_message(sender, message);
+        }
+    }
+
+    /// Passes `event` to the subsystems that depend on it.
+    fn handle_event(&mut self, event: Event) {
+        let Self { context, reconciler, .. } = self;
+        match event {
+            Event::Tick => match context.state {
+                NodeState::Serving => self.handle_tick(),
+                // T3: its own repair does not wait.
+                NodeState::Merging => reconciler.exchange_inventories(context),
+                _ => {}
+            },
+            Event::PeerConnected { peer, boot_id } => self.handle_peer_connected(peer, boot_id),
+            Event::PeerDisconnected(peer) => self.handle_peer_disconnected(peer),
+            Event::PeerConditionChanged => self.health.review_holder_counts(context),
+            Event::ClusterChanged { has_new_cell_peer, have_omissions_changed } => {
+                if has_new_cell_peer {
+                    reconciler.reopen_recovery();
+                    self.health.review_holder_counts(context);
+                }
+                reconciler.void_unreadable_inventories(context, have_omissions_changed);
+                if context.state == NodeState::UpgradeRequired {
+                    self.health.announce_condition(context, reconciler);
+                }
+                sweep::erase_destroyed_keys(context);
+            }
+            // The answers to the requests that the closed links have ended come first.
+            Event::Fenced => context.actions.push_back(Action::Exit),
+            Event::SchemeAdded => {
+                context.start_timer(Duration::ZERO, Timer::SigningSetup);
+            }
+            Event::KeyRequested { sender, key_id } => {
+                reconciler.prioritize_key(context, sender, key_id)
+            }
+            Event::RequestUnserved { requester, request } => {
+                self.routes.reroute_request(context, reconciler, requester, *request)
+            }
+            Event::KeySuspected { sender, key_id } => {
+                reconciler.check_key_for(context, sender, key_id)
+            }
+            Event::RequestAuthorized(authorized) => self.serve_authorized_request(*authorized),
+            Event::VersionSettled(record) => self.lifecycle.remember_origin(context, &record),
+            Event::KeyStateChanged(key_id) => {
+                self.health.update_superseded_key(context, reconciler, key_id)
+            }
+            Event::VersionStalled(stall) => {
+                self.lifecycle.advance_stalled_version(context, reconciler, stall)
+            }
+            Event::MoveDue(due) => self.lifecycle.start_move(context, reconciler, due),
+            Event::ShareCorrupted(key_id) => {
+                self.lifecycle.revoke_acknowledgements(context);
+                reconciler.check_key(context, key_id);
+            }
+            Event::EntryChanged { key_id, previous, entry } => {
+                reconciler.update_inventories(context, key_id, previous.as_deref(), &entry);
+                reconciler.update_unsettled_key(context, key_id, &entry);
+                self.health.count_entry_change(
+                    context,
+                    reconciler,
+                    key_id,
+                    previous.as_deref(),
+                    &entry,
+                );
+                self.sweep.record_new_entry(context, key_id, &entry);
+            }
+        }
+    }
+
+    /// Handles a message from the current incarnation of `sender`, whose cluster state is merged.
+    fn handle_message(&mut self, sender: NodeId, message: Message) {
+        let Self { context, reconciler, .. } = self;
+        match message {
+            Message::Link(_) => {}
+            Message::Sign(message) => self.handle_sign_message(sender, message),
+            Message::Route(message) => {
+                if let Some((requester, request)) =
+                    self.routes.handle_message(context, sender, message)
+                {
+                    self.serve_request(requester, *request);
+                }
+            }
+            Message::List(message) => {
+                self.listings.handle_list_message(context, reconciler, sender, message)
+            }
+            Message::Deal(message) => {
+                self.lifecycle.handle_deal_message(context, reconciler, sender, message)
+            }
+            Message::Settle(message) => {
+                self.lifecycle.handle_settle_message(context, reconciler, sender, message)
+            }
+            Message::Reconcile(message) => {
+                reconciler.handle_reconcile_message(context, sender, message)
+            }
+            Message::Repair(message) => reconciler.handle_repair_message(context, sender, message),
+        }
+    }
+
+    /// Called for each new authenticated link, unless it only renews a responsive one.
+    fn handle_peer_connected(&mut self, peer: NodeId, boot_id: BootId) {
+        self.signing.handle_peer_connected(&mut self.context, peer, boot_id);
+        self.reconciler.handle_peer_connected(&mut self.context, peer, boot_id);
+        self.health.review_holder_counts(&mut self.context);
+    }
+
+    /// Called when `peer` has no link any more, or an attempt to connect to it failed.
+    fn handle_peer_disconnected(&mut self, peer: NodeId) {
+        self.signing.handle_peer_disconnected(&mut self.context, peer);
+        self.routes.reroute_from_peer(&mut self.context, peer);
+        self.lifecycle.expire_sessions(&mut self.context, &self.reconciler);
+    }
+
+    /// Called once per heartbeat interval, so that periodic work shares one wake-up.
+    fn handle_tick(&mut self) {
+        self.maintain_signing();
+        self.routes.expire_routes(&mut self.context);
+        self.lifecycle.expire_sessions(&mut self.context, &self.reconciler);
+        self.reconciler.exchange_inventories(&mut self.context);
+        self.reconciler
+            .watch_unsettled_keys(&mut self.context, self.lifecycle.dealings.timeout.get());
+        self.health.review_health(&mut self.context, &self.reconciler, &self.signing);
+        self.sweep.start_sweep(&mut self.context, &self.reconciler);
+    }
+
+    /// Passes `request` to the subsystem that serves it.
+    fn serve_request(&mut self, requester: Requester, request: Request) {
+        let Self { context, reconciler, routes, .. } = self;
+        match route::select_handler(context, reconciler, &request) {
+            Handler::Signing => self.signing.coordinate_signature(context, requester, request),
+            Handler::Listing => self.listings.list_keys(context, requester, request),
+            Handler::Authorized(service) => {
+                routes.verify_request(context, requester, request, service)
+            }
+            Handler::OtherHolder => routes.reroute_request(context, reconciler, requester, request),
+        }
+    }
+
+    fn serve_authorized_request(&mut self, authorized: AuthorizedRequest) {
+        let AuthorizedRequest { requester, request, service } = authorized;
+        let Self { context, reconciler, .. } = self;
+        let result = match service {
+            Service::Dealing(_) => {
+                return self.lifecycle.coordinate_dealing(context, reconciler, requester, request);
+            }
+            Service::KeyDetails(certified) => {
+                Ok(Response::Key(health::describe_key(context, reconciler, certified)))
+            }
+            Service::Inspection => self.get_view().inspect_keys(&request).map(Response::Inspection),
+        };
+        self.context.respond(requester, result);
+    }
+
+    fn handle_sign_message(&mut self, sender: NodeId, message: SignMessage) {
+        let is_recovered = matches!(message, SignMessage::Probe)
+            && self.reconciler.is_recovery_complete(&self.context);
+        self.signing.handle_message(&mut self.context, sender, message, is_recovered);
+    }
+
+    fn maintain_signing(&mut self) {
+        let is_recovered = self.reconciler.is_recovery_complete(&self.context);
+        self.signing.handle_tick(&mut self.context, is_recovered);
+    }
+
+    fn get_view(&self) -> NodeView<'_> {
+        let Self { context, signing, routes, lifecycle, reconciler, sweep, health, .. } = self;
+        NodeView { context, signing, routes, lifecycle, reconciler, sweep, health }
+    }
+}
+
+/// The queries of a driver.
+impl Node {
+    /// Returns when [`Self::handle_timeout`] is due.
+    pub fn get_next_timeout(&self) -> Option<Instant> {
+        self.context.timers.get_next_timeout()
+    }
+
+    /// Returns the node's cluster state.
+    pub fn get_cluster_state(&self) -> &ClusterState {
+        &self.context.cluster
+    }
+
+    /// Returns what the node has counted since it started.
+    pub fn list_counters(&self) -> Vec<(Counter, u64)> {
+        self.context.counters.values.clone().into_iter().collect()
+    }
+
+    /// Returns whether the node serves requests. Unlike [`Self::get_status`], this takes constant time.
+    pub fn get_state(&self) -> NodeState {
+        self.context.state
+    }
+
+    /// Returns whether `key_id` has too few shares left. The answer can be seconds old.
+    pub fn is_key_unrecoverable(&self, key_id: &KeyId) -> bool {
+        health::is_key_unrecoverable(&self.context, &self.reconciler, key_id)
+    }
+
     /// Returns the operator chain under which the next page of an upload must be valid.
     pub fn clone_upload_chain(
         &self,
@@ -483,5 +514,55 @@ impl Node {
     /// Returns the digest of the cluster state that is durable.
     pub fn get_stored_digest(&self) -> StateDigest {
         self.context.gossip.get_stored_digest()
+    }
+
+    /// Returns whether this process has yet to finish its recovery and its ECDSA setups for the first
+    /// time. Until then a request takes extra round trips here, so clients and peers prefer other holders.
+    pub fn is_warming_up(&self) -> bool {
+        self.signing.is_warming_up()
+    }
+
+    /// Counts the triple seeds that this node can sign with (S8), the replaced ones included.
+    pub fn count_triple_seeds(&self) -> usize {
+        self.signing.count_triple_seeds()
+    }
+
+    /// Returns this node's present faults.
+    pub fn list_faults(&self) -> BTreeSet<NodeFault> {
+        self.health.list_faults(&self.context)
+    }
+
+    /// Returns whether at least 2 connected peers have not reported a complete recovery.
+    pub fn has_concurrent_recoveries(&self) -> bool {
+        self.context.has_concurrent_recoveries()
+    }
+
+    /// Returns the node's status. The cost does not depend on the number of keys.
+    pub fn get_status(&self) -> NodeStatus {
+        self.get_view().get_status()
+    }
+
+    /// Returns whether `key_id` exists. This discloses nothing else, so it needs no permission.
+    pub fn get_key_presence(&self, key_id: &KeyId) -> KeyPresence {
+        self.get_view().get_key_presence(key_id)
+    }
+
+    /// D1: returns whether the store may erase the damaged records of `key_id`.
+    pub fn can_erase_damage(&self, key_id: &KeyId) -> bool {
+        self.get_view().can_erase_damage(key_id)
+    }
+
+    /// Returns this node's state for `key_id`, with salted hashes of its shares if `salt` is given.
+    pub fn report_key(&self, key_id: KeyId, salt: Option<[u8; 16]>) -> KeyReport {
+        self.get_view().report_key(key_id, salt)
+    }
+
+    /// Recomputes what the node counts incrementally, in time linear in its state. A leaked slot
+    /// would otherwise reduce its capacity unnoticed.
+    ///
+    /// Call it once [`Self::poll_action`] has returned `None`. `has_jobs` says whether the driver
+    /// still has an unfinished job of this node, since those occupy slots too.
+    pub fn check_invariants(&self, has_jobs: bool) -> Result<(), InvariantError> {
+        self.get_view().check_invariants(has_jobs)
     }
 }

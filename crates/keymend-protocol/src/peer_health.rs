@@ -260,6 +260,14 @@ impl Context {
         self.get_health(peer_id).avoid_until(deadline);
         self.report_misbehavior(peer_id, problem);
     }
+
+    /// Returns whether at least 2 connected peers have not reported a complete recovery.
+    pub(crate) fn has_concurrent_recoveries(&self) -> bool {
+        let mut recovering = self.peer_health.iter().filter(|(peer_id, health)| {
+            !health.is_recovered && **peer_id != self.id && self.has_link(**peer_id)
+        });
+        recovering.nth(1).is_some()
+    }
 }
 
 #[cfg(test)]

@@ -10,40 +10,62 @@ use crate::api::{
 use crate::cluster::Permission;
 use crate::encoding::hash_parts;
 use crate::key::{HeldVersion, Stage};
-use crate::{KeyId, Node, NodeId, RecordDigest, health, link};
+use crate::lifecycle::Lifecycle;
+use crate::reconcile::Reconciler;
+use crate::route::Routes;
+use crate::sign::Planner;
+use crate::sweep::Sweep;
+use crate::{Context, KeyId, NodeId, RecordDigest, health, link};
 
-impl Node {
+/// Shared references to the subsystems of a node.
+pub(crate) struct NodeView<'a> {
+    pub(crate) context: &'a Context,
+    pub(crate) signing: &'a Planner,
+    pub(crate) routes: &'a Routes,
+    pub(crate) lifecycle: &'a Lifecycle,
+    pub(crate) reconciler: &'a Reconciler,
+    pub(crate) sweep: &'a Sweep,
+    pub(crate) health: &'a health::Health,
+}
+
+impl NodeView<'_> {
     /// Returns the node's status. The cost does not depend on the number of keys.
-    pub fn get_status(&self) -> NodeStatus {
+    pub(crate) fn get_status(&self) -> NodeStatus {
         let recovery = self.get_recovery_status();
-        let peers: Vec<_> =
-            self.links.get_cell_peers().iter().map(|peer| self.get_peer_status(*peer)).collect();
+        let peers: Vec<_> = self
+            .context
+            .links
+            .get_cell_peers()
+            .iter()
+            .map(|peer| self.get_peer_status(*peer))
+            .collect();
         let is_unsettled = |key_id: &&KeyId| {
-            self.keys.get_entry(key_id).is_some_and(|entry| {
+            self.context.keys.get_entry(key_id).is_some_and(|entry| {
                 entry.get_committed().any(|version| version.get_stage() == Stage::Committed)
             })
         };
         NodeStatus {
-            cluster_id: self.cluster.get_cluster_id(),
+            cluster_id: self.context.cluster.get_cluster_id(),
             version: Some(crate::VERSION.clone()),
-            required_version: self.cluster.get_min_versions().find_node_upgrade().cloned(),
-            node_id: self.id,
+            required_version: self.context.cluster.get_min_versions().find_node_upgrade().cloned(),
+            node_id: self.context.id,
             incarnation: self
+                .context
                 .incarnation
-                .and_then(|digest| self.cluster.get_incarnations().get(&digest))
+                .and_then(|digest| self.context.cluster.get_incarnations().get(&digest))
                 .map(|incarnation| incarnation.number),
-            state: self.state,
-            is_ready: self.is_ready(),
-            faults: self.list_faults(),
-            clock_offset_ms: self.clock_offset_ms,
-            startup: link::get_startup_status(&self.context),
-            stored_state_digest: self.gossip.get_stored_digest(),
+            state: self.context.state,
+            is_ready: self.health.is_ready(self.context, self.reconciler, self.signing),
+            faults: self.health.list_faults(self.context),
+            clock_offset_ms: self.context.clock_offset_ms,
+            startup: link::get_startup_status(self.context),
+            stored_state_digest: self.context.gossip.get_stored_digest(),
             keys: KeyCounts {
-                held: self.keys.count_held(),
+                held: self.context.keys.count_held(),
                 unsettled: self.reconciler.list_unsettled_keys().filter(is_unsettled).count(),
                 by_holder_count: self.health.get_holder_counts(),
-                awaiting_move: self.count_awaiting_move(),
-                deciding_holders: self.list_deciding_holders(),
+                awaiting_move: self.sweep.count_awaiting_move(self.context, self.reconciler),
+                deciding_holders: self.sweep.list_deciding_holders(self.context, self.reconciler),
             },
             recovery,
             peers,
@@ -51,12 +73,16 @@ impl Node {
                 + self.lifecycle.count_sessions()
                 + self.reconciler.repairs.count_sessions()
                 + self.routes.count_sessions(),
-            alarm_count: self.alarm_count,
+            alarm_count: self.context.alarm_count,
             // Only the driver knows the volume.
             audit_remaining_days: None,
             retained_damage: 0,
-            alarm_age_ms: self.last_alarm_at.map(|time| (self.get_now() - time).as_millis() as u64),
+            alarm_age_ms: self
+                .context
+                .last_alarm_at
+                .map(|time| (self.context.get_now() - time).as_millis() as u64),
             omitted_changes: self
+                .context
                 .cluster
                 .list_omitted_changes()
                 .map(|(digest, _)| digest)
@@ -65,12 +91,17 @@ impl Node {
     }
 
     /// Returns whether `key_id` exists. This discloses nothing else, so it needs no permission.
-    pub fn get_key_presence(&self, key_id: &KeyId) -> KeyPresence {
-        if self.state != NodeState::Serving {
+    pub(crate) fn get_key_presence(&self, key_id: &KeyId) -> KeyPresence {
+        if self.context.state != NodeState::Serving {
             KeyPresence::Unknown
-        } else if self.keys.get_entry(key_id).is_some_and(|entry| entry.get_floor().is_some()) {
+        } else if self
+            .context
+            .keys
+            .get_entry(key_id)
+            .is_some_and(|entry| entry.get_floor().is_some())
+        {
             KeyPresence::Present
-        } else if health::is_certainly_absent(&self.context, &self.reconciler, key_id) {
+        } else if health::is_certainly_absent(self.context, self.reconciler, key_id) {
             KeyPresence::Absent
         } else {
             KeyPresence::Unknown
@@ -79,26 +110,27 @@ impl Node {
 
     /// D1: returns whether `key_id` is recovered here, destroyed or moved away, so that the store
     /// may erase its damaged records.
-    pub fn can_erase_damage(&self, key_id: &KeyId) -> bool {
-        if self.is_key_destroyed(key_id) {
-            return self.has_agreeing_majority();
+    pub(crate) fn can_erase_damage(&self, key_id: &KeyId) -> bool {
+        if self.context.is_key_destroyed(key_id) {
+            return self.context.has_agreeing_majority();
         }
         // A key that no peer lists has no task either, so the state alone proves nothing.
-        let state = self.reconciler.get_key_state(&self.context, key_id);
+        let state = self.reconciler.get_key_state(self.context, key_id);
         self.get_key_presence(key_id) == KeyPresence::Present
             && matches!(state, KeyState::Recovered | KeyState::Moved)
     }
 
     fn get_recovery_status(&self) -> RecoveryStatus {
-        let count_milliseconds = |time: crate::Instant| (time - self.started_at).as_millis() as u64;
+        let count_milliseconds =
+            |time: crate::Instant| (time - self.context.started_at).as_millis() as u64;
         let mut status = RecoveryStatus {
-            is_complete: self.reconciler.is_recovery_complete(&self.context),
-            has_settled_shares: self.has_settled_shares(),
+            is_complete: self.reconciler.is_recovery_complete(self.context),
+            has_settled_shares: health::has_settled_shares(self.context, self.reconciler),
             repaired: self.reconciler.repaired_keys.len(),
-            pending: self.reconciler.count_pending_range_keys(&self.context),
-            unheard_peers: self.reconciler.list_unheard_peers(&self.context).collect(),
+            pending: self.reconciler.count_pending_range_keys(self.context),
+            unheard_peers: self.reconciler.list_unheard_peers(self.context).collect(),
             last_repair_ms: self.reconciler.last_repair_at.map(count_milliseconds),
-            uptime_ms: count_milliseconds(self.get_now()),
+            uptime_ms: count_milliseconds(self.context.get_now()),
             ..RecoveryStatus::default()
         };
         for (state, _, count) in self.reconciler.get_task_counts() {
@@ -120,23 +152,28 @@ impl Node {
     }
 
     fn get_peer_status(&self, node_id: NodeId) -> PeerStatus {
-        let is_responsive = self.is_responsive(node_id);
-        let get_zone = |node_id| self.cluster.get_nodes().get(&node_id).map(|node| &node.zone);
+        let is_responsive = self.context.is_responsive(node_id);
+        let get_zone =
+            |node_id| self.context.cluster.get_nodes().get(&node_id).map(|node| &node.zone);
         PeerStatus {
             node_id,
-            other_zone: get_zone(node_id).filter(|zone| Some(*zone) != get_zone(self.id)).cloned(),
+            other_zone: get_zone(node_id)
+                .filter(|zone| Some(*zone) != get_zone(self.context.id))
+                .cloned(),
             is_responsive,
             silence_ms: self
+                .context
                 .links
                 .get_last_received(node_id)
-                .map(|time| (self.get_now() - time).as_millis() as u64),
+                .map(|time| (self.context.get_now() - time).as_millis() as u64),
             round_trip_us: self
+                .context
                 .links
                 .get_round_trip(node_id)
                 .map(|round_trip| round_trip.as_micros() as u64),
-            is_renewal_overdue: self.links.get_overdue_peers().contains(&node_id),
-            peer_format: self.links.get_format(node_id),
-            can_sign: is_responsive && self.can_sign_with(node_id),
+            is_renewal_overdue: self.context.links.get_overdue_peers().contains(&node_id),
+            peer_format: self.context.links.get_format(node_id),
+            can_sign: is_responsive && self.signing.can_sign_with(self.context, node_id),
         }
     }
 
@@ -157,11 +194,12 @@ impl Node {
             )
         };
         // T5: a record has the public key and the chain code.
-        let client = self.cluster.get_clients().get(&request.authorization.client);
+        let client = self.context.cluster.get_clients().get(&request.authorization.client);
         let includes_records = matches!(filter, InspectFilter::FewSharesWithout(_))
             && client.is_some_and(|client| client.has_permission(Permission::Read, None));
         let report_key = |key_id: &KeyId| {
-            let settled = includes_records.then(|| self.find_settled(key_id)?.to_certified());
+            let settled =
+                includes_records.then(|| self.context.find_settled(key_id)?.to_certified());
             KeyReport { settled_record: settled.flatten(), ..self.report_key(*key_id, salt) }
         };
         if *filter == InspectFilter::Repaired {
@@ -181,7 +219,7 @@ impl Node {
         }
         if let InspectFilter::Key(key_id) = filter {
             let is_known =
-                self.keys.get_entry(key_id).is_some() || self.reconciler.has_task(key_id);
+                self.context.keys.get_entry(key_id).is_some() || self.reconciler.has_task(key_id);
             return Ok(InspectionPage {
                 keys: is_known.then(|| report_key(key_id)).into_iter().collect(),
                 next_cursor: Bytes::new(),
@@ -194,7 +232,7 @@ impl Node {
             KeyId(cursor.try_into().map_err(invalid_cursor)?)
         };
         let mut stored =
-            self.keys.get_entries().range(start..).map(|(key_id, _)| *key_id).peekable();
+            self.context.keys.get_entries().range(start..).map(|(key_id, _)| *key_id).peekable();
         let mut unrecovered = self.reconciler.list_task_keys(start).peekable();
         let mut keys = Vec::new();
         for scanned_count in 0.. {
@@ -202,7 +240,7 @@ impl Node {
             else {
                 break;
             };
-            if keys.len() >= limit || scanned_count >= self.limits.inspection_scanned_keys {
+            if keys.len() >= limit || scanned_count >= self.context.limits.inspection_scanned_keys {
                 return Ok(InspectionPage {
                     keys,
                     next_cursor: Bytes::copy_from_slice(&key_id.0),
@@ -219,19 +257,19 @@ impl Node {
     fn matches_filter(&self, filter: &InspectFilter, key_id: &KeyId) -> bool {
         match filter {
             InspectFilter::Unrecovered => !matches!(
-                self.reconciler.get_key_state(&self.context, key_id),
+                self.reconciler.get_key_state(self.context, key_id),
                 KeyState::Recovered | KeyState::Moved
             ),
             InspectFilter::AtRiskWithout(node_ids) => health::is_key_at_risk(
-                &self.context,
-                &self.reconciler,
+                self.context,
+                self.reconciler,
                 key_id,
                 node_ids,
                 Requirement::Signing,
             ),
             InspectFilter::FewSharesWithout(node_ids) => health::is_key_at_risk(
-                &self.context,
-                &self.reconciler,
+                self.context,
+                self.reconciler,
                 key_id,
                 node_ids,
                 Requirement::Share,
@@ -241,8 +279,9 @@ impl Node {
     }
 
     /// Returns this node's state for `key_id`, with salted hashes of its shares if `salt` is given.
-    pub fn report_key(&self, key_id: KeyId, salt: Option<[u8; 16]>) -> KeyReport {
-        let versions = self.keys.get_entry(&key_id).map_or(&[][..], |entry| &entry.versions);
+    pub(crate) fn report_key(&self, key_id: KeyId, salt: Option<[u8; 16]>) -> KeyReport {
+        let versions =
+            self.context.keys.get_entry(&key_id).map_or(&[][..], |entry| &entry.versions);
         let report_version = |version: &HeldVersion| VersionReport {
             id: version.id,
             stage: version.get_stage(),
@@ -257,7 +296,7 @@ impl Node {
         KeyReport {
             key_id,
             scheme: versions.first().map(|version| version.record.descriptor.scheme),
-            state: self.reconciler.get_key_state(&self.context, &key_id),
+            state: self.reconciler.get_key_state(self.context, &key_id),
             versions: versions.iter().map(report_version).collect(),
             settled_record: None,
         }

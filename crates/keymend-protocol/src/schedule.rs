@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::callback::Callback;
+use crate::health::Tally;
 use crate::lifecycle::LifecycleResult;
 use crate::link::LinkTimer;
 use crate::list::CheckedKeys;
 use crate::reconcile::{RecoveryResult, RecoveryTimer};
 use crate::route::{RoutingResult, RoutingTimer};
 use crate::sign::{SigningResult, SigningTimer};
-use crate::{Action, Completion, Context, Instant, Job, NodeId, Priority};
+use crate::sweep::SweepTimer;
+use crate::{Action, Completion, Context, Instant, Job, KeyId, NodeId, Priority};
 
 /// What a timer means, by the subsystem that started it.
 pub(crate) enum Timer {
@@ -22,7 +23,11 @@ pub(crate) enum Timer {
     /// The listing with this ID accepts no further scan.
     Listing(u64),
     Link(LinkTimer),
-    Callback(Callback),
+    Sweep(SweepTimer),
+    /// The state of a holder may have changed.
+    HolderCounts,
+    /// A new scheme needs its nonces or setups before the next tick.
+    SigningSetup,
 }
 
 /// The output of a job, by the subsystem that started it.
@@ -34,7 +39,9 @@ pub(crate) enum JobResult {
     Signing(Duration, SigningResult),
     Lifecycle(Box<LifecycleResult>),
     Listing(CheckedKeys),
-    Callback(Callback),
+    HolderCounts(Tally),
+    /// The keys in which the sweep has found a corrupt share.
+    CorruptKeys(Vec<KeyId>),
 }
 
 /// Identifies a timer.

@@ -6,11 +6,13 @@ use std::time::Duration;
 use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
 
 use super::clock::{MAX_CLOCK_OFFSET_MS, compute_median_offset};
-use super::{Condition, ShareState};
+use super::{Condition, Health, ShareState};
 use crate::api::{ErrorCode, KeyState, NodeFault, NodeState, RequestError};
 use crate::keyring::WriteOwner;
 use crate::link::UNRESPONSIVE_AFTER;
-use crate::{Context, Node, NodeId, link};
+use crate::reconcile::Reconciler;
+use crate::sign::Planner;
+use crate::{Context, NodeId, link};
 
 /// The store is stalled while a write has been pending for longer than this.
 const MAX_WRITE_AGE: Duration = Duration::from_secs(3);
@@ -25,123 +27,148 @@ pub(super) enum StoreState {
     Probing,
 }
 
-impl Node {
+/// The two writes of a probe, in their order.
+pub(crate) enum ProbeWrite {
+    Entry,
+    ClusterState,
+}
+
+impl Health {
     /// Returns this node's present faults.
-    pub fn list_faults(&self) -> BTreeSet<NodeFault> {
-        let oldest_write = self.keys.get_oldest_write_time();
-        let is_stalled = oldest_write.is_some_and(|time| self.get_now() - time > MAX_WRITE_AGE);
+    pub(crate) fn list_faults(&self, context: &Context) -> BTreeSet<NodeFault> {
+        let oldest_write = context.keys.get_oldest_write_time();
+        let is_stalled = oldest_write.is_some_and(|time| context.get_now() - time > MAX_WRITE_AGE);
         let checks = [
-            (NodeFault::StoreFailing, self.health.store != StoreState::Working),
+            (NodeFault::StoreFailing, self.store != StoreState::Working),
             (NodeFault::StoreStalled, is_stalled),
-            (NodeFault::AuditUnavailable, !self.is_audit_available),
-            (NodeFault::WrongClock, self.clock_offset_ms.unsigned_abs() > MAX_CLOCK_OFFSET_MS),
-            (NodeFault::AuditStalled, self.is_audit_available && self.health.is_audit_stalled),
+            (NodeFault::AuditUnavailable, !context.is_audit_available),
+            (NodeFault::WrongClock, context.clock_offset_ms.unsigned_abs() > MAX_CLOCK_OFFSET_MS),
+            (NodeFault::AuditStalled, context.is_audit_available && self.is_audit_stalled),
         ];
         checks.into_iter().filter_map(|(fault, is_present)| is_present.then_some(fault)).collect()
     }
 
-    /// While the audit log is stalled, the node still signs, but its peers prefer other signers.
-    pub fn set_audit_stalled(&mut self, is_stalled: bool) {
-        if std::mem::replace(&mut self.health.is_audit_stalled, is_stalled) != is_stalled {
-            self.announce_condition();
+    pub(crate) fn set_audit_stalled(
+        &mut self,
+        context: &mut Context,
+        reconciler: &Reconciler,
+        is_stalled: bool,
+    ) {
+        if std::mem::replace(&mut self.is_audit_stalled, is_stalled) != is_stalled {
+            self.announce_condition(context, reconciler);
         }
-    }
-
-    /// Returns whether this node has every share that its responsive peers show as settled. Unlike a
-    /// complete recovery, this does not wait for holders that are down.
-    pub(crate) fn has_settled_shares(&self) -> bool {
-        // Just after the start, an unresponsive peer may only be connecting.
-        self.reconciler.is_recovery_complete(&self.context)
-            || (self.state == NodeState::Serving
-                && self.get_now() - self.started_at > UNRESPONSIVE_AFTER
-                && !self
-                    .reconciler
-                    .list_unheard_peers(&self.context)
-                    .any(|peer| self.is_responsive(peer))
-                && !self.reconciler.may_lack_settled_share(&self.context))
     }
 
     /// Returns whether this node has started and has no fault.
     ///
     /// The start is latched, because a peer that restarts or joins reopens setups and the recovery.
-    pub(crate) fn is_ready(&self) -> bool {
-        self.state == NodeState::Serving
-            && self.has_started()
-            && !self.has_startup_backlog()
-            && self.list_faults().is_empty()
+    pub(crate) fn is_ready(
+        &self,
+        context: &Context,
+        reconciler: &Reconciler,
+        signing: &Planner,
+    ) -> bool {
+        context.state == NodeState::Serving
+            && self.has_started(context, reconciler, signing)
+            && !signing.has_startup_backlog(context)
+            && self.list_faults(context).is_empty()
     }
 
     /// Each key needs only 2 of its 4 other holders, so 2 peers cannot delay this.
-    fn has_started(&self) -> bool {
-        let lacks_setup =
-            |peer: &&NodeId| self.is_responsive(**peer) && !self.can_sign_with(**peer);
-        self.health.has_started
-            || !self.is_warming_up()
-            || (self.has_settled_shares()
-                && self.links.get_cell_peers().iter().filter(lacks_setup).count()
+    fn has_started(&self, context: &Context, reconciler: &Reconciler, signing: &Planner) -> bool {
+        let lacks_setup = |peer: &&NodeId| {
+            context.is_responsive(**peer) && !signing.can_sign_with(context, **peer)
+        };
+        self.has_started
+            || !signing.is_warming_up()
+            || (has_settled_shares(context, reconciler)
+                && context.links.get_cell_peers().iter().filter(lacks_setup).count()
                     <= HOLDER_COUNT - THRESHOLD)
     }
 
     /// Called once per tick.
-    pub(crate) fn review_health(&mut self) {
-        let peers = self.links.get_cell_peers().iter().filter(|peer| self.is_responsive(**peer));
-        let offsets_ms = peers.filter_map(|peer| self.links.get_report(*peer)?.clock_offset_ms);
-        self.clock_offset_ms = compute_median_offset(offsets_ms.collect());
-        self.health.has_started = self.has_started();
-        self.probe_store();
-        self.announce_condition();
-        self.review_holder_counts();
+    pub(crate) fn review_health(
+        &mut self,
+        context: &mut Context,
+        reconciler: &Reconciler,
+        signing: &Planner,
+    ) {
+        let peers =
+            context.links.get_cell_peers().iter().filter(|peer| context.is_responsive(**peer));
+        let offsets_ms = peers.filter_map(|peer| context.links.get_report(*peer)?.clock_offset_ms);
+        context.clock_offset_ms = compute_median_offset(offsets_ms.collect());
+        self.has_started = self.has_started(context, reconciler, signing);
+        self.probe_store(context, reconciler);
+        self.announce_condition(context, reconciler);
+        self.review_holder_counts(context);
     }
 
     /// Sends heartbeats at once if this node's condition has changed.
-    pub(crate) fn announce_condition(&mut self) {
+    pub(crate) fn announce_condition(&mut self, context: &mut Context, reconciler: &Reconciler) {
         let is_unrecoverable = |(state, ..): (KeyState, _, _)| state == KeyState::Unrecoverable;
-        let shares = if !self.reconciler.is_recovery_complete(&self.context) {
+        let shares = if !reconciler.is_recovery_complete(context) {
             ShareState::Recovering
-        } else if self.reconciler.get_task_counts().any(is_unrecoverable) {
+        } else if reconciler.get_task_counts().any(is_unrecoverable) {
             ShareState::CompleteExceptUnrecoverable
         } else {
             ShareState::Complete
         };
-        let is_serving = self.state == NodeState::Serving;
-        let condition = Condition { is_serving, shares, faults: self.list_faults() };
-        if condition != self.condition {
-            self.condition = condition;
-            link::broadcast_heartbeat(&mut self.context);
-            self.review_holder_counts();
+        let is_serving = context.state == NodeState::Serving;
+        let condition = Condition { is_serving, shares, faults: self.list_faults(context) };
+        if condition != context.condition {
+            context.condition = condition;
+            link::broadcast_heartbeat(context);
+            self.review_holder_counts(context);
         }
     }
 
-    /// Called at the end of each write, before its continuation.
-    pub(crate) fn record_write_outcome(&mut self, is_durable: bool) {
+    /// Called at the end of each write, before its owner continues.
+    pub(crate) fn record_write_outcome(
+        &mut self,
+        context: &mut Context,
+        reconciler: &Reconciler,
+        is_durable: bool,
+    ) {
         let has_failed_first = !is_durable
-            && std::mem::replace(&mut self.health.store, StoreState::Failing)
-                == StoreState::Working;
-        if has_failed_first || self.condition.faults.contains(&NodeFault::StoreStalled) {
-            self.announce_condition();
+            && std::mem::replace(&mut self.store, StoreState::Failing) == StoreState::Working;
+        if has_failed_first || context.condition.faults.contains(&NodeFault::StoreStalled) {
+            self.announce_condition(context, reconciler);
         }
     }
 
     /// Others avoid a failing store, so only the node's own writes can show that it works again.
     ///
     /// The entry tests the share file. The cluster state is a new file, which needs free space.
-    fn probe_store(&mut self) {
-        if self.health.store != StoreState::Failing {
+    fn probe_store(&mut self, context: &mut Context, reconciler: &Reconciler) {
+        if self.store != StoreState::Failing {
             return;
         }
-        self.health.store = StoreState::Probing;
-        let write_cluster_state = |node: &mut Self, _| {
-            node.write_cluster_state(WriteOwner::Callback(Box::new(|node, _| {
-                if node.health.store == StoreState::Probing {
-                    node.health.store = StoreState::Working;
-                    node.announce_condition();
-                }
-            })))
-        };
-        let first_key = self.keys.get_entries().range(..).next().map(|(key_id, _)| *key_id);
+        self.store = StoreState::Probing;
+        let first_key = context.keys.get_entries().range(..).next().map(|(key_id, _)| *key_id);
         match first_key {
-            Some(key_id) => self.update_key(key_id, |_| {}, write_cluster_state),
-            None => write_cluster_state(self, true),
+            Some(key_id) => {
+                context.write_entry(key_id, |_| {}, WriteOwner::Probe(ProbeWrite::Entry))
+            }
+            None => self.continue_probe(context, reconciler, ProbeWrite::Entry),
+        }
+    }
+
+    /// Continues after `write`. If that has failed, the store is no longer [`StoreState::Probing`].
+    pub(crate) fn continue_probe(
+        &mut self,
+        context: &mut Context,
+        reconciler: &Reconciler,
+        write: ProbeWrite,
+    ) {
+        match write {
+            ProbeWrite::Entry => {
+                context.write_cluster_state(WriteOwner::Probe(ProbeWrite::ClusterState))
+            }
+            ProbeWrite::ClusterState if self.store == StoreState::Probing => {
+                self.store = StoreState::Working;
+                self.announce_condition(context, reconciler);
+            }
+            ProbeWrite::ClusterState => {}
         }
     }
 }
@@ -176,4 +203,15 @@ impl Context {
         }
         Ok(())
     }
+}
+
+/// Returns whether this node has every share that its responsive peers show as settled. Unlike a
+/// complete recovery, this does not wait for holders that are down.
+pub(crate) fn has_settled_shares(context: &Context, reconciler: &Reconciler) -> bool {
+    // Just after the start, an unresponsive peer may only be connecting.
+    reconciler.is_recovery_complete(context)
+        || (context.state == NodeState::Serving
+            && context.get_now() - context.started_at > UNRESPONSIVE_AFTER
+            && !reconciler.list_unheard_peers(context).any(|peer| context.is_responsive(peer))
+            && !reconciler.may_lack_settled_share(context))
 }

@@ -17,7 +17,9 @@ use crate::cluster::Holders;
 use crate::entry_map::EntryMap;
 use crate::invariant::{InvariantResult, require_equal};
 use crate::key::KeyEntry;
-use crate::{KeyId, Node, NodeId, Priority};
+use crate::reconcile::Reconciler;
+use crate::schedule::{JobResult, Timer};
+use crate::{Context, KeyId, NodeId, Priority};
 
 /// Lets the holders that change together share one job.
 const REVIEW_DELAY: Duration = Duration::from_millis(5);
@@ -33,7 +35,7 @@ pub(super) struct HolderCounts {
 }
 
 #[derive(Clone, Default)]
-struct Tally {
+pub(crate) struct Tally {
     /// Each state with whether it is this node's. Empty while this node does not serve.
     states: Arc<BTreeMap<NodeId, (HolderState, bool)>>,
     totals: [isize; HOLDER_COUNT + 1],
@@ -87,26 +89,33 @@ fn get_settled_holders(entry: &KeyEntry) -> Option<Holders> {
     entry.get_settled().map(|version| version.record.holders)
 }
 
-impl Node {
+impl Health {
     /// Updates the counts when `entry` replaces the durable entry `previous`.
     pub(crate) fn count_entry_change(
         &mut self,
+        context: &mut Context,
+        reconciler: &Reconciler,
         key_id: KeyId,
         previous: Option<&KeyEntry>,
         entry: &KeyEntry,
     ) {
-        self.health.counts.count_key(&key_id, previous.and_then(get_settled_holders), -1);
-        self.health.counts.count_key(&key_id, get_settled_holders(entry), 1);
-        self.update_superseded_key(key_id);
+        self.counts.count_key(&key_id, previous.and_then(get_settled_holders), -1);
+        self.counts.count_key(&key_id, get_settled_holders(entry), 1);
+        self.update_superseded_key(context, reconciler, key_id);
     }
 
     /// Leaves `key_id` out of the counts while its settled version is known to be superseded.
-    pub(crate) fn update_superseded_key(&mut self, key_id: KeyId) {
-        let is_superseded = self.reconciler.has_task(&key_id)
-            && find_current_record(&self.context, &self.reconciler, &key_id).is_none();
+    pub(crate) fn update_superseded_key(
+        &mut self,
+        context: &mut Context,
+        reconciler: &Reconciler,
+        key_id: KeyId,
+    ) {
+        let is_superseded = reconciler.has_task(&key_id)
+            && find_current_record(context, reconciler, &key_id).is_none();
         let holders =
-            is_superseded.then(|| get_settled_holders(self.keys.get_entry(&key_id)?)).flatten();
-        let counts = &mut self.health.counts;
+            is_superseded.then(|| get_settled_holders(context.keys.get_entry(&key_id)?)).flatten();
+        let counts = &mut self.counts;
         let previous = match holders {
             Some(holders) => counts.superseded.insert(key_id, holders),
             None => counts.superseded.remove(&key_id),
@@ -116,21 +125,21 @@ impl Node {
     }
 
     /// Counts all keys again soon, if the state of a holder has changed.
-    pub(crate) fn review_holder_counts(&mut self) {
-        if !std::mem::replace(&mut self.health.counts.is_review_scheduled, true) {
-            self.schedule(REVIEW_DELAY, Self::start_count);
+    pub(crate) fn review_holder_counts(&mut self, context: &mut Context) {
+        if !std::mem::replace(&mut self.counts.is_review_scheduled, true) {
+            context.start_timer(REVIEW_DELAY, Timer::HolderCounts);
         }
     }
 
-    fn start_count(&mut self) {
-        let cell_peers = self.links.get_cell_peers().iter().copied();
-        let node_ids = cell_peers.chain(self.reconciler.list_other_holders()).chain([self.id]);
-        let states: BTreeMap<_, _> = (node_ids.filter(|_| self.condition.is_serving))
+    pub(crate) fn start_count(&mut self, context: &mut Context, reconciler: &Reconciler) {
+        let cell_peers = context.links.get_cell_peers().iter().copied();
+        let node_ids = cell_peers.chain(reconciler.list_other_holders()).chain([context.id]);
+        let states: BTreeMap<_, _> = (node_ids.filter(|_| context.condition.is_serving))
             .filter_map(|id| {
-                Some((id, (find_holder_state(&self.context, &self.reconciler, id)?, id == self.id)))
+                Some((id, (find_holder_state(context, reconciler, id)?, id == context.id)))
             })
             .collect();
-        let counts = &mut self.health.counts;
+        let counts = &mut self.counts;
         counts.is_review_scheduled = false;
         if counts.next.is_some() || states == *counts.current.states {
             return;
@@ -141,27 +150,25 @@ impl Node {
             .superseded
             .iter()
             .for_each(|(key_id, holders)| changes.count_key(key_id, *holders, -1));
-        let entries = self.keys.get_entries().clone();
-        self.compute(
-            Priority::Background,
-            move || next.count_entries(&entries),
-            Self::finish_count,
-        );
+        let entries = context.keys.get_entries().clone();
+        context.start_job(Priority::Background, move || {
+            JobResult::HolderCounts(next.count_entries(&entries))
+        });
     }
 
-    fn finish_count(&mut self, mut tally: Tally) {
-        let changes = self.health.counts.next.take().unwrap_or_default().totals;
+    pub(crate) fn finish_count(&mut self, context: &mut Context, mut tally: Tally) {
+        let changes = self.counts.next.take().unwrap_or_default().totals;
         tally.totals.iter_mut().zip(changes).for_each(|(total, change)| *total += change);
-        self.health.counts.current = tally;
-        self.review_holder_counts();
+        self.counts.current = tally;
+        self.review_holder_counts(context);
     }
 
-    pub(crate) fn check_holder_counts(&self) -> InvariantResult {
-        let current = &self.health.counts.current;
+    pub(crate) fn check_holder_counts(&self, context: &Context) -> InvariantResult {
+        let current = &self.counts.current;
         let mut expected = current.count_entries(&EntryMap::default());
-        for (key_id, _) in self.keys.get_entries().range(..) {
-            if let Some(version) = self.find_settled(key_id)
-                && !self.health.counts.superseded.contains_key(key_id)
+        for (key_id, _) in context.keys.get_entries().range(..) {
+            if let Some(version) = context.find_settled(key_id)
+                && !self.counts.superseded.contains_key(key_id)
             {
                 expected.count_key(key_id, version.record.holders, 1);
             }

@@ -261,4 +261,8 @@ impl Planner {
             context.send(peer_id, SignMessage::Probe);
         }
     }
+
+    pub(crate) fn count_triple_seeds(&self) -> usize {
+        self.schemes.count_triple_seeds()
+    }
 }
