@@ -36,6 +36,8 @@ pub(crate) struct FileState {
     pub(crate) is_failure_fatal: bool,
     /// Sectors whose reads fail with `EIO` until they are written.
     pub(crate) bad_sectors: BTreeSet<usize>,
+    /// Sectors that read as zeros, whatever they hold.
+    pub(crate) zeroed_sectors: BTreeSet<usize>,
 }
 
 impl FaultyFile {
@@ -127,6 +129,11 @@ impl StorageFile for FaultyFile {
         let length = available.len().min(buffer.len());
         buffer.fill(0);
         buffer[..length].copy_from_slice(&available[..length]);
+        for sector in state.zeroed_sectors.range(list_sectors(offset, buffer.len())) {
+            let [start, end] = [*sector, sector + 1]
+                .map(|sector| (sector * SECTOR_SIZE).saturating_sub(offset as usize));
+            buffer.iter_mut().take(end).skip(start).for_each(|byte| *byte = 0);
+        }
         Ok(())
     }
 

@@ -375,3 +375,14 @@ fn reader_works_beside_a_writer() {
     assert_eq!((records.values.len(), records.damaged_record_count), (101, 0));
     assert_eq!(*records.values[&[100; 40]], [100; 1300]);
 }
+
+/// D1: a volume can read as zeros for as long as the node runs.
+#[test]
+fn nothing_is_overwritten_in_a_file_that_reads_as_zeros() {
+    let (path, directory, share_path) = create_populated_directory();
+    let length = fs::read(&share_path).unwrap().len();
+    fs::write(&share_path, vec![0; length]).unwrap();
+    open_store(&directory).0.write_batch(&[create_put(1, b"second")]).unwrap();
+    assert!(fs::read(&share_path).unwrap()[4096..length].iter().all(|byte| *byte == 0));
+    assert_eq!(unseal_all_values(&path), [b"second"]);
+}

@@ -214,10 +214,15 @@ mod tests {
     /// S9
     #[tokio::test]
     async fn received_frame_does_not_remain_in_the_tls_buffer() {
+        check_tls_buffer(Priority::Signing).await;
+        check_tls_buffer(Priority::Background).await;
+    }
+
+    async fn check_tls_buffer(priority: Priority) {
         const SECRET: [u8; 64] = [0xa5; 64];
         let (dialed, accepted) = connect_pair(&create_connector(1), &create_connector(2)).await;
         let (mut sender, mut receiver) = (Link::new(dialed.unwrap()), Link::new(accepted.unwrap()));
-        sender.get_queue(Priority::Signing).push_frame(|buffer| buffer.extend(SECRET));
+        sender.get_queue(priority).push_frame(|buffer| buffer.extend(SECRET));
         poll_fn(|context| sender.poll_send(context)).await.unwrap();
         poll_fn(|context| {
             let mut result = Poll::Pending;
@@ -227,6 +232,10 @@ mod tests {
                 Ok(())
             };
             receiver.receive_frames(context, &mut [0; 4096], 1 << 20, check_frame).unwrap();
+            if let Some(frame) = receiver.background_frames.pop_frame(0) {
+                assert_eq!(frame.get_body(), SECRET);
+                result = Poll::Ready(());
+            }
             result
         })
         .await;

@@ -1,6 +1,7 @@
 //! The merged view of a set of signed changes.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use keymend_crypto::identity::PublicKey;
@@ -359,6 +360,14 @@ impl ClusterState {
     /// Returns the newest record of every key whose status was ever set.
     pub fn get_key_statuses(&self) -> &BTreeMap<KeyId, KeyStatusRecord> {
         &self.records.key_statuses
+    }
+
+    /// L2: returns a key among `key_ids` that has a status record, be it in an omitted change.
+    pub(crate) fn find_key_with_status(&self, key_ids: RangeInclusive<KeyId>) -> Option<KeyId> {
+        let Restrictions { disabled_keys, protected_keys, .. } = &self.restrictions;
+        let omitted = [disabled_keys, protected_keys].map(|keys| keys.range(key_ids.clone()));
+        let valid = self.records.key_statuses.range(key_ids).map(|(key_id, _)| key_id);
+        valid.chain(omitted.into_iter().flatten()).next().copied()
     }
 
     /// Returns the newest status that the operators approved for `key_id`. An omitted change can

@@ -41,7 +41,7 @@ pub(super) fn check_seed_unreserved(
     seed: Seed,
     cluster: &ClusterState,
 ) -> Result<(), RequestError> {
-    let Some((key_id, _)) = cluster.get_key_statuses().range(get_key_range(seed)).next() else {
+    let Some(key_id) = cluster.find_key_with_status(get_key_range(seed)) else {
         return Ok(());
     };
     let message = format!("this request_id has created key_id {key_id}, which a holder lacks");

@@ -236,6 +236,23 @@ fn late_cancellation_of_a_destruction_does_not_free_the_seed() {
     assert!(list_settled_keys(&cluster).is_empty());
 }
 
+/// T6: the rotation omits both the schedule and the destruction.
+#[test]
+fn omitted_destruction_does_not_free_the_seed() {
+    let mut cluster = Cluster::with_node_count(5);
+    let (request, holders) = create_request(&mut cluster);
+    let key_id = cluster.execute_key_request(holders[0], request.clone()).unwrap().record.key_id;
+    let rotation = cluster.propose_rotation();
+    cluster.schedule_destruction(key_id);
+    cluster.set_key_status(key_id, KeyStatus::Destroyed);
+    cluster.run_for(5 * SECOND);
+    cluster.publish_rotation(rotation);
+    cluster.run_for(5 * SECOND);
+    let error = cluster.execute_key_request(holders[0], request).unwrap_err();
+    assert!(error.message.contains(&key_id.to_string()), "{error}");
+    assert!(list_settled_keys(&cluster).is_empty());
+}
+
 /// V3: the 2 holders that lack the creation could be lying, and the third share be on the silent one.
 #[test]
 fn undecided_creation_names_the_holder_whose_replacement_permits_the_retirement() {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keymend_crypto::Scheme;
-use keymend_protocol::api::{AttemptHint, ErrorCode};
+use keymend_protocol::api::{AttemptHint, ErrorCode, MAX_MESSAGE_BYTES, Operation, Payload};
 use keymend_protocol::route::RouteMessage;
 use keymend_protocol::sign::{Refusal, SignMessage};
 
@@ -179,4 +179,17 @@ fn bounds_queued_requests_of_one_client() {
     fixture.cluster.run_for(Duration::from_millis(1));
     let status = fixture.cluster.get_node(fixture.coordinator).get_status();
     assert_eq!(status.open_session_count, 16_384);
+}
+
+#[test]
+fn bounds_queued_payload_bytes() {
+    let mut fixture = Fixture::with_job_time(Scheme::Ed25519, Duration::from_millis(5));
+    let mut arguments = keymend_sim::create_sign_arguments(&fixture.key, [1; 32]);
+    arguments.payload = Payload::Message(vec![0; MAX_MESSAGE_BYTES].into());
+    let request = fixture.cluster.create_request(Operation::Sign(arguments));
+    let mut handles: Vec<_> = (0..300).map(|_| fixture.start_request(request.clone())).collect();
+    fixture.cluster.run_for(Duration::from_millis(1));
+    handles.retain(|handle| fixture.cluster.find_reply(*handle).is_none());
+    let byte_count = handles.len() * MAX_MESSAGE_BYTES;
+    assert!((16 << 20..=64 << 20).contains(&byte_count), "{byte_count}");
 }

@@ -59,7 +59,7 @@ pub(super) fn append_extent(extents: &mut Vec<Extent>, extent: Extent) {
 }
 
 /// A best-fit allocator that merges adjacent free extents, and allocates only in wholly free pages.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct FreeSpace {
     /// Maps the first block to the block count.
     by_position: BTreeMap<u32, u32>,

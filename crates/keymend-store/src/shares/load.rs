@@ -6,7 +6,7 @@ use std::io;
 use super::RecordKey;
 use super::extent::Extent;
 use super::record::RecordHeader;
-use super::scanner::{DamageCounter, ExtentContent, Scanner};
+use super::scanner::{DamageCounter, ExtentContent, FIRST_RECORD_BLOCK, Scanner};
 use super::slot_file::{IndexEntry, SlotFile};
 
 impl SlotFile {
@@ -48,6 +48,10 @@ impl SlotFile {
             }
         }
         self.block_count = scanner.get_position();
+        self.unconfirmed_space = self.free_space.clone();
+        if self.block_count > FIRST_RECORD_BLOCK {
+            self.sequence_limit = 0;
+        }
         for RecordHeader { key, sequence, .. } in self.tombstones.values() {
             if self.index.get(key).is_some_and(|entry| entry.sequence < *sequence) {
                 obsolete_extents.extend(self.index.remove(key).map(|entry| entry.extent));
@@ -89,7 +93,6 @@ impl SlotFile {
     /// D1: quarantines `extent`, which must not be free.
     fn quarantine_extent(&mut self, extent: Extent) {
         self.quarantine.extend(extent.get_blocks());
-        self.has_unknown_sequences = true;
     }
 
     pub(super) fn is_current_record(&self, header: &RecordHeader, extent: Extent) -> bool {

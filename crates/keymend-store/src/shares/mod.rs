@@ -3,10 +3,12 @@
 mod evidence;
 pub(crate) mod extent;
 mod load;
+mod misread;
 mod record;
 mod relocation;
 pub(crate) mod scanner;
 mod scrub;
+mod sequence;
 pub(crate) mod set_aside;
 mod slot_file;
 #[cfg(test)]
@@ -200,9 +202,10 @@ fn open_slot_file(directory: &DataDirectory, path: &Path) -> Result<SlotFile, St
     let (file, stamp) = match fs::metadata(path) {
         Ok(metadata) => (open_writable(path)?, FileStamp::from_metadata(&metadata)),
         // The kernel can release a closed descriptor late, which would look like another writer.
-        Err(error) if error.kind() == ErrorKind::NotFound => {
-            create_atomically(path, &directory.header.encode())?
-        }
+        Err(error) if error.kind() == ErrorKind::NotFound => create_atomically(
+            path,
+            &[directory.header.encode(), sequence::encode_reservation(0)].concat(),
+        )?,
         Err(error) => return Err(error).add_context("open", path),
     };
     let file = WatchedFile::new(lock_file(file, path)?, path, Some(stamp)).watch_writers();
@@ -242,6 +245,10 @@ fn load_slot_file(
     let damaged_record_count = slot_file.load_index().add_context("read", path)?;
     // D1: only an intact record, or the absence of damaged ones, shows whose file this is.
     let is_own_file = !slot_file.index.is_empty() || damaged_record_count == 0;
+    if header.is_none() && slot_file.index.is_empty() {
+        // D1: nothing shows that reads work, so the zeros of this file are not taken as free space.
+        slot_file.free_space = extent::FreeSpace::default();
+    }
     // A torn write could destroy the records that release 0.1.0 stored in the first page.
     let mut first_blocks = (slot_file.index.values().map(|entry| &entry.extent.first_block))
         .chain(&slot_file.quarantine);

@@ -29,7 +29,7 @@ impl SlotFile {
         self.file.evict_cache(get_block_offset(first_block)..get_block_offset(end_block));
 
         let mut unverified_blocks = BTreeSet::new();
-        let mut nonzero_free_blocks = Vec::new();
+        let (mut nonzero_free_blocks, mut misread_records) = (Vec::new(), Vec::new());
         let mut scanner = Scanner::new(&*self.file, &self.cipher, first_block..end_block);
         while let Some((extent, content)) = scanner.read_next_extent()? {
             if let ExtentContent::Record(header, _) = &content
@@ -37,6 +37,7 @@ impl SlotFile {
             {
                 continue;
             }
+            misread_records.extend(self.find_misread_record(extent, &content));
             for block in extent.first_block..extent.get_end_block() {
                 if self.free_space.find_extent(block).is_none() {
                     unverified_blocks.insert(block);
@@ -49,11 +50,13 @@ impl SlotFile {
         self.scrub_position =
             if is_pass_complete { FIRST_RECORD_BLOCK } else { scanner.get_position() };
 
+        misread_records.into_iter().for_each(|extent| self.quarantine_misread_record(extent));
         // V5: repeat an erasure that the device acknowledged and lost. The next batch first moves
         // the current records out of its page (R7).
         for first_block in nonzero_free_blocks {
-            let extent = self.free_space.reserve_extent(Extent { first_block, block_count: 1 });
-            self.obsolete_extents.extend(extent);
+            let extent = Extent { first_block, block_count: 1 };
+            self.take_unconfirmed_blocks(extent);
+            self.obsolete_extents.extend(self.free_space.reserve_extent(extent));
         }
         let mut report = ScrubReport { damaged_keys: Vec::new(), is_pass_complete };
         // Damage is rare, so a linear search replaces a second index by position.

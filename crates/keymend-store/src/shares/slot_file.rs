@@ -35,6 +35,8 @@ pub(super) struct SlotFile {
     /// Extents that the next batch frees, after it has moved the records that share their pages.
     pub(super) obsolete_extents: Vec<Extent>,
     pub(super) free_space: FreeSpace,
+    /// D1: the part of `free_space` that read as zeros at the start, and is unwritten since.
+    pub(super) unconfirmed_space: FreeSpace,
     pub(super) block_count: u32,
     pub(super) next_sequence: u64,
     /// Tombstones that must outlive the pending erasures and the quarantine, or a deleted value
@@ -44,8 +46,8 @@ pub(super) struct SlotFile {
     pub(super) quarantine: BTreeSet<u32>,
     /// Obsolete extents that share a page with blocks that could not be relocated.
     pub(super) deferred_erasures: Vec<Extent>,
-    /// Whether a quarantined record may have a sequence number of at least `next_sequence`.
-    pub(super) has_unknown_sequences: bool,
+    /// The end of the sequence numbers that this process may use.
+    pub(super) sequence_limit: u64,
     pub(super) scrub_position: u32,
     /// Free extents that are not yet durably zero.
     pending_erasures: Vec<Extent>,
@@ -63,12 +65,13 @@ impl SlotFile {
             current_extents: BTreeSet::new(),
             obsolete_extents: Vec::new(),
             free_space: FreeSpace::default(),
+            unconfirmed_space: FreeSpace::default(),
             block_count: FIRST_RECORD_BLOCK,
             next_sequence: 0,
             tombstones: BTreeMap::new(),
             quarantine: BTreeSet::new(),
             deferred_erasures: Vec::new(),
-            has_unknown_sequences: false,
+            sequence_limit: u64::MAX,
             scrub_position: FIRST_RECORD_BLOCK,
             pending_erasures: Vec::new(),
             are_erasures_written: true,
@@ -129,9 +132,7 @@ impl SlotFile {
         let mut values: BTreeMap<_, _> = operations.iter().map(WriteOperation::get_entry).collect();
         let may_have_value = |key| self.index.contains_key(key) || !self.quarantine.is_empty();
         values.retain(|key, value| value.is_some() || may_have_value(*key));
-        if !values.is_empty() {
-            self.skip_unknown_sequences()?;
-        }
+        self.reserve_sequences(values.len() as u64)?;
         let neighbors = self.read_neighbors(values.keys().map(|key| **key))?;
         let mut records: Vec<_> =
             neighbors.iter().map(|(header, value)| (*header, value.as_slice())).collect();
@@ -212,21 +213,6 @@ impl SlotFile {
         }
     }
 
-    /// V5: raises `next_sequence` above that of every quarantined record, so that none replaces a
-    /// later write when it becomes readable again.
-    ///
-    /// Any block can be unreadable, so the counter that survives is the length of the file. Each
-    /// call adds one page, which raises the sequence by at least 2^35 over the previous call.
-    fn skip_unknown_sequences(&mut self) -> io::Result<()> {
-        if self.has_unknown_sequences {
-            self.grow_file(PAGE_BLOCK_COUNT, true)?;
-            self.file.sync_writes()?;
-            self.next_sequence = self.next_sequence.max(u64::from(self.block_count) << 32);
-            self.has_unknown_sequences = false;
-        }
-        Ok(())
-    }
-
     /// Allocates nearly adjacent extents for the longest prefix of `block_counts` that fits into
     /// one run of free pages. Each run costs one disk request.
     fn allocate_run(
@@ -252,6 +238,14 @@ impl SlotFile {
                 continue;
             };
             let run = self.free_space.allocate_extent(run_length).expect("the largest extent fits");
+            if self.quarantine_misread_records(run.align_outward())? {
+                for first_block in run.get_blocks().filter(|block| !self.quarantine.contains(block))
+                {
+                    self.free_space.release_extent(Extent { first_block, block_count: 1 });
+                }
+                continue;
+            }
+            self.take_unconfirmed_blocks(run.align_outward());
             extents.iter_mut().for_each(|extent| extent.first_block += run.first_block);
             for pair in extents.windows(2) {
                 let first_block = pair[0].get_end_block();
@@ -275,7 +269,7 @@ impl SlotFile {
     }
 
     /// Appends at least `growth` free blocks.
-    fn grow_file(&mut self, growth: u32, writes_zeros: bool) -> io::Result<()> {
+    pub(super) fn grow_file(&mut self, growth: u32, writes_zeros: bool) -> io::Result<()> {
         // The rest of a partial last page reads as zeros without a write.
         let first_block = self.block_count.next_multiple_of(PAGE_BLOCK_COUNT);
         let pages = Extent { first_block, block_count: growth }.align_outward();

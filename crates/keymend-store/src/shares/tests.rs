@@ -1,6 +1,7 @@
 //! Crashes, torn writes, full disks and corruption, on a simulated file.
 
 mod combined_faults;
+mod hidden_records;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,11 +12,13 @@ use zeroize::Zeroizing;
 use super::evidence::{Content, Evidence};
 use super::extent::{BLOCK_SIZE, get_block_offset};
 use super::record::RecordHeader;
+use super::sequence::RESERVATION_LENGTH;
 use super::slot_file::SlotFile;
 use super::{RecordKey, WriteOperation};
 use crate::cipher::Cipher;
 use crate::faulty_file::FaultyFile;
 use crate::file::StorageFile;
+use crate::header::HEADER_LENGTH;
 
 type Values = BTreeMap<RecordKey, Vec<u8>>;
 /// Pairs each key with its new value, or with `None` for a deletion.
@@ -135,6 +138,7 @@ fn scrub_file(store: &mut SlotFile, slice_length: usize) -> Vec<RecordKey> {
 #[track_caller]
 fn assert_erased(file: &FaultyFile, store: &SlotFile) {
     let mut bytes = file.lock_state().durable_bytes.clone();
+    bytes.iter_mut().skip(HEADER_LENGTH).take(RESERVATION_LENGTH).for_each(|byte| *byte = 0);
     for entry in store.index.values() {
         let [start, end] =
             [entry.extent.first_block, entry.extent.get_end_block()].map(get_block_offset);
@@ -543,17 +547,6 @@ fn record_that_becomes_readable_again_undoes_no_later_write() {
         let (store, values, _) = open_store(&file);
         assert!(values == expected);
         assert_erased(&file, &store);
-    }
-}
-
-#[test]
-fn start_with_a_damaged_record_adds_at_most_one_page() {
-    let (file, store, _) = create_populated_store();
-    file.lock_state().bad_sectors = list_record_sectors(&store, 1);
-    for index in 0..12 {
-        let length = file.get_length().unwrap();
-        write_batch(&mut open_store(&file).0, &vec![([9; 40], Some(vec![index; 700]))]).unwrap();
-        assert!(file.get_length().unwrap() <= length + 4096, "start {index}");
     }
 }
 

@@ -114,6 +114,23 @@ pub(super) fn check_offline_submission(change: &Change) -> Result<()> {
     Ok(())
 }
 
+/// P10: a minority of the nodes can lack a restriction of a client, which two changes of its
+/// permissions would outrank. An enrollment and a revocation need no majority.
+pub(super) fn check_permission_change(change: &Change, survey: &Survey) -> Result<()> {
+    let Change::Records { records, .. } = change else { return Ok(()) };
+    let changes_permissions = |record: &Record| matches!(record, Record::Client(client) if client.sequence > 1 && !client.grants.is_empty());
+    let answer_count = survey.statuses.len();
+    let node_count = answer_count + survey.errors.len();
+    ensure!(
+        2 * answer_count > node_count || !records.iter().any(changes_permissions),
+        Failure::Refused(format!(
+            "only {answer_count} of {node_count} nodes answer, and the others may have a restriction \
+             of this client; wait for a majority, or revoke the client and enroll another key"
+        ))
+    );
+    Ok(())
+}
+
 /// Returns why `record`, one of `records`, must not be applied to `state`.
 fn find_problem(record: &Record, records: &[Record], state: &ClusterState) -> Option<String> {
     let (expected, subject) = match record {

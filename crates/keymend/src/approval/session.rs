@@ -12,6 +12,7 @@ use super::exposure::Exposure;
 use super::fencing::{Assessments, check_fencing};
 use super::preconditions::{
     check_against_nodes, check_against_state, check_expiry, check_offline_submission,
+    check_permission_change,
 };
 use super::rotation::{check_reported_omissions, is_reported_adoption};
 use super::versions::check_node_versions;
@@ -108,6 +109,7 @@ impl<'a> Session<'a> {
             if self.survey.is_none() && !state.get_nodes().is_empty() {
                 check_offline_submission(&change)?;
             }
+            self.survey.iter().try_for_each(|survey| check_permission_change(&change, survey))?;
             sign_submission(&mut signed, &state, keys)?;
             check_length(&signed)?;
             // The cluster file must not gain a change that the nodes refuse.

@@ -188,3 +188,27 @@ async fn removed_node_is_readmitted_with_a_new_key_and_its_disk_is_salvaged() {
     cluster.restart_node(NodeId(3)).await.unwrap();
     workspace.run_command(&format!("sign {key_id} --message 00 --timeout 2m"));
 }
+
+/// P10: the outdated file and node 1 lack the removal of `sign`, which two changes would outrank.
+#[tokio::test(flavor = "multi_thread")]
+async fn permissions_change_only_if_a_majority_of_the_nodes_answers() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let public_key = workspace.run_command("client keygen wallet.key");
+    let enroll = format!(
+        "client enroll --name wallet --public-key {public_key} --all-namespaces {APPROVAL} --allow"
+    );
+    workspace.run_command(&format!("{enroll} read,sign,refresh"));
+    workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    workspace.run_with_code(4, &format!("{enroll} read,refresh"));
+    for node_id in 2..=5 {
+        cluster.kill_node(NodeId(node_id)).await.unwrap();
+    }
+    cluster.restart_node(NodeId(1)).await.unwrap();
+    let address = cluster.get_cluster_state().get_nodes()[&NodeId(1)].api_address.clone();
+    wait_until("node 1 listens", || std::net::TcpStream::connect(&address).is_ok());
+    let outdated = "--cluster outdated.json";
+    workspace.expect_error(1, &format!("{outdated} {enroll} read,sign"), "only 1 of 5 nodes");
+    workspace.run_with_code(4, &format!("{outdated} client revoke wallet {APPROVAL}"));
+}

@@ -1,0 +1,69 @@
+//! D1, V5: records that a start does not see, and the sequence numbers that outrank them.
+
+use super::*;
+
+/// Returns a populated file, a store at whose start `key_bytes` read as zeros, and the values.
+fn open_with_zeroed_records(key_bytes: &[u8]) -> (FaultyFile, SlotFile, Values) {
+    let (file, store, values) = create_populated_store();
+    file.lock_state().zeroed_sectors =
+        key_bytes.iter().flat_map(|key_byte| list_record_sectors(&store, *key_byte)).collect();
+    let (store, loaded_values, _) = open_store(&file);
+    assert_eq!(loaded_values.len(), values.len() - key_bytes.len());
+    file.lock_state().zeroed_sectors.clear();
+    (file, store, values)
+}
+
+#[test]
+fn scrub_keeps_a_record_that_the_start_read_as_zeros() {
+    for key_bytes in [&[2][..], &[0, 1, 2, 3]] {
+        let (file, mut store, expected) = open_with_zeroed_records(key_bytes);
+        scrub_file(&mut store, 4096);
+        let retained = erase_superseded_damage(&mut store);
+        assert!(open_store(&file).1 == expected, "key_bytes {key_bytes:?}");
+        assert_eq!(retained, vec![Content::UnloadedRecord; key_bytes.len()]);
+    }
+}
+
+/// Key 3 has the highest sequence number.
+#[test]
+fn record_that_the_start_read_as_zeros_is_not_overwritten_and_undoes_no_write() {
+    for key_bytes in [&[2, 3][..], &[0, 1, 2, 3]] {
+        let (file, mut store, mut expected) = open_with_zeroed_records(key_bytes);
+        for key_byte in [3, 0, 9, 9] {
+            let batch = vec![([key_byte; 40], Some(vec![7; 3000]))];
+            write_batch(&mut store, &batch).unwrap();
+            apply_batch(&mut expected, &batch);
+        }
+        assert!(open_store(&file).1 == expected, "key_bytes {key_bytes:?}");
+    }
+}
+
+#[test]
+fn starts_with_a_damaged_record_add_at_most_one_page_in_all() {
+    let (file, store, _) = create_populated_store();
+    file.lock_state().bad_sectors = list_record_sectors(&store, 1);
+    let length = file.get_length().unwrap();
+    for index in 0..12 {
+        write_batch(&mut open_store(&file).0, &vec![([9; 40], Some(vec![index; 700]))]).unwrap();
+        assert!(file.get_length().unwrap() <= length + 4096, "start {index}");
+    }
+}
+
+/// Each start reads no earlier record. Bit N of `mask` also hides block 0 from start N.
+#[test]
+fn last_write_wins_whichever_starts_can_read_the_first_block() {
+    for mask in 0..1 << 5 {
+        let (file, mut store, _) = create_populated_store();
+        for index in 0..5 {
+            let sectors: Vec<_> =
+                store.index.keys().flat_map(|key| list_record_sectors(&store, key[0])).collect();
+            file.lock_state().bad_sectors.extend(sectors);
+            file.lock_state().bad_sectors.extend((mask >> index & 1 == 1).then_some(0));
+            store = open_store(&file).0;
+            write_batch(&mut store, &vec![([3; 40], Some(vec![index]))]).unwrap();
+            file.lock_state().bad_sectors.remove(&0);
+            let intact_file = FaultyFile::from_bytes(file.lock_state().durable_bytes.clone());
+            assert_eq!(open_store(&intact_file).1[&[3; 40]], [index], "mask {mask:b}");
+        }
+    }
+}
