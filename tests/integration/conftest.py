@@ -4,7 +4,7 @@ import os
 from dataclasses import dataclass
 
 import pytest
-from processes import NAMESPACE, Cluster, Gateway, start_anvil
+from processes import NAMESPACE, Cluster, Gateway, start_anvil, wait_until
 
 from keymend import Client, Key, KeymendError
 
@@ -23,6 +23,15 @@ class Wallet:
     ed25519_key: Key
     taproot_keys: list[Key]
     is_recovered: bool = False
+    running_node_ids: frozenset[int] = frozenset(range(1, 6))
+
+    def count_five_holder_attempts(self, signature_count: int) -> float:
+        """Return how many of `signature_count` new ECDSA signatures start with five holders."""
+        series = 'keymend_sign_attempts_total{method="ecdsa_five"'
+        earlier_count = self.cluster.sum_metric(self.running_node_ids, series)
+        for _ in range(signature_count):
+            self.client.sign(self.ecdsa_key.key_id, digest=os.urandom(32))
+        return self.cluster.sum_metric(self.running_node_ids, series) - earlier_count
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -74,6 +83,8 @@ def wallet(request, new_wallet):
     if request.param == "recovered_quorum":
         for node_id in STOPPED_NODE_IDS:
             cluster.kill_node(node_id)
+        new_wallet.running_node_ids -= set(STOPPED_NODE_IDS)
+        assert new_wallet.count_five_holder_attempts(20) == 0
         # Only 3 holders remain: without the recovered one, nothing signs.
         with (
             cluster.pause_nodes([RECOVERED_NODE_ID]),
@@ -81,4 +92,7 @@ def wallet(request, new_wallet):
             pytest.raises(KeymendError),
         ):
             client.sign(new_wallet.ed25519_key.key_id, message=b"control")
+    else:
+        # These stages test the five-holder protocol, whose seeds arrive within a few seconds.
+        wait_until(lambda: new_wallet.count_five_holder_attempts(20) >= 19)
     return new_wallet

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import secrets
 import select
 import signal
@@ -10,6 +11,9 @@ import subprocess
 import sys
 import threading
 import time
+import tomllib
+import urllib.request
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -58,6 +62,11 @@ class Cluster(LocalCluster):
         cluster = cls(parent_directory / "local")
         try:
             cluster.run_command("up", "--nodes", 5)
+            cluster.run_command("down")
+            for path in cluster.directory.glob("node-*/node.toml"):
+                settings = re.sub(r"(?m)^ecdsa_mode = .*\n", "", path.read_text())
+                path.write_text(f'ecdsa_mode = "compact"\n{settings}')
+            cluster.run_command("up")
             yield cluster
         finally:
             cluster.run_command("down", "--delete")
@@ -65,6 +74,16 @@ class Cluster(LocalCluster):
     def run_example(self, name, *arguments):
         command = sys.executable, EXAMPLES_DIRECTORY / name, *arguments
         return run_program(*command, environment=self.get_environment())
+
+    def sum_metric(self, node_ids: Iterable[int], prefix: str) -> float:
+        """Return the sum of the series of `node_ids` whose line starts with `prefix`."""
+        lines = []
+        for node_id in node_ids:
+            config = tomllib.loads((self.directory / f"node-{node_id}" / "node.toml").read_text())
+            url = f"http://{config['metrics_listen']}/metrics"
+            with urllib.request.urlopen(url, timeout=TIMEOUT_S) as response:
+                lines += response.read().decode().splitlines()
+        return sum(float(line.split()[-1]) for line in lines if line.startswith(prefix))
 
     def kill_node(self, node_id):
         process_id = self.read_process_id(node_id)

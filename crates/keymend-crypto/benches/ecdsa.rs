@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use keymend_crypto::{
     Quorum, ShareIndex,
-    ecdsa::{VoleKind, aggregate, start_signing},
+    ecdsa::{VoleKind, aggregate, five_holder, start_signing},
 };
 use support::{Setups, TestKey, assert_valid, select_incoming};
 
@@ -19,6 +19,8 @@ const SIGNATURE_COUNT: usize = 1_000;
 const STEP_NAMES: [&str; 5] = ["6 VOLEs", "round 1", "round 2", "round 3", "aggregation"];
 
 fn main() {
+    let times = (0..SIGNATURE_COUNT).map(|_| measure_five_holder_signature());
+    print_times("five holders", times.collect());
     for kind in VoleKind::ALL {
         println!("{kind:?} VOLE");
         measure_kind(kind);
@@ -71,6 +73,47 @@ fn measure_signature(setups: &Setups, quorum: Quorum) -> [Duration; 5] {
     let (signature, aggregation_time) = measure_time(|| aggregate(&request, &fragments));
     assert_valid(&request, &signature.expect("the fragments are honest"));
     [vole_time, round1_time, round2_time, round3_time, aggregation_time]
+}
+
+/// Returns the time of a five-holder signature, summed over the holders.
+fn measure_five_holder_signature() -> Duration {
+    let rng = &mut rand::rng();
+    let key = TestKey::generate_random(rng);
+    let expected = key.create_request(Quorum::ALL[0], rng);
+    let shares = ShareIndex::ALL.map(|index| key.compute_share(index));
+    let holders = [1, 2, 3, 4, 5].map(|node_id| five_holder::Process { node_id, boot_id: [0; 16] });
+    let seeds = Quorum::ALL.map(|triple| (triple, five_holder::TripleSeed::generate(rng)));
+    let request = five_holder::SigningRequest {
+        coordinator: ShareIndex::ALL[0],
+        sequence: 1,
+        holders,
+        record_digest: expected.attempt,
+        target: expected.target,
+        digest: expected.digest,
+        seed_ids: seeds.each_ref().map(|(triple, seed)| {
+            seed.compute_id(triple.get_indexes().map(|index| holders[index.to_offset()]))
+        }),
+    };
+    let (signature, time) = measure_time(|| {
+        let signers = shares.each_ref().map(|share| {
+            let triples = five_holder::list_own_triples(share.get_index());
+            let signer = five_holder::start_signing(
+                &request,
+                share,
+                triples.map(|(offset, _)| &seeds[offset].1),
+            );
+            (share.get_index().to_offset(), signer.expect("the seeds match"))
+        });
+        let messages = signers.each_ref().map(|(_, signer)| signer.get_message());
+        let fragments = signers.map(|(own, signer)| {
+            let incoming =
+                std::array::from_fn(|offset| messages[offset + usize::from(offset >= own)]);
+            signer.compute_fragment(&incoming).expect("the peers are honest")
+        });
+        five_holder::aggregate(&request.target, &request.digest, &fragments)
+    });
+    assert_valid(&expected, &signature.expect("the fragments are honest"));
+    time
 }
 
 fn measure_time<T>(operation: impl FnOnce() -> T) -> (T, Duration) {

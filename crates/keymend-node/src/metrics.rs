@@ -38,6 +38,7 @@ pub(crate) struct Metrics {
     pub audit_remaining_days: Gauge,
     pub audit_archive_failures: Counter,
     pub warmed_up: Gauge,
+    pub triple_seeds: Gauge,
     /// As of the latest status.
     pub signing_counters: Mutex<Vec<(keymend_protocol::Counter, u64)>>,
     pub received_frames: Counter,
@@ -104,6 +105,7 @@ impl Metrics {
             audit_remaining_days: Gauge::default(),
             audit_archive_failures: Counter::default(),
             warmed_up: Gauge::default(),
+            triple_seeds: Gauge::default(),
             signing_counters: Mutex::default(),
             received_frames: Counter::default(),
             received_bytes: Counter::default(),
@@ -161,6 +163,8 @@ impl Metrics {
         registry.register("audit_free_bytes", "Free space of the audit log's volume", free_bytes);
         let days = self.audit_remaining_days.clone();
         registry.register("audit_remaining_days", "Days until the audit volume is full", days);
+        let seed_count = self.triple_seeds.clone();
+        registry.register("triple_seeds", "Seeds for five-holder ECDSA in memory", seed_count);
         let has_warmed_up = self.warmed_up.clone();
         registry.register(
             "warmed_up",

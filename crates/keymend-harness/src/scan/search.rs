@@ -25,6 +25,8 @@ pub struct ScanSummary {
     pub own_share_count: usize,
     /// The pairs of a sub-share or a contribution and its own link or its two ends' memory.
     pub own_link_secret_count: usize,
+    /// Triple seeds found on their links and in the memory of their members.
+    pub own_seed_count: usize,
     pub planted_count: usize,
     pub planted_found_count: usize,
 }
@@ -66,6 +68,7 @@ pub fn search_sources(
         let Secret { identity, value, .. } = &secrets[secret];
         match (identity.is_allowed_in(source), decoy_kinds.get(value)) {
             (true, _) if matches!(identity, Identity::Share { .. }) => summary.own_share_count += 1,
+            (true, _) if matches!(identity, Identity::TripleSeed(_)) => summary.own_seed_count += 1,
             (true, _) => summary.own_link_secret_count += 1,
             (false, Some(kind)) => found_decoys.extend((*kind == source.kind).then_some(value)),
             (false, None) => {
@@ -175,6 +178,15 @@ mod tests {
                 let secret = Secret { identity, curve: None, index: 0, value: [5; 32] };
                 assert_eq!(list_allowed_sources(secret, &content), [0, 1, 3]);
             }
+        }
+    }
+
+    #[test]
+    fn allows_a_seed_only_on_the_links_of_its_owner_and_in_the_memory_of_its_members() {
+        for (members, expected) in [([7, 8, 10], &[0, 1, 3][..]), ([6, 7, 9], &[0, 5])] {
+            let identity = Identity::TripleSeed(members.map(NodeId));
+            let secret = Secret { identity, curve: None, index: 0, value: [0xf5; 32] };
+            assert_eq!(list_allowed_sources(secret, &[0xf5; 32]), expected);
         }
     }
 

@@ -30,8 +30,17 @@ pub struct Secret {
 #[derive(Clone, Copy)]
 pub enum Identity {
     Key(KeyId),
-    Share { key_id: KeyId, number: u64, holder: NodeId },
-    LinkSecret { kind: LinkSecretKind, link: Link },
+    Share {
+        key_id: KeyId,
+        number: u64,
+        holder: NodeId,
+    },
+    LinkSecret {
+        kind: LinkSecretKind,
+        link: Link,
+    },
+    /// Its owner is the first member.
+    TripleSeed([NodeId; 3]),
 }
 
 /// The secrets that travel on one link. Three of one kind yield a share (R4).
@@ -53,13 +62,19 @@ pub struct Decoys {
 }
 
 impl Identity {
-    /// P3 and R4: returns whether `source` may contain this secret.
+    /// P3, R4 and S8: returns whether `source` may contain this secret.
     pub fn is_allowed_in(self, source: &Source) -> bool {
         match (self, source.owner) {
             (Self::Share { holder, .. }, Some(Owner::Node(node))) => holder == node,
             (Self::LinkSecret { link, .. }, Some(Owner::Link(other))) => link == other,
             (Self::LinkSecret { link, .. }, Some(Owner::Node(node))) => {
                 source.kind == SourceKind::Memory && link.contains(&node)
+            }
+            (Self::TripleSeed([owner, members @ ..]), Some(Owner::Link([first, second]))) => {
+                first == owner && members.contains(&second)
+            }
+            (Self::TripleSeed(members), Some(Owner::Node(node))) => {
+                source.kind == SourceKind::Memory && members.contains(&node)
             }
             _ => false,
         }
@@ -186,6 +201,7 @@ impl fmt::Display for Identity {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Key(key_id) => write!(formatter, "the full key {key_id}"),
+            Self::TripleSeed(members) => write!(formatter, "the seed of the triple {members:?}"),
             Self::Share { key_id, number, holder } => {
                 write!(formatter, "the share of node {holder} in version {number} of key {key_id}")
             }

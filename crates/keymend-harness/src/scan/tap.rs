@@ -13,6 +13,8 @@ use keymend_protocol::deal::DealMessage;
 use keymend_protocol::key::StoredEntry;
 use keymend_protocol::message::{Frame, Message};
 use keymend_protocol::repair::RepairMessage;
+use keymend_protocol::sign::SignMessage;
+use keymend_protocol::sign::five_holder::{DeliveredSeed, FiveHolderMessage};
 
 use super::secrets::{Identity, LinkSecretKind, Secret, WrittenShares};
 use super::sources::{Link, Owner, Source, SourceKind};
@@ -21,11 +23,12 @@ use crate::algebra::ScalarBytes;
 /// The link of the planted contributions and sub-shares. No node has ID 0.
 const DECOY_LINK: Link = [NodeId(0); 2];
 
-/// The contributions and sub-shares in the peer frames of a run.
+/// The contributions, sub-shares and triple seeds in the peer frames of a run.
 #[derive(Default)]
 pub struct LinkSecrets {
     /// Each value with the first link that carried it.
     values: BTreeMap<ScalarBytes, (LinkSecretKind, Link)>,
+    triple_seeds: BTreeMap<ScalarBytes, [NodeId; 3]>,
     /// One frame of each kind, with its secret.
     samples: BTreeMap<LinkSecretKind, (Vec<u8>, ScalarBytes)>,
 }
@@ -73,7 +76,15 @@ impl LinkSecrets {
     }
 
     fn add_frame(&mut self, frame: &[u8], link: Link) -> Result<()> {
-        for (kind, value) in decode_secrets(frame)? {
+        let message = Frame::decode(frame)?.message;
+        if let Message::Sign(SignMessage::FiveHolder(FiveHolderMessage::SeedUpdate(update))) =
+            &message
+        {
+            for DeliveredSeed { members: [first, second], seed, .. } in &update.seeds {
+                self.triple_seeds.entry(*seed.expose_bytes()).or_insert([link[0], *first, *second]);
+            }
+        }
+        for (kind, value) in list_link_secrets(message) {
             self.values.entry(value).or_insert((kind, link));
             self.samples.entry(kind).or_insert_with(|| (frame.to_vec(), value));
         }
@@ -96,8 +107,14 @@ impl LinkSecrets {
 
     /// Returns every secret, decoys included.
     pub fn list_secrets(&self) -> impl Iterator<Item = Secret> {
-        self.values.iter().map(|(value, (kind, link))| Secret {
-            identity: Identity::LinkSecret { kind: *kind, link: *link },
+        let seeds =
+            self.triple_seeds.iter().map(|(value, triple)| (value, Identity::TripleSeed(*triple)));
+        let others = self
+            .values
+            .iter()
+            .map(|(value, &(kind, link))| (value, Identity::LinkSecret { kind, link }));
+        others.chain(seeds).map(|(value, identity)| Secret {
+            identity,
             curve: None,
             index: 0,
             value: *value,
@@ -105,8 +122,8 @@ impl LinkSecrets {
     }
 }
 
-fn decode_secrets(frame: &[u8]) -> Result<Vec<(LinkSecretKind, ScalarBytes)>> {
-    let (kind, secrets) = match Frame::decode(frame)?.message {
+fn list_link_secrets(message: Message) -> Vec<(LinkSecretKind, ScalarBytes)> {
+    let (kind, secrets) = match message {
         Message::Deal(DealMessage::SubShare { sub_share, .. }) => {
             (LinkSecretKind::SubShare, vec![sub_share])
         }
@@ -117,9 +134,9 @@ fn decode_secrets(frame: &[u8]) -> Result<Vec<(LinkSecretKind, ScalarBytes)>> {
             let items = response.body.decode_items().into_iter();
             (LinkSecretKind::RangeContribution, items.map(|(_, item)| item.value).collect())
         }
-        _ => return Ok(Vec::new()),
+        _ => return Vec::new(),
     };
-    Ok(secrets.iter().map(|secret| (kind, *secret.expose_bytes())).collect())
+    secrets.iter().map(|secret| (kind, *secret.expose_bytes())).collect()
 }
 
 /// Adds the shares in the tap file `path` to `written`.

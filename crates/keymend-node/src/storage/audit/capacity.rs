@@ -21,8 +21,8 @@ const LINE_OVERHEAD_BYTES: usize = 105;
 const SIGNATURE_LINE_BYTES: f64 = 480.0;
 /// Signatures with a different key each compress slightly better than this.
 const COMPRESSION_RATIO: f64 = 3.0;
-/// The load on each of 48 nodes that make 4,000 signatures per second, with 3 signers each.
-const DEFAULT_EVENTS_PER_SECOND: u32 = 250;
+/// The load on each of 48 nodes that make 4,000 signatures per second, 60% of them with 5 signers.
+const DEFAULT_EVENTS_PER_SECOND: u32 = 350;
 
 /// The log's uncompressed growth, as an exponential average with a time constant of one day.
 #[derive(Default)]
@@ -142,7 +142,7 @@ mod tests {
                 key_id: KeyId(rng.random()),
                 version: 1,
                 item_hash: rng.random(),
-                signers: [(); 3].map(|()| NodeId(rng.random_range(1..49))).into(),
+                signers: [(); 5].map(|()| NodeId(rng.random_range(1..49))).into(),
             };
             let time_ms = 1_800_000_000_000 + 4 * index;
             encode_event(&TimedEvent { queued_at: Instant::now(), time_ms, event })

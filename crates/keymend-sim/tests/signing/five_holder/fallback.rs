@@ -123,7 +123,7 @@ fn corrupt_holder_forces_the_fallback_for_its_own_keys_only() {
     let to_one_peer = [WrongPoint, WithheldPoint].map(|misbehavior| (misbehavior, true));
     let cases = to_all.map(|misbehavior| (misbehavior, false)).into_iter().chain(to_one_peer);
     for (misbehavior, is_selective) in cases {
-        for link_delay in [build_options().link_delay, WIDE_AREA_DELAY] {
+        for link_delay in [build_options().link_delay, WIDE_AREA_DELAY, REGION_DELAY] {
             println!("{misbehavior:?}, is_selective {is_selective}, link_delay {link_delay:?}");
             let fixture = create_fixture_with(ClusterOptions {
                 node_count: 6,

@@ -89,9 +89,31 @@ fn context_is_accepted_once_while_its_seeds_exist() {
     for peer in fixture.peers {
         fixture.cluster.disconnect_nodes(fixture.coordinator, peer);
     }
-    fixture.cluster.run_for(Duration::from_secs(10));
+    // The seeds have been replaced, but not erased. The client asks for the same digest again.
+    fixture.cluster.run_for(Duration::from_secs(630));
+    let operation = start.proposal.request.item.operation.clone();
+    start.proposal.request = fixture.cluster.create_request(operation).into();
     assert_eq!(fixture.count_accepting_holders(&start), 0);
     start.sequence += 1;
+    assert_eq!(fixture.count_accepting_holders(&start), 4);
+}
+
+#[test]
+fn sequence_stays_used_when_its_coordinator_returns_to_an_earlier_boot_id() {
+    let mut fixture = create_fixture();
+    let used = fixture.record_start();
+    let disk = fixture.cluster.snapshot_disk(fixture.coordinator);
+    fixture.cluster.pause_node(fixture.coordinator);
+    let copy = fixture.cluster.start_copy(fixture.coordinator, &disk);
+    fixture.cluster.run_for(DISTRIBUTION_TIME);
+    fixture.cluster.set_machine_paused(copy, true);
+    fixture.cluster.resume_node(fixture.coordinator);
+    fixture.cluster.run_for(2 * DISTRIBUTION_TIME);
+    let mut start = fixture.record_start();
+    assert_ne!(start.seed_ids[0], used.seed_ids[0], "the holders saw no other boot ID");
+    start.sequence = used.sequence;
+    assert_eq!(fixture.count_accepting_holders(&start), 0);
+    start.sequence += 1000;
     assert_eq!(fixture.count_accepting_holders(&start), 4);
 }
 

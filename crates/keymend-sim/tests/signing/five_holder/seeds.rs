@@ -176,6 +176,22 @@ fn suspended_node_gets_new_seeds() {
     fixture.assert_signer_count(5);
 }
 
+#[test]
+fn seeds_follow_a_layout_change() {
+    let mut fixture = create_fixture();
+    let added = fixture.cluster.add_node();
+    fixture.cluster.change_layout(&[added], &[NodeId(3)]);
+    fixture.cluster.run_for(5 * DISTRIBUTION_TIME);
+    // No key is on both the added and the drained node.
+    assert_eq!(count_seeds(&fixture.cluster, 5), 9);
+    fixture.coordinator = added;
+    fixture.assert_signer_count(5);
+    fixture.cluster.retire_old_layouts();
+    fixture.cluster.run_for(DISTRIBUTION_TIME);
+    assert_eq!(fixture.list_seed_counts(), [6, 6, 0, 6, 6]);
+    fixture.assert_signer_count(5);
+}
+
 /// Node 2 sends seeds and withdrawals for every ordered pair of nodes.
 #[test]
 fn node_cannot_change_the_triples_of_other_owners() {

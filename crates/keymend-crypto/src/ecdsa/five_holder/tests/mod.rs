@@ -1,6 +1,8 @@
 //! Tests of honest attempts and of each check. `attacks` has the attacks that the rules prevent.
 
 mod attacks;
+#[cfg(all(target_arch = "x86_64", target_os = "linux"))]
+mod trace_tests;
 
 use std::collections::BTreeSet;
 

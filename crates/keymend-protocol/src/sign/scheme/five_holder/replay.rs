@@ -40,3 +40,27 @@ impl UsedContexts {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// S6, S8
+    #[test]
+    fn further_process_is_refused_until_a_window_expires() {
+        let mut contexts = UsedContexts::default();
+        let record_attempt = |contexts: &mut UsedContexts, number: usize| {
+            let process = (NodeId(1), BootId([number as u8; 16]));
+            contexts.record_attempt(process, 7, Instant(number as u64))
+        };
+        for number in 1..=MAX_PROCESS_COUNT {
+            assert_eq!(record_attempt(&mut contexts, number), Ok(()));
+        }
+        assert_eq!(record_attempt(&mut contexts, 100), Err(SequenceError::BelowWindow));
+        contexts.remove_expired_windows(Instant(1));
+        assert_eq!(record_attempt(&mut contexts, 100), Ok(()));
+        for number in 2..=MAX_PROCESS_COUNT {
+            assert_eq!(record_attempt(&mut contexts, number), Err(SequenceError::Repeated));
+        }
+    }
+}
