@@ -165,6 +165,11 @@ impl PeerHealth {
         self.get_round_trip() + self.get_hedge_margin(now)
     }
 
+    /// Returns whether the peer's recent responses have waited in a queue.
+    pub(crate) fn is_congested(&self, now: Instant) -> bool {
+        self.delay.get_delay(now) > MAX_UNCONGESTED_DELAY
+    }
+
     /// Returns the time by which the next response is expected to exceed the round trip.
     ///
     /// Measured delays lag behind the load, and make a hot key's signers oscillate. They count only

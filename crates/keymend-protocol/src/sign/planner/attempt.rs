@@ -64,6 +64,17 @@ impl Attempt {
         }
     }
 
+    /// Returns whether all holders have responded promptly to this overdue attempt. Then load is not
+    /// the cause: a link between two of them is cut, or one withholds a message.
+    pub(super) fn has_silent_link(&self, context: &Context) -> bool {
+        self.has_all_holders()
+            && matches!(self.phase, Phase::Acknowledged(_))
+            && !self
+                .peers
+                .iter()
+                .any(|peer| context.peer_health[peer].is_congested(context.get_now()))
+    }
+
     /// Returns the longest time that the attempt's messages can spend on an idle network.
     ///
     /// Two other signers are at most as far apart as their paths through this node.
@@ -212,6 +223,9 @@ impl Planner {
             } else {
                 // After the first responses, any signer can stall the others.
                 suspects.clone_from(&attempt.peers);
+                if attempt.has_silent_link(context) {
+                    self.schemes.record_five_holder_stall(context, attempt.record.holders);
+                }
                 history.record_unattributed(&suspects);
                 if let [straggler] =
                     self.schemes.list_awaited(context, attempt.method, attempt.id)[..]

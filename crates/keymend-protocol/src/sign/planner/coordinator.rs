@@ -84,7 +84,9 @@ impl Coordination {
         // After a cut, an attempt is overdue slightly before its signer counts as silent.
         let is_falling_silent =
             |peer: &NodeId| context.peer_health[peer].is_falling_silent(context.get_now());
-        let has_silent_signer = |attempt: &Attempt| attempt.peers.iter().any(is_falling_silent);
+        let has_silent_signer = |attempt: &Attempt| {
+            attempt.peers.iter().any(is_falling_silent) || attempt.has_silent_link(context)
+        };
         if self.attempt_count == 0 {
             Cause::First
         } else if self.has_failure {

@@ -22,7 +22,7 @@ const MAX_LISTED_VERSIONS: usize = 16;
 const FAILURE_SUSPICION: Duration = Duration::from_secs(10);
 
 impl Attempt {
-    fn has_all_holders(&self) -> bool {
+    pub(super) fn has_all_holders(&self) -> bool {
         self.method.get_signer_count() > THRESHOLD
     }
 }

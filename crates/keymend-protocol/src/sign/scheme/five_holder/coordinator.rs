@@ -259,7 +259,7 @@ impl Schemes {
         self.reports.push_back(Report::Finished(attempt_id, result));
     }
 
-    /// Notes that a fallback has overtaken an attempt to which all of `holders` had responded.
+    /// Notes that an attempt has stalled after all of `holders` had responded.
     pub(in crate::sign) fn record_five_holder_stall(
         &mut self,
         context: &Context,
