@@ -3,7 +3,6 @@
 import contextlib
 import json
 import os
-import re
 import secrets
 import select
 import signal
@@ -62,11 +61,6 @@ class Cluster(LocalCluster):
         cluster = cls(parent_directory / "local")
         try:
             cluster.run_command("up", "--nodes", 5)
-            cluster.run_command("down")
-            for path in cluster.directory.glob("node-*/node.toml"):
-                settings = re.sub(r"(?m)^ecdsa_mode = .*\n", "", path.read_text())
-                path.write_text(f'ecdsa_mode = "compact"\n{settings}')
-            cluster.run_command("up")
             yield cluster
         finally:
             cluster.run_command("down", "--delete")

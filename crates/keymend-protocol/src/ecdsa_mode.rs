@@ -7,13 +7,13 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum EcdsaMode {
-    /// Only the three-holder protocol, on the binary VOLE of DKLs23: 360 KB per signature.
-    #[default]
+    /// Only the three-holder protocol, on the binary VOLE of DKLs23, which is closest to the published
+    /// proof. It is off because it sends 360 KB per signature. Turn it on if policy excludes constructions
+    /// that have only a model review. See journal/five-holders.md.
     #[serde(alias = "BASELINE")]
     Baseline,
-    /// Also the five-holder protocol, at about 5 KB, and the base-16 VOLE, at 115 KB. It is off because
-    /// neither has a full published proof or has been reviewed. Turn it on where the network limits
-    /// the signing rate. See journal/vole-pool.md.
+    /// Also the five-holder protocol, at about 5 KB, and the base-16 VOLE, at 115 KB.
+    #[default]
     #[serde(alias = "COMPACT")]
     Compact,
 }

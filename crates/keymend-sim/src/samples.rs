@@ -17,9 +17,9 @@ use keymend_protocol::message::{Frame, Message};
 use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_protocol::settle::{SettleMessage, Step};
 use keymend_protocol::sign::{Refusal, SetupStep, SignMessage, VoleMessage};
-use keymend_protocol::{EcdsaMode, NodeId, RecordDigest};
+use keymend_protocol::{NodeId, RecordDigest};
 
-use crate::{Cluster, ClusterOptions, Verdict, create_sign_arguments};
+use crate::{Cluster, Verdict, create_sign_arguments};
 
 /// A cluster of 6 nodes with one key of each scheme. Every start yields the same IDs.
 pub struct SampleCluster {
@@ -32,11 +32,7 @@ pub struct SampleCluster {
 impl SampleCluster {
     /// Starts the nodes and creates the keys.
     pub fn start() -> Self {
-        let mut cluster = Cluster::start(ClusterOptions {
-            node_count: 6,
-            ecdsa_mode: EcdsaMode::Compact,
-            ..Default::default()
-        });
+        let mut cluster = Cluster::with_node_count(6);
         let schemes = [Scheme::Ed25519, Scheme::Bip340, Scheme::EcdsaSecp256k1];
         let keys = schemes.map(|scheme| cluster.create_key(scheme));
         Self { cluster, keys }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use keymend_crypto::Scheme;
 use keymend_protocol::link::LinkMessage;
 use keymend_protocol::message::Message;
-use keymend_protocol::{Alarm, AuditEvent, Limits, NodeId};
+use keymend_protocol::{Alarm, AuditEvent, EcdsaMode, Limits, NodeId};
 use keymend_sim::{Cluster, ClusterOptions};
 
 use crate::support::*;
@@ -21,7 +21,13 @@ fn count_duplicate_alarms(cluster: &Cluster, observer: NodeId, node_id: NodeId) 
 fn start_with_short_links(node_count: u32) -> Cluster {
     let limits = Limits { link_lifetime: LINK_LIFETIME, ..Limits::default() };
     let link_delay = Duration::from_millis(5);
-    Cluster::start(ClusterOptions { node_count, limits, link_delay, ..ClusterOptions::default() })
+    Cluster::start(ClusterOptions {
+        ecdsa_mode: EcdsaMode::Baseline,
+        node_count,
+        limits,
+        link_delay,
+        ..ClusterOptions::default()
+    })
 }
 
 /// The copy replays what the original process sent on another link.

@@ -8,7 +8,7 @@ use keymend_crypto::ecdsa::{Fragment, Round2Message, VoleResponse};
 use keymend_crypto::{PointBytes, Scheme};
 use keymend_protocol::key::{HeldVersion, KeyEntry};
 use keymend_protocol::sign::{Refusal, SignMessage, VoleMessage};
-use keymend_protocol::{EntropySource, Limits, Node, NodeConfig, NodeId, Time};
+use keymend_protocol::{EcdsaMode, EntropySource, Limits, Node, NodeConfig, NodeId, Time};
 use keymend_sim::ClusterOptions;
 
 use crate::fixture::{DEADLINE, Fixture, WIDE_AREA_DELAY};
@@ -115,7 +115,11 @@ fn names_signers_that_fail_ecdsa_checks() {
         (Cheat::Fragment(|fragment| fragment.numerator = [0xff; 32]), "invalid encoding"),
     ];
     for (cheat, expected) in DESTRUCTIVE_CHEATS.into_iter().chain(harmless_cheats) {
-        let mut options = ClusterOptions { link_delay: WIDE_AREA_DELAY, ..Default::default() };
+        let mut options = ClusterOptions {
+            link_delay: WIDE_AREA_DELAY,
+            ecdsa_mode: EcdsaMode::Baseline,
+            ..Default::default()
+        };
         if matches!(cheat, Cheat::VoleRequest(_) | Cheat::VoleResponse(_)) {
             // The worst case: the pools are empty, so the request waits for the refill that fails.
             options.limits.min_vole_demand = 0;

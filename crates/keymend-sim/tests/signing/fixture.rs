@@ -13,7 +13,7 @@ use keymend_protocol::api::{
 use keymend_protocol::key::{CertifiedRecord, KeyRecord};
 use keymend_protocol::message::Message;
 use keymend_protocol::sign::{Proposal, SignMessage};
-use keymend_protocol::{Alarm, AuditEvent, NodeId, RequestHandle};
+use keymend_protocol::{Alarm, AuditEvent, EcdsaMode, NodeId, RequestHandle};
 use keymend_sim::{Cluster, ClusterOptions, Verdict, create_sign_arguments};
 use rand::RngExt;
 
@@ -60,8 +60,12 @@ impl Fixture {
         fixture
     }
 
+    /// Every attempt has 3 signers. The tests in `five_holder` cover the other protocol.
     pub fn with_delay(scheme: Scheme, link_delay: Duration) -> Self {
-        Self::with_options(scheme, ClusterOptions { link_delay, ..Default::default() })
+        Self::with_options(
+            scheme,
+            ClusterOptions { link_delay, ecdsa_mode: EcdsaMode::Baseline, ..Default::default() },
+        )
     }
 
     pub fn with_options(scheme: Scheme, options: ClusterOptions) -> Self {

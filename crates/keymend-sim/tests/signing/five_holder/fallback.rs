@@ -22,9 +22,19 @@ fn create_fixture_with_zone_delay(delay: Duration) -> Fixture {
     fixture
 }
 
+/// Runs `test` concurrently for round trips of 0.5, 40 and 60 ms.
+fn run_with_each_delay(test: impl Fn(Duration) + Sync) {
+    let test = &test;
+    std::thread::scope(|scope| {
+        for delay in [build_options().link_delay, WIDE_AREA_DELAY, REGION_DELAY] {
+            scope.spawn(move || test(delay));
+        }
+    });
+}
+
 #[test]
 fn requests_meet_the_deadline_when_a_holder_or_its_zone_falls_silent() {
-    for delay in [build_options().link_delay, WIDE_AREA_DELAY, REGION_DELAY] {
+    run_with_each_delay(|delay| {
         for (offset, is_whole_zone) in (0..4).flat_map(|offset| [(offset, false), (offset, true)]) {
             let mut fixture = create_fixture_with_zone_delay(delay);
             fixture.assert_signer_count(5);
@@ -52,7 +62,7 @@ fn requests_meet_the_deadline_when_a_holder_or_its_zone_falls_silent() {
             assert!(fixture.take_five_holder_messages().is_empty());
             fixture.assert_no_open_session();
         }
-    }
+    });
 }
 
 #[test]
@@ -122,8 +132,8 @@ fn corrupt_holder_forces_the_fallback_for_its_own_keys_only() {
     ];
     let to_one_peer = [WrongPoint, WithheldPoint].map(|misbehavior| (misbehavior, true));
     let cases = to_all.map(|misbehavior| (misbehavior, false)).into_iter().chain(to_one_peer);
-    for (misbehavior, is_selective) in cases {
-        for link_delay in [build_options().link_delay, WIDE_AREA_DELAY, REGION_DELAY] {
+    run_with_each_delay(|link_delay| {
+        for (misbehavior, is_selective) in cases.clone() {
             println!("{misbehavior:?}, is_selective {is_selective}, link_delay {link_delay:?}");
             let fixture = create_fixture_with(ClusterOptions {
                 node_count: 6,
@@ -132,7 +142,7 @@ fn corrupt_holder_forces_the_fallback_for_its_own_keys_only() {
             });
             check_misbehavior(fixture, misbehavior, is_selective);
         }
-    }
+    });
 }
 
 fn check_misbehavior(mut fixture: Fixture, misbehavior: Misbehavior, is_selective: bool) {

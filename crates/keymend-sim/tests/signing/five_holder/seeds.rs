@@ -165,6 +165,23 @@ fn seeds_are_erased_after_a_restart_a_fencing_or_a_suspension_but_not_a_reconnec
     }
 }
 
+/// S9
+#[test]
+fn link_renewals_fail_no_attempt_and_replace_no_seed() {
+    let limits = Limits { link_lifetime: Duration::from_secs(12), ..Default::default() };
+    let link_delay = Duration::from_millis(5);
+    let mut fixture = create_fixture_with(ClusterOptions { limits, link_delay, ..build_options() });
+    fixture.take_messages();
+    let end = fixture.cluster.get_time() + limits.link_lifetime;
+    while fixture.cluster.get_time() < end {
+        let latency = fixture.sign_payload();
+        let message_count = fixture.take_five_holder_messages().len();
+        let expected = [(24, 3 * link_delay), (0, 4 * link_delay)];
+        assert!(expected.contains(&(message_count, latency)), "{message_count} in {latency:?}");
+    }
+    fixture.assert_signer_count(5);
+}
+
 #[test]
 fn suspended_node_gets_new_seeds() {
     let mut fixture = create_fixture();
