@@ -45,6 +45,7 @@ Each of these was first built as in the prototype. The figures are from the simu
 | A late call waits until no fresh one does | One request for a cold key missed its first 100 ms, starved behind a hot key, and was refused after 1 s | A key with few calls keeps its turns |
 | One delay target for both protocols and for batches | In `overload.toml` on a busy machine, FROST batches took 10 times the signatures of ECDSA, and the other client's median was 71 ms | FROST and batches have lower targets |
 | A holder whose attempt a hedge overtook is left out of five-holder ECDSA for 1 s | On separate machines, one hot key had 447 late requests at 4,600/s just after some hedges, and none at 6,000/s. We attribute that to the three-holder fallback | A silent holder is left out only while it is silent |
+| Signers refuse above 60 ms of jobs, as before | On 48 machines with a zone cut, one machine lost 45% of its CPU to its host. It refused 1,300 attempts/s, and each retry consumed VOLEs | Coordinators refuse, before any work, while a needed signer is far behind |
 
 Two choices were made without a measurement.
 

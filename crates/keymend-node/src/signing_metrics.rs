@@ -58,6 +58,7 @@ fn get_drop_label(cause: DropCause) -> (&'static str, &'static str) {
         DropCause::QueueFull => "queue_full",
         DropCause::Speculative => "speculative",
         DropCause::QueueTimeout => "queue_timeout",
+        DropCause::SignerOverload => "signer_overload",
         DropCause::Deadline => "deadline",
     };
     ("cause", value)

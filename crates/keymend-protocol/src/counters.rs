@@ -37,6 +37,8 @@ pub enum DropCause {
     QueueTimeout,
     #[error("the request cannot finish before its deadline")]
     Deadline,
+    #[error("too many of the key's other holders are overloaded")]
+    SignerOverload,
 }
 
 #[derive(Default)]

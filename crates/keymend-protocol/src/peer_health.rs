@@ -40,6 +40,8 @@ pub(crate) struct PeerHealth {
     /// Follows faster responses at once, and slower ones gradually.
     response_floor: Option<Duration>,
     delay: DelayEstimate,
+    /// By how much the latest first response exceeded the round trip, and when it arrived.
+    latest_delay: (Duration, Instant),
     /// The load in the latest frame, and when that arrived.
     load: (Duration, Instant),
     /// When the requests were sent that no signing message from the peer has followed, oldest first.
@@ -108,7 +110,18 @@ impl PeerHealth {
             .response_floor
             .map(|floor| floor + elapsed.saturating_sub(floor).min(MAX_DELAY_SAMPLE) / 16);
         self.response_floor = Some(raised.map_or(elapsed, |floor| floor.min(elapsed)));
-        self.delay.record_sample(now, elapsed.saturating_sub(self.get_round_trip()));
+        self.latest_delay = (elapsed.saturating_sub(self.get_round_trip()), now);
+        self.delay.record_sample(now, self.latest_delay.0);
+    }
+
+    /// S6: returns whether the peer works so far behind that a further attempt would be late.
+    ///
+    /// Each window has a minimum, so those of many coordinators cannot protect one slow signer.
+    pub(crate) fn is_saturated(&self, now: Instant, latency_target: Duration) -> bool {
+        let (delay, received_at) = self.latest_delay;
+        self.open_attempt_count > 0
+            && delay > latency_target / 3
+            && now - received_at < latency_target
     }
 
     /// Returns whether a probe may be sent now, and if so assumes that it is.

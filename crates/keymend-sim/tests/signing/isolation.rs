@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keymend_crypto::Scheme;
 use keymend_crypto::identity::SigningKey;
-use keymend_protocol::api::Operation;
+use keymend_protocol::api::{AttemptHint, ErrorCode, Operation};
 use keymend_protocol::cluster::Record;
 use keymend_protocol::key::CertifiedRecord;
 use keymend_protocol::{NodeId, RequestHandle};
@@ -108,4 +108,29 @@ fn signs_every_item_of_a_long_batch_with_one_attempt() {
         fixture.cluster.wait_for_reply(handle).result.unwrap();
     }
     assert!(fixture.count_attempts() <= 1010, "{}", fixture.count_attempts());
+}
+
+/// Only 3 holders are up, and one of them has a fifth of the capacity that the load needs.
+#[test]
+fn refuses_before_any_work_while_a_needed_signer_is_saturated() {
+    let mut fixture = Fixture::new(Scheme::Ed25519);
+    fixture.keep_three_holders();
+    fixture.cluster.set_job_time(fixture.peers[0], Duration::from_millis(10));
+    let hint = AttemptHint { remaining_ms: Some(10_000), ..Default::default() };
+    let mut handles = Vec::new();
+    for _ in 0..2000 {
+        let request = fixture.create_request();
+        handles.push(fixture.start_hinted_request(request, hint));
+        fixture.cluster.run_for(Duration::from_millis(2));
+    }
+    let mut timely_count = 0;
+    for handle in handles {
+        match fixture.wait_for_result(handle) {
+            (Ok(_), latency) => timely_count += usize::from(latency < DEADLINE),
+            (Err(error), latency) => {
+                assert!(error.code == ErrorCode::Overloaded && latency < DEADLINE, "{latency:?}")
+            }
+        }
+    }
+    assert!(timely_count >= 100, "{timely_count}");
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use keymend_crypto::THRESHOLD;
 use keymend_crypto::derivation::SigningTarget;
 
 use super::queue::{FairQueue, QueuedRequest, count_slots};
@@ -14,7 +15,7 @@ use crate::key::KeyRecord;
 use crate::route::Requester;
 use crate::sign::input::{SigningResult, SigningTimer};
 use crate::sign::signer::{estimate_job_cost, verify_request};
-use crate::{Context, Counter, DropCause, Instant};
+use crate::{Context, Counter, DropCause, Instant, NodeId};
 
 /// A call that has had no turn for this long is refused.
 const MAX_QUEUE_WAIT: Duration = Duration::from_secs(1);
@@ -145,6 +146,14 @@ impl Planner {
             return context
                 .emit_event(Event::RequestUnserved { requester, request: Box::new(request) });
         };
+        // A caller without a deadline would rather wait.
+        if requester.call.hint.remaining_ms.is_some() && needs_saturated_signer(context, &record) {
+            return drop_request(
+                context,
+                QueuedRequest { requester, request },
+                DropCause::SignerOverload,
+            );
+        }
         let check = match context.authorize_request(&request, Some(record.descriptor.namespace)) {
             Ok(check) => check.for_call(&requester.call),
             Err(error) => return context.refuse_request(requester, &request, error),
@@ -194,4 +203,18 @@ fn drop_request(
 fn find_signable_record(context: &Context, request: &Request) -> Option<Arc<KeyRecord>> {
     let version = context.find_signable(request.item.operation.get_key_id()?)?;
     Some(Arc::clone(&version.record))
+}
+
+/// Returns whether the key of `record` has a quorum only with a saturated holder.
+fn needs_saturated_signer(context: &Context, record: &KeyRecord) -> bool {
+    let is_saturated = |holder: &&NodeId| {
+        let health = context.peer_health.get(holder);
+        health.is_some_and(|health| {
+            health.is_saturated(context.get_now(), context.limits.latency_target)
+        })
+    };
+    let live_holders = record.holders.iter().filter(|holder| !context.is_silent(**holder));
+    record.holders.iter().any(|holder| is_saturated(&holder))
+        && live_holders.clone().count() >= THRESHOLD
+        && live_holders.filter(|holder| !is_saturated(holder)).count() < THRESHOLD
 }

@@ -217,7 +217,11 @@ impl Coordination {
                 holder.versions = Some(versions);
                 holder.strike_count += 1;
             }
-            Refusal::Busy | Refusal::UnknownNonce => holder.strike_count += 1,
+            Refusal::Busy => {
+                holder.strike_count += 1;
+                self.history.delay_quorum(context.get_now(), &attempt.peers, REFUSAL_PENALTY);
+            }
+            Refusal::UnknownNonce => holder.strike_count += 1,
         }
         let deadline = context.get_now() + REFUSAL_PENALTY;
         context.get_health(sender).avoid_until(deadline);

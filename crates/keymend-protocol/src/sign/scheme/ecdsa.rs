@@ -92,7 +92,7 @@ impl Schemes {
             || self.ecdsa_sessions.len() >= context.limits.ecdsa_sessions;
         let admitted = match is_full {
             true => Err(Refusal::Busy),
-            false => self.admit_attempt(context, coordinator, &proposal, Method::EcdsaThree),
+            false => context.admit_proposal(coordinator, &proposal, Method::EcdsaThree),
         };
         let opened = admitted.and_then(|(version, check)| {
             self.open_session(context, id, &proposal, version, Authorization::Unverified(check))

@@ -170,8 +170,8 @@ impl Schemes {
             Err(NonceError::Consumed) => return,
             Err(NonceError::Unknown) => Err(Refusal::UnknownNonce),
             Ok(_) if is_busy => Err(Refusal::Busy),
-            Ok(nonce) => self
-                .admit_attempt(context, coordinator, &proposal, Method::Frost)
+            Ok(nonce) => context
+                .admit_proposal(coordinator, &proposal, Method::Frost)
                 .map(|admitted| (admitted, nonce)),
         };
         let ((version, check), nonce) = match admitted {

@@ -25,16 +25,11 @@ use keymend_crypto::Curve;
 
 pub use self::method::Method;
 use super::input::SigningResult;
-use super::interface::{Aggregate, AggregateError, Progress, Report, SignerSet};
-use super::{AttemptId, Proposal, Refusal, SessionId, SignMessage};
-use crate::authorize::SignatureCheck;
+use super::interface::{Aggregate, AggregateError, Progress, Report};
+use super::{AttemptId, SessionId, SignMessage};
 use crate::invariant::{InvariantResult, require_at_most, require_equal};
-use crate::key::HeldVersion;
 use crate::schedule::JobResult;
 use crate::{Context, Limits, NodeId, Priority};
-
-/// A signer refuses new attempts while its jobs need this much CPU time (S6).
-const MAX_SIGNER_BACKLOG: Duration = Duration::from_millis(60);
 
 /// The state of all protocols. None of it is ever stored (S1).
 #[derive(Default)]
@@ -163,20 +158,6 @@ impl Schemes {
 
     pub(super) fn finish_signing_job(&mut self, cost: Duration) {
         self.backlog -= cost;
-    }
-
-    /// Makes a signer's checks on the proposal of another coordinator, except that of the signature.
-    fn admit_attempt(
-        &self,
-        context: &mut Context,
-        coordinator: NodeId,
-        proposal: &Proposal<impl SignerSet>,
-        method: Method,
-    ) -> Result<(HeldVersion, SignatureCheck), Refusal> {
-        if self.backlog >= MAX_SIGNER_BACKLOG {
-            return Err(Refusal::Busy);
-        }
-        context.admit_proposal(coordinator, proposal, method)
     }
 
     fn report_progress(&mut self, attempt_id: AttemptId, progress: Progress) {

@@ -114,8 +114,8 @@ impl Schemes {
         if sessions.len() >= context.limits.five_holder_sessions_per_peer {
             return Err(Denial::Refused(Refusal::Busy));
         }
-        let (version, check) = self
-            .admit_attempt(context, coordinator, proposal, Method::EcdsaFive)
+        let (version, check) = context
+            .admit_proposal(coordinator, proposal, Method::EcdsaFive)
             .map_err(Denial::Refused)?;
         let handle = SessionHandle { id, serial: self.allocate_serial() };
         let state = &mut self.five_holder;
