@@ -123,7 +123,7 @@ impl Client {
 
     fn get_check_interval(&self, request: &Request, age: Duration) -> Duration {
         if is_hedged(request) && age <= self.latency_target {
-            CHECK_INTERVAL
+            SLOW_CHECK_INTERVAL.min(CHECK_INTERVAL * get_batch_factor(request))
         } else {
             SLOW_CHECK_INTERVAL
         }

@@ -9,7 +9,7 @@ use super::turns::Turns;
 use crate::api::Request;
 use crate::invariant::{InvariantResult, require_equal};
 use crate::route::{Origin, Requester};
-use crate::sign::signer::get_arguments;
+use crate::sign::signer::{get_arguments, get_payload_length};
 use crate::{Instant, KeyId, Limits, NodeId};
 
 const BYTES_PER_SLOT: usize = 2048;
@@ -34,12 +34,15 @@ impl QueuedRequest {
     }
 }
 
-/// Returns what `request` costs, in the queue, in the window and in its client's share.
+/// Returns the room that `request` takes in the queue.
+fn count_queue_slots(request: &Request) -> usize {
+    1 + get_payload_length(request) / BYTES_PER_SLOT
+}
+
+/// Returns what `request` costs, in the window and in its client's share.
 pub(super) fn count_slots(request: &Request) -> usize {
-    get_arguments(request).map_or(1, |arguments| {
-        1 + arguments.payload.as_bytes().len() / BYTES_PER_SLOT
-            + arguments.derivation_path.len() / DERIVATION_STEPS_PER_SLOT
-    })
+    let step_count = get_arguments(request).map_or(0, |arguments| arguments.derivation_path.len());
+    count_queue_slots(request) + step_count / DERIVATION_STEPS_PER_SLOT
 }
 
 /// A bounded queue that gives each waiting client the same number of slots over time.
@@ -85,7 +88,7 @@ impl FairQueue {
         {
             return Some(queued);
         }
-        let slot_count = count_slots(&queued.request);
+        let slot_count = count_queue_slots(&queued.request);
         for count in forwarded.into_iter().chain([&mut client.slot_count, &mut self.slot_count]) {
             *count += slot_count;
         }
@@ -135,14 +138,14 @@ impl FairQueue {
             queued.get_forwarder().and_then(|node_id| self.forwarded_slot_counts.get_mut(&node_id));
         let counts =
             [client.map(|client| &mut client.slot_count), forwarded, Some(&mut self.slot_count)];
-        counts.into_iter().flatten().for_each(|count| *count -= count_slots(&queued.request));
+        counts.into_iter().flatten().for_each(|count| *count -= count_queue_slots(&queued.request));
     }
 
     pub(super) fn check_invariants(&self) -> InvariantResult {
         let sum_slots = |is_counted: &dyn Fn(&QueuedRequest) -> bool| -> usize {
             let turns = self.clients.values().flat_map(|client| &client.turns);
             let counted = turns.flat_map(Turns::list_items).filter(|queued| is_counted(queued));
-            counted.map(|queued| count_slots(&queued.request)).sum()
+            counted.map(|queued| count_queue_slots(&queued.request)).sum()
         };
         for (node_id, slot_count) in &self.forwarded_slot_counts {
             let expected = sum_slots(&|queued| queued.get_forwarder() == Some(*node_id));
