@@ -13,10 +13,12 @@ use keymend_protocol::Priority;
 /// The time constant of the busy shares. A burst much shorter than this causes no waiting.
 const SMOOTHING_TIME: Duration = Duration::from_millis(100);
 /// The busy shares between which each interval grows from zero to its maximum.
-const PACED_SHARES: Range<f32> = 0.25..0.75;
+const PACED_SHARES: Range<f32> = 0.25..0.6;
 /// With [`MAX_WAKE_INTERVAL`], this stays below the time after which a peer counts as silent (S5).
 const MAX_WRITE_INTERVAL: Duration = Duration::from_millis(10);
-const MAX_WAKE_INTERVAL: Duration = Duration::from_millis(4);
+const MAX_WAKE_INTERVAL: Duration = Duration::from_millis(2);
+/// A shorter wait costs a timer and a wake-up, and combines almost nothing.
+const MIN_INTERVAL: Duration = Duration::from_millis(1);
 /// Limits the wait of background work, for a write and for a slice.
 const MAX_BACKGROUND_INTERVAL: Duration = Duration::from_millis(30);
 /// R9: on a node that is not paced, signing waits for this much background work, and one handler.
@@ -83,7 +85,7 @@ impl Pacer {
 
     /// Returns the time after which a slice starts no further handler.
     pub fn get_slice_duration(&self) -> Duration {
-        MIN_SLICE_DURATION.max(self.get_wake_interval() / 4)
+        MIN_SLICE_DURATION.max(self.get_wake_interval() / 2)
     }
 
     /// Returns how long after a link's last write its small frames of `priority` wait.
@@ -105,7 +107,9 @@ impl Pacer {
 fn scale_interval(max_interval: Duration, busy_share: f32) -> Duration {
     let Range { start, end } = PACED_SHARES;
     let level = ((busy_share - start) / (end - start)).clamp(0.0, 1.0);
-    max_interval.mul_f32(level * level)
+    Some(max_interval.mul_f32(level))
+        .filter(|interval| *interval >= MIN_INTERVAL)
+        .unwrap_or_default()
 }
 
 fn add_busy_time(now: Instant) {
@@ -174,9 +178,14 @@ mod tests {
     #[test]
     fn intervals_grow_with_sustained_load_and_end_with_it() {
         let mut pacer = Pacer::new(Instant::now());
-        for (turn_count, busy_us, expected_level) in
-            [(1000, 200, 0.0), (5, 1000, 0.0), (1000, 500, 0.25), (1000, 1000, 1.0), (200, 0, 0.0)]
-        {
+        for (turn_count, busy_us, expected_level) in [
+            (1000, 280, 0.0),
+            (1000, 200, 0.0),
+            (5, 1000, 0.0),
+            (1000, 425, 0.5),
+            (1000, 1000, 1.0),
+            (200, 0, 0.0),
+        ] {
             run_turns(&mut pacer, turn_count, busy_us, 0);
             let interval = pacer.get_write_interval(Priority::Signing);
             let level = interval.div_duration_f32(MAX_WRITE_INTERVAL);

@@ -27,6 +27,8 @@ const MAX_UNAUTHENTICATED_BYTES: usize = 32 << 20;
 /// Beyond this length, a link's received background frames do not wait for a slice. So none is lost,
 /// and the socket slows the sender.
 const MAX_DEFERRED_LENGTH: usize = 2 << 20;
+/// This many signing frames share the cost of a packet so well that they wait for no further one.
+const MAX_WAITING_FRAME_COUNT: usize = 32;
 
 /// The open links. A link that can make progress reports itself by an [`Event::LinkReady`].
 pub(crate) struct LinkSet {
@@ -50,6 +52,8 @@ struct LinkState {
     waker: Waker,
     flush: Flush,
     written_at: Option<Instant>,
+    /// The signing frames since then.
+    signing_frame_count: usize,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -97,6 +101,7 @@ impl LinkSet {
             waker,
             flush: Flush::NotNeeded,
             written_at: None,
+            signing_frame_count: 0,
         };
         self.links.insert(link_id, state);
         self.unauthenticated_ids.insert(link_id);
@@ -151,7 +156,9 @@ impl LinkSet {
         let Some(state) = self.links.get_mut(&link_id) else { return };
         #[cfg(feature = "plaintext-tap")]
         crate::tap::record_sent_frame(link_id, frame);
-        let queue = state.link.get_queue(frame.get_priority());
+        let priority = frame.get_priority();
+        state.signing_frame_count += usize::from(priority == Priority::Signing);
+        let queue = state.link.get_queue(priority);
         if !queue.push_frame(|buffer| frame.encode_into(buffer)) {
             self.metrics.dropped_frames.inc();
         }
@@ -163,8 +170,8 @@ impl LinkSet {
 
     /// Writes the links that are due, and returns those that failed.
     ///
-    /// A link is due when its frames fill a segment, or the interval of their priority has passed since
-    /// its last write. So only a link with frequent frames delays any.
+    /// A link is due when its frames are many or fill a segment, or the interval of their priority has
+    /// passed since its last write. So only a link with frequent frames delays any.
     pub fn flush_links(
         &mut self,
         now: Instant,
@@ -239,19 +246,18 @@ impl LinkSet {
 }
 
 impl LinkState {
-    fn get_write_time(
-        &mut self,
-        now: Instant,
-        get_interval: impl Fn(Priority) -> Duration,
-    ) -> Instant {
-        let has_signing_frames = self.link.get_queue(Priority::Signing).get_byte_count() > 0;
+    fn get_write_time(&self, now: Instant, get_interval: impl Fn(Priority) -> Duration) -> Instant {
+        let has_signing_frames = self.signing_frame_count > 0;
         let priority = if has_signing_frames { Priority::Signing } else { Priority::Background };
-        let written_at = self.written_at.filter(|_| self.link.get_queued_length() < SEGMENT_LENGTH);
+        let written_at = self.written_at.filter(|_| {
+            self.signing_frame_count < MAX_WAITING_FRAME_COUNT
+                && self.link.get_queued_length() < SEGMENT_LENGTH
+        });
         written_at.map_or(now, |time| time + get_interval(priority))
     }
 
     fn write_frames(&mut self, now: Instant) -> io::Result<()> {
-        (self.flush, self.written_at) = (Flush::NotNeeded, None);
+        (self.flush, self.written_at, self.signing_frame_count) = (Flush::NotNeeded, None, 0);
         match self.link.poll_send(&mut Context::from_waker(&self.waker))? {
             Poll::Pending => self.flush = Flush::Blocked,
             Poll::Ready(()) if self.link.get_queued_length() > 0 => self.flush = Flush::Pending,
