@@ -19,12 +19,13 @@ const MAX_WRITE_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_WAKE_INTERVAL: Duration = Duration::from_millis(2);
 /// A shorter wait costs a timer and a wake-up, and combines almost nothing.
 const MIN_INTERVAL: Duration = Duration::from_millis(1);
-/// Limits the wait of background work, for a write and for a slice.
-const MAX_BACKGROUND_INTERVAL: Duration = Duration::from_millis(30);
 /// R9: on a node that is not paced, signing waits for this much background work, and one handler.
 const MIN_SLICE_DURATION: Duration = Duration::from_micros(250);
 /// R9: at full load, the pause after a slice is this many times as long as the slice.
 const MAX_PAUSE_RATIO: f32 = 7.0;
+/// Time without slices counts toward later pauses, up to this much. So only sustained background work
+/// waits: a recovery takes any wait for a queue on its link, and shrinks its window (R11).
+const MAX_PAUSE_CREDIT: Duration = Duration::from_millis(30);
 
 // The driver's task and the runtime's hooks run on the same thread.
 thread_local! {
@@ -45,6 +46,7 @@ pub(super) struct Pacer {
     /// The duration of the slices since `measured_at`.
     background_time: Duration,
     next_slice_at: Instant,
+    pause_credit: Duration,
 }
 
 impl Pacer {
@@ -55,6 +57,7 @@ impl Pacer {
             background_share: 0.0,
             background_time: Duration::ZERO,
             next_slice_at: now,
+            pause_credit: Duration::ZERO,
         }
     }
 
@@ -76,7 +79,9 @@ impl Pacer {
     pub fn record_slice(&mut self, start: Instant, end: Instant) {
         self.background_time += end - start;
         let pause = scale_interval((end - start).mul_f32(MAX_PAUSE_RATIO), self.signing_share);
-        self.next_slice_at = end + pause.min(MAX_BACKGROUND_INTERVAL);
+        let credit = (self.pause_credit + (start - self.next_slice_at)).min(MAX_PAUSE_CREDIT);
+        self.pause_credit = credit.saturating_sub(pause);
+        self.next_slice_at = end + pause.saturating_sub(credit).min(MAX_WRITE_INTERVAL);
     }
 
     pub fn get_next_slice_time(&self) -> Instant {
@@ -90,12 +95,9 @@ impl Pacer {
 
     /// Returns how long after a link's last write its small frames of `priority` wait.
     pub fn get_write_interval(&self, priority: Priority) -> Duration {
-        match priority {
-            Priority::Signing => scale_interval(MAX_WRITE_INTERVAL, self.signing_share),
-            Priority::Background => {
-                scale_interval(MAX_BACKGROUND_INTERVAL, self.signing_share + self.background_share)
-            }
-        }
+        let background_share =
+            if priority == Priority::Background { self.background_share } else { 0.0 };
+        scale_interval(MAX_WRITE_INTERVAL, self.signing_share + background_share)
     }
 
     /// Returns the least time between two wake-ups.
@@ -167,9 +169,12 @@ mod tests {
     fn full_signing_load_leaves_background_work_a_small_share() {
         let mut pacer = Pacer::new(Instant::now());
         run_turns(&mut pacer, 1000, 1000, 0);
-        for (slice_ms, expected_pause_ms) in [(1, 7.0), (5000, 30.0)] {
-            let end = pacer.measured_at + Duration::from_millis(slice_ms);
-            pacer.record_slice(pacer.measured_at, end);
+        for (idle_ms, slice_ms, expected_pause_ms) in
+            [(0, 1, 7.0), (1000, 4, 0.0), (0, 1, 5.0), (0, 5000, 10.0)]
+        {
+            let start = pacer.get_next_slice_time() + Duration::from_millis(idle_ms);
+            let end = start + Duration::from_millis(slice_ms);
+            pacer.record_slice(start, end);
             let pause = pacer.get_next_slice_time() - end;
             assert_eq!((1000.0 * pause.as_secs_f32()).round(), expected_pause_ms);
         }
