@@ -16,6 +16,8 @@ use crate::NodeError;
 /// One event loop cannot keep more threads than this busy.
 const MAX_DEFAULT_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(8).expect("8 is not zero");
 const DEFAULT_SCRUB_INTERVAL_S: u32 = 3600;
+/// HAProxy by default needs 3 checks, 2 s apart. Container engines by default kill after 10 s.
+const DEFAULT_SHUTDOWN_DELAY_S: u32 = 7;
 /// Below this range, a loaded node's own pacing would exceed the delay target of its windows.
 const LATENCY_TARGETS_MS: RangeInclusive<u32> = 100..=10_000;
 
@@ -49,6 +51,8 @@ pub struct Config {
     pub max_repair_rate: Option<NonZeroU32>,
     /// The seconds between two passes of the scrubber over the share file.
     pub scrub_interval_s: Option<u32>,
+    /// The seconds for which a node still serves after SIGTERM, if something checks its `/readyz`.
+    pub shutdown_delay_s: Option<u32>,
     /// A PEM certificate chain for the API, instead of the self-signed certificate.
     pub tls_certificate: Option<PathBuf>,
     /// The PEM private key of `tls_certificate`.
@@ -93,6 +97,8 @@ pub struct AuditConfig {
     /// A program and its arguments. It receives the path of a closed file as a further argument,
     /// and the file is deleted if it exits with 0.
     pub archive_command: Option<Vec<String>>,
+    /// The names of the variables that `archive_command` inherits, besides `PATH` and `HOME`.
+    pub archive_environment: Option<Vec<String>>,
     /// The average rate for which `node preflight` checks the volume.
     pub expected_events_per_second: Option<u32>,
 }
@@ -178,6 +184,7 @@ impl Config {
             latency_target_ms: None,
             max_repair_rate: None,
             scrub_interval_s: None,
+            shutdown_delay_s: None,
             tls_certificate: None,
             tls_key: None,
             log_format: LogFormat::default(),
@@ -236,6 +243,10 @@ impl Config {
 
     pub(crate) fn get_scrub_interval(&self) -> Duration {
         Duration::from_secs(self.scrub_interval_s.unwrap_or(DEFAULT_SCRUB_INTERVAL_S).into())
+    }
+
+    pub(crate) fn get_shutdown_delay(&self) -> Duration {
+        Duration::from_secs(self.shutdown_delay_s.unwrap_or(DEFAULT_SHUTDOWN_DELAY_S).into())
     }
 
     fn resolve_paths(&mut self, base_directory: &Path) -> Result<(), NodeError> {

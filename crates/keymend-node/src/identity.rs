@@ -3,7 +3,9 @@
 use std::error::Error;
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::{env, fs};
+use std::sync::mpsc;
+use std::time::Duration;
+use std::{env, fs, thread};
 
 use keymend_api::ClusterFile;
 use keymend_crypto::identity::{PublicKey, SigningKey};
@@ -11,9 +13,13 @@ use keymend_protocol::cluster::ClusterState;
 use keymend_store::{DataDirectory, SealingKey, StoreError};
 use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
+use rustix::process::{Pid, Signal, kill_process};
 use zeroize::Zeroizing;
 
 use crate::{Arithmetic, Config, NodeError, SealingKeySource};
+
+/// Exceeds the 90 s for which `systemd-ask-password` waits.
+const KEY_COMMAND_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Seals a new incarnation key in a blank data directory, and returns its public key (T1).
 ///
@@ -85,7 +91,7 @@ impl SealingKeySource {
                 })?;
                 read_key_file("sealing_key.credential", &Path::new(&directory).join(name))
             }
-            Self::Command(command) => run_key_command(command)
+            Self::Command(command) => run_key_command(command, KEY_COMMAND_TIMEOUT)
                 .map_err(|cause| NodeError::SealingKey(format!("command {command:?}: {cause}"))),
         }
     }
@@ -98,12 +104,37 @@ fn read_key_file(parameter: &'static str, path: &Path) -> Result<SealingKey, Nod
         .map_err(|cause| NodeError::from_file(parameter, path, cause))
 }
 
-fn run_key_command(command: &[String]) -> Result<SealingKey, Box<dyn Error>> {
+fn run_key_command(command: &[String], timeout: Duration) -> Result<SealingKey, Box<dyn Error>> {
     let (program, arguments) = command.split_first().ok_or("expected a program name")?;
-    let output = Command::new(program).args(arguments).stderr(Stdio::inherit()).output()?;
+    tracing::info!(program, ?timeout, "waiting for sealing_key.command");
+    let child = Command::new(program)
+        .args(arguments)
+        .stdin(Stdio::null())
+        .stdout(Stdio::piped())
+        .spawn()?;
+    let (process_id, (sender, receiver)) = (Pid::from_child(&child), mpsc::channel());
+    thread::Builder::new().spawn(move || sender.send(child.wait_with_output()))?;
+    let Ok(output) = receiver.recv_timeout(timeout) else {
+        // In a process group of its own, the command could not prompt on the terminal.
+        let _ = kill_process(process_id, Signal::KILL);
+        return Err(format!("it exceeded its timeout of {timeout:?}").into());
+    };
+    let output = output?;
     let stdout = Zeroizing::new(output.stdout);
     if !output.status.success() {
         return Err(output.status.to_string().into());
     }
     Ok(SealingKey::parse_hex(str::from_utf8(&stdout)?)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn key_command_that_does_not_exit_fails_with_its_timeout() {
+        let command = ["sleep", "100"].map(String::from);
+        let error = run_key_command(&command, Duration::from_millis(50)).unwrap_err();
+        assert_eq!(error.to_string(), "it exceeded its timeout of 50ms");
+    }
 }

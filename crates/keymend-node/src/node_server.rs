@@ -17,6 +17,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::task::coop::unconstrained;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::driver::{Clock, Driver, Event, EventSender, Services};
@@ -24,12 +25,14 @@ use crate::identity::open_directory;
 use crate::listener::bind_listener;
 use crate::metrics::Metrics;
 use crate::peer::Connector;
-use crate::server::{HttpServer, TimeBudget, create_acceptor, create_health_router};
+use crate::server::{Drain, HttpServer, TimeBudget, create_acceptor, create_health_router};
 use crate::storage::{AuditWriter, ClusterStore, StoreWriter, StoredData, load_entries};
 use crate::{Config, NodeError, NodeHandle};
 
-/// How long open HTTP requests may delay a shutdown.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long clients' open requests may delay a shutdown. It is the SDKs' default timeout.
+const REQUEST_DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long anonymous requests and unsent responses may delay it further.
+const CONNECTION_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A node that has loaded its data directory and bound its sockets.
 ///
@@ -44,6 +47,7 @@ pub struct NodeServer {
     acceptor: TlsAcceptor,
     metrics: Arc<Metrics>,
     anonymous_budget: Arc<TimeBudget>,
+    pub(crate) drain: Arc<Drain>,
     peer_listener: TcpListener,
     api_listener: TcpListener,
     metrics_listener: Option<TcpListener>,
@@ -137,6 +141,7 @@ impl NodeServer {
             acceptor,
             metrics,
             anonymous_budget,
+            drain: Arc::default(),
             peer_listener,
             api_listener,
             metrics_listener,
@@ -159,10 +164,12 @@ impl NodeServer {
             events.send_event(Event::Connected(Box::new(connection), None));
         }));
 
-        let health_router = create_health_router(self.handle.clone(), Arc::clone(&self.metrics));
+        let health_router =
+            create_health_router(self.handle.clone(), self.metrics.clone(), self.drain.clone());
         let api_router = crate::http::create_router(self.handle).merge(health_router.clone());
         let create_server = |router, acceptor| {
-            HttpServer::new(router, acceptor, self.metrics.clone(), self.anonymous_budget.clone())
+            let (metrics, budget) = (self.metrics.clone(), self.anonymous_budget.clone());
+            HttpServer::new(router, acceptor, metrics, budget, self.drain.clone())
         };
         let api_server = create_server(api_router, Some(self.acceptor));
         let connections = GracefulShutdown::new();
@@ -173,12 +180,19 @@ impl NodeServer {
         let early_result = tokio::select! {
             () = stop_signal => None,
             result = driver_task.join_next() => result,
-            never = api_server.accept_clients(self.api_listener, &connections) => match never {},
+            never = api_server.clone().accept_clients(self.api_listener, &connections) => match never {},
             never = serve_metrics => match never {},
         };
 
         tracing::info!("node stopping");
-        let _ = tokio::time::timeout(DRAIN_TIMEOUT, connections.shutdown()).await;
+        let wait_for_timeouts = async {
+            let _ = timeout(REQUEST_DRAIN_TIMEOUT, api_server.wait_for_client_requests()).await;
+            sleep(CONNECTION_DRAIN_TIMEOUT).await;
+        };
+        tokio::select! {
+            () = connections.shutdown() => {}
+            () = wait_for_timeouts => {}
+        }
         peer_task.shutdown().await;
         self.events.send_event(Event::Stop);
         let result = early_result.or(driver_task.join_next().await).expect("the task was spawned");

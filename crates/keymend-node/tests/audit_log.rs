@@ -156,6 +156,26 @@ async fn file_is_deleted_only_after_the_archive_command_succeeds() {
 }
 
 #[tokio::test]
+async fn archive_command_inherits_only_the_named_variables() {
+    let mut names =
+        std::env::vars().map(|(name, _)| name).filter(|name| name.starts_with("CARGO_"));
+    let (named, unnamed) = (names.next().unwrap(), names.next().unwrap());
+    let mut cluster = TestCluster::new();
+    let output_path = cluster.directory.path().join("environment");
+    let script =
+        format!("echo named=${{{named}+set}} unnamed=${{{unnamed}+set}} >> {output_path:?}");
+    let audit = &mut cluster.configs.get_mut(&1).unwrap().audit;
+    audit.max_file_size = NonZeroU64::new(1);
+    audit.archive_command = Some(["sh", "-c", &script].map(String::from).into());
+    audit.archive_environment = Some(vec![named]);
+    cluster.start_all().await;
+    cluster.create_keys(5).await;
+    let read_output = || fs::read_to_string(&output_path).unwrap_or_default();
+    wait_until("the command has run", async || read_output().contains('\n')).await;
+    assert_eq!(read_output().lines().next(), Some("named=set unnamed="));
+}
+
+#[tokio::test]
 async fn hung_archive_command_ends_with_its_child_processes() {
     let mut cluster = TestCluster::new();
     let (lock_path, marker_path) =

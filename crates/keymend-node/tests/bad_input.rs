@@ -84,9 +84,16 @@ async fn refused_start_names_the_cause_and_changes_nothing() {
     assert!(!missing_path.exists());
     assert_eq!(initialize_node(config).unwrap(), public_key);
 
-    let _node = TestNode::start(config).unwrap();
+    let node = TestNode::start(config).unwrap();
     let message = TestNode::start(config).err().unwrap().to_string();
     assert!(message.contains("locked by another process"), "{message}");
+
+    // Of a node on another NFS client, only the lock on this file is visible.
+    drop(node);
+    let share_file = fs::File::open(config.data_directory.join("shares")).unwrap();
+    share_file.lock().unwrap();
+    let message = TestNode::start(config).err().unwrap().to_string();
+    assert!(message.contains("shares") && message.contains("locked by another"), "{message}");
 }
 
 #[tokio::test]

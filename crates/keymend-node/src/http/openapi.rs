@@ -1,13 +1,16 @@
 //! The OpenAPI document, generated from the handlers and the JSON types.
 
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
 use keymend_api::{ErrorResponse, Hex, TweakName};
 use utoipa::openapi::security::{ApiKey, ApiKeyValue, SecurityScheme};
 use utoipa::openapi::{Content, Ref, RefOr, Response, ResponseBuilder};
 use utoipa::{IntoResponses, OpenApi, ToSchema};
 
-use super::error::{HttpError, Json};
+use super::error::HttpError;
 use super::{cluster, keys};
 
 #[derive(OpenApi)]
@@ -43,7 +46,14 @@ impl IntoResponses for HttpError {
     }
 }
 
-pub(super) async fn get_document() -> Json<utoipa::openapi::OpenApi> {
+/// S6: building the document takes milliseconds, so it is done once.
+pub(super) async fn get_document() -> impl IntoResponse {
+    static TEXT: LazyLock<String> =
+        LazyLock::new(|| build_document().to_json().expect("the document has only string keys"));
+    ([(CONTENT_TYPE, "application/json")], TEXT.as_str())
+}
+
+fn build_document() -> utoipa::openapi::OpenApi {
     let mut document = Document::openapi();
     let header = ApiKeyValue::with_description(
         "Authorization",
@@ -52,7 +62,7 @@ pub(super) async fn get_document() -> Json<utoipa::openapi::OpenApi> {
     let components = document.components.get_or_insert_default();
     components
         .add_security_scheme("client_signature", SecurityScheme::ApiKey(ApiKey::Header(header)));
-    Json(document)
+    document
 }
 
 #[cfg(test)]
@@ -61,9 +71,9 @@ mod tests {
 
     const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/openapi.json");
 
-    #[tokio::test]
-    async fn committed_document_is_current() {
-        let generated = super::get_document().await.0.to_pretty_json().unwrap() + "\n";
+    #[test]
+    fn committed_document_is_current() {
+        let generated = super::build_document().to_pretty_json().unwrap() + "\n";
         if env::var_os("KEYMEND_UPDATE_DOCS").is_some() {
             fs::write(PATH, &generated).unwrap();
         }
@@ -71,9 +81,9 @@ mod tests {
         assert!(is_current, "docs/openapi.json is outdated; rerun with KEYMEND_UPDATE_DOCS=1");
     }
 
-    #[tokio::test]
-    async fn every_reference_names_a_schema() {
-        let document = super::get_document().await.0;
+    #[test]
+    fn every_reference_names_a_schema() {
+        let document = super::build_document();
         let text = document.to_json().unwrap();
         let schemas = document.components.unwrap().schemas;
         for reference in text.split("#/components/schemas/").skip(1) {

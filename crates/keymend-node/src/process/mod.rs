@@ -63,7 +63,9 @@ fn serve_node(config: &Config) -> Result<(), NodeError> {
         signals::ignore_other_signals().map_err(create_error)?;
         // Until this returns, a stop signal ends the process at once, even if the disk stalls.
         let server = NodeServer::open(config)?;
-        let stop_signal = signals::register_stop_signals().map_err(create_error)?;
+        let (drain, delay) = (server.drain.clone(), config.get_shutdown_delay());
+        let drain = async move { drain.wait_for_load_balancers(delay).await };
+        let stop_signal = signals::register_stop_signals(drain).map_err(create_error)?;
         // Waking the future of `block_on` costs a system call; waking a task does not.
         tokio::spawn(server.run_until(stop_signal)).await.expect("a panic aborts the process")
     });

@@ -39,14 +39,24 @@ pub(super) fn ignore_other_signals() -> io::Result<()> {
     Ok(())
 }
 
-/// Returns a future that completes on SIGTERM, SIGINT or SIGQUIT.
-pub(super) fn register_stop_signals() -> io::Result<impl Future<Output = ()>> {
+/// Returns a future that completes on SIGINT or SIGQUIT. On SIGTERM it first runs `drain`, until
+/// any of the three arrives.
+pub(super) fn register_stop_signals(
+    drain: impl Future<Output = ()>,
+) -> io::Result<impl Future<Output = ()>> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut quit = signal(SignalKind::quit())?;
     Ok(async move {
+        let drain_on_signal = async {
+            terminate.recv().await;
+            tokio::select! {
+                () = drain => {}
+                _ = terminate.recv() => {}
+            }
+        };
         tokio::select! {
-            _ = terminate.recv() => {}
+            () = drain_on_signal => {}
             _ = interrupt.recv() => {}
             _ = quit.recv() => {}
         }

@@ -21,7 +21,7 @@ impl fmt::Display for SwapProtection {
             Self::NoSwap => "the memory cannot be locked, but the process has no swap",
             Self::Exposed => {
                 "shares can be written to swap; disable swap, or permit mlockall with \
-                 LimitMEMLOCK=infinity or CAP_IPC_LOCK"
+                 LimitMEMLOCK=infinity or, for a container, --ulimit memlock=-1"
             }
         })
     }

@@ -60,6 +60,10 @@ impl Resources {
             client_threads: Semaphore::new(CLIENT_THREAD_COUNT).into(),
         })
     }
+
+    pub fn has_verified_requests(&self) -> bool {
+        self.request_memory.has_unevictable_bytes()
+    }
 }
 
 impl Caller {

@@ -10,31 +10,42 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use keymend_protocol::api::NodeStatus;
 
+use super::Drain;
 use crate::NodeHandle;
 use crate::metrics::Metrics;
 
 pub(super) const LIVENESS_PATH: &str = "/livez";
 const OPEN_METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-type HealthState = State<(NodeHandle, Arc<Metrics>)>;
+type HealthState = State<(NodeHandle, Arc<Metrics>, Arc<Drain>)>;
 type Failure = (StatusCode, String);
 
 /// Routes `/livez`, `/readyz` and `/metrics`.
-pub(crate) fn create_health_router(node: NodeHandle, metrics: Arc<Metrics>) -> Router {
+pub(crate) fn create_health_router(
+    node: NodeHandle,
+    metrics: Arc<Metrics>,
+    drain: Arc<Drain>,
+) -> Router {
     Router::new()
         // Handlers share the event loop's thread, so this answer proves that the loop runs.
         .route(LIVENESS_PATH, get(async || "ok\n"))
         .route("/readyz", get(check_readiness))
         .route("/metrics", get(encode_metrics))
-        .with_state((node, metrics))
+        .with_state((node, metrics, drain))
 }
 
-async fn check_readiness(State((node, _)): HealthState) -> Result<&'static str, Failure> {
+async fn check_readiness(State((node, _, drain)): HealthState) -> Result<&'static str, Failure> {
     let reason = get_status(&node).await?.describe_unreadiness();
-    reason.map_or(Ok("ok\n"), |reason| Err(create_failure(&reason)))
+    if let Some(reason) = reason.or(drain.has_started().then(|| "the node is stopping".into())) {
+        return Err(create_failure(&reason));
+    }
+    drain.record_readiness();
+    Ok("ok\n")
 }
 
-async fn encode_metrics(State((node, metrics)): HealthState) -> Result<impl IntoResponse, Failure> {
+async fn encode_metrics(
+    State((node, metrics, _)): HealthState,
+) -> Result<impl IntoResponse, Failure> {
     Ok(([(CONTENT_TYPE, OPEN_METRICS_TYPE)], metrics.encode_text(&get_status(&node).await?)))
 }
 

@@ -70,6 +70,11 @@ impl MemoryPool {
         Ok(Reservation { pool: Arc::clone(self), byte_count, id })
     }
 
+    pub fn has_unevictable_bytes(&self) -> bool {
+        let state = self.state.lock();
+        state.byte_count > state.evictable.values().map(|(byte_count, _)| byte_count).sum()
+    }
+
     pub fn create_refusal(&self) -> RequestError {
         let message = format!("the node's {} exceed {} bytes", self.subject, self.capacity);
         RequestError::new(ErrorCode::Overloaded, message)

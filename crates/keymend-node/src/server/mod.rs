@@ -2,6 +2,7 @@
 
 mod caller;
 mod connection;
+mod drain;
 mod health;
 mod memory;
 mod slots;
@@ -17,7 +18,8 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
-use axum::http::{HeaderValue, Request};
+use axum::http::header::CONNECTION;
+use axum::http::{HeaderValue, Request, Version};
 use axum::response::{IntoResponse, Response};
 use hyper::body::Incoming;
 use hyper::service::service_fn;
@@ -29,13 +31,14 @@ use keymend_protocol::api::{ErrorCode, RequestError};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{JoinSet, yield_now};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tower_service::Service;
 
 pub(crate) use self::caller::Caller;
 use self::caller::Resources;
 use self::connection::Connection;
+pub(crate) use self::drain::Drain;
 pub(crate) use self::health::create_health_router;
 use self::slots::ConnectionSlots;
 use self::time_budget::SlicedReader;
@@ -65,6 +68,7 @@ pub(crate) struct HttpServer {
     resources: Arc<Resources>,
     anonymous_budget: Arc<TimeBudget>,
     metrics: Arc<Metrics>,
+    drain: Arc<Drain>,
 }
 
 impl HttpServer {
@@ -73,6 +77,7 @@ impl HttpServer {
         acceptor: Option<TlsAcceptor>,
         metrics: Arc<Metrics>,
         anonymous_budget: Arc<TimeBudget>,
+        drain: Arc<Drain>,
     ) -> Arc<Self> {
         let mut builder = auto::Builder::new(TokioExecutor::new());
         builder
@@ -98,9 +103,17 @@ impl HttpServer {
             acceptor,
             builder,
             resources: Resources::new(),
+            drain,
             anonymous_budget,
             metrics,
         })
+    }
+
+    /// Returns once no request with a verified credential is open.
+    pub async fn wait_for_client_requests(&self) {
+        while self.resources.has_verified_requests() {
+            sleep(Duration::from_millis(20)).await;
+        }
     }
 
     /// Accepts connections until it is dropped. They last until `shutdown` ends them.
@@ -201,6 +214,7 @@ impl HttpServer {
         request: Request<Incoming>,
         caller: Arc<Caller>,
     ) -> Result<Response, Infallible> {
+        let is_http1 = request.version() < Version::HTTP_2;
         let response = pin!(self.route_request(request, &caller));
         let result = tokio::select! {
             biased;
@@ -215,7 +229,15 @@ impl HttpServer {
             self.metrics.refused_http_requests.inc();
             HttpError::from(error).into_response()
         });
-        if self.metrics.warmed_up.get() == 0 || self.metrics.is_audit_stalled.load(Relaxed) {
+        let is_draining = self.drain.has_started();
+        // A request that meets the closing of an idle HTTP/1.1 connection would fail.
+        if is_draining && is_http1 {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        if is_draining
+            || self.metrics.warmed_up.get() == 0
+            || self.metrics.is_audit_stalled.load(Relaxed)
+        {
             response.headers_mut().insert(WARM_UP_HEADER, HeaderValue::from_static("1"));
         }
         #[cfg(feature = "plaintext-tap")]
@@ -254,7 +276,13 @@ mod tests {
     #[tokio::test]
     async fn closes_a_connection_after_too_many_stream_errors() {
         let budget = Arc::new(TimeBudget::new());
-        let server = HttpServer::new(Router::new(), None, Arc::new(Metrics::new()), budget.clone());
+        let server = HttpServer::new(
+            Router::new(),
+            None,
+            Arc::new(Metrics::new()),
+            budget.clone(),
+            Arc::default(),
+        );
         let mut input = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0".to_vec();
         for stream_id in (1u32..).step_by(2).take(2 * MAX_STREAM_COUNT) {
             // A complete request whose only header is `:method GET`.

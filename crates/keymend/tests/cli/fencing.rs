@@ -223,7 +223,15 @@ async fn salvaged_share_does_not_erase_a_newer_one_that_is_damaged() {
     let (cluster, key_id) = start_populated_cluster(&workspace).await;
     back_up_and_refresh_key(&workspace, &cluster, &key_id).await;
     let key = key_id.parse::<KeyId>().unwrap().0;
-    let read_floor = || BTreeMap::from_iter(read_entries(&cluster, 1).1)[&key].get_floor();
+    let read_floor = || {
+        let entries = read_entries(&cluster, 1).1;
+        // A process that another test has just forked shares those locks until its `exec`.
+        for name in ["node-1/data", "node-1/data/shares"] {
+            let file = File::open(workspace.get_path(name)).unwrap();
+            file.lock().and_then(|()| file.unlock()).unwrap();
+        }
+        BTreeMap::from_iter(entries)[&key].get_floor()
+    };
     let expected_floor = read_floor();
     let path = workspace.get_path("node-1/data/shares");
     let (bytes, file) = (fs::read(&path).unwrap(), File::options().write(true).open(path).unwrap());

@@ -21,7 +21,7 @@ impl NodeProcess {
     fn start(workspace: &Workspace, stderr: impl Into<Stdio>) -> Self {
         let node = Self(workspace.build_command(RUN_NODE).stderr(stderr).spawn().unwrap());
         let address = load_config(workspace).metrics_listen.unwrap();
-        wait_until("the node answers /livez", || fetch_liveness(address).is_ok());
+        wait_until("the node answers /livez", || fetch_path(address, "/livez").is_ok());
         node
     }
 
@@ -45,11 +45,15 @@ fn load_config(workspace: &Workspace) -> Config {
     Config::load_file(workspace.get_path("node-1/node.toml")).unwrap()
 }
 
-fn fetch_liveness(address: SocketAddr) -> io::Result<()> {
-    let mut stream = TcpStream::connect(address)?;
+/// Returns the head of the response.
+fn fetch_path(address: SocketAddr, path: &str) -> io::Result<String> {
+    let (mut stream, mut head) = (TcpStream::connect(address)?, Vec::new());
     stream.set_read_timeout(Some(TIMEOUT))?;
-    stream.write_all(b"GET /livez HTTP/1.1\r\nhost: test\r\n\r\n")?;
-    stream.read_exact(&mut [0; 12])
+    stream.write_all(format!("GET {path} HTTP/1.1\r\nhost: test\r\n\r\n").as_bytes())?;
+    while !head.ends_with(b"\r\n\r\n") {
+        stream.read_exact(std::slice::from_mut(head.push_mut(0)))?;
+    }
+    Ok(String::from_utf8(head).unwrap())
 }
 
 /// Returns a pipe whose next write blocks while its reader exists.
@@ -95,6 +99,27 @@ async fn only_a_stop_signal_ends_a_node_and_it_signs_its_log() {
     assert!(workspace.read_file("log").contains("node stopping"));
     let report = workspace.run_json("audit verify node-1/data/audit --node 1");
     assert_eq!(report["unsigned_event_count"], 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn terminated_node_fails_its_readiness_check_while_it_still_serves() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    let config = Config { shutdown_delay_s: Some(3600), ..load_config(&workspace) };
+    workspace.write_file("node-1/node.toml", config.encode_toml().unwrap());
+    let node = NodeProcess::start(&workspace, Stdio::null());
+    let fetch_readiness = || fetch_path(config.metrics_listen.unwrap(), "/readyz").unwrap();
+    wait_until("the node is ready", || fetch_readiness().starts_with("HTTP/1.1 200"));
+
+    node.send_signal(Signal::TERM);
+    wait_until("the node is not ready", || fetch_readiness().starts_with("HTTP/1.1 503"));
+    let head = fetch_readiness();
+    assert!(head.contains("connection: close") && head.contains("keymend-warming-up"), "{head}");
+    // A creation needs all 5 nodes.
+    workspace.run_command("key create --scheme ed25519");
+    node.send_signal(Signal::TERM);
+    assert_eq!(node.wait_for_exit_code(), Some(0));
 }
 
 /// S6

@@ -34,6 +34,7 @@ pub(super) struct Archiver {
 struct ArchiveThread {
     directory: PathBuf,
     command: Option<Vec<String>>,
+    variable_names: Vec<String>,
     node_id: NodeId,
     public_key: PublicKey,
     health: Arc<Health>,
@@ -67,6 +68,7 @@ impl Archiver {
         let thread = ArchiveThread {
             directory: config.get_audit_directory(),
             command: config.audit.archive_command.clone(),
+            variable_names: config.audit.archive_environment.clone().unwrap_or_default(),
             node_id: config.node_id,
             public_key,
             health,
@@ -132,9 +134,13 @@ impl ArchiveThread {
     fn run_command(&self, command: &[String], path: &Path) -> Result<(), ArchiveError> {
         let (program, arguments) =
             command.split_first().ok_or_else(|| io::Error::other("it is empty"))?;
+        // The node's environment can lead to its sealing key.
+        let names = self.variable_names.iter().map(String::as_str).chain(["PATH", "HOME"]);
         let mut child = Command::new(program)
             .args(arguments)
             .arg(std::path::absolute(path)?)
+            .env_clear()
+            .envs(names.filter_map(|name| Some((name, std::env::var_os(name)?))))
             .env("KEYMEND_NODE_ID", self.node_id.to_string())
             .env("KEYMEND_INCARNATION_KEY", const_hex::encode(self.public_key.0))
             .process_group(0)

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -14,7 +14,7 @@ use keymend_node::{
     check_process_limits, initialize_node, protect_from_swap,
 };
 use keymend_store::SealingKey;
-use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
+use rustix::process::{Pid, Signal, geteuid, getppid, set_parent_process_death_signal};
 use serde_json::json;
 
 use crate::commands::checklist::Checklist;
@@ -40,6 +40,7 @@ pub fn initialize_host(context: &Context, config: &Config) -> Result<()> {
             .context("sealing_key.file")?;
         context.output.print_note(format_args!("Generated the sealing key {path:?}."));
     }
+    announce_key_command(context, config);
     let public_key = const_hex::encode(initialize_node(config)?.0);
     context
         .output
@@ -60,6 +61,7 @@ pub fn exit_with_parent(parent_pid: i32) -> Result<()> {
 pub fn check_host(context: &Context, config: &Config) -> Result<()> {
     let mut checklist = Checklist::default();
     checklist.add_check("cluster file", check_cluster_file(config));
+    announce_key_command(context, config);
     checklist.add_check("sealing key", check_sealing_key(config));
     if let Some(path) = find_key_file_on_data_volume(config) {
         let detail = format!(
@@ -132,6 +134,12 @@ fn check_cluster_file(config: &Config) -> Result<String> {
     ))
 }
 
+fn announce_key_command(context: &Context, config: &Config) {
+    if matches!(config.sealing_key, SealingKeySource::Command(_)) {
+        context.output.print_note(format_args!("Waiting for sealing_key.command."));
+    }
+}
+
 fn check_sealing_key(config: &Config) -> Result<String> {
     config.load_sealing_key()?;
     let SealingKeySource::File(path) = &config.sealing_key else { return Ok("loads".into()) };
@@ -150,13 +158,19 @@ fn find_key_file_on_data_volume(config: &Config) -> Option<&Path> {
 }
 
 fn check_private(path: &Path) -> Result<String> {
-    let mode =
-        fs::metadata(path).with_context(|| format!("{path:?}"))?.permissions().mode() & 0o777;
-    ensure!(
-        mode & 0o077 == 0,
-        "{path:?} has mode {mode:03o}; expected no access for its group or others"
-    );
-    Ok(format!("{path:?} has mode {mode:03o}"))
+    let metadata = fs::metadata(path).with_context(|| format!("{path:?}"))?;
+    check_mode(path, metadata.mode() & 0o777, metadata.uid() == 0 && !geteuid().is_root())
+}
+
+/// Kubernetes leaves volumes and secrets to root, so a node there `needs_group` access.
+fn check_mode(path: &Path, mode: u32, needs_group: bool) -> Result<String> {
+    let detail = format!("{path:?} has mode {mode:03o}");
+    if needs_group {
+        ensure!(mode & 0o007 == 0, "{detail}; expected no access for others");
+        return Ok(format!("{detail} and belongs to root; only the node may be in its group"));
+    }
+    ensure!(mode & 0o077 == 0, "{detail}; expected no access for its group or others");
+    Ok(detail)
 }
 
 fn check_fsync_latency(directory: &Path) -> Result<String> {
@@ -173,4 +187,18 @@ fn check_fsync_latency(directory: &Path) -> Result<String> {
     let (median, maximum) = (latencies[FSYNC_SAMPLE_COUNT / 2], latencies[FSYNC_SAMPLE_COUNT - 1]);
     ensure!(median <= MAX_FSYNC_LATENCY, "the median {median:.1?} exceeds {MAX_FSYNC_LATENCY:?}");
     Ok(format!("median {median:.1?}, maximum {maximum:.1?}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accepts_group_access_only_if_the_node_needs_it() {
+        for (mode, expected) in [(0o600, [true, true]), (0o440, [false, true]), (0o774, [false; 2])]
+        {
+            let check = |needs_group| check_mode(Path::new("key"), mode, needs_group).is_ok();
+            assert_eq!([false, true].map(check), expected, "{mode:o}");
+        }
+    }
 }
