@@ -8,7 +8,7 @@ use keymend_crypto::{HOLDER_COUNT, Quorum, THRESHOLD};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
-use super::participant::{check_seed_history, create_conflict};
+use super::check::{check_seed_history, create_conflict};
 use super::plan::get_creation_arguments;
 use super::seed::get_key_range;
 use super::{DealMessage, Plan, Purpose, Reason, Resharing};

@@ -5,6 +5,7 @@
 //! verifies and stores its share, and signs the record digest. The [`crate::settle`] rounds then make the version usable.
 
 mod admission;
+mod check;
 mod commitment;
 mod coordinator;
 mod participant;

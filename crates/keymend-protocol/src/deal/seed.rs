@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use super::participant::create_conflict;
+use super::check::create_conflict;
 use crate::api::{ErrorCode, RequestError};
 use crate::backlog::is_misplaced;
 use crate::cluster::{ClusterState, Holders, LayoutId};

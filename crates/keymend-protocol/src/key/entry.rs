@@ -67,6 +67,14 @@ impl KeyEntry {
         self.get_committed().find(|version| version.get_stage() == Stage::Settled)
     }
 
+    /// Returns a version that shows that this node may sign with the key.
+    ///
+    /// P4: a holder to which a key is moving signs before the move settles, because the old holders
+    /// may be down.
+    pub(crate) fn find_signable(&self) -> Option<&HeldVersion> {
+        self.get_settled().or_else(|| self.get_committed().find(|version| version.id.number > 1))
+    }
+
     /// Returns the version `digest` in any stage.
     pub fn find_version(&self, digest: &RecordDigest) -> Option<&HeldVersion> {
         self.versions.iter().find(|version| version.id.digest == *digest)
@@ -244,4 +252,44 @@ pub enum EntryError {
     Malformed(String),
     #[error("a stored share is invalid: {0}")]
     InvalidShare(#[from] keymend_crypto::Error),
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::key::Stage::{Committed, Prepared, Settled};
+    use crate::key::fixture::{create_entry, create_version};
+
+    #[test]
+    fn key_signs_with_a_settled_version_or_a_committed_resharing() {
+        for (versions, expected_number) in [
+            (vec![], None),
+            (vec![(1, Committed)], None),
+            (vec![(1, Settled)], Some(1)),
+            (vec![(1, Settled), (2, Committed)], Some(1)),
+            (vec![(2, Prepared)], None),
+            (vec![(2, Committed), (3, Prepared)], Some(2)),
+        ] {
+            let number = create_entry(&versions).find_signable().map(|held| held.id.number);
+            assert_eq!(number, expected_number, "{versions:?}");
+        }
+    }
+
+    #[test]
+    fn only_a_settle_certificate_erases_lower_versions() {
+        for ((number, stage), expected) in [
+            ((5, Prepared), vec![(2, Settled), (4, Committed), (5, Prepared)]),
+            ((5, Committed), vec![(2, Settled), (4, Committed), (5, Committed)]),
+            ((5, Settled), vec![(5, Settled)]),
+            ((4, Settled), vec![(4, Settled)]),
+            ((4, Prepared), vec![(2, Settled), (4, Committed)]),
+            ((3, Settled), vec![(3, Settled), (4, Committed)]),
+            ((2, Committed), vec![(2, Settled), (4, Committed)]),
+            ((1, Settled), vec![(2, Settled), (4, Committed)]),
+        ] {
+            let mut entry = create_entry(&[(2, Settled), (4, Committed)]);
+            entry.insert_version(create_version(number, stage));
+            let versions = entry.versions.iter().map(|held| (held.id.number, held.get_stage()));
+            assert_eq!(versions.collect::<Vec<_>>(), expected, "{number} {stage:?}");
+        }
+    }
 }

@@ -3,6 +3,8 @@
 mod certificate;
 mod details;
 mod entry;
+#[cfg(test)]
+pub(crate) mod fixture;
 mod record;
 
 pub use certificate::{Certificate, CertificateCheck, CertifiedRecord, Claim, Endorsement, Stage};

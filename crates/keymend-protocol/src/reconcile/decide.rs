@@ -6,7 +6,7 @@ use keymend_crypto::THRESHOLD;
 
 use super::task::Task;
 use crate::NodeId;
-use crate::api::BlockReason;
+use crate::api::{BlockReason, KeyState};
 use crate::key::{CertifiedRecord, HeldVersion, KeyEntry, Stage, VersionId};
 use crate::repair::RepairOrder;
 
@@ -140,3 +140,41 @@ impl Task {
         Decision::Finish(outcome)
     }
 }
+
+/// What a node knows about a key at the end of a round, when the round's write is durable.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct RoundEvidence {
+    /// Whether no version has settled, and none can.
+    pub(super) is_abandoned: bool,
+    /// Why this node still lacks a version.
+    pub(super) block_reason: Option<BlockReason>,
+    /// Whether all holders of each version have answered in this cluster state, and under 3 have it.
+    pub(super) has_no_quorum: bool,
+    /// Whether a version became known after the query was sent.
+    pub(super) has_new_record: bool,
+    pub(super) is_first_round: bool,
+    /// Whether enough holders have answered to rule out an unknown settled version.
+    pub(super) has_heard_holders: bool,
+    /// A silent holder whose answer is needed.
+    pub(super) awaited_holder: Option<NodeId>,
+}
+
+/// R6: returns the state that the node reports for the key.
+pub(super) fn classify_key(evidence: RoundEvidence) -> KeyState {
+    match (evidence.block_reason, evidence.awaited_holder) {
+        _ if evidence.is_abandoned => KeyState::Abandoned,
+        // The holders of a new version may have answered before it was dealt.
+        (Some(_), _) if evidence.has_no_quorum && !evidence.has_new_record => {
+            KeyState::Unrecoverable
+        }
+        // The first round may have caught the holders in the middle of a change.
+        (Some(_), _) if evidence.is_first_round => KeyState::Pending,
+        (Some(reason), _) => KeyState::Blocked(reason),
+        (None, Some(holder)) => KeyState::Blocked(BlockReason::HolderUnreachable(holder)),
+        (None, None) if evidence.has_heard_holders => KeyState::Recovered,
+        (None, None) => KeyState::Pending,
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -28,7 +28,7 @@ impl Reconciler {
     /// Returns the keys whose task may have a running repair.
     fn list_working_keys(&self) -> impl Iterator<Item = &KeyId> {
         let is_working =
-            |phase: &Phase| matches!(phase, Phase::RepairingListed(_) | Phase::Working);
+            |phase: &Phase| matches!(phase, Phase::RepairingListed(_) | Phase::Repairing);
         self.tasks.iter().filter(move |(_, task)| is_working(&task.phase)).map(|(key_id, _)| key_id)
     }
 }

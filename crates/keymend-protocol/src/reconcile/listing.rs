@@ -111,9 +111,12 @@ impl Reconciler {
         let Some(task) = self.tasks.get_mut(&key_id) else { return };
         let is_known = match task.views.get(&peer) {
             Some(view) => versions.iter().all(|version| view.versions.contains(version)),
-            None => {
-                matches!(task.phase, Phase::RepairingListed(version) if listing.get_sole_version() == Some(version))
-            }
+            None => match task.phase {
+                Phase::RepairingListed(version) | Phase::Writing(Some(version)) => {
+                    listing.get_sole_version() == Some(version)
+                }
+                _ => false,
+            },
         };
         listing.is_refuted |=
             task.listings.iter().any(|other| other.peer == peer && other.is_refuted);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use keymend_crypto::THRESHOLD;
 use rand::RngExt;
 
-use super::decide::{Decision, Outcome};
+use super::decide::{Decision, Outcome, RoundEvidence, classify_key};
 use super::task::{Phase, Task};
 use super::view::View;
 use super::{Reconciler, RecoveryTimer, RecoveryWrite};
@@ -137,6 +137,11 @@ impl Reconciler {
             updates.into_iter().for_each(|version| entry.insert_version(version));
             successor.into_iter().for_each(|successor| entry.set_successor(successor));
         };
+        let listed = self.tasks.get(&key_id).and_then(|task| match task.phase {
+            Phase::RepairingListed(version) => Some(version),
+            _ => None,
+        });
+        self.set_task_phase(context, key_id, Phase::Writing(listed));
         context.write_entry(key_id, change, RecoveryWrite::Round(key_id, kind));
     }
 
@@ -212,27 +217,21 @@ impl Reconciler {
             |holder: NodeId| task.views.get(&holder).is_some_and(|view| view.is_fresh);
         let has_heard_holders = task.state == KeyState::Recovered
             || self.has_quorum_in_own_layouts(context, &key_id, has_answered);
-        let state = match block_reason {
-            _ if is_abandoned => KeyState::Abandoned,
-            // The holders of a new version may have answered before it was dealt.
-            Some(_) if has_no_quorum && !task.has_new_record => KeyState::Unrecoverable,
-            // The first round may have caught the holders in the middle of a change.
-            Some(_) if task.round_count == 1 => KeyState::Pending,
-            Some(reason) => KeyState::Blocked(reason),
-            None if has_heard_holders => (task.find_deciding_holder(context, &entry))
-                .map_or(KeyState::Recovered, |holder| {
-                    KeyState::Blocked(BlockReason::HolderUnreachable(holder))
-                }),
-            None => {
-                let silent = self
-                    .list_possible_holders(context, &key_id)
-                    .into_iter()
-                    .find(|holder| !has_answered(*holder));
-                silent.map_or(KeyState::Pending, |holder| {
-                    KeyState::Blocked(BlockReason::HolderUnreachable(holder))
-                })
-            }
+        let awaited_holder = match has_heard_holders {
+            _ if block_reason.is_some() => None,
+            true => task.find_deciding_holder(context, &entry),
+            false => (self.list_possible_holders(context, &key_id).into_iter())
+                .find(|holder| !has_answered(*holder)),
         };
+        let state = classify_key(RoundEvidence {
+            is_abandoned,
+            block_reason,
+            has_no_quorum,
+            has_new_record: task.has_new_record,
+            is_first_round: task.round_count == 1,
+            has_heard_holders,
+            awaited_holder,
+        });
         self.update_task(key_id, |task| task.concluded_state_tag = task.queried_state_tag);
         // T3: a starting node neither settles nor deals. Its tick takes the key up once it serves.
         let has_follow_up =

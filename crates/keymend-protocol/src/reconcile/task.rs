@@ -62,19 +62,50 @@ pub(super) enum Phase {
     Querying(Query),
     /// Repairing the one version that 3 holders listed, without a query.
     RepairingListed(VersionId),
-    /// Repairing or writing after a query.
-    Working,
+    /// Repairing after a query.
+    Repairing,
+    /// With the version of [`Self::RepairingListed`], if that was the previous phase.
+    Writing(Option<VersionId>),
     Backoff(TimerId),
 }
 
 impl Phase {
     /// Returns whether the task occupies the window.
     pub(super) fn is_active(&self) -> bool {
-        matches!(self, Self::Querying(_) | Self::RepairingListed(_) | Self::Working)
+        !matches!(self, Self::Listed | Self::Queued(_) | Self::Backoff(_))
     }
 }
 
 impl Task {
+    pub(super) fn new(
+        state: KeyState,
+        was_recovered: bool,
+        source: Source,
+        opened_at: Instant,
+    ) -> Self {
+        Self {
+            state,
+            is_settled: false,
+            has_verified_gap: false,
+            counted_category: (state, false),
+            was_recovered,
+            phase: Phase::Listed,
+            opened_at,
+            round_count: 0,
+            source,
+            is_outdated: false,
+            listings: Vec::new(),
+            views: BTreeMap::new(),
+            records: BTreeMap::new(),
+            has_new_record: false,
+            queried_state_tag: 0,
+            concluded_state_tag: 0,
+            repairs: Vec::new(),
+            has_unreported_repair: false,
+            failed_helpers: None,
+        }
+    }
+
     /// Returns the state, and whether the key can delay a recovery (R8).
     pub(super) fn get_category(&self) -> (KeyState, bool) {
         (self.state, self.is_settled && !self.is_refuted())
@@ -166,27 +197,7 @@ impl Reconciler {
         } else {
             KeyState::Pending
         };
-        let task = Task {
-            state,
-            is_settled: false,
-            has_verified_gap: false,
-            counted_category: (state, false),
-            was_recovered,
-            phase: Phase::Listed,
-            opened_at: context.get_now(),
-            round_count: 0,
-            source,
-            is_outdated: false,
-            listings: Vec::new(),
-            views: BTreeMap::new(),
-            records: BTreeMap::new(),
-            has_new_record: false,
-            queried_state_tag: 0,
-            concluded_state_tag: 0,
-            repairs: Vec::new(),
-            has_unreported_repair: false,
-            failed_helpers: None,
-        };
+        let task = Task::new(state, was_recovered, source, context.get_now());
         self.queue.add_task(source, &task.phase);
         *self.task_counts.entry(task.counted_category).or_default() += 1;
         self.tasks.insert(key_id, Box::new(task));

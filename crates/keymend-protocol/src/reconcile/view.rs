@@ -309,7 +309,7 @@ impl Reconciler {
     }
 
     fn end_query(&mut self, context: &mut Context, key_id: KeyId) {
-        self.set_task_phase(context, key_id, Phase::Working);
+        self.set_task_phase(context, key_id, Phase::Repairing);
         self.refute_listings(context, key_id);
         // A version that the query has shown to be superseded stops counting before it is erased.
         context.emit_event(Event::KeyStateChanged(key_id));

@@ -205,10 +205,8 @@ impl Context {
         self.keys.get_entry(key_id)?.get_settled()
     }
 
-    /// P4: a holder to which a key is moving signs before the move settles, because the old holders may be down.
     pub(crate) fn find_signable(&self, key_id: &KeyId) -> Option<&HeldVersion> {
-        let entry = self.keys.get_entry(key_id)?;
-        entry.get_settled().or_else(|| entry.get_committed().find(|version| version.id.number > 1))
+        self.keys.get_entry(key_id)?.find_signable()
     }
 
     pub(crate) fn respond(&mut self, requester: Requester, result: Result<Response, RequestError>) {

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
+use keymend_crypto::HOLDER_COUNT;
 
+use super::decide::{StoreOutcome, decide_store_outcome, has_common_rival};
 use super::holder::get_settle_claim;
 use super::{Acknowledgement, SettleMessage, Step};
 use crate::api::{ErrorCode, RequestError, Response};
@@ -35,10 +36,7 @@ impl Waiters {
 
 pub(super) struct Settlement {
     record: Arc<KeyRecord>,
-    /// The request of the current round.
-    step: Step,
-    /// Whether `step` stores a settle certificate that this settlement assembled.
-    is_last_round: bool,
+    round: Round,
     round_started_at: Instant,
     endorsements: [Option<Endorsement>; HOLDER_COUNT],
     acknowledgements: [Option<Acknowledgement>; HOLDER_COUNT],
@@ -47,14 +45,35 @@ pub(super) struct Settlement {
     waiters: Waiters,
 }
 
-impl Settlement {
-    /// A rival that all 5 holders have can settle. If some dropped it while others committed it,
-    /// neither version could, so this one gives way. A later attempt does not, because the rival's
-    /// coordinator may have stopped.
-    fn must_give_way(&self) -> bool {
-        let [first, others @ ..] = &self.rivals;
-        self.waiters.is_first_attempt
-            && first.iter().any(|rival| others.iter().all(|rivals| rivals.contains(rival)))
+/// What the driver has asked of the holders.
+enum Round {
+    Prepare,
+    /// They store a prepare certificate, or a settle certificate of an earlier settlement.
+    Store(Arc<Certificate>),
+    Confirm([Acknowledgement; HOLDER_COUNT]),
+    /// They store the settle certificate that this settlement has assembled. 3 answers suffice.
+    Last(Arc<Certificate>),
+}
+
+impl Round {
+    fn is_last(&self) -> bool {
+        matches!(self, Self::Last(_))
+    }
+
+    fn to_step(&self) -> Step {
+        match self {
+            Self::Prepare => Step::Prepare,
+            Self::Store(certificate) | Self::Last(certificate) => Step::Store(certificate.clone()),
+            Self::Confirm(acknowledgements) => Step::Confirm(*acknowledgements),
+        }
+    }
+
+    fn get_requested_claim(&self) -> Option<Claim> {
+        match self {
+            Self::Prepare => Some(Claim::Prepare),
+            Self::Confirm(acknowledgements) => Some(get_settle_claim(acknowledgements)),
+            Self::Store(_) | Self::Last(_) => None,
+        }
     }
 }
 
@@ -89,8 +108,7 @@ impl Lifecycle {
         let (endorsements, acknowledgements) = Default::default();
         let settlement = Settlement {
             record,
-            step: Step::Prepare,
-            is_last_round: false,
+            round: Round::Prepare,
             round_started_at: context.get_now(),
             endorsements,
             acknowledgements,
@@ -99,7 +117,9 @@ impl Lifecycle {
         };
         self.settlements.driven.insert(id, settlement);
         match reachability {
-            Ok(()) => self.start_round(context, id, certificate.map_or(Step::Prepare, Step::Store)),
+            Ok(()) => {
+                self.start_round(context, id, certificate.map_or(Round::Prepare, Round::Store))
+            }
             Err(error) => self.finish_settlement(context, reconciler, id, Err(error)),
         }
     }
@@ -126,42 +146,57 @@ impl Lifecycle {
             }
             answer => answer,
         };
-        match (&settlement.step, answer) {
-            (Step::Store(certificate), Step::Stored(stage, acknowledgement))
-                if stage == certificate.get_stage() =>
-            {
+        match (&settlement.round, answer) {
+            (
+                Round::Store(certificate) | Round::Last(certificate),
+                Step::Stored(stage, acknowledgement),
+            ) if stage == certificate.get_stage() => {
                 settlement.acknowledgements[offset] = Some(acknowledgement);
-                let acknowledgements: Vec<_> =
-                    settlement.acknowledgements.iter().flatten().copied().collect();
-                // V2
-                if settlement.is_last_round && acknowledgements.len() >= THRESHOLD {
-                    let certified = CertifiedRecord {
-                        record: settlement.record.clone(),
-                        certificate: certificate.clone(),
-                    };
-                    self.confirm_settlement(context, reconciler, id, certified);
-                } else if settlement.must_give_way() {
-                    let message =
-                        format!("a concurrent dealing replaces version {}", version.number);
-                    let error = RequestError::new(ErrorCode::VersionConflict, message);
-                    self.finish_settlement(context, reconciler, id, Err(error));
-                } else if let Ok(all) = acknowledgements.try_into() {
-                    self.start_round(context, id, Step::Confirm(all));
+                let is_contested =
+                    settlement.waiters.is_first_attempt && has_common_rival(&settlement.rivals);
+                match decide_store_outcome(
+                    &settlement.acknowledgements,
+                    settlement.round.is_last(),
+                    is_contested,
+                ) {
+                    StoreOutcome::Wait => {}
+                    StoreOutcome::Report => {
+                        let (record, certificate) =
+                            (settlement.record.clone(), certificate.clone());
+                        self.confirm_settlement(
+                            context,
+                            reconciler,
+                            id,
+                            CertifiedRecord { record, certificate },
+                        );
+                    }
+                    StoreOutcome::Abort => {
+                        let message =
+                            format!("a concurrent dealing replaces version {}", version.number);
+                        let error = RequestError::new(ErrorCode::VersionConflict, message);
+                        self.finish_settlement(context, reconciler, id, Err(error));
+                    }
+                    StoreOutcome::Confirm(all) => {
+                        self.start_round(context, id, Round::Confirm(all))
+                    }
                 }
             }
-            (step, Step::Endorsed(claim, endorsement))
-                if get_requested_claim(step) == Some(claim) =>
+            (round, Step::Endorsed(claim, endorsement))
+                if round.get_requested_claim() == Some(claim) =>
             {
                 settlement.endorsements[offset] = Some(endorsement);
                 if let Some(certificate) = Certificate::assemble(claim, &settlement.endorsements) {
-                    settlement.is_last_round = certificate.get_stage() == Stage::Settled;
-                    self.start_round(context, id, Step::Store(certificate.into()));
+                    let round = match claim {
+                        Claim::Prepare => Round::Store(certificate.into()),
+                        Claim::Settle(_) => Round::Last(certificate.into()),
+                    };
+                    self.start_round(context, id, round);
                 }
             }
             // The last round needs only 3 holders.
-            (step, Step::Refused(error)) if !settlement.is_last_round => {
+            (round, Step::Refused(error)) if !settlement.round.is_last() => {
                 let is_unprepared =
-                    matches!(step, Step::Prepare) && error.code == ErrorCode::VersionConflict;
+                    matches!(round, Round::Prepare) && error.code == ErrorCode::VersionConflict;
                 let mut code =
                     if error.code.is_retryable() { error.code } else { ErrorCode::Unavailable };
                 // After a restored backup, this node may not know yet that the creation has settled.
@@ -220,7 +255,7 @@ impl Lifecycle {
         for id in self.settlements.driven.keys().copied().collect::<Vec<_>>() {
             let Some(settlement) = self.settlements.driven.get(&id) else { continue };
             let elapsed = now - settlement.round_started_at;
-            let reachability = if settlement.is_last_round {
+            let reachability = if settlement.round.is_last() {
                 Ok(())
             } else {
                 context.check_reachable(settlement.record.holders)
@@ -245,10 +280,10 @@ impl Lifecycle {
         }
     }
 
-    fn start_round(&mut self, context: &mut Context, id: (KeyId, VersionId), step: Step) {
+    fn start_round(&mut self, context: &mut Context, id: (KeyId, VersionId), round: Round) {
         let Some(settlement) = self.settlements.driven.get_mut(&id) else { return };
         (settlement.endorsements, settlement.acknowledgements) = Default::default();
-        (settlement.step, settlement.round_started_at) = (step, context.time.monotonic);
+        (settlement.round, settlement.round_started_at) = (round, context.time.monotonic);
         self.send_round(context, id);
     }
 
@@ -259,7 +294,7 @@ impl Lifecycle {
             settlement.endorsements[offset].is_some()
                 || settlement.acknowledgements[offset].is_some()
         });
-        let step = settlement.step.clone();
+        let step = settlement.round.to_step();
         for (holder, _) in settlement
             .record
             .holders
@@ -289,14 +324,6 @@ impl Lifecycle {
             context.send(holder, ReconcileMessage::Changed(id.0));
         }
         self.resume_waiting_dealings(context, Some(id.0));
-    }
-}
-
-fn get_requested_claim(step: &Step) -> Option<Claim> {
-    match step {
-        Step::Prepare => Some(Claim::Prepare),
-        Step::Confirm(acknowledgements) => Some(get_settle_claim(acknowledgements)),
-        _ => None,
     }
 }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use keymend_crypto::HOLDER_COUNT;
 
+use super::decide::{Confirmation, VersionState, decide_confirmation};
 use super::{Acknowledgement, SettleMessage, Step};
 use crate::api::{ErrorCode, RequestError};
 use crate::encoding::hash_parts;
@@ -25,7 +26,7 @@ pub(crate) struct ReplyTo {
 /// What a holder does once a write is durable.
 pub(crate) enum HolderWrite {
     /// It has dropped the rivals of the version, and checks these acknowledgements again.
-    DroppedRivals(Option<[Acknowledgement; HOLDER_COUNT]>),
+    DroppedRivals([Acknowledgement; HOLDER_COUNT]),
     /// It acknowledges a certificate of this stage.
     Certificate(Stage),
     /// It has the settle certificate of a higher version.
@@ -43,52 +44,36 @@ impl Lifecycle {
         let Some(held) = find_durable_version(context, reply_to) else {
             return self.refuse_missing_version(context, reply_to);
         };
-        if acknowledgements.is_some() && held.get_stage() == Stage::Committed {
-            // L4: this node may have repaired the version after it reported that no key remains.
-            // V7: an older dealing for an omitted layout would rank above it after the adoption.
-            if context.needs_move(&held.record) || context.cluster.has_omitted_layout() {
-                let problem = "knows a newer or an omitted layout beside that of";
-                return refuse_step(context, reply_to, ErrorCode::VersionConflict, problem);
+        let digest = reply_to.version.digest;
+        let Some(all) = acknowledgements else {
+            return sign_claim(context, reply_to, Claim::Prepare);
+        };
+        let rivals = self.list_rivals(context, reply_to);
+        let state = VersionState {
+            stage: held.get_stage(),
+            is_layout_outdated: context.needs_move(&held.record)
+                || context.cluster.has_omitted_layout(),
+            rival_stage: rivals.iter().map(|rival| rival.get_stage()).max(),
+            has_own_acknowledgement: all[held.share.get_index().to_offset()]
+                == self.compute_acknowledgement(&digest),
+        };
+        match decide_confirmation(state) {
+            Confirmation::Sign => {
+                let claim = get_settle_claim(&all);
+                sign_claim(context, reply_to, claim);
             }
-            let rivals = self.list_rivals(context, reply_to);
-            if rivals.iter().any(|rival| rival.certificate.is_some()) {
-                let problem = "has committed a concurrent version above";
-                return refuse_step(context, reply_to, ErrorCode::VersionConflict, problem);
-            }
-            // V7: the certificate of a prepared rival could appear later, and undo the refresh.
-            if !rivals.is_empty() {
+            Confirmation::DropRivals => {
                 let rival_ids: Vec<_> = rivals.iter().map(|rival| rival.id).collect();
-                return context.write_entry(
+                context.write_entry(
                     reply_to.key_id,
                     |entry| entry.versions.retain(|other| !rival_ids.contains(&other.id)),
-                    LifecycleWrite::Step(reply_to, HolderWrite::DroppedRivals(acknowledgements)),
+                    LifecycleWrite::Step(reply_to, HolderWrite::DroppedRivals(all)),
                 );
+            }
+            Confirmation::Refuse(refusal) => {
+                refuse_step(context, reply_to, refusal.get_code(), &refusal.to_string())
             }
         }
-        let digest = reply_to.version.digest;
-        let claim = match acknowledgements {
-            None => Claim::Prepare,
-            // V1: the holder has had the version committed without interruption since its acknowledgement.
-            Some(all)
-                if held.certificate.is_some()
-                    && all[held.share.get_index().to_offset()]
-                        == self.compute_acknowledgement(&digest) =>
-            {
-                get_settle_claim(&all)
-            }
-            Some(_) => {
-                return refuse_step(
-                    context,
-                    reply_to,
-                    ErrorCode::Unavailable,
-                    "has restarted since it committed",
-                );
-            }
-        };
-        let Some(endorser) = context.create_endorser() else { return };
-        context.start_peer_job(reply_to.driver, move || {
-            LifecycleResult::Endorsement(reply_to, claim, endorser(claim, &digest))
-        });
     }
 
     /// V7: returns the rivals of the version that are durable or being written, possibly twice.
@@ -180,7 +165,7 @@ impl Lifecycle {
                 reply_to_driver(context, reply_to, Step::Refused(error));
             }
             HolderWrite::DroppedRivals(acknowledgements) => {
-                self.endorse_version(context, reply_to, acknowledgements)
+                self.endorse_version(context, reply_to, Some(acknowledgements))
             }
             HolderWrite::Certificate(stage) => {
                 self.acknowledge_certificate(context, reply_to, stage)
@@ -269,4 +254,11 @@ pub(crate) fn reply_to_driver(
     step: Step,
 ) {
     context.send(driver, SettleMessage { key_id, version, step });
+}
+
+fn sign_claim(context: &mut Context, reply_to: ReplyTo, claim: Claim) {
+    let Some(endorser) = context.create_endorser() else { return };
+    context.start_peer_job(reply_to.driver, move || {
+        LifecycleResult::Endorsement(reply_to, claim, endorser(claim, &reply_to.version.digest))
+    });
 }

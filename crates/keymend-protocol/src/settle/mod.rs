@@ -3,6 +3,7 @@
 //! Holders answer from their durable state and keep no session, so any node can drive a
 //! half-finished version forward (V3).
 
+mod decide;
 mod driver;
 mod holder;
 mod stall;

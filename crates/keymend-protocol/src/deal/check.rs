@@ -1,0 +1,247 @@
+//! What a participant checks before it deals, and before it prepares a version.
+
+use std::sync::Arc;
+
+use keymend_crypto::dealing::{Dealing, deal_random_secret, deal_share};
+use keymend_crypto::{Curve, ShareIndex, VerifiedShare};
+
+use super::admission::{Candidate, Lineage};
+use super::plan::get_creation_arguments;
+use super::seed::{check_parent_active, check_seed_unreserved, get_key_range};
+use super::{Plan, Purpose, Reason, Resharing};
+use crate::api::{ErrorCode, Operation, Request, RequestError};
+use crate::authorize::SignatureCheck;
+use crate::cluster::{Holders, LayoutId, Placement};
+use crate::key::{CertificateCheck, HeldVersion};
+use crate::lifecycle::Lifecycle;
+use crate::reconcile::Reconciler;
+use crate::settle::Waiters;
+use crate::{Context, DealingId, NodeId, Seed, entropy};
+
+/// The expensive checks of a plan, and what this node deals if they pass.
+#[derive(Default)]
+pub(super) struct Preparation {
+    request: Option<(SignatureCheck, Request)>,
+    certificates: Vec<CertificateCheck>,
+    secret: Option<DealtSecret>,
+}
+
+enum DealtSecret {
+    Random(Curve, ShareIndex),
+    Share(Arc<VerifiedShare>),
+}
+
+impl Preparation {
+    /// Returns this node's dealing, if it is a dealer.
+    pub(super) fn verify_and_deal(
+        self,
+        dealing_id: DealingId,
+        entropy: &entropy::EntropySource,
+    ) -> Result<Option<Dealing>, RequestError> {
+        if let Some((check, request)) = self.request {
+            check.verify_request(&request)?;
+        }
+        self.certificates
+            .into_iter()
+            .try_for_each(CertificateCheck::verify_signatures)
+            .map_err(create_conflict)?;
+        let mut rng = entropy.create_generator(entropy::Purpose::Dealing);
+        Ok(self.secret.map(|secret| match secret {
+            DealtSecret::Random(curve, index) => {
+                deal_random_secret(curve, &dealing_id.0, index, &mut rng)
+            }
+            DealtSecret::Share(share) => deal_share(&share, &mut rng),
+        }))
+    }
+}
+
+impl Lifecycle {
+    pub(super) fn check_creation(
+        &mut self,
+        context: &mut Context,
+        reconciler: &Reconciler,
+        request: &Request,
+        index: ShareIndex,
+    ) -> Result<Preparation, RequestError> {
+        let (namespace, scheme) = get_creation_arguments(request)
+            .ok_or_else(|| create_conflict("the plan's request is not a creation"))?;
+        let check = context.authorize_request(request, Some(namespace))?;
+        self.check_seed_unused(context, reconciler, request.derive_seed())?;
+        Ok(Preparation {
+            request: Some((check, request.clone())),
+            certificates: Vec::new(),
+            secret: Some(DealtSecret::Random(scheme.get_curve(), index)),
+        })
+    }
+
+    /// L2: a holder holds one creation per seed.
+    pub(super) fn check_seed_unused(
+        &mut self,
+        context: &mut Context,
+        reconciler: &Reconciler,
+        seed: Seed,
+    ) -> Result<(), RequestError> {
+        check_seed_history(context, seed)?;
+        if self.dealings.combining_creations.contains_seed(seed) {
+            return Err(create_concurrency_error(context));
+        }
+        let Some(key_id) = context.keys.find_by_seed(seed) else {
+            return check_seed_unreserved(seed, &context.cluster);
+        };
+        // Before the client's next retry, that creation has then settled or been dropped.
+        let held = context.keys.get_entry(&key_id).and_then(|entry| entry.versions.first());
+        if let Some(held) = held.filter(|held| held.certificate.is_none())
+            && self.has_spare_dealing_capacity(context)
+        {
+            self.settle_version(context, reconciler, held.record.clone(), None, Waiters::default());
+        }
+        Err(RequestError::new(
+            ErrorCode::CreationConflict,
+            format!("node_id {} has another creation for this request_id", context.id),
+        ))
+    }
+
+    pub(super) fn check_resharing(
+        &mut self,
+        context: &mut Context,
+        plan: &Plan,
+        resharing: &Resharing,
+        recipients: &Holders,
+    ) -> Result<Preparation, RequestError> {
+        let parent = &resharing.parent.record;
+        let mut preparation = Preparation::default();
+        for certified in [&resharing.parent].into_iter().chain(&resharing.highest) {
+            let record = &certified.record;
+            if record.key_id != parent.key_id
+                || record.layout > plan.layout
+                || record.descriptor != parent.descriptor
+            {
+                return Err(create_conflict("the plan's versions do not fit together"));
+            }
+            let entry = context.keys.get_entry(&record.key_id);
+            if entry
+                .and_then(|entry| entry.find_committed(&record.compute_version_id().digest))
+                .is_none_or(|held| held.record != *record)
+            {
+                preparation
+                    .certificates
+                    .push(context.prepare_certificate_check(certified).map_err(create_conflict)?);
+            }
+        }
+        if !parent.get_members(resharing.dealers).contains(&context.id) {
+            return Ok(preparation);
+        }
+        let entry = context.keys.get_entry(&parent.key_id).cloned().unwrap_or_default();
+        let held = entry.find_committed(&parent.compute_version_id().digest).ok_or_else(|| {
+            create_conflict(format!(
+                "node_id {} does not hold version {}",
+                context.id, parent.number
+            ))
+        })?;
+        if !context.is_audit_available {
+            let message = format!("node_id {} cannot write to its audit log", context.id);
+            return Err(RequestError::new(ErrorCode::Unavailable, message));
+        }
+        // T4: a dealer needs a client's request, a version that has not settled, or a newer layout.
+        let is_authorized = match &resharing.reason {
+            Reason::Refresh(request) => {
+                let check =
+                    context.authorize_request(request, Some(held.record.descriptor.namespace))?;
+                preparation.request = Some((check, Request::clone(request)));
+                let settled = entry.get_settled().map(|version| version.record.as_ref());
+                request.item.operation == Operation::RefreshKey(parent.key_id)
+                    && !self.has_refreshed(settled, request.derive_seed())
+            }
+            Reason::Supersede => {
+                Some(resharing.get_highest().compute_version_id()) > entry.get_floor()
+            }
+            Reason::Move => {
+                parent.holders != *recipients
+                    && entry.get_committed().all(|version| version.id.layout < plan.layout)
+            }
+        };
+        if !is_authorized {
+            return Err(create_conflict(format!(
+                "node_id {} sees no reason for a dealing of key_id {}",
+                context.id, parent.key_id
+            )));
+        }
+        preparation.secret = Some(DealtSecret::Share(held.share.clone()));
+        Ok(preparation)
+    }
+
+    /// Returns how many prepared versions the key may have, `version` included.
+    pub(super) fn check_new_version(
+        &mut self,
+        context: &mut Context,
+        reconciler: &Reconciler,
+        coordinator: NodeId,
+        plan: &Plan,
+        version: &HeldVersion,
+    ) -> Result<usize, RequestError> {
+        let key_id = version.record.key_id;
+        // The layout can have changed since the plan was verified. This node may then have told a
+        // newer creation that the seed is unused (L2), or the operators that no key remains (L4).
+        get_target_layout(context, version.id.layout)?;
+        let Purpose::Reshare(resharing) = &plan.purpose else {
+            return self.check_seed_unused(context, reconciler, key_id.get_seed()).map(|()| 1);
+        };
+        check_parent_active(&resharing.parent, &context.cluster)?;
+        let lineage = Lineage {
+            parent: resharing.parent.record.compute_version_id(),
+            highest: resharing.get_highest().compute_version_id(),
+        };
+        self.dealings.lineages.insert((key_id, version.id), lineage);
+        let Some(entry) = context.keys.get_latest(&key_id) else { return Ok(1) };
+        let candidate = Candidate {
+            id: version.id,
+            lineage,
+            can_use_reserve: !version.record.is_refresh()
+                && version.record.holders.contains(&coordinator),
+        };
+        candidate.check_admission(entry, &resharing.known_refreshes, &context.limits).map_err(
+            |refusal| {
+                create_conflict(format!(
+                    "node_id {} refuses a version of key_id {key_id}: {refusal}",
+                    context.id
+                ))
+            },
+        )
+    }
+}
+
+/// Returns the layout `layout_id` if it is the newest, the only one that receives new versions.
+pub(super) fn get_target_layout(
+    context: &Context,
+    layout_id: LayoutId,
+) -> Result<&Arc<Placement>, RequestError> {
+    (context.cluster.get_newest_layout())
+        .filter(|placement| placement.get_id() == layout_id)
+        .ok_or_else(|| create_conflict(format!("layout {} is not the newest", layout_id.number)))
+}
+
+/// L2: refuses `seed` if it can have a key although no holder in an active layout has an entry.
+pub(super) fn check_seed_history(context: &Context, seed: Seed) -> Result<(), RequestError> {
+    // Destruction erases the entry that reserves the seed, but not the key's status.
+    for (key_id, _) in context.cluster.get_key_statuses().range(get_key_range(seed)) {
+        context.check_key_status(&Operation::GetKey(*key_id))?;
+    }
+    // T6: the holders in an omitted layout cannot be asked.
+    if context.cluster.has_omitted_layout() {
+        let message = format!(
+            "node_id {} creates no key until the operators adopt or lift its omitted layout",
+            context.id
+        );
+        return Err(RequestError::new(ErrorCode::Unavailable, message));
+    }
+    Ok(())
+}
+
+pub(super) fn create_concurrency_error(context: &Context) -> RequestError {
+    let message = format!("node_id {} prepares another creation for this request_id", context.id);
+    RequestError::new(ErrorCode::Unavailable, message)
+}
+
+pub(super) fn create_conflict(problem: impl ToString) -> RequestError {
+    RequestError::new(ErrorCode::VersionConflict, problem.to_string())
+}
