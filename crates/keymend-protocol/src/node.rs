@@ -105,6 +105,7 @@ impl Node {
             self.signing.erase_secrets(&mut self.context);
             self.lifecycle.close_participations(|_| true);
             self.lifecycle.revoke_acknowledgements(&mut self.context);
+            self.dispatch_events();
         }
     }
 
@@ -456,8 +457,9 @@ impl Node {
     }
 
     fn get_view(&self) -> NodeView<'_> {
-        let Self { context, signing, routes, lifecycle, reconciler, sweep, health, .. } = self;
-        NodeView { context, signing, routes, lifecycle, reconciler, sweep, health }
+        let Self { context, signing, listings, routes, lifecycle, reconciler, sweep, health } =
+            self;
+        NodeView { context, signing, listings, routes, lifecycle, reconciler, sweep, health }
     }
 }
 

@@ -5,12 +5,13 @@ use bytes::Bytes;
 use crate::api::{
     ErrorCode, InspectFilter, InspectionPage, KeyCounts, KeyPresence, KeyReport, KeyState,
     NodeState, NodeStatus, Operation, PeerStatus, RecoveryStatus, Request, RequestError,
-    Requirement, VersionReport,
+    Requirement, VersionReport, Wait, WaitList,
 };
 use crate::cluster::Permission;
 use crate::encoding::hash_parts;
 use crate::key::{HeldVersion, Stage};
 use crate::lifecycle::Lifecycle;
+use crate::list::Listings;
 use crate::reconcile::Reconciler;
 use crate::route::Routes;
 use crate::sign::Planner;
@@ -21,6 +22,7 @@ use crate::{Context, KeyId, NodeId, RecordDigest, health, link};
 pub(crate) struct NodeView<'a> {
     pub(crate) context: &'a Context,
     pub(crate) signing: &'a Planner,
+    pub(crate) listings: &'a Listings,
     pub(crate) routes: &'a Routes,
     pub(crate) lifecycle: &'a Lifecycle,
     pub(crate) reconciler: &'a Reconciler,
@@ -73,6 +75,7 @@ impl NodeView<'_> {
                 + self.lifecycle.count_sessions()
                 + self.reconciler.repairs.count_sessions()
                 + self.routes.count_sessions(),
+            waits: self.list_waits(),
             alarm_count: self.context.alarm_count,
             // Only the driver knows the volume.
             audit_remaining_days: None,
@@ -118,6 +121,17 @@ impl NodeView<'_> {
         let state = self.reconciler.get_key_state(self.context, key_id);
         self.get_key_presence(key_id) == KeyPresence::Present
             && matches!(state, KeyState::Recovered | KeyState::Moved)
+    }
+
+    fn list_waits(&self) -> Vec<Wait> {
+        let mut waits = WaitList::default();
+        self.signing.collect_waits(self.context, &mut waits);
+        self.routes.collect_waits(&mut waits);
+        self.listings.collect_waits(&mut waits);
+        self.lifecycle.dealings.collect_waits(&mut waits);
+        self.lifecycle.settlements.collect_waits(None, &mut waits);
+        self.reconciler.collect_waits(&mut waits);
+        waits.0
     }
 
     fn get_recovery_status(&self) -> RecoveryStatus {
@@ -293,8 +307,14 @@ impl NodeView<'_> {
                 ))
             }),
         };
+        let mut waits = WaitList::default();
+        self.reconciler.collect_key_wait(key_id, &mut waits);
+        if versions.iter().any(|version| version.get_stage() != Stage::Settled) {
+            self.lifecycle.collect_key_waits(key_id, &mut waits);
+        }
         KeyReport {
             key_id,
+            waits: waits.0,
             scheme: versions.first().map(|version| version.record.descriptor.scheme),
             state: self.reconciler.get_key_state(self.context, &key_id),
             versions: versions.iter().map(report_version).collect(),

@@ -148,6 +148,7 @@ mod tests {
             share_hash: Some(RecordDigest([hash; 32])),
         };
         [KeyReport {
+            waits: Vec::new(),
             key_id: KeyId([0; 40]),
             scheme: None,
             state: KeyState::Recovered,

@@ -5,6 +5,7 @@ mod hint;
 mod request;
 mod response;
 mod status;
+mod wait;
 
 pub use error::{ErrorCode, RequestError};
 pub use hint::AttemptHint;
@@ -18,3 +19,5 @@ pub use status::{
     BlockReason, CellMerge, KeyCounts, KeyPresence, KeyReport, KeyState, NodeFault, NodeState,
     NodeStatus, PeerStatus, RecoveryStatus, Requirement, StartupStatus, VersionReport,
 };
+pub(crate) use wait::WaitList;
+pub use wait::{Wait, WaitReason};

@@ -8,6 +8,7 @@ use keymend_crypto::{HOLDER_COUNT, Scheme};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::Wait;
 use crate::cluster::Holders;
 use crate::key::{CertifiedRecord, Stage, VersionId};
 use crate::{BootId, ChangeDigest, ClusterId, KeyId, NodeId, RecordDigest, StateDigest, Version};
@@ -53,6 +54,9 @@ pub struct NodeStatus {
     pub peers: Vec<PeerStatus>,
     /// Unfinished signing, dealing, settling, forwarding and repair sessions.
     pub open_session_count: usize,
+    /// What the unfinished requests and keys wait for.
+    #[serde(default)]
+    pub waits: Vec<Wait>,
     /// Alarms raised since the node started.
     pub alarm_count: u64,
     /// The whole days until the audit log fills its volume at its recent growth, at most 9,999.
@@ -340,6 +344,9 @@ pub struct KeyReport {
     pub scheme: Option<Scheme>,
     /// The state.
     pub state: KeyState,
+    /// What the key's repair waits for, or this node's rounds for an unsettled version of it.
+    #[serde(default)]
+    pub waits: Vec<Wait>,
     /// The durable versions, in ascending order.
     pub versions: Vec<VersionReport>,
     /// The record and certificate of the settled version, in an internal format. Present only with

@@ -45,6 +45,10 @@ impl CommitmentRound {
         }
     }
 
+    pub(super) fn has_hash(&self, dealer: NodeId) -> bool {
+        self.hashes.contains_key(&dealer)
+    }
+
     /// Stores the dealing of this node, `own_id`, whose hash is `hash`.
     pub(super) fn set_own_dealing(&mut self, own_id: NodeId, hash: DealingHash, dealing: Dealing) {
         self.hashes.insert(own_id, hash);

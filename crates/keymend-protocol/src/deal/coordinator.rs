@@ -12,7 +12,7 @@ use super::check::{check_seed_history, create_conflict};
 use super::plan::get_creation_arguments;
 use super::seed::get_key_range;
 use super::{DealMessage, Plan, Purpose, Reason, Resharing};
-use crate::api::{ErrorCode, Operation, Request, RequestError, Requirement};
+use crate::api::{ErrorCode, Operation, Request, RequestError, Requirement, WaitList, WaitReason};
 use crate::cluster::Holders;
 use crate::event::{Event, Move};
 use crate::key::{
@@ -34,6 +34,14 @@ pub(super) struct Coordination {
     endorsements: [Option<Endorsement>; HOLDER_COUNT],
     requester: Option<Requester>,
     started_at: Instant,
+}
+
+impl Coordination {
+    pub(super) fn collect_wait(&self, waits: &mut WaitList) {
+        let votes = self.recipients.into_iter().zip(&self.endorsements);
+        let awaited = votes.filter_map(|(holder, vote)| vote.is_none().then_some(holder));
+        waits.add_waiters(WaitReason::PrepareVotes, 1, awaited);
+    }
 }
 
 impl Lifecycle {
@@ -387,6 +395,16 @@ impl Lifecycle {
         if !self.dealings.waiting.is_empty() {
             context.start_timer(Duration::ZERO, Timer::WaitingDealings);
         }
+    }
+
+    /// Collects the waits of the dealings and settlements of `key_id` that this node coordinates.
+    pub(crate) fn collect_key_waits(&self, key_id: KeyId, waits: &mut WaitList) {
+        for coordination in self.dealings.coordinated.values() {
+            if coordination.plan.get_key_id() == Some(key_id) {
+                coordination.collect_wait(waits);
+            }
+        }
+        self.settlements.collect_waits(Some(key_id), waits);
     }
 }
 

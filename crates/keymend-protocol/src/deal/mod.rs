@@ -27,7 +27,7 @@ pub(crate) use seed::is_stranded;
 
 use self::participant::Participation;
 use self::seed::SeedIndex;
-use crate::api::{Request, RequestError};
+use crate::api::{Request, RequestError, WaitList, WaitReason};
 use crate::cluster::LayoutId;
 use crate::invariant::{InvariantResult, require_at_most, require_equal};
 use crate::key::{Endorsement, HeldVersion, KeyEntry, KeyRecord, Stage, VersionId};
@@ -148,6 +148,17 @@ impl Dealings {
                 && other.id > held.id
                 && !lineage.is_some_and(|lineage| lineage.is_after(held.id))
         })
+    }
+
+    pub(crate) fn collect_waits(&self, waits: &mut WaitList) {
+        waits.add_waiters(WaitReason::DealingSlot, self.waiting.len(), []);
+        waits.add_waiters(
+            WaitReason::EarlierDealing,
+            self.deferred.values().map(Vec::len).sum(),
+            [],
+        );
+        self.coordinated.values().for_each(|coordination| coordination.collect_wait(waits));
+        self.participations.values().for_each(|participation| participation.collect_wait(waits));
     }
 }
 

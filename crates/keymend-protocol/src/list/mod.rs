@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use self::candidates::{Candidate, Candidates};
 pub use self::cursor::{Cursor, Filter, Frontier};
-use crate::api::{ErrorCode, Operation, Request, RequestError, Response};
+use crate::api::{ErrorCode, Operation, Request, RequestError, Response, WaitList, WaitReason};
 use crate::cluster::{ClusterState, LayoutId, count_placeable};
 use crate::key::{CertifiedRecord, HeldVersion, KeyDetails, KeyEntry};
 use crate::reconcile::Reconciler;
@@ -370,6 +370,16 @@ impl Listings {
             )),
         };
         context.respond(requester, result);
+    }
+
+    pub(crate) fn collect_waits(&self, waits: &mut WaitList) {
+        for listing in self.open.values() {
+            let reason = match listing.phase {
+                Phase::Scanning | Phase::GracePeriod => WaitReason::Scans,
+                Phase::Verifying { .. } => WaitReason::Computation,
+            };
+            waits.add_waiters(reason, 1, listing.awaited.iter().copied());
+        }
     }
 }
 

@@ -21,6 +21,7 @@ mod settled_shares;
 mod task;
 mod traffic;
 mod view;
+mod wait;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;

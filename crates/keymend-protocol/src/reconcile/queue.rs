@@ -7,7 +7,7 @@ use keymend_crypto::HOLDER_COUNT;
 
 use super::task::Phase;
 use super::{Reconciler, RecoveryTimer};
-use crate::api::KeyState;
+use crate::api::{KeyState, WaitReason};
 use crate::invariant::{InvariantResult, require_at_most, require_equal};
 use crate::schedule::RateLimiter;
 use crate::{Context, Instant, KeyId, Limits, NodeId};
@@ -46,6 +46,8 @@ impl QueuePosition {
 pub(super) struct TaskQueue {
     /// Contains only sources that have tasks.
     sources: BTreeMap<Source, SourceTasks>,
+    /// The number of tasks by what their phase waits for.
+    pub(super) wait_counts: BTreeMap<WaitReason, usize>,
     is_slice_scheduled: bool,
     /// Whether the window has filled, and has not yet fallen to its refill threshold.
     is_draining: bool,
@@ -67,6 +69,7 @@ impl TaskQueue {
     /// Counts a task that is in `phase` against `source`.
     pub(super) fn add_task(&mut self, source: Source, phase: &Phase) {
         let tasks = self.sources.entry(source).or_default();
+        *self.wait_counts.entry(phase.get_wait_reason()).or_default() += 1;
         tasks.task_count += 1;
         tasks.active_count += usize::from(phase.is_active());
         if let Phase::Queued(position) = phase {
@@ -77,6 +80,7 @@ impl TaskQueue {
     /// Reverts [`Self::add_task`].
     pub(super) fn remove_task(&mut self, source: Source, phase: &Phase) {
         let Some(tasks) = self.sources.get_mut(&source) else { return };
+        self.wait_counts.entry(phase.get_wait_reason()).and_modify(|count| *count -= 1);
         tasks.task_count -= 1;
         tasks.active_count -= usize::from(phase.is_active());
         if let Phase::Queued(position) = phase {
@@ -111,6 +115,8 @@ impl TaskQueue {
         limits: &Limits,
         has_listed_tasks: bool,
     ) -> InvariantResult {
+        let wait_counts = self.wait_counts.iter().filter(|(_, count)| **count > 0);
+        require_equal("wait_counts", wait_counts.collect(), Vec::from_iter(&expected.wait_counts))?;
         require_equal("the task queue", &self.sources, &expected.sources)?;
         let active_count = self.sources.values().map(|tasks| tasks.active_count).sum();
         require_at_most("the active task count", active_count, limits.recovery_window)?;

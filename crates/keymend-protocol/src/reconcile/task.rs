@@ -14,7 +14,7 @@ use keymend_crypto::THRESHOLD;
 use super::listing::Listing;
 use super::queue::{QueuePosition, Source};
 use super::view::{Query, View};
-use crate::api::{BlockReason, KeyState};
+use crate::api::{BlockReason, KeyState, WaitReason};
 use crate::key::{CertifiedRecord, HeldVersion, VersionId};
 use crate::schedule::TimerId;
 use crate::{Context, Instant, KeyId, NodeId};
@@ -73,6 +73,17 @@ impl Phase {
     /// Returns whether the task occupies the window.
     pub(super) fn is_active(&self) -> bool {
         !matches!(self, Self::Listed | Self::Queued(_) | Self::Backoff(_))
+    }
+
+    pub(super) fn get_wait_reason(&self) -> WaitReason {
+        match self {
+            Self::Listed => WaitReason::Inventories,
+            Self::Queued(_) => WaitReason::RepairSlot,
+            Self::Querying(_) => WaitReason::HolderVersions,
+            Self::RepairingListed(_) | Self::Repairing => WaitReason::Contributions,
+            Self::Writing(_) => WaitReason::Write,
+            Self::Backoff(_) => WaitReason::Retry,
+        }
     }
 }
 

@@ -77,7 +77,7 @@ pub(crate) struct CheckedView {
 
 pub(super) struct Query {
     round: u64,
-    awaited: BTreeSet<NodeId>,
+    pub(super) awaited: BTreeSet<NodeId>,
     stamp: RequestStamp,
     pub(super) timer: TimerId,
 }

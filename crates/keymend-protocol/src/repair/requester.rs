@@ -1,6 +1,7 @@
 //! The requester's part of a repair: it tries helper sets until one yields a verified share.
 
 use std::collections::BTreeSet;
+use std::ops::RangeBounds;
 use std::time::Duration;
 
 use keymend_crypto::{Quorum, ShareIndex, THRESHOLD};
@@ -57,6 +58,18 @@ struct Attempt {
     stamp: RequestStamp,
     contributions: [Option<Contribution>; THRESHOLD],
     is_closed: bool,
+}
+
+impl super::Repairs {
+    /// Returns the helpers that owe a contribution to a repair of `key_ids`.
+    pub(crate) fn list_awaited_helpers(
+        &self,
+        key_ids: impl RangeBounds<KeyId>,
+    ) -> impl Iterator<Item = NodeId> {
+        self.running.range(key_ids).flat_map(|(_, repair)| {
+            repair.attempts.iter().flat_map(|attempt| repair.list_awaited(attempt))
+        })
+    }
 }
 
 impl Repair {

@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::api::{AttemptHint, Call, ErrorCode, Operation, Request, RequestError, Response};
+use crate::api::{
+    AttemptHint, Call, ErrorCode, Operation, Request, RequestError, Response, WaitList, WaitReason,
+};
 use crate::attempts::AttemptBudget;
 use crate::event::Event;
 use crate::invariant::{InvariantResult, require_at_most};
@@ -103,6 +105,12 @@ pub(crate) struct Routes {
 impl Routes {
     pub(crate) fn count_sessions(&self) -> usize {
         self.forwarded.len()
+    }
+
+    pub(crate) fn collect_waits(&self, waits: &mut WaitList) {
+        let holders = self.forwarded.values().flat_map(|route| route.awaited.keys().copied());
+        waits.add_waiters(WaitReason::ForwardedAnswer, self.forwarded.len(), holders);
+        waits.add_waiters(WaitReason::Computation, self.unverified_count, []);
     }
 
     pub(crate) fn check_invariants(&self, limits: &Limits, has_jobs: bool) -> InvariantResult {

@@ -7,7 +7,7 @@ use keymend_crypto::HOLDER_COUNT;
 use super::decide::{StoreOutcome, decide_store_outcome, has_common_rival};
 use super::holder::get_settle_claim;
 use super::{Acknowledgement, SettleMessage, Step};
-use crate::api::{ErrorCode, RequestError, Response};
+use crate::api::{ErrorCode, RequestError, Response, WaitList, WaitReason};
 use crate::key::{
     Certificate, CertificateCheck, CertifiedRecord, Claim, Endorsement, KeyRecord, Stage, VersionId,
 };
@@ -74,6 +74,25 @@ impl Round {
             Self::Confirm(acknowledgements) => Some(get_settle_claim(acknowledgements)),
             Self::Store(_) | Self::Last(_) => None,
         }
+    }
+}
+
+impl Settlement {
+    /// Returns the holders that have not answered in the current round.
+    fn list_awaited(&self) -> impl Iterator<Item = NodeId> {
+        let is_awaited = |offset: &usize| {
+            self.endorsements[*offset].is_none() && self.acknowledgements[*offset].is_none()
+        };
+        (0..HOLDER_COUNT).filter(is_awaited).map(|offset| self.record.holders[offset])
+    }
+
+    pub(super) fn collect_wait(&self, waits: &mut WaitList) {
+        let reason = match self.round {
+            Round::Prepare => WaitReason::PrepareVotes,
+            Round::Store(_) | Round::Last(_) => WaitReason::StoreAcknowledgements,
+            Round::Confirm(_) => WaitReason::ConfirmVotes,
+        };
+        waits.add_waiters(reason, 1, self.list_awaited());
     }
 }
 
@@ -290,18 +309,8 @@ impl Lifecycle {
     /// Sends the current round's request to the holders that have not answered it.
     fn send_round(&mut self, context: &mut Context, (key_id, version): (KeyId, VersionId)) {
         let Some(settlement) = self.settlements.driven.get(&(key_id, version)) else { return };
-        let has_answered: [_; HOLDER_COUNT] = std::array::from_fn(|offset| {
-            settlement.endorsements[offset].is_some()
-                || settlement.acknowledgements[offset].is_some()
-        });
         let step = settlement.round.to_step();
-        for (holder, _) in settlement
-            .record
-            .holders
-            .into_iter()
-            .zip(has_answered)
-            .filter(|(_, has_answered)| !has_answered)
-        {
+        for holder in settlement.list_awaited() {
             context.send(holder, SettleMessage { key_id, version, step: step.clone() });
         }
     }

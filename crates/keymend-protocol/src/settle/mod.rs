@@ -19,7 +19,7 @@ use zeroize::Zeroizing;
 pub(crate) use driver::Waiters;
 pub(crate) use holder::{HolderWrite, ReplyTo, reply_to_driver};
 
-use crate::api::RequestError;
+use crate::api::{RequestError, WaitList};
 use crate::entropy::{EntropySource, Purpose};
 use crate::key::{Certificate, Claim, Endorsement, Stage, VersionId};
 use crate::lifecycle::Lifecycle;
@@ -85,6 +85,15 @@ impl Settlements {
     /// Returns the highest version of `key_id` that this node drives.
     pub(crate) fn find_highest(&self, key_id: &KeyId) -> Option<VersionId> {
         self.driven.keys().rfind(|(other, _)| other == key_id).map(|(_, version)| *version)
+    }
+
+    /// Collects the waits of all settlements, or of those of `selected_key`.
+    pub(crate) fn collect_waits(&self, selected_key: Option<KeyId>, waits: &mut WaitList) {
+        for ((key_id, _), settlement) in &self.driven {
+            if selected_key.is_none_or(|selected| selected == *key_id) {
+                settlement.collect_wait(waits);
+            }
+        }
     }
 }
 

@@ -124,7 +124,12 @@ impl Checker {
             let recovery = &status.recovery;
             let is_stored = status.stored_state_digest == cluster.get_cluster_state().get_digest();
             require!(is_stored, "T3", "node_id {node_id} has not stored the newest cluster state");
-            require!(status.open_session_count == 0, "P6", "node_id {node_id} has an open session");
+            require!(
+                status.open_session_count == 0,
+                "P6",
+                "node_id {node_id} has an open session: {:?}",
+                status.waits
+            );
 
             require!(
                 recovery.is_complete && recovery.pending + recovery.blocked == 0,

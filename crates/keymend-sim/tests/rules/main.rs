@@ -33,3 +33,4 @@ mod trust;
 mod two_corrupt_dealers;
 mod unrecoverable;
 mod versions;
+mod waits;

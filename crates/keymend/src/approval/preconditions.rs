@@ -293,6 +293,7 @@ mod tests {
             recovery: RecoveryStatus { is_complete: true, ..RecoveryStatus::default() },
             peers: Vec::new(),
             open_session_count: 0,
+            waits: Vec::new(),
             alarm_count: 0,
             audit_remaining_days: None,
             retained_damage: 0,

@@ -16,6 +16,7 @@ use std::time::Duration;
 use self::helpers::{Helpers, are_enough};
 use self::plan::Plan;
 use super::{ANSWER_TIMEOUT, Reconciler};
+use crate::api::{WaitList, WaitReason};
 use crate::flow::RequestStamp;
 use crate::repair::{KeyRange, RangeBody, RangeChecker};
 use crate::{Context, Instant, KeyId, NodeId};
@@ -54,6 +55,12 @@ struct OpenRange {
 impl RangePass {
     pub(super) fn has_started(&self) -> bool {
         self.helpers.joined_at.is_some()
+    }
+
+    pub(super) fn collect_waits(&self, waits: &mut WaitList) {
+        for range in self.open.values() {
+            waits.add_waiters(WaitReason::Contributions, 1, range.awaited.iter().copied());
+        }
     }
 }
 

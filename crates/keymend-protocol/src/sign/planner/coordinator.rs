@@ -6,13 +6,15 @@ use std::time::Duration;
 use keymend_crypto::derivation::SigningTarget;
 
 use super::admission::AdmittedRequest;
-use super::attempt::Attempt;
+use super::attempt::{Attempt, Phase};
 use super::history::History;
 use super::queue::count_slots;
 use super::selection::{Choice, Selection};
 use super::window::Window;
 use super::{Planner, Protocol};
-use crate::api::{ErrorCode, Request, RequestError, Response, SignatureOutput};
+use crate::api::{
+    ErrorCode, Request, RequestError, Response, SignatureOutput, WaitList, WaitReason,
+};
 use crate::attempts::{Cause, Situation, plan_attempts};
 use crate::event::Event;
 use crate::route::Requester;
@@ -440,6 +442,31 @@ impl Planner {
                 context.emit_event(Event::KeyRequested { sender: context.id, key_id });
                 let request = Box::new(Arc::unwrap_or_clone(request));
                 context.emit_event(Event::RequestUnserved { requester, request });
+            }
+        }
+    }
+
+    pub(crate) fn collect_waits(&self, context: &Context, waits: &mut WaitList) {
+        waits.add_waiters(WaitReason::SigningSlot, self.count_queued_slots(), []);
+        for coordination in self.coordinations.values() {
+            match (coordination.attempts.last(), &coordination.awaited) {
+                (Some(Attempt { phase: Phase::Computing | Phase::Aggregating, .. }), _) => {
+                    waits.add_waiters(WaitReason::Computation, 1, [])
+                }
+                (attempt @ Some(_), _) => {
+                    let list_signers = |attempt: &Attempt| {
+                        self.schemes.list_awaited(context, attempt.method, attempt.id)
+                    };
+                    waits.add_waiters(
+                        WaitReason::SignerAnswers,
+                        1,
+                        attempt.into_iter().flat_map(list_signers),
+                    );
+                }
+                (None, Some((signers, _))) => {
+                    waits.add_waiters(WaitReason::SignerPreparation, 1, signers.iter().copied())
+                }
+                (None, None) => waits.add_waiters(WaitReason::UsableSigners, 1, []),
             }
         }
     }

@@ -8,7 +8,7 @@ use clap::Args;
 use keymend_client::Client;
 use keymend_protocol::NodeId;
 use keymend_protocol::api::{
-    BlockReason, InspectFilter, KeyState, NodeState, NodeStatus, RecoveryStatus,
+    BlockReason, InspectFilter, KeyState, NodeState, NodeStatus, RecoveryStatus, Wait,
 };
 use serde::Serialize;
 
@@ -66,6 +66,10 @@ impl Arguments {
         for key in inspect_keys(&client, self.node_id, &InspectFilter::Unrecovered, None).await? {
             let state = match key.state {
                 KeyState::Blocked(reason) => format!("blocked: {}", describe_block_reason(reason)),
+                KeyState::Pending if !key.waits.is_empty() => {
+                    let waits: Vec<_> = key.waits.iter().map(describe_wait).collect();
+                    format!("pending (waits for {})", waits.join("; "))
+                }
                 state => format_variant(state),
             };
             context.output.print_result(&key, format_args!("{} {state}", key.key_id))?;
@@ -131,6 +135,19 @@ pub fn describe_block_reason(reason: BlockReason) -> String {
     }
 }
 
+fn describe_wait(Wait { reason, node_ids, .. }: &Wait) -> String {
+    match node_ids.is_empty() {
+        true => reason.to_string(),
+        false => format!("{reason}: nodes {}", format_list(node_ids)),
+    }
+}
+
+fn describe_wait_counts(waits: &[Wait]) -> String {
+    let parts: Vec<_> =
+        waits.iter().map(|wait| format!("{} for {}", wait.count, describe_wait(wait))).collect();
+    if parts.is_empty() { "none".into() } else { parts.join("; ") }
+}
+
 fn describe_remaining_work(recovery: &RecoveryStatus) -> String {
     let mut parts = vec![format!("{} pending", recovery.pending)];
     parts.extend(recovery.block_reasons.iter().map(|(reason, count)| {
@@ -171,6 +188,7 @@ impl fmt::Display for NodeReport {
                     describe_remaining_work(recovery)
                 ),
             ),
+            ("waiting", describe_wait_counts(&self.0.waits)),
             ("unrecoverable keys", recovery.unrecoverable.to_string()),
             (
                 "unresponsive peers",

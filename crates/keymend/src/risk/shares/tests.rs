@@ -25,6 +25,7 @@ fn build_state() -> ClusterState {
 fn build_inspections(state: &ClusterState, version_numbers: &[u64]) -> Inspections {
     let layout = state.get_newest_layout().unwrap().get_id();
     let build_report = |number: u64| KeyReport {
+        waits: Vec::new(),
         key_id: KEY_ID,
         scheme: None,
         state: KeyState::Pending,
