@@ -45,7 +45,7 @@ pub(crate) struct FlowWindow {
     size: usize,
     delivered: usize,
     pub(crate) progress: Progress,
-    /// When a request last exceeded the target.
+    /// When a request that nothing had overtaken last exceeded the target.
     exceeded_at: Instant,
 }
 
@@ -89,7 +89,9 @@ impl FlowWindow {
         let factor = target.div_duration_f64(delay).min(MAX_GROWTH);
         let measured = (self.delivered.wrapping_sub(stamp.delivered) as f64 * factor) as usize;
         let next_size = if delay > target {
-            self.exceeded_at = now;
+            if stamp.sent_at >= self.progress.newest_sent_at {
+                self.exceeded_at = now;
+            }
             // A late answer that others have overtaken may show only that its sender is slow.
             let is_newest = stamp.sent_at > self.progress.newest_sent_at;
             measured.clamp(if is_newest { 0 } else { current.saturating_sub(size) }, current)

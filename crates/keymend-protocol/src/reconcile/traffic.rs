@@ -12,8 +12,9 @@ use crate::{Context, Instant, NodeId};
 const BYTES_PER_KEY: usize = 1280;
 /// About 80 ms of a link with 2 Mbit/s.
 pub(super) const MIN_WINDOW_KEYS: usize = 16;
-/// The delay that a recovery adds to the signing messages on its link.
-const QUEUE_TARGET: Duration = Duration::from_millis(50);
+/// The delay that a recovery adds to the signing messages on its link. It must exceed the time for
+/// which two loaded nodes hold back a request and its answer, since that looks like a queue too.
+const QUEUE_TARGET: Duration = Duration::from_millis(100);
 /// P6: a peer can answer its earlier requests just often enough to seem busy.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(15);
 /// How long a measured round trip counts as the delay without a queue, at least.

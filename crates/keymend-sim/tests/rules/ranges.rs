@@ -13,7 +13,7 @@ use keymend_protocol::message::Message;
 use keymend_protocol::repair::{RangeBody, RepairMessage};
 use keymend_protocol::{Alarm, AuditEvent, KeyId, Limits, NodeId};
 use keymend_sim::{
-    Cluster, ClusterOptions, Verdict, edit_contributions, list_contribution_targets,
+    Cluster, ClusterOptions, FrameFaults, Verdict, edit_contributions, list_contribution_targets,
 };
 
 use crate::support::*;
@@ -174,6 +174,19 @@ fn slow_helper_does_not_set_the_pace() {
     let mut rebuild = Rebuild::with_node_count(5, 2000);
     rebuild.cluster.set_bandwidth(HELPER, Some(2));
     rebuild.assert_recovery(SECOND / 2);
+}
+
+/// R9: a loaded node holds back each background frame for up to 30 ms, whatever the window is.
+#[test]
+fn random_delays_do_not_keep_the_window_small() {
+    let mut rebuild = Rebuild::with_node_count(9, 3600);
+    let max_delay = Duration::from_millis(35);
+    rebuild.cluster.set_frame_faults(FrameFaults {
+        delay_probability: 1.0,
+        max_delay,
+        ..FrameFaults::default()
+    });
+    rebuild.assert_recovery(SECOND);
 }
 
 /// R5
