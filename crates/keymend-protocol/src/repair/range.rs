@@ -5,9 +5,11 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::hint::black_box;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use keymend_crypto::Quorum;
 use keymend_crypto::repair::MaskSeed;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +17,7 @@ use super::helper::Recipient;
 use super::{Contribution, RepairMessage, RepairTarget, list_helper_sets, select_record_sender};
 use crate::cluster::Holders;
 use crate::entry_map::Slot;
-use crate::key::find_index;
+use crate::key::{HeldVersion, find_index};
 use crate::reconcile::{Reconciler, RecoveryResult};
 use crate::{Action, Context, Instant, KeyId, NodeId};
 
@@ -110,22 +112,52 @@ struct RangeHelper {
 }
 
 impl RangeHelper {
-    fn create_item(&self, slot: &Slot) -> Option<(RepairTarget, Contribution)> {
+    /// Returns the helper set of the key in `slot`, if the request selects it and this node is a member.
+    fn select_helpers(&self, slot: &Slot) -> Option<Quorum> {
         let holders = slot.get_sole_holders()?;
         let index = find_index(&holders, self.recipient.node_id)
             .filter(|_| self.request.keys.matches_holders(&holders))?;
         let is_asked = holders.map(|holder| self.request.helpers.contains(&holder));
         let helpers = list_helper_sets(&slot.key_id, index)
             .find(|set| set.get_indexes().iter().all(|index| is_asked[index.to_offset()]))?;
-        let position = helpers.find_position(find_index(&holders, self.own_id)?).ok()?;
-        let needs_record = position == select_record_sender(&slot.key_id);
-        let (version, find_seed) = (slot.entry.get_settled()?, |helper| self.seeds.get(&helper));
+        helpers.contains(find_index(&holders, self.own_id)?).then_some(helpers)
+    }
+
+    fn create_items(&self, selected: &[(&Slot, Quorum)]) -> Vec<(RepairTarget, Contribution)> {
+        // Each key is 5 cold allocations. In loops this short, the processor overlaps their cache misses.
+        let versions: Vec<_> = selected
+            .iter()
+            .filter_map(|(slot, helpers)| Some((slot.entry.get_settled()?, *helpers)))
+            .collect();
+        for (HeldVersion { record, certificate, share, .. }, _) in &versions {
+            let signatures = certificate
+                .as_ref()
+                .map(|settled| settled.endorsements.each_ref().map(|signed| signed.signature.0[0]));
+            black_box((
+                record.key_id.0[0],
+                record.holders[0],
+                signatures,
+                share.expose_secret().expose_bytes().as_ptr(),
+            ));
+        }
+        versions
+            .into_iter()
+            .filter_map(|(version, helpers)| self.create_item(version, helpers))
+            .collect()
+    }
+
+    fn create_item(
+        &self,
+        version: &HeldVersion,
+        helpers: Quorum,
+    ) -> Option<(RepairTarget, Contribution)> {
+        let key_id = version.record.key_id;
+        let needs_record =
+            helpers.get_indexes()[select_record_sender(&key_id)] == version.share.get_index();
+        let find_seed = |helper| self.seeds.get(&helper);
         let contribution =
             self.recipient.create_contribution(version, helpers, needs_record, find_seed)?;
-        Some((
-            RepairTarget { key_id: slot.key_id, digest: version.id.digest, helpers },
-            contribution,
-        ))
+        Some((RepairTarget { key_id, digest: version.id.digest, helpers }, contribution))
     }
 }
 
@@ -179,8 +211,8 @@ impl Reconciler {
         let helper = RangeHelper { own_id: context.id, recipient, request, seeds };
         context.start_peer_job(requester, move || {
             let slots = entries.list_slots(helper.request.keys.get_key_ids()).take(scanned_count);
-            let items: Vec<_> =
-                slots.filter_map(|slot| helper.create_item(slot)).take(max_item_count).collect();
+            let selected = slots.filter_map(|slot| Some((slot, helper.select_helpers(slot)?)));
+            let items = helper.create_items(&selected.take(max_item_count).collect::<Vec<_>>());
             RecoveryResult::AnsweredRange(AnsweredRange {
                 recipient,
                 range_id: helper.request.range_id,
