@@ -44,17 +44,16 @@ pub(crate) struct Tally {
 impl Tally {
     /// Adds `change` to the total of `key_id`, if this node is the one of `holders` that counts it.
     fn count_key(&mut self, key_id: &KeyId, holders: Holders, change: isize) {
-        let states = holders.map(|holder| self.states.get(&holder));
         let list_states = |requirement| {
-            states
-                .into_iter()
-                .flatten()
-                .filter(move |(state, _)| state.meets_requirement(key_id, requirement))
+            let states = holders.iter().filter_map(|holder| self.states.get(holder));
+            states.filter(move |(state, _)| state.meets_requirement(key_id, requirement))
         };
         // The holders agree on announced conditions, but not on the progress of a recovery.
-        let counter = list_states(Requirement::Share).min_by_key(|(state, _)| !state.is_complete);
+        let counter = list_states(Requirement::Share).find(|(state, _)| state.is_complete);
+        let counter = counter.or_else(|| list_states(Requirement::Share).next());
         if counter.is_some_and(|(_, is_own)| *is_own) {
-            self.totals[list_states(Requirement::Signing).count()] += change;
+            let holder_count = list_states(Requirement::Signing).count();
+            self.totals[holder_count] += change;
         }
     }
 

@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 
 use super::{KeyRecord, RecordError};
 use crate::cluster::{ClusterState, Holders};
-use crate::encoding::{hash_value, hex_array};
+use crate::encoding::{hash_parts, hex_array};
 use crate::{IncarnationDigest, NodeId, RecordDigest};
 
 /// How far a version has advanced.
@@ -82,7 +82,15 @@ impl Certificate {
 
     /// Returns a hash by which helpers show that they have the same certificate.
     pub fn compute_hash(&self) -> [u8; 32] {
-        hash_value("keymend/1/certificate", self)
+        // Only the claim varies in length.
+        let mut parts: [&[u8]; 1 + 2 * HOLDER_COUNT] = Default::default();
+        if let Claim::Settle(acknowledgements) = &self.claim {
+            parts[0] = acknowledgements;
+        }
+        for (pair, signed) in parts[1..].as_chunks_mut().0.iter_mut().zip(&self.endorsements) {
+            *pair = [&signed.incarnation.0, &signed.signature.0];
+        }
+        hash_parts("keymend/3/certificate", &parts)
     }
 
     /// Returns the stage that this certificate proves.
