@@ -27,7 +27,7 @@ const SCANNED_KEYS_PER_REQUEST: usize = 256;
 const SCANNED_KEYS_PER_CONTRIBUTION: usize = 32;
 
 /// The keys whose IDs begin with a number from `first` to `last`, and whose holders match.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyRange {
     /// The lowest value of the first 4 bytes, in big-endian order.
     pub first: u32,
@@ -37,6 +37,8 @@ pub struct KeyRange {
     pub any_of: Vec<NodeId>,
     /// None of these nodes holds the key.
     pub none_of: Vec<NodeId>,
+    /// This node holds the key, if there is one.
+    pub required: Option<NodeId>,
 }
 
 /// Asks for a contribution to each key in `keys` that the sender holds, if its only committed
@@ -99,7 +101,9 @@ impl KeyRange {
 
     fn matches_holders(&self, holders: &Holders) -> bool {
         let has_any = |node_ids: &[NodeId]| holders.iter().any(|holder| node_ids.contains(holder));
-        (self.any_of.is_empty() || has_any(&self.any_of)) && !has_any(&self.none_of)
+        (self.any_of.is_empty() || has_any(&self.any_of))
+            && !has_any(&self.none_of)
+            && self.required.is_none_or(|node_id| holders.contains(&node_id))
     }
 }
 

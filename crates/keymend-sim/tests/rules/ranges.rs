@@ -176,6 +176,27 @@ fn slow_helper_does_not_set_the_pace() {
     rebuild.assert_recovery(SECOND / 2);
 }
 
+/// Each job of the slow helper takes longer than the others may lag behind.
+#[test]
+fn zone_is_rebuilt_by_ranges_although_needed_helpers_are_late_or_slow() {
+    for (job_time, pause) in [(SECOND * 3 / 10, Duration::ZERO), (Duration::ZERO, SECOND / 2)] {
+        let options =
+            ClusterOptions { node_count: 12, worker_count: 64, ..ClusterOptions::default() };
+        let mut rebuild = Rebuild::from_options(options, 1200);
+        rebuild.cluster.set_job_time(HELPER, job_time);
+        rebuild.cluster.pause_node(HELPER);
+        let zone = [4, 7, 10, 1].map(NodeId);
+        zone.into_iter().for_each(|node_id| rebuild.cluster.destroy_node(node_id));
+        zone.into_iter().for_each(|node_id| rebuild.cluster.replace_node(node_id));
+        rebuild.cluster.run_for(pause);
+        rebuild.cluster.resume_node(HELPER);
+        rebuild.cluster.run_for(3 * SECOND / 2);
+        assert!(zone.iter().all(|node_id| get_recovery(&rebuild.cluster, *node_id).is_complete));
+        assert_eq!(list_all_shares(&rebuild.cluster), rebuild.shares);
+        assert_eq!(rebuild.list_range_keys().len(), rebuild.shares.len());
+    }
+}
+
 /// R9: a loaded node holds back each background frame for up to 30 ms, whatever the window is.
 #[test]
 fn random_delays_do_not_keep_the_window_small() {

@@ -99,6 +99,6 @@ pub fn is_repair_response(message: &Message) -> bool {
 
 /// Returns a request for the contributions of `helpers` to all keys.
 pub fn create_range_request(helpers: Vec<NodeId>) -> RepairMessage {
-    let keys = KeyRange { first: 0, last: u32::MAX, any_of: Vec::new(), none_of: Vec::new() };
+    let keys = KeyRange { first: 0, last: u32::MAX, ..KeyRange::default() };
     RepairMessage::RangeRequest(RangeRequest { range_id: 0, keys, helpers }.into())
 }

@@ -60,6 +60,10 @@ impl Helpers {
         self.peers.get(&peer).filter(|peer| !peer.is_overdue)?.answer
     }
 
+    pub(super) fn has_declined(&self, peer: NodeId) -> bool {
+        self.find_answer(peer) == Some(None)
+    }
+
     /// Returns the peers that can help now.
     pub(super) fn list_ready(&self, context: &Context) -> Vec<NodeId> {
         let is_ready = |peer: &NodeId| {

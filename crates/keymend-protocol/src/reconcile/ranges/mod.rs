@@ -4,6 +4,7 @@
 //! when a key is recovered (R6, R8), and open a task for each key that the pass has left out. So the
 //! pass can skip any key, and can end at any time. `journal/range-repair.md` has the measurements.
 
+mod gaps;
 mod helpers;
 mod plan;
 mod request;
@@ -13,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::gaps::Gaps;
 use self::helpers::{Helpers, are_enough};
 use self::plan::Plan;
 use super::{ANSWER_TIMEOUT, Reconciler};
@@ -28,6 +30,7 @@ const PULL_STEP: (u8, Duration) = (16, Duration::from_millis(100));
 
 pub(super) struct RangePass {
     plan: Plan,
+    gaps: Gaps,
     helpers: Helpers,
     /// The ranges between their request and their fsync, by range ID.
     open: BTreeMap<u64, OpenRange>,
@@ -74,6 +77,7 @@ impl Reconciler {
         if held_count * u64::from(u32::MAX - first) >= MIN_MISSING_KEY_COUNT * u64::from(first) {
             self.range_pass = Some(RangePass {
                 plan: Plan::new(first),
+                gaps: Gaps::default(),
                 helpers: Helpers::default(),
                 open: BTreeMap::new(),
                 progressed_at: context.get_now(),
@@ -113,7 +117,25 @@ impl Reconciler {
     ) {
         if let Some(pass) = &mut self.range_pass {
             pass.helpers.record_count(peer, count, context.get_now());
+            pass.gaps.take_gaps(|holder| pass.helpers.has_declined(holder));
             self.advance_range_pass(context);
+        }
+    }
+
+    /// Plans the gaps of the `ready` holders. Those of a suspect wait until no other key does.
+    fn plan_gaps(&mut self, context: &Context, ready: &[NodeId]) {
+        let Some(pass) = &mut self.range_pass else { return };
+        let is_idle = pass.plan.list_spans().next().is_none();
+        let can_help = |holder| {
+            ready.contains(&holder)
+                && (is_idle || !self.repairs.is_suspect(holder, context.get_now()))
+        };
+        for mut keys in pass.gaps.take_gaps(can_help) {
+            // The pulls have already opened tasks for the keys below that bucket.
+            keys.first = keys.first.max(u32::from_be_bytes([pass.finished_bucket, 0, 0, 0]));
+            if keys.first <= keys.last {
+                pass.plan.prepend_span(keys);
+            }
         }
     }
 
@@ -126,10 +148,15 @@ impl Reconciler {
         let can_gain_helpers = !pass.helpers.have_all_answered(context)
             && now - joined_at.max(pass.progressed_at) < ANSWER_TIMEOUT;
         if has_helpers && !pass.helpers.are_joining(context) {
+            self.plan_gaps(context, &ready);
             while self.request_range(context, &ready).is_some() {}
         }
         let Some(pass) = &mut self.range_pass else { return };
-        let planned = pass.plan.list_spans().filter(|_| has_helpers || can_gain_helpers);
+        let planned = pass
+            .plan
+            .list_spans()
+            .chain(pass.gaps.list_awaited(context))
+            .filter(|_| has_helpers || can_gain_helpers);
         let unfinished = planned.chain(pass.open.values().map(|range| &range.keys));
         match unfinished.map(|keys| keys.first.to_be_bytes()[0]).min() {
             None => self.range_pass = None,

@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use keymend_crypto::HOLDER_COUNT;
+
 use crate::NodeId;
 use crate::repair::KeyRange;
 
@@ -31,17 +33,16 @@ impl Plan {
     /// Plans the keys from the prefix `first` on.
     pub(super) fn new(first: u32) -> Self {
         let mut plan = Self { spans: VecDeque::new() };
-        plan.prepend_span(KeyRange {
-            first,
-            last: u32::MAX,
-            any_of: Vec::new(),
-            none_of: Vec::new(),
-        });
+        plan.prepend_span(KeyRange { first, last: u32::MAX, ..KeyRange::default() });
         plan
     }
 
     pub(super) fn prepend_span(&mut self, keys: KeyRange) {
         self.spans.push_front(Span { keys, found_key_count: 0.0, found_width: 0.0 });
+    }
+
+    pub(super) fn remove_spans_requiring(&mut self, holder: NodeId) {
+        self.spans.retain(|span| span.keys.required != Some(holder));
     }
 
     /// Returns the remaining spans, in the order in which they are requested.
@@ -72,10 +73,12 @@ impl Plan {
         key_count: usize,
         max_scanned_count: usize,
         total_count: usize,
+        peer_count: usize,
     ) -> Option<(KeyRange, usize)> {
         let span = self.spans.front_mut()?;
         let spacing = PREFIX_COUNT / total_count.max(1) as f64;
-        let span_spacing = (span.found_width + PRIOR_KEY_COUNT * spacing)
+        let selectivity = span.keys.required.map_or(1, |_| peer_count.div_ceil(HOLDER_COUNT - 1));
+        let span_spacing = (span.found_width + PRIOR_KEY_COUNT * spacing * selectivity as f64)
             / (span.found_key_count + PRIOR_KEY_COUNT);
         // P6: false counts cannot cause more than about 2^16 ranges without keys.
         let max_width = (max_scanned_count as f64 * spacing).max(PREFIX_COUNT.sqrt());
@@ -92,8 +95,9 @@ impl Plan {
 
     /// Records that the range `keys` had `key_count` keys.
     pub(super) fn record_density(&mut self, keys: &KeyRange, key_count: usize) {
-        let is_same =
-            |span: &&mut Span| span.keys.any_of == keys.any_of && span.keys.none_of == keys.none_of;
+        let is_same = |span: &&mut Span| {
+            KeyRange { first: keys.first, last: keys.last, ..span.keys.clone() } == *keys
+        };
         if let Some(span) = self.spans.iter_mut().find(is_same) {
             span.found_key_count += key_count as f64;
             span.found_width += get_width(keys);

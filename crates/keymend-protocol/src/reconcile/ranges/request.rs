@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use super::OpenRange;
 use super::helpers::are_enough;
+use crate::reconcile::Reconciler;
 use crate::reconcile::traffic::MIN_WINDOW_KEYS;
-use crate::reconcile::{ANSWER_TIMEOUT, Reconciler};
 use crate::repair::{
     KeyRange, MAX_REPAIR_TIMEOUT, MIN_REPAIR_TIMEOUT, RangeRequest, RangeResponse, RepairMessage,
 };
@@ -39,10 +39,22 @@ impl Reconciler {
         }
         let pass = self.range_pass.as_mut()?;
         let total_count = pass.helpers.estimate_key_count(context);
-        let (keys, expected_count) =
-            pass.plan.take_range(key_count, context.limits.inventory_scanned_keys, total_count)?;
+        let (keys, expected_count) = pass.plan.take_range(
+            key_count,
+            context.limits.inventory_scanned_keys,
+            total_count,
+            context.links.get_cell_peers().len(),
+        )?;
         if let Some(rate) = self.max_repair_rate {
             self.queue.rate_limiter.add_debt(expected_count - 1, rate);
+        }
+        if keys.required.is_none() {
+            let absent: Vec<_> = (context.links.get_cell_peers().iter().copied())
+                .filter(|peer| !helpers.contains(peer))
+                .collect();
+            for holder in absent.iter().filter(|holder| !pass.helpers.has_declined(**holder)) {
+                pass.gaps.add_range(context, *holder, &keys, &absent);
+            }
         }
         self.round_count += 1;
         let range = OpenRange {
@@ -73,11 +85,12 @@ impl Reconciler {
         {
             plan.prioritize_holders(absent);
         }
-        // A key that lacks one holder needs all the others, suspects included.
-        let any_of = &plan.list_spans().next()?.any_of;
-        let is_needed = |peer: &NodeId| !any_of.is_empty() && !any_of.contains(peer);
-        let helpers: Vec<_> =
-            ready.iter().copied().filter(|peer| is_trusted(peer) || is_needed(peer)).collect();
+        let required = plan.list_spans().next()?.required;
+        let helpers: Vec<_> = ready
+            .iter()
+            .copied()
+            .filter(|peer| is_trusted(peer) || Some(*peer) == required)
+            .collect();
         Some(if are_enough(context, helpers.len()) { helpers } else { ready.to_vec() })
     }
 
@@ -119,16 +132,14 @@ impl Reconciler {
             .map_or(Duration::ZERO, |range| context.get_now() - range.stamp.sent_at)
             .max(pass.majority_delay);
         for range in pass.open.values() {
-            let deadline = if let Some(answered_at) = range.answered_at {
-                // Only keys with all 4 helpers can go to another one.
-                let timeout =
-                    if range.keys.any_of.is_empty() { MIN_REPAIR_TIMEOUT } else { ANSWER_TIMEOUT };
-                answered_at + timeout.max(majority_delay)
-            } else {
-                // This node's own link is the likeliest cause.
-                pass.progressed_at.max(range.stamp.sent_at) + MAX_REPAIR_TIMEOUT
-            };
+            // Without a majority, this node's own link is the likeliest cause.
+            let stalled_at = pass.progressed_at.max(range.stamp.sent_at) + MAX_REPAIR_TIMEOUT;
+            let late_at = range
+                .answered_at
+                .map_or(stalled_at, |time| time + MIN_REPAIR_TIMEOUT.max(majority_delay));
             let is_overdue = |helper: &&NodeId| {
+                let deadline =
+                    if range.keys.required == Some(**helper) { stalled_at } else { late_at };
                 context.get_now() > deadline || context.links.get_boot_id(**helper).is_none()
             };
             overdue.extend(range.awaited.iter().filter(is_overdue));
@@ -151,13 +162,18 @@ impl Reconciler {
         for (range_id, range) in pass.open.iter_mut().rev() {
             if range.awaited.remove(&helper) {
                 range_ids.push(*range_id);
-                if range.keys.any_of.is_empty() {
+                if range.keys.required.is_some() {
+                    continue;
+                }
+                pass.gaps.add_range(context, helper, &range.keys, &range.keys.any_of);
+                if range.keys.any_of.is_empty() || range.keys.any_of.contains(&helper) {
                     pass.plan.prepend_span(KeyRange { any_of: vec![helper], ..range.keys.clone() });
                 }
             }
         }
         if !range_ids.is_empty() {
             pass.helpers.mark_overdue(context, helper);
+            pass.plan.remove_spans_requiring(helper);
             pass.progressed_at = context.get_now();
         }
         range_ids.retain(|range_id| pass.open[range_id].awaited.is_empty());
