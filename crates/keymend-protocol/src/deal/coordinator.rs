@@ -15,6 +15,7 @@ use super::{DealMessage, Plan, Purpose, Reason, Resharing};
 use crate::api::{ErrorCode, Operation, Request, RequestError, Requirement, WaitList, WaitReason};
 use crate::cluster::Holders;
 use crate::event::{Event, Move};
+use crate::flow::RequestStamp;
 use crate::key::{
     Certificate, CertifiedRecord, Claim, Endorsement, HeldVersion, KeyRecord, find_index,
 };
@@ -23,7 +24,7 @@ use crate::reconcile::Reconciler;
 use crate::route::Requester;
 use crate::schedule::Timer;
 use crate::settle::Waiters;
-use crate::{Context, DealingId, Instant, KeyId, NodeId, health};
+use crate::{Context, DealingId, KeyId, NodeId, health};
 
 pub(super) struct Coordination {
     plan: Arc<Plan>,
@@ -33,7 +34,7 @@ pub(super) struct Coordination {
     record: Option<Arc<KeyRecord>>,
     endorsements: [Option<Endorsement>; HOLDER_COUNT],
     requester: Option<Requester>,
-    started_at: Instant,
+    stamp: RequestStamp,
 }
 
 impl Coordination {
@@ -63,15 +64,31 @@ impl Lifecycle {
         self.start_waiting_dealings(context, reconciler);
     }
 
-    /// Returns whether the window has room for a dealing that no client waits for.
-    pub(crate) fn has_spare_dealing_capacity(&self, context: &Context) -> bool {
-        self.count_spare_slots(context) > 0
+    /// Counts the dealings that can start before `limit` sessions are open.
+    fn count_free_slots(&self, limit: usize) -> usize {
+        limit.saturating_sub(self.dealings.coordinated.len() + self.settlements.count_sessions())
     }
 
-    /// Counts the dealings that can start although no client waits for them.
+    /// R11: counts the dealings that the measured window admits, if it has at least `min_size`.
+    ///
+    /// A dealing that a later one has overtaken waits for one of its own holders, and does not count.
+    fn count_admitted_dealings(&self, context: &Context, min_size: usize) -> usize {
+        let window = &self.dealings.window;
+        let stamps = self.dealings.coordinated.values().map(|coordination| coordination.stamp);
+        let queued = (stamps.chain(self.settlements.list_dealing_stamps()))
+            .filter_map(|stamp| window.progress.find_last_advance(stamp));
+        window.get_size(context.get_now()).max(min_size).saturating_sub(queued.count())
+    }
+
+    /// Returns whether the window has room for a dealing that no client waits for.
+    pub(crate) fn has_spare_dealing_capacity(&self, context: &Context) -> bool {
+        self.count_free_slots(context.limits.dealing_window.div_ceil(2)) > 0
+    }
+
+    /// Counts the moves that can start.
     pub(crate) fn count_spare_slots(&self, context: &Context) -> usize {
-        let session_count = self.dealings.coordinated.len() + self.settlements.count_sessions();
-        context.limits.dealing_window.div_ceil(2).saturating_sub(session_count)
+        let free_count = self.count_free_slots(context.limits.dealing_window.div_ceil(2));
+        free_count.min(self.count_admitted_dealings(context, 0))
     }
 
     pub(crate) fn start_waiting_dealings(
@@ -79,8 +96,9 @@ impl Lifecycle {
         context: &mut Context,
         reconciler: &Reconciler,
     ) {
-        while self.dealings.coordinated.len() + self.settlements.count_sessions()
-            < context.limits.dealing_window
+        while !self.dealings.waiting.is_empty()
+            && self.count_free_slots(context.limits.dealing_window) > 0
+            && self.count_admitted_dealings(context, super::MIN_REQUEST_WINDOW) > 0
             && let Some((requester, request)) = self.dealings.waiting.pop_front()
         {
             let result = match request.item.operation {
@@ -262,7 +280,8 @@ impl Lifecycle {
             context.send(*participant, DealMessage::Start(plan.clone()));
         }
         let dealing_id = plan.compute_id(context.id);
-        let (endorsements, started_at) = ([None; HOLDER_COUNT], context.get_now());
+        let (endorsements, stamp) =
+            ([None; HOLDER_COUNT], self.dealings.window.stamp_request(context.get_now()));
         let coordination = Coordination {
             plan,
             recipients,
@@ -270,7 +289,7 @@ impl Lifecycle {
             record: None,
             endorsements,
             requester,
-            started_at,
+            stamp,
         };
         self.dealings.coordinated.insert(dealing_id, coordination);
         Ok(())
@@ -297,12 +316,12 @@ impl Lifecycle {
         }
         coordination.endorsements[index.to_offset()] = Some(endorsement);
         if let Some(certificate) = Certificate::assemble(Claim::Prepare, &coordination.endorsements)
-            && let Some(Coordination { plan, record: Some(record), requester, started_at, .. }) =
+            && let Some(Coordination { plan, record: Some(record), requester, stamp, .. }) =
                 self.dealings.coordinated.remove(&dealing_id)
         {
-            self.dealings.timeout.record_sample(context.get_now() - started_at);
+            self.dealings.timeout.record_sample(context.get_now() - stamp.sent_at);
             let mut waiters = Waiters::from_requester(requester);
-            waiters.is_first_attempt = true;
+            waiters.dealing_stamp = Some(stamp);
             if let Purpose::Reshare(resharing) = &plan.purpose {
                 waiters.departing_holders.extend(
                     resharing
@@ -348,8 +367,10 @@ impl Lifecycle {
 
     pub(super) fn expire_coordinations(&mut self, context: &mut Context) {
         let (now, timeout) = (context.get_now(), self.dealings.timeout.get());
-        let is_late = |coordination: &Coordination| now - coordination.started_at > timeout;
-        if self.dealings.coordinated.values().any(is_late) {
+        let is_late = |coordination: &Coordination| now - coordination.stamp.sent_at > timeout;
+        let late = self.dealings.coordinated.values().filter(|coordination| is_late(coordination));
+        if let Some(stamp) = late.map(|late| late.stamp).max_by_key(|stamp| stamp.sent_at) {
+            self.dealings.window.record_timeout(now, stamp);
             self.dealings.timeout.record_timeout();
         }
         let find_error = |(dealing_id, coordination): (&DealingId, &Coordination)| {

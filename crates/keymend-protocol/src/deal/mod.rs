@@ -29,6 +29,7 @@ use self::participant::Participation;
 use self::seed::SeedIndex;
 use crate::api::{Request, RequestError, WaitList, WaitReason};
 use crate::cluster::LayoutId;
+use crate::flow::FlowWindow;
 use crate::invariant::{InvariantResult, require_at_most, require_equal};
 use crate::key::{Endorsement, HeldVersion, KeyEntry, KeyRecord, Stage, VersionId};
 use crate::lifecycle::Lifecycle;
@@ -70,6 +71,14 @@ pub enum DealMessage {
     Refused(DealingId, RequestError),
 }
 
+/// Every node of a cell can move keys to the same slow node.
+const MIN_WINDOW: usize = 2;
+/// Client requests can always use this window, so that a few silent recipients stop no others.
+const MIN_REQUEST_WINDOW: usize = 16;
+/// The time from a plan to its settlement at which the window stops growing. Each of the rounds then
+/// ends before it would be repeated.
+const SETTLEMENT_TARGET: Duration = Duration::from_millis(1500);
+
 pub(crate) struct Dealings {
     coordinated: BTreeMap<DealingId, coordinator::Coordination>,
     /// Client requests that wait for a slot in the window.
@@ -88,6 +97,8 @@ pub(crate) struct Dealings {
     /// V7: how this process obtained each version that it holds unsettled.
     lineages: BTreeMap<(KeyId, VersionId), admission::Lineage>,
     pub(crate) timeout: AdaptiveTimeout,
+    /// R11: how many moves and client requests may be between their plan and their settlement.
+    pub(crate) window: FlowWindow,
 }
 
 impl Default for Dealings {
@@ -103,6 +114,7 @@ impl Default for Dealings {
             settled_origins: BTreeMap::new(),
             lineages: BTreeMap::new(),
             timeout: AdaptiveTimeout::new(Duration::from_secs(3), Duration::from_secs(20)),
+            window: FlowWindow::new(MIN_WINDOW, SETTLEMENT_TARGET),
         }
     }
 }

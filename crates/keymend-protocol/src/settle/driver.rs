@@ -1,6 +1,7 @@
 //! The node that collects the holders' answers in each round.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use keymend_crypto::HOLDER_COUNT;
 
@@ -8,6 +9,7 @@ use super::decide::{StoreOutcome, decide_store_outcome, has_common_rival};
 use super::holder::get_settle_claim;
 use super::{Acknowledgement, SettleMessage, Step};
 use crate::api::{ErrorCode, RequestError, Response, WaitList, WaitReason};
+use crate::flow::RequestStamp;
 use crate::key::{
     Certificate, CertificateCheck, CertifiedRecord, Claim, Endorsement, KeyRecord, Stage, VersionId,
 };
@@ -24,8 +26,8 @@ pub(crate) struct Waiters {
     requesters: Vec<Requester>,
     /// Holders of the previous version that do not hold this one.
     pub(crate) departing_holders: Vec<NodeId>,
-    /// Whether the version was dealt just now, as opposed to resumed.
-    pub(crate) is_first_attempt: bool,
+    /// The start of the dealing, if the version was dealt just now, as opposed to resumed.
+    pub(crate) dealing_stamp: Option<RequestStamp>,
 }
 
 impl Waiters {
@@ -93,6 +95,12 @@ impl Settlement {
             Round::Confirm(_) => WaitReason::ConfirmVotes,
         };
         waits.add_waiters(reason, 1, self.list_awaited());
+    }
+}
+
+impl super::Settlements {
+    pub(crate) fn list_dealing_stamps(&self) -> impl Iterator<Item = RequestStamp> {
+        self.driven.values().filter_map(|settlement| settlement.waiters.dealing_stamp)
     }
 }
 
@@ -171,8 +179,8 @@ impl Lifecycle {
                 Step::Stored(stage, acknowledgement),
             ) if stage == certificate.get_stage() => {
                 settlement.acknowledgements[offset] = Some(acknowledgement);
-                let is_contested =
-                    settlement.waiters.is_first_attempt && has_common_rival(&settlement.rivals);
+                let is_contested = settlement.waiters.dealing_stamp.is_some()
+                    && has_common_rival(&settlement.rivals);
                 match decide_store_outcome(
                     &settlement.acknowledgements,
                     settlement.round.is_last(),
@@ -323,6 +331,15 @@ impl Lifecycle {
         result: Result<CertifiedRecord, RequestError>,
     ) {
         let Some(Settlement { waiters, .. }) = self.settlements.driven.remove(&id) else { return };
+        if let Some(stamp) = waiters.dealing_stamp.filter(|_| result.is_ok()) {
+            let now = context.get_now();
+            self.dealings.window.record_answer(
+                now,
+                stamp,
+                1,
+                [Duration::ZERO, now - stamp.sent_at],
+            );
+        }
         for requester in waiters.requesters {
             let response = result
                 .clone()

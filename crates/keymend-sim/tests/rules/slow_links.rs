@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use keymend_crypto::Scheme;
 use keymend_protocol::NodeId;
+use keymend_protocol::api::Operation;
 use keymend_protocol::key::CertifiedRecord;
 use keymend_sim::Cluster;
 
@@ -118,5 +119,41 @@ fn link_that_becomes_slow_causes_few_repeated_requests() {
         cluster.set_bandwidth(SLOW_NODE, Some(2));
         let slow = measure_repair(&mut cluster, &lost_keys);
         assert!(4 * count_bytes(&cluster) < 5 * fast.byte_count, "{slow:?}, against {fast:?}");
+    }
+}
+
+/// Each key sends about 3.5 KB to each of its holders, so the link needs 7 s for 500 of them.
+#[test]
+fn many_creations_and_refreshes_succeed_at_the_speed_of_the_link() {
+    let (mut cluster, keys) = start_with_shares(5, 500);
+    cluster.run_for(15 * SECOND);
+    cluster.set_bandwidth(SLOW_NODE, Some(2));
+    let creation = cluster.create_key_request(Scheme::Ed25519).item.operation;
+    let refreshes = keys.iter().map(|key| Operation::RefreshKey(key.record.key_id));
+    for operations in [vec![creation; keys.len()], refreshes.collect()] {
+        let coordinators = cluster.list_nodes().into_iter().cycle();
+        let send_request = |(operation, node_id)| {
+            let request = cluster.create_request(operation);
+            cluster.send_request(node_id, request)
+        };
+        for handle in operations.into_iter().zip(coordinators).map(send_request).collect::<Vec<_>>()
+        {
+            let reply = cluster.wait_for_reply(handle);
+            assert!(reply.result.is_ok() && reply.latency < 10 * SECOND, "{reply:?}");
+        }
+    }
+}
+
+#[test]
+fn keys_move_to_a_new_node_at_the_speed_of_its_link() {
+    let (mut cluster, _) = start_with_shares(12, 600);
+    cluster.run_for(15 * SECOND);
+    let added = cluster.add_node();
+    cluster.set_bandwidth(added, Some(2));
+    cluster.change_layout(&[added], &[]);
+    cluster.run_for(15 * SECOND);
+    assert!(cluster.get_node(added).get_status().keys.held > 400);
+    for node_id in cluster.list_nodes() {
+        assert_eq!(cluster.get_node(node_id).get_status().keys.awaiting_move, Some(0));
     }
 }
