@@ -48,9 +48,10 @@ tests:
       - alertname: KeymendNodeDown
         eval_time: 10m30s
         exp_alerts:
-          - exp_labels: { job: keymend, severity: warning, instance: n1 }
+          - exp_labels: { job: keymend, severity: critical, instance: n1 }
             exp_annotations:
-              summary: "n1 does not answer. Stop planned maintenance."
+              summary: "n1 does not answer. Restart or replace it."
+              runbook: docs/runbook.md#a-node-is-down
       - { alertname: KeymendNodeNotReady, eval_time: 5m, exp_alerts: [] }
       - alertname: KeymendNodeNotReady
         eval_time: 10m30s
@@ -86,6 +87,7 @@ tests:
           - exp_labels: { job: keymend, severity: critical }
             exp_annotations:
               summary: "7 keys have 3 or fewer live, verified holders."
+              runbook: docs/runbook.md#a-node-is-down
       - { alertname: KeymendKeysUnrecoverable, eval_time: 5m, exp_alerts: [] }
       - alertname: KeymendKeysUnrecoverable
         eval_time: 10m30s
@@ -93,6 +95,7 @@ tests:
           - exp_labels: { job: keymend, severity: critical, instance: n1, state: unrecoverable }
             exp_annotations:
               summary: "n1 reports 2 unrecoverable keys."
+              runbook: docs/runbook.md#three-holders-are-lost
       - { alertname: KeymendRecoveryStalled, eval_time: 5m, exp_alerts: [] }
       - alertname: KeymendRecoveryStalled
         eval_time: 10m30s
@@ -114,6 +117,7 @@ tests:
           - exp_labels: { job: keymend, severity: critical }
             exp_annotations:
               summary: "More than 0.1% of signing requests take over 300 ms."
+              runbook: docs/runbook.md#a-signature-is-slow-or-fails
       - { alertname: KeymendSigningRefused, eval_time: 5m, exp_alerts: [] }
       - alertname: KeymendSigningRefused
         eval_time: 10m30s
@@ -160,12 +164,14 @@ tests:
           - exp_labels: { job: keymend, severity: critical }
             exp_annotations:
               summary: "Only 0% of the nodes answer and serve requests."
+              runbook: docs/runbook.md#the-power-was-cut
       - alertname: KeymendClusterDown
         eval_time: 16m
         exp_alerts:
           - exp_labels: { job: keymend, severity: critical }
             exp_annotations:
               summary: "Only 0% of the nodes answer and serve requests."
+              runbook: docs/runbook.md#the-power-was-cut
 
   - name: zone c is cut off, and the only node of zone d restarts
     interval: 1m
@@ -192,6 +198,7 @@ tests:
           - exp_labels: { job: keymend, severity: critical, zone: c }
             exp_annotations:
               summary: "No other zone can reach a node in zone c."
+              runbook: docs/runbook.md#a-zone-is-lost
 
   - name: every signing request is refused as unauthenticated
     interval: 1m
@@ -203,11 +210,12 @@ tests:
     alert_rule_test:
       - { alertname: KeymendRequestsFailing, eval_time: 5m, exp_alerts: [] }
       - alertname: KeymendRequestsFailing
-        eval_time: 6m30s
+        eval_time: 8m
         exp_alerts:
           - exp_labels: { job: keymend, severity: critical, operation: sign }
             exp_annotations:
               summary: "More than 25% of sign requests fail. keymend_requests_total has their codes."
+              runbook: docs/runbook.md#a-signature-is-slow-or-fails
       - { alertname: KeymendRequestsFailing, eval_time: 12m, exp_alerts: [] }
 
   - name: creations succeed after retries, and later none does
@@ -220,11 +228,12 @@ tests:
     alert_rule_test:
       - { alertname: KeymendRequestsFailing, eval_time: 5m, exp_alerts: [] }
       - alertname: KeymendRequestsFailing
-        eval_time: 11m
+        eval_time: 13m
         exp_alerts:
           - exp_labels: { job: keymend, severity: critical, operation: create_key }
             exp_annotations:
               summary: "More than 25% of create_key requests fail. keymend_requests_total has their codes."
+              runbook: docs/runbook.md#a-signature-is-slow-or-fails
 
   - name: one request fails and one is late in a quiet cluster
     interval: 1m
@@ -239,6 +248,116 @@ tests:
       - { alertname: KeymendRequestsFailing, eval_time: 5m, exp_alerts: [] }
       - { alertname: KeymendSigningSlow, eval_time: 7m, exp_alerts: [] }
 
+  - name: one request for a disabled key is refused by 3 holders in a quiet cluster
+    interval: 1m
+    input_series:
+      - series: 'keymend_request_duration_seconds_count{job="keymend", instance="n1", operation="sign"}'
+        values: 0x3 3x9
+      - series: 'keymend_failed_requests_total{job="keymend", instance="n1", operation="sign"}'
+        values: 0x3 3x9
+      - series: 'keymend_requests_total{job="keymend", instance="n1", operation="sign", code="key_disabled"}'
+        values: 0x3 3x9
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{job="keymend"}[12m])', eval_time: 12m, exp_samples: [] }
+
+  - name: every request of a quiet cluster is unavailable
+    interval: 1m
+    input_series:
+      - series: 'keymend_request_duration_seconds_count{job="keymend", instance="n1", operation="sign"}'
+        values: 0+2x9
+      - series: 'keymend_failed_requests_total{job="keymend", instance="n1", operation="sign"}'
+        values: 0+2x9
+      - series: 'keymend_requests_total{job="keymend", instance="n1", operation="sign", code="unavailable"}'
+        values: _ 2+2x8
+    alert_rule_test:
+      - alertname: KeymendRequestsFailing
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { job: keymend, severity: critical, operation: sign }
+            exp_annotations:
+              summary: "More than 25% of sign requests fail. keymend_requests_total has their codes."
+              runbook: docs/runbook.md#a-signature-is-slow-or-fails
+
+  - name: clients retry during an outage of seconds, which spans a scrape
+    interval: 1m
+    input_series:
+      - series: 'keymend_request_duration_seconds_count{job="keymend", instance="n1", operation="sign"}'
+        values: 0+600x3 2900 4000+600x7
+      - series: 'keymend_failed_requests_total{job="keymend", instance="n1", operation="sign"}'
+        values: 0x3 500 1000x7
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{job="keymend", alertstate="firing"}[12m])', eval_time: 12m, exp_samples: [] }
+
+  - name: the targets have their own zone label
+    interval: 1m
+    input_series:
+      - series: 'keymend_zone_peers{job="keymend", instance="a1", zone="a", exported_zone="b"}'
+        values: 16x3
+      - series: 'keymend_zone_responsive_peers{job="keymend", instance="a1", zone="a", exported_zone="b"}'
+        values: 16x3
+      - series: 'keymend_zone_peers{job="keymend", instance="a1", zone="a", exported_zone="c"}'
+        values: 16x3
+      - series: 'keymend_zone_responsive_peers{job="keymend", instance="a1", zone="a", exported_zone="c"}'
+        values: 0x3
+    alert_rule_test:
+      - alertname: KeymendZoneLost
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { job: keymend, severity: critical, zone: c }
+            exp_annotations:
+              summary: "No other zone can reach a node in zone c."
+              runbook: docs/runbook.md#a-zone-is-lost
+
+  - name: service discovery drops one stopped node, and then all
+    interval: 1m
+    input_series:
+      - { series: 'keymend_peers{job="keymend", instance="n1"}', values: 4x9 stale }
+      - { series: 'keymend_peers{job="keymend", instance="n2"}', values: 4x9 stale }
+      - { series: 'keymend_peers{job="keymend", instance="n3"}', values: 4x9 stale }
+      - { series: 'keymend_responsive_peers{job="keymend", instance="n1"}', values: 3x9 stale }
+      - { series: 'keymend_responsive_peers{job="keymend", instance="n2"}', values: 3x9 stale }
+      - { series: 'keymend_responsive_peers{job="keymend", instance="n3"}', values: 3x9 stale }
+      - { series: 'up{job="keymend", instance="n4"}', values: 0x4 stale }
+    alert_rule_test:
+      - { alertname: KeymendNodeMissing, eval_time: 4m, exp_alerts: [] }
+      - alertname: KeymendNodeMissing
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: { job: keymend, severity: critical }
+            exp_annotations:
+              summary: "3 nodes cannot reach a peer, although every target answers."
+              runbook: docs/runbook.md#a-node-is-down
+      - alertname: KeymendClusterDown
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "Only 0% of the nodes answer and serve requests."
+              runbook: docs/runbook.md#the-power-was-cut
+
+  - name: n1 crashes between all scrapes, n2 restarts twice, and few scrapes reach n3
+    interval: 1m
+    input_series:
+      - series: 'keymend_uptime_seconds{job="keymend", instance="n1"}'
+        values: 600+60x3 10x9
+      - series: 'keymend_uptime_seconds{job="keymend", instance="n2"}'
+        values: 600 5+60x2 5+60x9
+      - series: 'up{job="keymend", instance="n3"}'
+        values: 1x3 0 1 0 1 0 1
+    alert_rule_test:
+      - { alertname: KeymendNodeRestarting, eval_time: 5m, exp_alerts: [] }
+      - alertname: KeymendNodeRestarting
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { job: keymend, severity: critical, instance: n1 }
+            exp_annotations:
+              summary: "n1 restarts or stops answering repeatedly. Read its log."
+              runbook: docs/runbook.md#a-node-is-down
+          - exp_labels: { job: keymend, severity: critical, instance: n3 }
+            exp_annotations:
+              summary: "n3 restarts or stops answering repeatedly. Read its log."
+              runbook: docs/runbook.md#a-node-is-down
+
   - name: a replacement waits for its approval, repairs, and stalls
     interval: 1m
     input_series:
@@ -246,11 +365,21 @@ tests:
         values: 0+60x20
       - series: 'keymend_state{job="keymend", instance="n1", state="serving"}'
         values: 0x8 1x11
+      - series: 'keymend_state{job="keymend", instance="n1", state="awaiting_approval"}'
+        values: 1x8 0x11
       - series: 'keymend_recovery_complete{job="keymend", instance="n1"}'
         values: 0x20
       - series: 'keymend_recovery_keys{job="keymend", instance="n1", state="repaired"}'
         values: 0x9 10+10x3 40x6
     alert_rule_test:
+      - alertname: KeymendNodeAwaitingApproval
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { job: keymend, severity: critical, instance: n1, state: awaiting_approval }
+            exp_annotations:
+              summary: "n1 receives no share until the operators approve it."
+              runbook: docs/runbook.md#a-disk-is-destroyed
+      - { alertname: KeymendNodeAwaitingApproval, eval_time: 9m, exp_alerts: [] }
       - { alertname: KeymendRecoveryStalled, eval_time: 8m, exp_alerts: [] }
       - { alertname: KeymendRecoveryStalled, eval_time: 9m30s, exp_alerts: [] }
       - { alertname: KeymendRecoveryStalled, eval_time: 14m, exp_alerts: [] }

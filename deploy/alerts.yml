@@ -1,37 +1,73 @@
 # Prometheus alert rules. They expect one scrape job per cluster, whose name starts with "keymend".
 # Every range holds at least 3 samples at the default scrape interval of 1 minute.
+# The annotation `runbook` is a path in the repository; prefix it with the URL of your copy.
 groups:
   - name: keymend
     interval: 15s
     rules:
       - alert: KeymendClusterDown
         # The other critical alerts need metrics from nodes, and so resolve when none answers.
+        # The last term covers a service discovery that drops stopped nodes.
         expr: >-
           (
             sum by (job) (keymend_state{state="serving"})
             or 0 * count by (job) (up{job=~"keymend.*"})
           ) / count by (job) (up{job=~"keymend.*"}) <= 0.5
+          or 0 * absent(up{job=~"keymend.*"})
         for: 30s
         labels: { severity: critical }
         annotations:
           summary: "Only {{ $value | humanizePercentage }} of the nodes answer and serve requests."
+          runbook: docs/runbook.md#the-power-was-cut
 
       - alert: KeymendZoneLost
         # The other zones' nodes report it, so it also covers a zone that only Prometheus can reach.
+        # If the targets have a label `zone`, Prometheus renames the metric's own to `exported_zone`.
         expr: >-
-          max by (job, zone) (keymend_zone_responsive_peers) == 0
-          and max by (job, zone) (keymend_zone_peers) > 1
+          max by (job, zone) (label_replace(keymend_zone_responsive_peers, "zone", "$1", "exported_zone", "(.+)")) == 0
+          and max by (job, zone) (label_replace(keymend_zone_peers, "zone", "$1", "exported_zone", "(.+)")) > 1
         for: 30s
         labels: { severity: critical }
         annotations:
           summary: "No other zone can reach a node in zone {{ $labels.zone }}."
+          runbook: docs/runbook.md#a-zone-is-lost
 
       - alert: KeymendNodeDown
         expr: up{job=~"keymend.*"} == 0
-        for: 1m
-        labels: { severity: warning }
+        for: 2m
+        labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} does not answer. Stop planned maintenance."
+          summary: "{{ $labels.instance }} does not answer. Restart or replace it."
+          runbook: docs/runbook.md#a-node-is-down
+
+      - alert: KeymendNodeMissing
+        # Covers a node that service discovery has dropped, or that only Prometheus can reach.
+        expr: >-
+          count by (job) (keymend_responsive_peers < keymend_peers) >= 3
+          unless on (job) (up == 0 or keymend_state{state="awaiting_approval"} == 1)
+        for: 3m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} nodes cannot reach a peer, although every target answers."
+          runbook: docs/runbook.md#a-node-is-down
+
+      - alert: KeymendNodeAwaitingApproval
+        expr: keymend_state{state="awaiting_approval"} == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} receives no share until the operators approve it."
+          runbook: docs/runbook.md#a-disk-is-destroyed
+
+      - alert: KeymendNodeRestarting
+        # Each start gives one minute of low uptime. The second term covers a process that few scrapes reach.
+        expr: >-
+          count_over_time((keymend_uptime_seconds < 60)[15m:1m]) >= 3
+          or changes(up{job=~"keymend.*"}[15m]) >= 6
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} restarts or stops answering repeatedly. Read its log."
+          runbook: docs/runbook.md#a-node-is-down
 
       - alert: KeymendNodeNotReady
         expr: keymend_ready == 0
@@ -60,12 +96,14 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} keys have 3 or fewer live, verified holders."
+          runbook: docs/runbook.md#a-node-is-down
 
       - alert: KeymendKeysUnrecoverable
         expr: keymend_recovery_keys{state="unrecoverable"} > 0
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} reports {{ $value }} unrecoverable keys."
+          runbook: docs/runbook.md#three-holders-are-lost
 
       - alert: KeymendRecoveryStalled
         # A replacement that waits for its approval is not serving.
@@ -89,16 +127,22 @@ groups:
 
       - alert: KeymendRequestsFailing
         # A creation needs all 5 holders, so its attempts often fail before a retry succeeds.
+        # A client's own error counts 3 times, once per holder that the SDK asks, so it needs a higher count.
+        # Retries inflate the ratio after a short outage; the last term ends the alert with the outage.
         expr: >-
           (sum by (job, operation) (rate(keymend_failed_requests_total{operation="sign"}[3m]))
           / sum by (job, operation) (rate(keymend_request_duration_seconds_count[3m])) > 0.25
           or sum by (job, operation) (rate(keymend_failed_requests_total{operation="create_key"}[3m]))
           / sum by (job, operation) (rate(keymend_request_duration_seconds_count[3m])) > 0.9)
-          and sum by (job, operation) (increase(keymend_failed_requests_total[3m])) >= 3
-        for: 30s
+          and (sum by (job, operation) (increase(keymend_requests_total{code=~"overloaded|unavailable|key_unrecoverable"}[3m])) >= 3
+          or sum by (job, operation) (increase(keymend_failed_requests_total[3m])) >= 20)
+          unless sum by (job, operation) (irate(keymend_failed_requests_total[3m]))
+          / sum by (job, operation) (irate(keymend_request_duration_seconds_count[3m])) <= 0.25
+        for: 2m
         labels: { severity: critical }
         annotations:
           summary: "More than 25% of {{ $labels.operation }} requests fail. keymend_requests_total has their codes."
+          runbook: docs/runbook.md#a-signature-is-slow-or-fails
 
       - alert: KeymendSigningSlow
         # The second term keeps one late request in a quiet cluster from paging.
@@ -111,6 +155,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "More than 0.1% of signing requests take over 300 ms."
+          runbook: docs/runbook.md#a-signature-is-slow-or-fails
 
       - alert: KeymendSigningRefused
         expr: >-
