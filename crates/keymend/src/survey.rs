@@ -1,19 +1,24 @@
 //! Queries that span several nodes or several pages.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use keymend_client::Client;
-use keymend_protocol::api::{InspectFilter, KeyReport, MAX_PAGE_SIZE, NodeStatus};
+use keymend_crypto::identity::PublicKey;
+use keymend_protocol::api::{InspectFilter, KeyReport, MAX_PAGE_SIZE, NodeState, NodeStatus};
 use keymend_protocol::cluster::{ClusterState, NodeRecord};
 use keymend_protocol::key::KeyDetails;
 use keymend_protocol::{Namespace, NodeId};
 
 /// Bounds the wait for a silent node. A status needs no other node, so a live one answers at once.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Bounds the wait for an address that a survey has just found silent.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The status of every node that is not removed.
 pub struct Survey {
@@ -73,6 +78,34 @@ impl Survey {
         }
         survey
     }
+}
+
+/// What a blank host that awaits its approval claims. Nothing authenticates it.
+pub struct WaitingHost {
+    pub node_id: NodeId,
+    pub public_key: PublicKey,
+}
+
+impl fmt::Display for WaitingHost {
+    /// T1: shows only a prefix, so that operators must take the key from the host's console.
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (node_id, prefix) = (self.node_id, const_hex::encode(&self.public_key.0[..4]));
+        write!(formatter, "waits for approval as node_id {node_id} with the public key {prefix}...")
+    }
+}
+
+/// Returns the hosts that await their approval at any of the API `addresses`.
+pub async fn find_waiting_hosts<'a>(
+    client: &Client,
+    addresses: impl IntoIterator<Item = &'a str>,
+) -> BTreeMap<&'a str, WaitingHost> {
+    let client = client.with_timeout(PROBE_TIMEOUT);
+    let probe_address = async |address: &'a str| {
+        let (public_key, status) = client.probe_address(address).await.ok()?;
+        let host = WaitingHost { node_id: status.node_id, public_key };
+        (status.state == NodeState::AwaitingApproval).then_some((address, host))
+    };
+    join_all(addresses.into_iter().map(probe_address)).await.into_iter().flatten().collect()
 }
 
 /// Returns the nodes that are not removed.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
@@ -17,7 +18,30 @@ use crate::failure::Failure;
 use crate::output::format_list;
 use crate::survey::get_live_node;
 
+/// Bounds the wait for a replacement that may not run yet. Its peers deliver the state too.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(3);
+
 impl Session<'_> {
+    /// Sends the state to the new incarnations of `node_ids`, which the survey could not accept.
+    pub(super) async fn deliver_to_replacements(
+        &self,
+        node_ids: &[NodeId],
+        delivery: &mut Delivery,
+    ) {
+        let (client, state) = (self.client.with_timeout(REPLACEMENT_TIMEOUT), self.get_state());
+        let submit_state = async |node_id: &NodeId| {
+            let changes = state.get_changes().values().cloned().collect();
+            client.submit_changes_to(*node_id, changes).await.ok().map(|()| *node_id)
+        };
+        let lacking = node_ids.iter().filter(|node_id| delivery.not_stored.contains_key(node_id));
+        for node_id in join_all(lacking.map(submit_state)).await.into_iter().flatten() {
+            delivery.not_stored.remove(&node_id);
+            delivery.stored.push(node_id);
+        }
+        delivery.stored.sort_unstable();
+        delivery.exposure.take_if(|exposure| exposure.is_empty() && delivery.not_stored.is_empty());
+    }
+
     /// Sends the changes that each reachable node may lack, and reports who has stored them.
     pub async fn deliver_state(&self, withheld: &WithheldChanges) -> Delivery {
         let Some(survey) = &self.survey else { return Delivery::default() };

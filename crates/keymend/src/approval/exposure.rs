@@ -27,6 +27,11 @@ pub struct Exposure {
 }
 
 impl Exposure {
+    /// Returns whether the nodes that lack the change can sign with no key that it concerns.
+    pub fn is_empty(&self) -> bool {
+        self.key_ids.is_empty() && self.node_ids.is_empty()
+    }
+
     /// Returns `None` unless `change`, applied after `previous`, restricts and a node lacks it.
     pub fn assess(
         change: &Change,
@@ -100,7 +105,7 @@ fn list_possible_signers(placement: &Placement, lacking: &BTreeSet<NodeId>) -> V
 
 impl fmt::Display for Exposure {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if self.key_ids.is_empty() && self.node_ids.is_empty() {
+        if self.is_empty() {
             return write!(formatter, "No key that the change concerns has 3 holders among them.");
         }
         write!(formatter, "If they are running, they ignore the change and can still sign with:")?;

@@ -7,6 +7,7 @@ mod delivery;
 mod description;
 mod exposure;
 mod fencing;
+mod hosts;
 mod preconditions;
 mod proposal;
 mod rotation;
@@ -14,22 +15,27 @@ mod session;
 mod versions;
 mod withheld;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
 use keymend_api::WriteMode;
-use keymend_protocol::cluster::{Change, ClusterState, DEFAULT_PROPOSAL_LIFETIME, Record};
+use keymend_crypto::identity::SigningKey;
+use keymend_protocol::cluster::{
+    Change, ClusterState, DEFAULT_PROPOSAL_LIFETIME, Record, SignedChange,
+};
 
 pub use self::delivery::check_delivery;
 pub use self::description::describe_grants;
+pub use self::hosts::HostArguments;
 pub use self::preconditions::{check_against_state, check_expiry, get_unix_time_ms};
 pub use self::proposal::{ChangeReport, add_approval, read_proposal, write_proposal};
 pub use self::rotation::check_omissions;
 pub use self::session::Session;
 pub use self::versions::check_own_version;
 use crate::context::Context;
+use crate::failure::Failure;
 use crate::parsers::parse_duration;
 
 /// What happens to the change that a command builds.
@@ -50,7 +56,7 @@ pub struct ApprovalArguments {
     dry_run: bool,
     /// Use and update only the cluster file, for example while no node runs
     #[arg(long)]
-    offline: bool,
+    pub offline: bool,
 }
 
 impl ApprovalArguments {
@@ -70,13 +76,41 @@ impl ApprovalArguments {
         Session::open(context, self.offline).await
     }
 
+    /// Approves `signed`, the proposal at `path`. Submits it if it has a quorum, and else saves it.
+    pub async fn advance_proposal(
+        &self,
+        session: &Session<'_>,
+        path: &Path,
+        mut signed: SignedChange,
+    ) -> Result<()> {
+        let state = session.get_state();
+        let keys = self.add_approvals(&mut signed, &state)?;
+        let operators = state.get_operators();
+        if operators.list_approvers(&signed).count() >= operators.get_threshold() {
+            return session.submit_change(signed, &keys).await;
+        }
+        check_expiry(&signed)?;
+        session.check_change(&signed.parse_body()?)?;
+        write_proposal(path, &signed, WriteMode::ReplacePublic)?;
+        session.context.output.print_report(&ChangeReport::new(&signed, &state)?)?;
+        let message = format!("{path:?} has no quorum yet; pass it to another operator");
+        Err(Failure::Incomplete(message).into())
+    }
+
+    fn add_approvals(
+        &self,
+        signed: &mut SignedChange,
+        state: &ClusterState,
+    ) -> Result<Vec<SigningKey>> {
+        self.operator_key.iter().map(|path| add_approval(signed, state, path)).collect()
+    }
+
     /// Describes `change`, writes it to the proposal file, or submits it.
     pub async fn apply_change(&self, session: &Session<'_>, change: Change) -> Result<()> {
         let state = session.get_state();
         let lifetime_ms = self.expires_in.unwrap_or(DEFAULT_PROPOSAL_LIFETIME).as_millis() as u64;
         let mut signed = state.create_proposal(&change, get_unix_time_ms() + lifetime_ms);
-        let keys = self.operator_key.iter().map(|path| add_approval(&mut signed, &state, path));
-        let keys = keys.collect::<Result<Vec<_>>>()?;
+        let keys = self.add_approvals(&mut signed, &state)?;
         if !self.dry_run && self.propose.is_none() {
             return session.submit_change(signed, &keys).await;
         }

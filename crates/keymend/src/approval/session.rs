@@ -80,6 +80,11 @@ impl<'a> Session<'a> {
         self.client.get_cluster_state()
     }
 
+    /// Returns whether the state has gained a change since the survey.
+    pub fn has_new_changes(&self) -> bool {
+        self.get_state().get_digest() != self.initial_state.get_digest()
+    }
+
     /// Wraps `records` in a change of this cluster.
     pub fn build_change(&self, records: Vec<Record>) -> Change {
         self.get_state().propose_records(records)
@@ -124,10 +129,19 @@ impl<'a> Session<'a> {
         let delivery = report.delivery.insert(self.deliver_state(&withheld).await);
         let lacking = delivery.not_stored.keys().copied().collect();
         delivery.exposure = Exposure::assess(&change, &state, &lacking);
+        let replaced = list_replaced_nodes(&change);
+        // A fencing is in force once the nodes without it cannot sign with the fenced processes.
+        let is_in_force =
+            !replaced.is_empty() && delivery.exposure.as_ref().is_some_and(Exposure::is_empty);
+        self.deliver_to_replacements(&replaced, delivery).await;
+        let is_unreachable = |node_id: &NodeId| {
+            self.survey.as_ref().is_some_and(|survey| survey.errors.contains_key(node_id))
+        };
         // A node that the change approves, moves or drains is expected to be down.
         let is_required = |node_id: &&NodeId| {
             concerns_node(&change, **node_id)
                 && !names_node(&change, **node_id)
+                && !(is_in_force && is_unreachable(node_id))
                 && self
                     .get_state()
                     .get_newest_layout()
@@ -176,6 +190,20 @@ fn check_length(signed: &SignedChange) -> Result<()> {
     let message = format!("the change has {length} bytes; the limit is {limit}, so split it");
     ensure!(length <= limit, Failure::Refused(message));
     Ok(())
+}
+
+/// Returns the nodes that `change` approves, if it has only the kinds of records of `node approve`.
+fn list_replaced_nodes(change: &Change) -> Vec<NodeId> {
+    let Change::Records { records, .. } = change else { return Vec::new() };
+    let mut node_ids = Vec::new();
+    for record in records.iter().filter(|record| !record.is_risk_acceptance()) {
+        match record {
+            Record::Incarnation(incarnation) => node_ids.push(incarnation.node_id),
+            Record::Node(_) => {}
+            _ => return Vec::new(),
+        }
+    }
+    node_ids
 }
 
 /// A confirmation concerns only its node. It exists because the others are down.

@@ -7,10 +7,10 @@ use anyhow::{Context as _, Result, ensure};
 use clap::Subcommand;
 use keymend_api::{WriteMode, read_key_file};
 use keymend_protocol::ChangeDigest;
-use keymend_protocol::cluster::SignedChange;
+use keymend_protocol::cluster::{Change, SignedChange};
 
 use crate::approval::{
-    ChangeReport, Session, add_approval, check_against_state, check_expiry, check_omissions,
+    ChangeReport, HostArguments, add_approval, check_against_state, check_expiry, check_omissions,
     read_proposal, write_proposal,
 };
 use crate::context::Context;
@@ -48,6 +48,8 @@ pub enum Command {
         /// Update only the cluster file
         #[arg(long)]
         offline: bool,
+        #[command(flatten)]
+        hosts: HostArguments,
         /// Accept a rotation that omits later changes; the new operators then adopt them
         #[arg(long)]
         allow_omissions: bool,
@@ -63,11 +65,17 @@ impl Command {
             Self::Approve { file, operator_key, digest, allow_omissions } => {
                 approve_proposal(context, &file, &operator_key, digest, allow_omissions)
             }
-            Self::Submit { files, operator_key, offline, allow_omissions } => {
+            Self::Submit { files, operator_key, offline, hosts, allow_omissions } => {
                 let signed = merge_copies(&files)?;
                 let key = operator_key.map(read_key_file).transpose().context("--operator-key")?;
+                let records = match signed.parse_body()? {
+                    Change::Records { records, .. } => records,
+                    _ => Vec::new(),
+                };
                 context.run_until_interrupted(async {
-                    let mut session = Session::open(context, offline).await?;
+                    let (mut session, _) = hosts
+                        .open_checked_session(context, offline, |_| Ok(records.clone()))
+                        .await?;
                     session.allows_omissions = allow_omissions;
                     session.submit_change(signed, key.as_slice()).await
                 })

@@ -31,7 +31,7 @@ fn wait_for_all_holders(workspace: &Workspace) {
 }
 
 /// Stops the node and moves its disk and sealing key to `old-N`. Initializes a blank directory with
-/// a new sealing key, and returns the command that approves it.
+/// a new sealing key, and returns the command that approves it without a running host.
 pub async fn prepare_replacement(
     workspace: &Workspace,
     cluster: &LocalCluster,
@@ -45,7 +45,7 @@ pub async fn prepare_replacement(
         fs::rename(source, target).unwrap();
     }
     let public_key = workspace.run_command(&format!("node init --config node-{node_id}/node.toml"));
-    format!("node approve {node_id} --public-key {public_key}")
+    format!("node approve {node_id} --public-key {public_key} --skip-host-check")
 }
 
 fn read_source_files(workspace: &Workspace, node_id: u32) -> BTreeMap<PathBuf, Vec<u8>> {
@@ -75,20 +75,24 @@ async fn approval_that_leaves_fewer_than_three_shares_needs_a_signed_option() {
     for option in ["--dry-run", "--propose refused.json", APPROVAL] {
         workspace.expect_error(1, &format!("{approve} {option}"), REFUSAL);
     }
-    workspace.expect_error(1, "proposal submit --operator-key operator-1.key early.json", REFUSAL);
     workspace.expect_error(
         1,
-        "proposal submit --operator-key operator-1.key offline.json",
+        "proposal submit --skip-host-check --operator-key operator-1.key early.json",
         REFUSAL,
     );
     workspace.expect_error(
         1,
-        "proposal submit --operator-key operator-1.key early.json --offline",
+        "proposal submit --skip-host-check --operator-key operator-1.key offline.json",
+        REFUSAL,
+    );
+    workspace.expect_error(
+        1,
+        "proposal submit --skip-host-check --operator-key operator-1.key early.json --offline",
         "cannot ask the nodes",
     );
     workspace.expect_error(
         1,
-        "proposal submit --operator-key operator-1.key early.json --client-key absent",
+        "proposal submit --skip-host-check --operator-key operator-1.key early.json --client-key absent",
         "may leave keys",
     );
     assert_eq!(workspace.read_file("cluster.json"), cluster_file);
@@ -96,8 +100,10 @@ async fn approval_that_leaves_fewer_than_three_shares_needs_a_signed_option() {
     workspace.run_command(&format!("{approve} {APPROVAL} --propose late.json --accept-key-loss"));
     assert!(workspace.run_command("proposal show late.json").contains("ACCEPT THE OUTAGE"));
     assert!(!workspace.run_command("proposal show early.json").contains("ACCEPT"));
-    let (report, warning) =
-        workspace.run_with_code(4, "proposal submit --operator-key operator-1.key late.json");
+    let (report, warning) = workspace.run_with_code(
+        4,
+        "proposal submit --skip-host-check --operator-key operator-1.key late.json",
+    );
     assert!(report.contains("Incarnation 1 is fenced") && warning.contains(REFUSAL), "{warning}");
 }
 

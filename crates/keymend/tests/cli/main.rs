@@ -10,6 +10,7 @@ mod entropy;
 mod fencing;
 mod format_1;
 mod governance;
+mod handover;
 mod health;
 mod input;
 mod key_status;

@@ -13,7 +13,11 @@ use crate::support::{APPROVAL, Workspace, wait_until};
 const SUBMIT: &str = "proposal submit --operator-key operator-3.key";
 
 /// Moves the data directory of a stopped node to `old-N`, starts a blank node and returns its key.
-async fn start_blank_node(workspace: &Workspace, cluster: &LocalCluster, node_id: u32) -> String {
+pub async fn start_blank_node(
+    workspace: &Workspace,
+    cluster: &LocalCluster,
+    node_id: u32,
+) -> String {
     let [source, target] = [format!("node-{node_id}/data"), format!("old-{node_id}")];
     std::fs::rename(workspace.get_path(&source), workspace.get_path(&target)).unwrap();
     let public_key = workspace.run_command(&format!("node init --config node-{node_id}/node.toml"));
@@ -144,10 +148,11 @@ async fn approval_matches_the_waiting_host_and_names_the_incarnation_that_it_fen
     for (node_id, key) in [(5, &public_key), (4, &other_key)] {
         let approval = format!("node approve {node_id} --public-key {key} {APPROVAL}");
         let (_, message) = workspace.run_with_code(1, &approval);
-        assert!(message.contains("node_id 4 at") && message.contains(&public_key), "{message}");
-        workspace.run_command(&format!("{approval} --ignore-presented-keys --dry-run"));
+        let expected = format!("as node_id 4 with the public key {}...", &public_key[..8]);
+        assert!(message.contains(&expected), "{message}");
+        workspace.run_command(&format!("{approval} --skip-host-check --dry-run"));
     }
-    workspace.run_with_code(4, &format!("node approve 4 --public-key {public_key} {APPROVAL}"));
+    workspace.run_command(&format!("node approve 4 --public-key {public_key} {APPROVAL}"));
 
     workspace.run_command(&format!(
         "node approve 4 --public-key {other_key} --offline --propose a.json"

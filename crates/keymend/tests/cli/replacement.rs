@@ -62,9 +62,9 @@ async fn interrupted_refresh_does_not_hold_up_two_replacements() {
     let approve = prepare_replacement(&workspace, &cluster, 4).await;
     workspace.run_command(&format!("{approve} --dry-run"));
     wait_until("3 nodes are ready", || workspace.run_json("cluster status")["ready_count"] == 3);
-    workspace.run_with_code(4, &format!("{approve} {APPROVAL} --client-key absent"));
+    workspace.run_command(&format!("{approve} {APPROVAL} --client-key absent"));
     let approve = prepare_replacement(&workspace, &cluster, 5).await;
-    workspace.run_with_code(4, &format!("{approve} {APPROVAL} --client-key absent"));
+    workspace.run_command(&format!("{approve} {APPROVAL} --client-key absent"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -80,7 +80,7 @@ async fn submission_is_refused_beyond_the_limits_that_the_approvers_signed() {
     }
     workspace.expect_error(
         1,
-        "proposal submit --operator-key operator-1.key riskless.json",
+        "proposal submit --skip-host-check --operator-key operator-1.key riskless.json",
         "20 keys wait for nodes 2, 3",
     );
     let report = workspace.run_command(&format!("{propose} limited.json"));
@@ -88,14 +88,14 @@ async fn submission_is_refused_beyond_the_limits_that_the_approvers_signed() {
     for option in ["--offline", "--client-key absent"] {
         workspace.expect_error(
             1,
-            &format!("proposal submit --operator-key operator-1.key limited.json {option}"),
+            &format!("proposal submit --skip-host-check --operator-key operator-1.key limited.json {option}"),
             "may leave",
         );
     }
     cluster.kill_node(NodeId(4)).await.unwrap();
     workspace.expect_error(
         1,
-        "proposal submit --operator-key operator-1.key limited.json",
+        "proposal submit --skip-host-check --operator-key operator-1.key limited.json",
         "wait for nodes 2, 3, 4",
     );
 
@@ -110,9 +110,10 @@ async fn submission_is_refused_beyond_the_limits_that_the_approvers_signed() {
     });
     workspace.expect_error(
         1,
-        "proposal submit --operator-key operator-1.key limited.json",
+        "proposal submit --skip-host-check --operator-key operator-1.key limited.json",
         "the approvers accepted only",
     );
     workspace.run_command(&format!("{propose} lost.json"));
-    workspace.run_command("proposal submit --operator-key operator-1.key lost.json");
+    workspace
+        .run_command("proposal submit --skip-host-check --operator-key operator-1.key lost.json");
 }

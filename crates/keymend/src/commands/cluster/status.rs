@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use clap::Args;
 use console::Term;
+use keymend_client::Client;
 use keymend_crypto::HOLDER_COUNT;
 use keymend_node::AUDIT_WARNING_DAYS;
 use keymend_protocol::api::{NodeStatus, RecoveryStatus};
@@ -20,7 +21,7 @@ use crate::failure::Failure;
 use crate::output::{format_fields, format_list, format_titled_table};
 use crate::parsers::parse_duration;
 use crate::risk::can_overlook_keys;
-use crate::survey::Survey;
+use crate::survey::{Survey, find_waiting_hosts};
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 const WAIT_INTERVAL: Duration = Duration::from_millis(200);
@@ -64,6 +65,8 @@ struct ClusterReport {
     /// Whether a key can be in no count, because all its holders are unreachable or recovering.
     can_overlook_keys: bool,
     recoveries: BTreeMap<NodeId, RecoveryStatus>,
+    /// The unreachable nodes at whose address a blank host awaits its approval.
+    awaiting_approval: Vec<NodeId>,
     problems: BTreeMap<NodeId, Vec<String>>,
 }
 
@@ -74,7 +77,7 @@ impl Arguments {
         let mut first_converged_at = None;
         loop {
             let survey = Survey::collect(&client).await;
-            let report = ClusterReport::new(&client.get_cluster_state(), &survey);
+            let mut report = ClusterReport::new(&client.get_cluster_state(), &survey);
             // The first such report can have counts from before a restart or recovery.
             let is_confirmed = report.has_converged
                 && first_converged_at.get_or_insert_with(Instant::now).elapsed() >= KEY_COUNT_LAG
@@ -83,6 +86,7 @@ impl Arguments {
                 tokio::time::sleep(WAIT_INTERVAL).await;
                 continue;
             }
+            report.add_waiting_hosts(&client, &survey).await;
             if self.watch && !context.output.json && Term::stdout().is_term() {
                 Term::stdout().clear_screen()?;
             }
@@ -155,7 +159,21 @@ impl ClusterReport {
                 && statuses().any(|status| status.keys.held > status.keys.unsettled),
             can_overlook_keys: can_overlook_keys(state, survey),
             recoveries,
+            awaiting_approval: Vec::new(),
             problems: find_problems(state, survey),
+        }
+    }
+
+    async fn add_waiting_hosts(&mut self, client: &Client, survey: &Survey) {
+        let state = client.get_cluster_state();
+        let get_address = |node_id: &NodeId| state.get_nodes()[node_id].api_address.as_str();
+        let hosts = find_waiting_hosts(client, survey.errors.keys().map(get_address)).await;
+        for node_id in survey.errors.keys() {
+            if let Some(host) = hosts.get(get_address(node_id)) {
+                self.awaiting_approval.push(*node_id);
+                let problem = format!("a blank host {host}; see `keymend node approve`");
+                self.problems.insert(*node_id, vec![problem]);
+            }
         }
     }
 

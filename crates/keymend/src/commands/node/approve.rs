@@ -1,44 +1,41 @@
 //! `keymend node approve`.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use clap::Args;
-use futures_util::future::join_all;
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::NodeId;
-use keymend_protocol::api::NodeState;
+use keymend_protocol::cluster::{Change, ClusterState, Incarnation, NodeRecord, Record};
 
 use super::{AddressArguments, watch_recovery};
-use crate::approval::{ApprovalArguments, Session, get_unix_time_ms};
+use crate::approval::{
+    ApprovalArguments, ChangeReport, HostArguments, Session, get_unix_time_ms, read_proposal,
+};
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::parsers::{parse_node_id, parse_public_key};
 
-/// Bounds the wait for an address that the survey has just found silent.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
-
 #[derive(Debug, Args)]
 pub struct Arguments {
-    /// The node
-    #[arg(value_parser = parse_node_id)]
-    node_id: NodeId,
-    /// The public key that `node init` printed on the new host
-    #[arg(long, value_parser = parse_public_key)]
-    public_key: PublicKey,
+    /// The nodes
+    #[arg(required = true, value_delimiter = ',', value_parser = parse_node_id)]
+    node_ids: Vec<NodeId>,
+    /// The public key that each new host printed on its console, in the order of the nodes
+    #[arg(long, required = true, value_delimiter = ',', value_parser = parse_public_key)]
+    public_key: Vec<PublicKey>,
     #[command(flatten)]
     addresses: AddressArguments,
+    /// Approve this proposal if it matches the other arguments, and submit it once it has a quorum
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["propose", "dry_run", "offline", "expires_in"])]
+    from_proposal: Option<PathBuf>,
     /// Show the progress of the recovery until it is complete
     #[arg(long, conflicts_with_all = ["propose", "dry_run", "offline"])]
     watch: bool,
-    /// Replace the node although its current incarnation still answers
-    #[arg(long)]
-    fence_running: bool,
-    /// Approve the key although a waiting host presents another, or presents it as another node
-    #[arg(long)]
-    ignore_presented_keys: bool,
-    /// Replace the node although keys are left with fewer than 3 shares; approvers sign how many
+    #[command(flatten)]
+    hosts: HostArguments,
+    /// Replace the nodes although keys are left with fewer than 3 shares; approvers sign how many
     #[arg(long)]
     accept_key_loss: bool,
     #[command(flatten)]
@@ -47,64 +44,107 @@ pub struct Arguments {
 
 impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let Self { node_id, public_key, .. } = self;
-        let session = self.approval.open_session(context).await?;
+        let public_keys = self.index_public_keys()?;
+        let build_records = |state: &ClusterState| {
+            let mut records = Vec::new();
+            for (&node_id, &public_key) in &public_keys {
+                let node = (state.get_nodes().get(&node_id))
+                    .with_context(|| format!("node_id {node_id} is not in the cluster"))?;
+                records.extend(self.addresses.propose_update(state, node));
+                records.push(state.propose_incarnation(node_id, public_key, get_unix_time_ms()));
+            }
+            Ok(records)
+        };
+        let (session, mut records) =
+            self.hosts.open_checked_session(context, self.approval.offline, build_records).await?;
+        let result = if let Some(path) = &self.from_proposal {
+            self.approve_matching_proposal(&session, path, &records).await
+        } else {
+            if self.accept_key_loss {
+                records.extend(session.propose_risk_acceptance(&records).await);
+            }
+            self.approval.apply_change(&session, session.build_change(records)).await
+        };
         let state = session.get_state();
-        let node = (state.get_nodes().get(&node_id))
-            .with_context(|| format!("node_id {node_id} is not in the cluster"))?;
-        // A mistyped node ID would otherwise fence a healthy node for good.
-        let survey = session.survey.as_ref();
-        ensure!(
-            self.fence_running
-                || survey.is_none_or(|survey| !survey.statuses.contains_key(&node_id)),
-            Failure::Refused(format!(
-                "the approved incarnation of node_id {node_id} still answers; check the ID, and \
-                 stop that node or pass --fence-running"
-            ))
-        );
-        let api_address = self.addresses.api_address.as_ref().unwrap_or(&node.api_address);
-        if !self.ignore_presented_keys
-            && let Some(problem) = self.find_key_conflict(&session, api_address).await
-        {
-            bail!(Failure::Refused(format!(
-                "{problem}; compare the node ID and the key with what `node init` printed, or pass \
-                 --ignore-presented-keys"
-            )));
-        }
-        let mut records = self.addresses.propose_update(&state, node);
-        records.push(state.propose_incarnation(node_id, public_key, get_unix_time_ms()));
-        if self.accept_key_loss {
-            records.extend(session.propose_risk_acceptance(&records).await);
-        }
-        let result = self.approval.apply_change(&session, session.build_change(records)).await;
-        let is_approved = session.get_state().get_digest() != state.get_digest();
-        if self.watch && is_approved {
-            let report = watch_recovery(&session.client, node_id, context.output).await?;
-            context.output.print_report(&report)?;
+        let is_approved = public_keys.iter().all(|(node_id, public_key)| {
+            let current = state.get_current_incarnation(*node_id);
+            current.is_some_and(|(incarnation, _)| incarnation.public_key == *public_key)
+        });
+        if self.watch && is_approved && (result.is_ok() || session.has_new_changes()) {
+            for node_id in public_keys.into_keys() {
+                let report = watch_recovery(&session.client, node_id, context.output).await?;
+                context.output.print_report(&report)?;
+            }
         }
         result
     }
 
-    /// Compares the arguments with the hosts that await their approval at `api_address` and at the
-    /// addresses of the unreachable nodes. Nothing authenticates them, so a match proves nothing.
-    async fn find_key_conflict(&self, session: &Session<'_>, api_address: &str) -> Option<String> {
-        let (state, client) = (session.get_state(), session.client.with_timeout(PROBE_TIMEOUT));
-        let unreachable = session.survey.as_ref()?.errors.keys();
-        let mut addresses: BTreeSet<_> =
-            unreachable.map(|node_id| state.get_nodes()[node_id].api_address.as_str()).collect();
-        addresses.insert(api_address);
-        let results = join_all(addresses.iter().map(|address| client.probe_address(address))).await;
-        addresses.into_iter().zip(results).find_map(|(address, result)| {
-            let (public_key, status) = result.ok()?;
-            let is_conflict = if public_key == self.public_key {
-                status.node_id != self.node_id
-            } else {
-                (address, status.node_id) == (api_address, self.node_id)
-            };
-            (is_conflict && status.state == NodeState::AwaitingApproval).then(|| {
-                let (node_id, key_text) = (status.node_id, const_hex::encode(public_key.0));
-                format!("node_id {node_id} at {address} presents the public key {key_text}")
-            })
-        })
+    fn index_public_keys(&self) -> Result<BTreeMap<NodeId, PublicKey>> {
+        let (node_count, key_count) = (self.node_ids.len(), self.public_key.len());
+        ensure!(
+            node_count == key_count,
+            "expected one --public-key for each of the {node_count} node IDs, got {key_count}"
+        );
+        let AddressArguments { peer_address, api_address } = &self.addresses;
+        ensure!(
+            node_count == 1 || (peer_address.is_none() && api_address.is_none()),
+            "--peer-address and --api-address need a single node ID; for {node_count} nodes, run \
+             `keymend node set-address` first"
+        );
+        let mut public_keys = BTreeMap::new();
+        for (&node_id, &public_key) in self.node_ids.iter().zip(&self.public_key) {
+            ensure!(
+                public_keys.values().all(|other| *other != public_key),
+                "--public-key repeats the key of node_id {node_id}"
+            );
+            ensure!(
+                public_keys.insert(node_id, public_key).is_none(),
+                "node_id {node_id} is repeated"
+            );
+        }
+        Ok(public_keys)
+    }
+
+    /// The arguments are the operator's confirmation, so the proposal may have no other effect.
+    async fn approve_matching_proposal(
+        &self,
+        session: &Session<'_>,
+        path: &Path,
+        expected: &[Record],
+    ) -> Result<()> {
+        let signed = read_proposal(path)?;
+        let Change::Records { records, .. } = signed.parse_body()? else {
+            bail!(Failure::Refused(format!("{path:?} does not replace a node")));
+        };
+        let (acceptances, proposed): (Vec<_>, Vec<_>) =
+            records.iter().partition(|record| record.is_risk_acceptance());
+        let is_expected =
+            proposed.into_iter().map(clear_sequence).eq(expected.iter().map(clear_sequence));
+        ensure!(
+            is_expected,
+            Failure::Refused(format!(
+                "{path:?} has other node IDs, public keys, addresses or effects than the arguments; \
+                 compare both the arguments and `keymend proposal show` with the hosts' consoles"
+            ))
+        );
+        ensure!(
+            self.accept_key_loss || acceptances.is_empty(),
+            Failure::Refused(format!(
+                "the approval of {path:?} needs --accept-key-loss:\n{}",
+                ChangeReport::new(&signed, &session.get_state())?
+            ))
+        );
+        self.approval.advance_proposal(session, path, signed).await
+    }
+}
+
+/// Clears the fields that no argument determines. The preconditions check the sequence numbers.
+fn clear_sequence(record: &Record) -> Record {
+    match record.clone() {
+        Record::Incarnation(incarnation) => {
+            Record::Incarnation(Incarnation { number: 0, proposed_at_ms: 0, ..incarnation })
+        }
+        Record::Node(node) => Record::Node(NodeRecord { sequence: 0, ..node }),
+        record => record,
     }
 }

@@ -1,7 +1,7 @@
 //! `keymend node status`.
 
 use std::fmt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::Args;
@@ -21,6 +21,8 @@ use crate::survey::{Survey, get_live_node, inspect_keys};
 /// Short, because the demo measures the rebuild time by polling.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The interval between progress lines where no terminal shows a progress bar.
+const NOTE_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Args)]
 pub struct Arguments {
@@ -87,6 +89,7 @@ pub async fn watch_recovery(
     let client = client.with_timeout(POLL_TIMEOUT);
     let progress = output.start_progress("recovering", 0);
     progress.unset_length();
+    let mut last_note_at = Instant::now();
     loop {
         match client.get_node_status(node_id).await {
             Ok(status) if status.state == NodeState::Serving && status.recovery.is_complete => {
@@ -118,6 +121,11 @@ pub async fn watch_recovery(
                 );
             }
             Err(error) => set_progress_detail(&progress, error),
+        }
+        if progress.is_hidden() && last_note_at.elapsed() >= NOTE_INTERVAL {
+            last_note_at = Instant::now();
+            let (count, detail) = (progress.position(), progress.message());
+            output.print_note(format_args!("node {node_id}: {count} repaired; {}", detail.trim()));
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }

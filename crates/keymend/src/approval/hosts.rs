@@ -1,0 +1,144 @@
+//! T1: compares a replacement with the host that waits for it, when it is proposed and submitted.
+//!
+//! Nothing authenticates a waiting host. The check finds mistakes, and a match proves nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use clap::Args;
+use keymend_crypto::identity::PublicKey;
+use keymend_protocol::NodeId;
+use keymend_protocol::cluster::{ClusterState, Record};
+
+use super::Session;
+use crate::context::Context;
+use crate::failure::Failure;
+use crate::survey::{WaitingHost, find_waiting_hosts};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The options that permit the replacement of a node for which no blank host waits.
+#[derive(Debug, Args)]
+pub struct HostArguments {
+    /// Replace a node although its current incarnation still answers
+    #[arg(long)]
+    fence_running: bool,
+    /// Replace a node although no waiting host presents its node ID and the new public key
+    #[arg(long)]
+    skip_host_check: bool,
+}
+
+/// A new incarnation of a known node.
+struct Replacement<'a> {
+    node_id: NodeId,
+    public_key: PublicKey,
+    api_address: &'a str,
+}
+
+impl HostArguments {
+    /// Opens a session, and checks the replacements among the result of `build_records`.
+    ///
+    /// A host has `--timeout` to start. Each attempt has a new session, since T8 needs a recent survey.
+    pub async fn open_checked_session<'a>(
+        &self,
+        context: &'a Context,
+        is_offline: bool,
+        build_records: impl Fn(&ClusterState) -> Result<Vec<Record>>,
+    ) -> Result<(Session<'a>, Vec<Record>)> {
+        let deadline = Instant::now() + context.get_client_options().timeout;
+        loop {
+            let is_last_attempt = Instant::now() >= deadline;
+            let session = Session::open(context, is_offline).await?;
+            let records = build_records(&session.get_state())?;
+            match self.find_absent_host(&session, &records).await? {
+                None => return Ok((session, records)),
+                Some(message) if is_last_attempt => bail!(Failure::Refused(message)),
+                Some(_) => tokio::time::sleep(POLL_INTERVAL).await,
+            }
+        }
+    }
+
+    /// Describes a replacement whose host does not answer. Fails if a host contradicts one.
+    async fn find_absent_host(
+        &self,
+        session: &Session<'_>,
+        records: &[Record],
+    ) -> Result<Option<String>> {
+        let state = session.get_state();
+        let replacements = list_replacements(records, &state);
+        let Some(survey) = session.survey.as_ref().filter(|_| !replacements.is_empty()) else {
+            return Ok(None);
+        };
+        for Replacement { node_id, .. } in &replacements {
+            ensure!(
+                self.fence_running || !survey.statuses.contains_key(node_id),
+                Failure::Refused(format!(
+                    "the approved incarnation of node_id {node_id} still answers; check the ID, \
+                     and stop that node or pass --fence-running"
+                ))
+            );
+        }
+        if self.skip_host_check {
+            return Ok(None);
+        }
+        let get_address = |node_id: &NodeId| state.get_nodes()[node_id].api_address.as_str();
+        let mut addresses: BTreeSet<_> = survey.errors.keys().map(get_address).collect();
+        addresses.extend(replacements.iter().map(|replacement| replacement.api_address));
+        let hosts = find_waiting_hosts(&session.client, addresses).await;
+        replacements.iter().try_for_each(|replacement| replacement.check_conflicts(&hosts))?;
+        // No host can wait at the address on which the running incarnation listens.
+        let absent = replacements.iter().find(|Replacement { node_id, api_address, .. }| {
+            let is_occupied =
+                survey.statuses.contains_key(node_id) && get_address(node_id) == *api_address;
+            !is_occupied && !hosts.contains_key(api_address)
+        });
+        Ok(absent.map(|Replacement { node_id, api_address, .. }| {
+            format!(
+                "no blank host waits as node_id {node_id} at {api_address:?}; check the ID and the \
+                 address, and start the host. --skip-host-check fences the node without one"
+            )
+        }))
+    }
+}
+
+impl Replacement<'_> {
+    /// Fails unless each host with this address or this key has both this key and this node ID.
+    fn check_conflicts(&self, hosts: &BTreeMap<&str, WaitingHost>) -> Result<()> {
+        for (address, host) in hosts {
+            let is_conflict = if host.public_key == self.public_key {
+                host.node_id != self.node_id
+            } else {
+                *address == self.api_address
+            };
+            ensure!(
+                !is_conflict,
+                Failure::Refused(format!(
+                    "the approval of node_id {} contradicts the host at {address:?}, which {host}; \
+                     read the node ID and the key on the host's console, or pass --skip-host-check",
+                    self.node_id
+                ))
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Leaves out adopted and repeated approvals, whose hosts have already left the waiting state.
+fn list_replacements<'a>(records: &'a [Record], state: &'a ClusterState) -> Vec<Replacement<'a>> {
+    if records.iter().any(|record| matches!(record, Record::Adopt(_))) {
+        return Vec::new();
+    }
+    let find_replacement = |record: &Record| {
+        let Record::Incarnation(incarnation) = record else { return None };
+        let (node_id, public_key) = (incarnation.node_id, incarnation.public_key);
+        let updated_node = records.iter().find_map(|record| match record {
+            Record::Node(node) if node.node_id == node_id => Some(node),
+            _ => None,
+        });
+        let api_address = &updated_node.unwrap_or(state.get_nodes().get(&node_id)?).api_address;
+        let is_new = state.get_incarnations().values().all(|other| other.public_key != public_key);
+        is_new.then_some(Replacement { node_id, public_key, api_address })
+    };
+    records.iter().filter_map(find_replacement).collect()
+}
