@@ -61,6 +61,13 @@ fn documented_commands_deploy_and_recover_a_cluster() {
         "valid",
         "DESTROY key",
         "Incarnation 1 is fenced.",
+        "Approvals: 1 of the required 2",
+        "Stored by all 7 nodes.",
+        "complete;",
+        "Give all shares of node 1 ",
+        "Give all shares of node 5 ",
+        "Stored by all 7 nodes.",
+        "complete;",
         "complete;",
         "exit code 5",
         "skipped 0, failed 0",
@@ -93,7 +100,19 @@ fn destroyed_disk_takes_three_commands() {
         runbook.split("\n## ").find(|section| section.starts_with("A disk is destroyed")).unwrap();
     let blocks =
         extract_blocks(section).into_iter().filter(|block| !block.starts_with("# Rehearsal"));
-    assert_eq!(blocks.flat_map(str::lines).count(), 3);
+    assert_eq!(blocks.flat_map(str::lines).filter(|line| !line.ends_with('\\')).count(), 3);
+}
+
+#[test]
+fn alerts_link_to_sections_of_the_runbook() {
+    let (alerts, runbook) = (read_document("../deploy/alerts.yml"), read_document("runbook.md"));
+    let headings = runbook.lines().filter_map(|line| line.strip_prefix("## "));
+    let anchors: Vec<_> = headings.map(|text| text.to_lowercase().replace(' ', "-")).collect();
+    let links: Vec<_> = alerts.lines().filter_map(|line| line.split_once("runbook.md#")).collect();
+    assert!(!links.is_empty());
+    for (_, anchor) in links {
+        assert!(anchors.iter().any(|other| other == anchor), "{anchor}");
+    }
 }
 
 #[test]
