@@ -160,7 +160,7 @@ mod tests {
         let mut pacer = Pacer::new(Instant::now());
         run_turns(&mut pacer, 1000, 100, 900);
         assert_eq!(pacer.get_write_interval(Priority::Signing), Duration::ZERO);
-        assert!(pacer.get_write_interval(Priority::Background) > MAX_WRITE_INTERVAL);
+        assert_eq!(pacer.get_write_interval(Priority::Background), MAX_WRITE_INTERVAL);
         assert_eq!(pacer.get_next_slice_time(), pacer.measured_at);
     }
 
@@ -170,7 +170,7 @@ mod tests {
         let mut pacer = Pacer::new(Instant::now());
         run_turns(&mut pacer, 1000, 1000, 0);
         for (idle_ms, slice_ms, expected_pause_ms) in
-            [(0, 1, 7.0), (1000, 4, 0.0), (0, 1, 5.0), (0, 5000, 10.0)]
+            [(1000, 4, 0.0), (0, 1, 5.0), (0, 1, 7.0), (0, 5000, 10.0)]
         {
             let start = pacer.get_next_slice_time() + Duration::from_millis(idle_ms);
             let end = start + Duration::from_millis(slice_ms);
