@@ -42,6 +42,7 @@ impl NodeView<'_> {
                 0usize,
             )?;
         }
+        require_equal("the released messages", self.context.links.count_released_messages(), 0)?;
         self.signing.check_invariants(self.context, has_jobs)?;
         self.routes.check_invariants(&self.context.limits, has_jobs)?;
         self.lifecycle.dealings.check_invariants(&self.context.limits, has_jobs)?;

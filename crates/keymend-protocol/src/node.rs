@@ -225,7 +225,7 @@ impl Node {
         if let Some((sender, message)) = link::receive_frame(&mut self.context, link_id, frame) {
             self.handle_message(sender, message);
         }
-        self.dispatch_events();
+        self.dispatch_events_and_messages();
     }
 
     /// Forgets a link that the transport or the other end closed.
@@ -245,7 +245,7 @@ impl Node {
     /// They are durable once [`Self::get_stored_digest`] equals the digest of the cluster state.
     pub fn submit_changes(&mut self, changes: &[SignedChange]) -> MergeOutcome {
         let outcome = link::merge_submitted_changes(&mut self.context, changes);
-        self.dispatch_events();
+        self.dispatch_events_and_messages();
         outcome
     }
 
@@ -283,16 +283,20 @@ impl Node {
 
 /// The calls between subsystems.
 impl Node {
-    /// Handles the queued events, and the messages that links have released.
+    fn dispatch_events(&mut self) {
+        while let Some(event) = self.context.events.pop_front() {
+            self.handle_event(event);
+        }
+    }
+
+    /// Follows each input that can merge cluster state, and so release held messages.
     ///
     /// T3, S1: a message follows all earlier events, so it meets no outdated state of its sender.
-    fn dispatch_events(&mut self) {
-        loop {
-            while let Some(event) = self.context.events.pop_front() {
-                self.handle_event(event);
-            }
-            let Some((sender, message)) = self.context.links.pop_released_message() else { return };
+    fn dispatch_events_and_messages(&mut self) {
+        self.dispatch_events();
+        while let Some((sender, message)) = self.context.links.pop_released_message() {
             self.handle_message(sender, message);
+            self.dispatch_events();
         }
     }
 

@@ -228,6 +228,10 @@ impl Links {
         &self.overdue_peers
     }
 
+    pub(crate) fn count_released_messages(&self) -> usize {
+        self.released.len()
+    }
+
     fn list_link_ids(&self) -> Vec<LinkId> {
         self.links.keys().copied().collect()
     }
