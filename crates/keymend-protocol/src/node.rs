@@ -147,6 +147,7 @@ impl Node {
                 self.lifecycle.handle_result(context, reconciler, *result)
             }
             JobResult::Listing(checked) => self.listings.merge_verifications(context, checked),
+            JobResult::Changes(result) => link::finish_verification(context, result),
             JobResult::HolderCounts(tally) => self.health.finish_count(context, tally),
             JobResult::CorruptKeys(key_ids) => sweep::drop_corrupt_shares(context, key_ids),
         }

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use crate::health::Tally;
 use crate::lifecycle::LifecycleResult;
-use crate::link::LinkTimer;
+use crate::link::{LinkTimer, ReceivedChanges};
 use crate::list::CheckedKeys;
 use crate::reconcile::{RecoveryResult, RecoveryTimer};
 use crate::route::{RoutingResult, RoutingTimer};
 use crate::sign::{SigningResult, SigningTimer};
 use crate::sweep::SweepTimer;
-use crate::{Action, Completion, Context, Instant, Job, KeyId, NodeId, Priority};
+use crate::{Action, Completion, Context, Instant, Job, KeyId, LinkId, NodeId, Priority};
 
 /// What a timer means, by the subsystem that started it.
 pub(crate) enum Timer {
@@ -39,6 +39,8 @@ pub(crate) enum JobResult {
     Signing(Duration, SigningResult),
     Lifecycle(Box<LifecycleResult>),
     Listing(CheckedKeys),
+    /// The valid changes of an unapproved link, or the link that sent an invalid one.
+    Changes(Result<ReceivedChanges, LinkId>),
     HolderCounts(Tally),
     /// The keys in which the sweep has found a corrupt share.
     CorruptKeys(Vec<KeyId>),

@@ -8,10 +8,11 @@ use rand::RngExt;
 use super::dial::{
     dial_permanent_peers, dial_replacement_links, record_dial_failure, schedule_dial,
 };
-use super::gossip::{compare_cluster_state, deliver_when_merged, merge_peer_changes};
+use super::gossip::{compare_cluster_state, deliver_when_merged};
 use super::input::LinkTimer;
 use super::process::Challenge;
-use super::pull::{answer_page_request, handle_change_page};
+use super::pull::answer_page_request;
+use super::verification::{ReceivedChanges, receive_changes};
 use super::{Claim, HEARTBEAT_INTERVAL, Heartbeat, Introduction, Link, LinkInfo, LinkMessage};
 use crate::event::Event;
 use crate::health::{PeerReport, measure_clock_offset};
@@ -98,12 +99,12 @@ pub(crate) fn receive_frame(
         Message::Link(LinkMessage::SyncRequest(request)) => {
             answer_page_request(context, link_id, &request)
         }
-        Message::Link(LinkMessage::Changes { page: Some(header), changes }) => {
-            handle_change_page(context, link_id, state_tag, header, &changes)
-        }
-        Message::Link(LinkMessage::Changes { page: None, changes }) if changes.is_empty() => {}
-        Message::Link(LinkMessage::Changes { page: None, changes }) => {
-            merge_peer_changes(context, link_id, &changes);
+        Message::Link(LinkMessage::Changes { page, changes }) => {
+            let received_at = context.get_now();
+            receive_changes(
+                context,
+                ReceivedChanges { link_id, received_at, state_tag, page, changes },
+            )
         }
         message => return deliver_when_merged(context, link_id, state_tag, message),
     }

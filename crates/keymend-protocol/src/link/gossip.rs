@@ -11,6 +11,7 @@ use super::input::LinkTimer;
 use super::pull::Transfer;
 use super::pull::request_changes;
 use super::staging::Staging;
+use super::verification::ReceivedChanges;
 use super::{Link, LinkMessage, startup};
 use crate::api::{CellMerge, NodeState, StartupStatus};
 use crate::cluster::{ClusterState, MergeOutcome, SignedChange};
@@ -46,6 +47,8 @@ pub(crate) struct Gossip {
     requested_tag: Option<u64>,
     stored_digest: StateDigest,
     pub(super) staging: Staging,
+    /// Whether a job verifies the changes of an unapproved link.
+    pub(super) is_verifying: bool,
     /// The tags of the states that the operators have confirmed for this process.
     confirmed_tags: BTreeSet<u64>,
     /// T6: the omitted changes for which this process has raised an alarm.
@@ -61,6 +64,7 @@ impl Gossip {
             requested_tag: None,
             stored_digest: stored.get_digest(),
             staging: Staging::default(),
+            is_verifying: false,
             confirmed_tags: BTreeSet::new(),
             reported_omissions: BTreeSet::new(),
         }
@@ -83,7 +87,7 @@ impl Gossip {
 #[derive(Default)]
 pub(super) struct LinkSync {
     /// The tag of the latest frame.
-    announced_tag: Option<u64>,
+    pub(super) announced_tag: Option<u64>,
     /// The `erasure_tag` of the latest heartbeat.
     pub(super) erasure_tag: Option<u64>,
     /// The tag of the latest answer to a request.
@@ -96,6 +100,7 @@ pub(super) struct LinkSync {
     /// When the link last carried one of several pages, in either direction.
     pub(super) paged_at: Instant,
     held: VecDeque<HeldMessage>,
+    pub(super) unverified: Option<ReceivedChanges>,
 }
 
 /// A message that waits for authentication or a merge.
@@ -140,7 +145,7 @@ pub(super) fn merge_peer_changes(
     publish_merge(context, outcome)
 }
 
-fn is_link_key_approved(context: &Context, link_id: LinkId) -> bool {
+pub(super) fn is_link_key_approved(context: &Context, link_id: LinkId) -> bool {
     let Some(link) = context.links.links.get(&link_id) else { return false };
     let current =
         link.claim.and_then(|claim| context.cluster.get_current_incarnation(claim.node_id));

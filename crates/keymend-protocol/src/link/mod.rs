@@ -15,6 +15,7 @@ mod process;
 mod pull;
 mod staging;
 mod startup;
+mod verification;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -32,6 +33,7 @@ pub(crate) use process::ProcessKey;
 pub use process::ProcessProof;
 pub use pull::{PageHeader, PageRequest};
 pub(crate) use staging::{clone_upload_chain, list_staged_changes, stage_changes};
+pub(crate) use verification::{ReceivedChanges, finish_verification};
 
 use crate::cluster::SignedChange;
 use crate::health::{Condition, PeerReport};

@@ -44,7 +44,7 @@ pub(super) struct Transfer {
     next: ChangeCursor,
     /// When `next` was last requested, or became the next page.
     requested_at: Instant,
-    pages: StagedPages,
+    pub(super) pages: StagedPages,
     /// Whether a page contained a change that this node refused.
     has_refusal: bool,
 }

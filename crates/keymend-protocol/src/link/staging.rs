@@ -106,6 +106,11 @@ impl Staging {
         pages.digests.iter().map(find_change).collect()
     }
 
+    /// Returns the operator chain under which the page after `pages` must be valid.
+    pub(super) fn clone_chain(&self, pages: &StagedPages) -> Option<OperatorChain> {
+        self.pools.get(&pages.operator_link).map(|pool| pool.chain.clone_chain())
+    }
+
     /// A rotation that the node has applied meanwhile decides which changes are valid.
     pub(super) fn expire_pages(&mut self, cluster: &ClusterState, now: Instant) {
         self.uploads.retain(|_, (_, used_at)| now - *used_at < STAGING_TIMEOUT);
@@ -148,9 +153,9 @@ pub(crate) fn clone_upload_chain(
     let Some(id) = upload_id.filter(|id| *id != EMPTY_UPLOAD_ID) else {
         return Ok(context.cluster.clone_chain());
     };
-    let Staging { uploads, pools, .. } = &context.gossip.staging;
-    let pool = uploads.get(&id).and_then(|(pages, _)| pools.get(&pages.operator_link));
-    Ok(pool.ok_or_else(|| reject_upload(id))?.chain.clone_chain())
+    let staging = &context.gossip.staging;
+    (staging.uploads.get(&id).and_then(|(pages, _)| staging.clone_chain(pages)))
+        .ok_or_else(|| reject_upload(id))
 }
 
 pub(crate) fn list_staged_changes(

@@ -19,7 +19,7 @@ use keymend_protocol::repair::{RepairMessage, RepairTarget};
 use keymend_protocol::route::{Answer, RouteMessage};
 use keymend_protocol::settle::{SettleMessage, Step};
 use keymend_protocol::{
-    AuditEvent, EntropySource, KeyId, Limits, LinkId, LinkInfo, Node, NodeConfig, NodeId,
+    Action, AuditEvent, EntropySource, KeyId, Limits, LinkId, LinkInfo, Node, NodeConfig, NodeId,
     RecordDigest, Time,
 };
 use keymend_sim::{Cluster, Verdict, create_sign_arguments, edit_contributions};
@@ -356,14 +356,8 @@ fn oversized_forwarded_request_is_refused_before_it_queues() {
     assert_eq!(*answers.borrow(), [ErrorCode::InvalidRequest]);
 }
 
-/// S6
-#[test]
-fn unapproved_link_holds_a_bounded_number_of_bytes() {
-    let (mut cluster, key, ..) = start_with_key(5);
-    let mut arguments = create_sign_arguments(&key, [1; 32]);
-    arguments.payload = Payload::Message(vec![0; 15_000].into());
-    let purpose = Purpose::Create(cluster.create_request(Operation::Sign(arguments)).into());
-    let plan = Arc::new(Plan { attempt: [0; 16], layout: key.record.layout, purpose });
+/// Returns a copy of node 1 whose link 1 has a key that no change approves.
+fn open_unapproved_link(cluster: &Cluster) -> Node {
     let config = NodeConfig {
         node_id: NodeId(1),
         max_repair_rate: None,
@@ -385,6 +379,49 @@ fn unapproved_link_holds_a_bounded_number_of_bytes() {
         LinkId(1),
         LinkInfo { public_key, secret: [3; 32].into(), dialed: None, format: 2 },
     );
+    node
+}
+
+/// S6
+#[test]
+fn changes_of_an_unapproved_link_are_verified_in_one_job_at_a_time() {
+    let cluster = Cluster::with_node_count(5);
+    let mut node = open_unapproved_link(&cluster);
+    let [valid, mut invalid] = [7, 8].map(|rate| {
+        cluster.approve_records(vec![cluster.get_cluster_state().propose_move_rate(rate)])
+    });
+    invalid.submission = None;
+    let has_change = |node: &Node| node.get_cluster_state().get_move_rate().keys_per_second == 7;
+    let take_jobs = |node: &mut Node| -> Vec<_> {
+        let find_job = |action| if let Action::Compute(job) = action { Some(job) } else { None };
+        std::iter::from_fn(|| node.poll_action()).filter_map(find_job).collect()
+    };
+    take_jobs(&mut node);
+    for (changes, is_accepted) in [(vec![valid.clone(), invalid], false), (vec![valid], true)] {
+        for _ in 0..16 {
+            let message =
+                Message::Link(LinkMessage::Changes { page: None, changes: changes.clone() });
+            node.handle_frame(LinkId(1), Frame { state_tag: 0, load: Default::default(), message });
+        }
+        assert!(!has_change(&node), "the event loop verified the changes");
+        for expected_count in [1, 1, 0] {
+            let jobs = take_jobs(&mut node);
+            assert_eq!(jobs.len(), expected_count);
+            jobs.into_iter().for_each(|job| node.handle_completion(job.run()));
+        }
+        assert_eq!(has_change(&node), is_accepted);
+    }
+}
+
+/// S6
+#[test]
+fn unapproved_link_holds_a_bounded_number_of_bytes() {
+    let (mut cluster, key, ..) = start_with_key(5);
+    let mut arguments = create_sign_arguments(&key, [1; 32]);
+    arguments.payload = Payload::Message(vec![0; 15_000].into());
+    let purpose = Purpose::Create(cluster.create_request(Operation::Sign(arguments)).into());
+    let plan = Arc::new(Plan { attempt: [0; 16], layout: key.record.layout, purpose });
+    let mut node = open_unapproved_link(&cluster);
     for _ in 0..16 {
         node.handle_frame(
             LinkId(1),
