@@ -90,3 +90,4 @@ the path's nearest existing ancestor with that of its locked directory.
 
 **The length as a counter cost up to 1 MiB per start with damage.** It now costs one page. No counter inside the file survives a
 start that can read nothing, and a second file can be missing from a backup, so I found no variant without growth.
+[A later review](review-of-fixes-second.md) did.
