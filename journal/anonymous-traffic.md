@@ -37,3 +37,8 @@ magnitude. A client signs 50 times per second, with a p99 of 14 to 43 ms when it
 - A response's `public_key` was derived on the event loop, after the signature. For a batch with long paths that is a million curve
   operations, outside every queue and window.
 - hyper polls an HTTP/1.1 handler inside its connection's task. If both wait in one FIFO queue they would deadlock, so the handler has its own task.
+- Rotating over addresses was not enough for probes. With 50 connections flooding `/metrics`, `/livez` from another address took
+  247 and 284 ms (medians of two runs), probably because each of its polls waited until the flood's last turn was paid for. A smaller budget
+  per address leaves credit in the common one: 13 and 9 ms.
+- The limits cover the node's own work only. When the flooding processes and other load saturated the machine, an event loop waited
+  for a core 85 to 95% of the time, and signatures failed.

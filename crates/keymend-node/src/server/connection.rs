@@ -10,21 +10,19 @@ use parking_lot::Mutex;
 use tokio::sync::{Mutex as FifoMutex, MutexGuard, Notify, Semaphore};
 use tokio::time::Instant;
 
-use super::time_budget::TimeBudget;
+use super::time_budget::{SourceBudget, TimeBudget};
 
 /// A verified request earns the credit that it used, and one for a request that fails.
 const CREDITS_PER_VERIFICATION: usize = 2;
 const MAX_CREDIT_COUNT: usize = 16;
 
-/// Orders the connections of one IP address.
-pub(super) type SourceQueue = FifoMutex<()>;
 /// The locks of nested FIFO queues. They serve sources in rotation, and so each source's connections.
 pub(super) type Turn<'a> = [MutexGuard<'a, ()>; 2];
 
 /// The state that a connection shares with its requests.
 pub(super) struct Connection {
     budget: Arc<TimeBudget>,
-    source: Arc<SourceQueue>,
+    source: Arc<SourceBudget>,
     /// Lets only one of the connection's requests wait for a turn.
     request_queue: FifoMutex<()>,
     /// The same for the thread of anonymous requests.
@@ -50,7 +48,7 @@ pub(super) struct Usage {
 }
 
 impl Connection {
-    pub fn new(budget: Arc<TimeBudget>, source: Arc<SourceQueue>) -> Arc<Self> {
+    pub fn new(budget: Arc<TimeBudget>, source: Arc<SourceBudget>) -> Arc<Self> {
         let now = Instant::now();
         Arc::new(Self {
             budget,
@@ -83,6 +81,7 @@ impl Connection {
         let (mut usage, mut earned_count) = (self.usage.lock(), CREDITS_PER_VERIFICATION);
         if !std::mem::replace(&mut usage.is_authenticated, true) {
             self.budget.refund_time(usage.charged_time);
+            self.source.0.refund_time(usage.charged_time);
             earned_count = MAX_CREDIT_COUNT;
         }
         let credit_count = self.credits.available_permits();
@@ -108,8 +107,14 @@ impl Connection {
         }
     }
 
+    fn charge_time(&self, cpu_time: Duration) {
+        self.budget.charge_time(cpu_time);
+        self.source.0.charge_time(cpu_time);
+        self.usage.lock().charged_time += cpu_time;
+    }
+
     async fn acquire_turn(&self) -> Turn<'_> {
-        [self.source.lock().await, self.budget.acquire_turn().await]
+        [self.source.0.acquire_turn().await, self.budget.acquire_turn().await]
     }
 
     /// Runs `transport`. While the connection has no credit, each poll needs a turn and is charged.
@@ -147,8 +152,7 @@ impl Connection {
             }
             let (result, cpu_time) = TimeBudget::measure_work(|| future.as_mut().poll(context));
             if is_anonymous() {
-                self.budget.charge_time(cpu_time);
-                self.usage.lock().charged_time += cpu_time;
+                self.charge_time(cpu_time);
             }
             result
         })
@@ -167,6 +171,20 @@ mod tests {
         let budget = Arc::new(TimeBudget::new());
         budget.charge_time(Duration::from_secs(1));
         budget
+    }
+
+    /// S6
+    #[tokio::test(start_paused = true)]
+    async fn one_flooding_source_leaves_time_for_another() {
+        let budget = Arc::new(TimeBudget::new());
+        let [flooding, other] = [(); 2].map(|()| Connection::new(budget.clone(), Arc::default()));
+        for _ in 0..1000 {
+            drop(flooding.acquire_turn().await);
+            flooding.charge_time(Duration::from_millis(5));
+        }
+        let start = Instant::now();
+        drop(other.acquire_turn().await);
+        assert_eq!(start.elapsed(), Duration::ZERO);
     }
 
     /// S6

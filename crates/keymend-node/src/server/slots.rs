@@ -8,8 +8,8 @@ use std::time::Duration;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep};
 
-use super::connection::{Connection, SourceQueue};
-use super::time_budget::TimeBudget;
+use super::connection::Connection;
+use super::time_budget::{SourceBudget, TimeBudget};
 
 /// An authenticated connection that was used more recently keeps its slot.
 const MIN_IDLE_DURATION: Duration = Duration::from_secs(6);
@@ -23,7 +23,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub(super) struct ConnectionSlots {
     capacity: usize,
     budget: Arc<TimeBudget>,
-    sources: HashMap<IpAddr, Arc<SourceQueue>>,
+    sources: HashMap<IpAddr, Arc<SourceBudget>>,
     /// Oldest first.
     connections: Vec<(Arc<Connection>, AbortHandle)>,
 }

@@ -15,6 +15,8 @@ use tokio::time::{Instant, sleep_until};
 
 /// Anonymous work gets one part in this many of the elapsed time.
 const TIME_DIVISOR: u32 = 8;
+/// One IP address gets less, so that its flood leaves time for others to start at once.
+const SOURCE_TIME_DIVISOR: u32 = 12;
 /// The share of this much elapsed time can be saved for a burst.
 const BURST_WINDOW: Duration = Duration::from_secs(1);
 /// After this much anonymous work, every other task runs.
@@ -27,8 +29,18 @@ thread_local! {
 
 /// A token bucket of CPU time, with a FIFO queue.
 pub(crate) struct TimeBudget {
+    divisor: u32,
     queue: FifoMutex<()>,
     usage: Mutex<Usage>,
+}
+
+/// The budget of one IP address.
+pub(super) struct SourceBudget(pub TimeBudget);
+
+impl Default for SourceBudget {
+    fn default() -> Self {
+        Self(TimeBudget::with_divisor(SOURCE_TIME_DIVISOR))
+    }
 }
 
 struct Usage {
@@ -40,8 +52,12 @@ struct Usage {
 
 impl TimeBudget {
     pub fn new() -> Self {
+        Self::with_divisor(TIME_DIVISOR)
+    }
+
+    fn with_divisor(divisor: u32) -> Self {
         let usage = Usage { available_at: get_window_start(), slice_time: Duration::ZERO };
-        Self { queue: FifoMutex::new(()), usage: Mutex::new(usage) }
+        Self { divisor, queue: FifoMutex::new(()), usage: Mutex::new(usage) }
     }
 
     /// Waits until the budget has time left. Later callers wait until the result is dropped.
@@ -74,13 +90,13 @@ impl TimeBudget {
 
     pub fn charge_time(&self, cpu_time: Duration) {
         let mut usage = self.usage.lock();
-        usage.available_at = usage.available_at.max(get_window_start()) + cpu_time * TIME_DIVISOR;
+        usage.available_at = usage.available_at.max(get_window_start()) + cpu_time * self.divisor;
         usage.slice_time += cpu_time;
     }
 
     pub(super) fn refund_time(&self, cpu_time: Duration) {
         let available_at = &mut self.usage.lock().available_at;
-        *available_at = available_at.checked_sub(cpu_time * TIME_DIVISOR).unwrap_or(*available_at);
+        *available_at = available_at.checked_sub(cpu_time * self.divisor).unwrap_or(*available_at);
     }
 }
 
