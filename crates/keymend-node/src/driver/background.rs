@@ -1,4 +1,6 @@
 //! The background work of the event loop, which runs in slices between its turns for signing (R9).
+//!
+//! A turn handles all signing input that has arrived, so its share of the time grows with the load.
 
 use std::collections::VecDeque;
 use std::time::Instant;
@@ -16,13 +18,9 @@ pub(super) struct BackgroundInputs {
 }
 
 impl Driver {
-    /// Returns when the next slice is due, if there is work for one.
-    pub(super) fn get_slice_deadline(&self) -> Option<Instant> {
+    pub(super) fn has_background_work(&self) -> bool {
         let BackgroundInputs { completions, write_outcomes } = &self.background;
-        let has_work = !completions.is_empty()
-            || !write_outcomes.is_empty()
-            || self.links.has_background_frames();
-        has_work.then(|| self.pacer.get_next_slice_time())
+        !completions.is_empty() || !write_outcomes.is_empty() || self.links.has_background_frames()
     }
 
     /// Reports the outcome of every finished write, without waiting for a slice.
@@ -50,7 +48,7 @@ impl Driver {
                 None => {}
             }
             self.execute_actions();
-            if self.get_slice_deadline().is_none() || Instant::now() >= end {
+            if !self.has_background_work() || Instant::now() >= end {
                 break;
             }
         }
@@ -58,7 +56,7 @@ impl Driver {
         let now = self.run_jobs();
         self.flush_outputs(now);
         let now = Instant::now();
-        self.pacer.record_slice(start, now);
+        self.pacer.record_slice(now - start);
         now
     }
 }

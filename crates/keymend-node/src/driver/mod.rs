@@ -161,7 +161,7 @@ impl Driver {
         self.execute_actions();
         let mut now = self.run_jobs();
         self.flush_outputs(now);
-        if self.get_slice_deadline().is_some_and(|deadline| deadline <= now) {
+        if self.has_background_work() {
             now = self.run_background_slice();
         }
         self.report_status(now);
@@ -169,7 +169,8 @@ impl Driver {
 
         let node_deadline = self.node.get_next_timeout();
         let node_deadline = node_deadline.map(|time| self.services.clock.convert_instant(time));
-        let deadlines = [node_deadline, self.links.get_flush_deadline(), self.get_slice_deadline()];
+        let slice_deadline = self.has_background_work().then_some(now);
+        let deadlines = [node_deadline, self.links.get_flush_deadline(), slice_deadline];
         (now, deadlines.into_iter().flatten().fold(now + MAX_SLEEP, Instant::min))
     }
 

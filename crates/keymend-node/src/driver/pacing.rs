@@ -21,11 +21,6 @@ const MAX_WAKE_INTERVAL: Duration = Duration::from_millis(2);
 const MIN_INTERVAL: Duration = Duration::from_millis(1);
 /// R9: on a node that is not paced, signing waits for this much background work, and one handler.
 const MIN_SLICE_DURATION: Duration = Duration::from_micros(250);
-/// R9: at full load, the pause after a slice is this many times as long as the slice.
-const MAX_PAUSE_RATIO: f32 = 7.0;
-/// Time without slices counts toward later pauses, up to this much. So only sustained background work
-/// waits: a recovery takes any wait for a queue on its link, and shrinks its window (R11).
-const MAX_PAUSE_CREDIT: Duration = Duration::from_millis(30);
 
 // The driver's task and the runtime's hooks run on the same thread.
 thread_local! {
@@ -45,8 +40,6 @@ pub(super) struct Pacer {
     background_share: f32,
     /// The duration of the slices since `measured_at`.
     background_time: Duration,
-    next_slice_at: Instant,
-    pause_credit: Duration,
 }
 
 impl Pacer {
@@ -56,8 +49,6 @@ impl Pacer {
             signing_share: 0.0,
             background_share: 0.0,
             background_time: Duration::ZERO,
-            next_slice_at: now,
-            pause_credit: Duration::ZERO,
         }
     }
 
@@ -76,16 +67,8 @@ impl Pacer {
     }
 
     /// Records a slice of background work.
-    pub fn record_slice(&mut self, start: Instant, end: Instant) {
-        self.background_time += end - start;
-        let pause = scale_interval((end - start).mul_f32(MAX_PAUSE_RATIO), self.signing_share);
-        let credit = (self.pause_credit + (start - self.next_slice_at)).min(MAX_PAUSE_CREDIT);
-        self.pause_credit = credit.saturating_sub(pause);
-        self.next_slice_at = end + pause.saturating_sub(credit).min(MAX_WRITE_INTERVAL);
-    }
-
-    pub fn get_next_slice_time(&self) -> Instant {
-        self.next_slice_at
+    pub fn record_slice(&mut self, duration: Duration) {
+        self.background_time += duration;
     }
 
     /// Returns the time after which a slice starts no further handler.
@@ -146,7 +129,7 @@ mod tests {
                 [0, signing_us, signing_us + background_us, 1000]
                     .map(|offset_us| pacer.measured_at + Duration::from_micros(offset_us));
             BUSY_SINCE.set(Some(start));
-            pacer.record_slice(slice_start, slice_end);
+            pacer.record_slice(slice_end - slice_start);
             add_busy_time(slice_end);
             BUSY_SINCE.set(Some(now));
             RESUME_AT.set(None);
@@ -161,23 +144,6 @@ mod tests {
         run_turns(&mut pacer, 1000, 100, 900);
         assert_eq!(pacer.get_write_interval(Priority::Signing), Duration::ZERO);
         assert_eq!(pacer.get_write_interval(Priority::Background), MAX_WRITE_INTERVAL);
-        assert_eq!(pacer.get_next_slice_time(), pacer.measured_at);
-    }
-
-    /// R9
-    #[test]
-    fn full_signing_load_leaves_background_work_a_small_share() {
-        let mut pacer = Pacer::new(Instant::now());
-        run_turns(&mut pacer, 1000, 1000, 0);
-        for (idle_ms, slice_ms, expected_pause_ms) in
-            [(1000, 4, 0.0), (0, 1, 5.0), (0, 1, 7.0), (0, 5000, 10.0)]
-        {
-            let start = pacer.get_next_slice_time() + Duration::from_millis(idle_ms);
-            let end = start + Duration::from_millis(slice_ms);
-            pacer.record_slice(start, end);
-            let pause = pacer.get_next_slice_time() - end;
-            assert_eq!((1000.0 * pause.as_secs_f32()).round(), expected_pause_ms);
-        }
     }
 
     #[test]

@@ -7,6 +7,7 @@ use std::process::Stdio;
 use keymend_protocol::NodeId;
 use serde_json::json;
 
+use crate::fencing::start_populated_cluster;
 use crate::process::{NodeProcess, RUN_NODE};
 use crate::support::{APPROVAL, TIMEOUT, Workspace, wait_until};
 
@@ -110,4 +111,30 @@ async fn cluster_is_not_healthy_after_an_alarm() {
         workspace.run_json("cluster status")["problems"]["1"].to_string().contains("alarms")
     });
     assert_eq!(workspace.run_json("cluster status --wait 5m")["is_healthy"], false);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn default_log_level_shows_outages_of_peers_and_finished_recoveries() {
+    let workspace = Workspace::new();
+    let (cluster, _) = start_populated_cluster(&workspace).await;
+    let wait_for_line = |node_id: u32, text: &str| {
+        wait_until(text, || {
+            workspace.read_file(&format!("logs/node-{node_id}.log")).contains(text)
+        });
+    };
+    cluster.pause_node(NodeId(4)).unwrap();
+    wait_for_line(1, r#"peer lost node_id=4 cause="silent""#);
+    cluster.resume_node(NodeId(4)).unwrap();
+    wait_for_line(1, "peer returned node_id=4");
+
+    cluster.destroy_node(NodeId(5)).await.unwrap();
+    wait_for_line(1, r#"peer lost node_id=5 cause="link closed""#);
+    cluster.replace_node(NodeId(5)).await.unwrap();
+    wait_for_line(1, "peer returned node_id=5");
+    wait_until("the recovery is logged", || {
+        let is_rebuild =
+            |line: &str| line.contains("recovery finished") && !line.contains("repaired_count=0");
+        workspace.read_file("logs/node-5.log").lines().any(is_rebuild)
+    });
+    assert_eq!(workspace.read_file("logs/node-1.log").matches("peer lost node_id=5").count(), 1);
 }
