@@ -32,7 +32,11 @@ refused 2 replacements in 7 of 16 runs, because a survivor that cannot hear 3 ho
 
 The first two were rejected by reasoning. A node that has not heard 2 holders can have overlooked only a key with at most 2
 shares, which is lost already. So the guard no longer warns when 4 holders are blank and the fenced fifth has a last share.
-`can-stop` and `cluster status` keep the stricter test, since they only report. With 9 real nodes killed during a bulk refresh and 7
+`can-stop` and `cluster status` keep the stricter test, since they only report. That made them answer "unknown" after 4 replacements
+and a restart without one node. The guard's test would hide a key whose last share is on that node, so a replacement now records in
+`inventory-complete` that it has once heard every peer.
+
+With 9 real nodes killed during a bulk refresh and 7
 restarted, the old guard refused in 6 of 6 rounds, and the new one in none, with or without a client key.
 
 The inspection counts each holder's own committed versions. A certificate needs the key record, which has the public key and

@@ -26,7 +26,9 @@ use crate::listener::bind_listener;
 use crate::metrics::Metrics;
 use crate::peer::Connector;
 use crate::server::{Drain, HttpServer, TimeBudget, create_acceptor, create_health_router};
-use crate::storage::{AuditWriter, ClusterStore, StoreWriter, StoredData, load_entries};
+use crate::storage::{
+    AuditWriter, ClusterStore, InventoryMarker, StoreWriter, StoredData, load_entries,
+};
 use crate::{Config, NodeError, NodeHandle};
 
 /// How long clients' open requests may delay a shutdown. It is the SDKs' default timeout.
@@ -98,6 +100,7 @@ impl NodeServer {
                 events.clone(),
                 Arc::clone(&metrics),
             )?,
+            inventory_marker: InventoryMarker::load_marker(&config.data_directory),
             events: events.clone(),
             metrics: Arc::clone(&metrics),
             anonymous_budget: Arc::clone(&anonymous_budget),

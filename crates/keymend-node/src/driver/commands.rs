@@ -60,6 +60,7 @@ impl Driver {
                 drop(reply.send(NodeStatus {
                     audit_remaining_days,
                     retained_damage,
+                    has_complete_inventory: self.services.inventory_marker.is_set(),
                     ..self.node.get_status()
                 }));
             }

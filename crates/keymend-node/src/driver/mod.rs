@@ -42,7 +42,7 @@ use crate::handle::MergeReply;
 use crate::metrics::Metrics;
 use crate::peer::{Connection, Connector, LinkSet};
 use crate::server::TimeBudget;
-use crate::storage::{AuditWriter, StoreWriter, Write};
+use crate::storage::{AuditWriter, InventoryMarker, StoreWriter, Write};
 
 /// Bounds the time between two polls of the sockets.
 const MAX_EVENTS_PER_TURN: usize = 512;
@@ -79,6 +79,7 @@ pub(crate) struct Services {
     pub connector: Connector,
     pub store: StoreWriter,
     pub audit: AuditWriter,
+    pub inventory_marker: InventoryMarker,
     pub events: EventSender,
     pub metrics: Arc<Metrics>,
     pub anonymous_budget: Arc<TimeBudget>,
@@ -338,6 +339,10 @@ impl Driver {
         }
         self.status_log.log_overdue_renewals(self.node.get_overdue_renewals());
         self.status_log.log_state(self.node.get_state());
-        self.status_log.log_status(now, || self.node.get_status());
+        self.status_log.log_status(now, || {
+            let status = self.node.get_status();
+            self.services.inventory_marker.update_marker(&status);
+            status
+        });
     }
 }

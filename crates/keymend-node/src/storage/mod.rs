@@ -4,6 +4,7 @@ mod audit;
 mod cluster;
 mod damage;
 mod data;
+mod inventory_marker;
 mod load;
 mod writer;
 
@@ -15,6 +16,7 @@ pub use audit::{AUDIT_WARNING_DAYS, AuditCapacity};
 pub(crate) use cluster::ClusterStore;
 pub use damage::erase_damage;
 pub(crate) use data::StoredData;
+pub(crate) use inventory_marker::InventoryMarker;
 pub(crate) use load::load_entries;
 pub(crate) use writer::{StoreWriter, Write};
 

@@ -65,7 +65,10 @@ pub struct NodeStatus {
     /// The damaged records, blocks and files that the store has not erased (D1).
     #[serde(default)]
     pub retained_damage: usize,
-    /// Milliseconds since the latest of them.
+    /// Whether this replacement has ever heard all cell peers and repaired all its keys (R8).
+    #[serde(default)]
+    pub has_complete_inventory: bool,
+    /// Milliseconds since the latest alarm.
     #[serde(default)]
     pub alarm_age_ms: Option<u64>,
     /// The changes that the node applied and a rotation omitted, until the operators adopt or lift

@@ -297,6 +297,7 @@ mod tests {
             alarm_count: 0,
             audit_remaining_days: None,
             retained_damage: 0,
+            has_complete_inventory: false,
             alarm_age_ms: None,
             omitted_changes: Vec::new(),
         };

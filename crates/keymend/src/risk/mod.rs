@@ -71,9 +71,12 @@ fn can_be_inspected(status: &NodeStatus) -> bool {
 }
 
 /// A replacement completes its recovery without one silent peer, which may have a key's last share.
+/// It knows that key only if it has heard every peer, in this process or an earlier one.
 fn knows_its_keys(status: &NodeStatus) -> bool {
     status.recovery.is_complete
-        && (status.incarnation == Some(1) || status.recovery.unheard_peers.is_empty())
+        && (status.incarnation == Some(1)
+            || status.has_complete_inventory
+            || status.recovery.unheard_peers.is_empty())
 }
 
 /// Returns the most holders of one key that an active layout can place among `node_ids`.

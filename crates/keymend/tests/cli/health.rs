@@ -84,6 +84,9 @@ async fn keys_are_unknown_while_all_their_holders_are_down_or_blank() {
     }
     cluster.wait_until_ready(&replaced, TIMEOUT).await.unwrap();
     workspace.expect_error(3, "cluster can-stop 5", "their keys are unknown");
+    // The nodes examine their inventory twice per second.
+    workspace.run_with_code(3, "cluster status --wait 2s");
+    workspace.expect_error(3, "cluster can-stop 5", "their keys are unknown");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -29,9 +29,16 @@ async fn earlier_replacements_count_as_holders_after_a_restart() {
         cluster.destroy_node(NodeId(node_id)).await.unwrap();
         cluster.replace_node(NodeId(node_id)).await.unwrap();
         cluster.wait_until_ready(&cluster.get_node_ids(), TIMEOUT).await.unwrap();
+        let marker = workspace.get_path(&format!("node-{node_id}/data/inventory-complete"));
+        wait_until("the replacement has heard all peers", || marker.exists());
     }
     restart_only(&cluster, &replaced).await;
     cluster.wait_until_ready(&replaced.map(NodeId), TIMEOUT).await.unwrap();
+    assert_eq!(workspace.run_json("cluster status")["can_overlook_keys"], false);
+    wait_until("every key has 4 holders", || {
+        workspace.run_json("cluster status")["keys_by_holder_count"][4] == 20
+    });
+    workspace.run_command("cluster can-stop 5");
     let approve = prepare_replacement(&workspace, &cluster, 5).await;
     workspace.run_command(&format!("{approve} --dry-run"));
     workspace.run_command(&format!("{approve} {APPROVAL} --client-key absent"));
