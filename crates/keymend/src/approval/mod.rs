@@ -3,6 +3,7 @@
 //! A command builds a [`Change`] from the merged state of the reachable nodes. The change is either
 //! approved at once with local keys, or written to a proposal file that collects approvals offline.
 
+mod adoptions;
 mod delivery;
 mod description;
 mod exposure;
@@ -26,6 +27,7 @@ use keymend_protocol::cluster::{
     Change, ClusterState, DEFAULT_PROPOSAL_LIFETIME, Record, SignedChange,
 };
 
+pub use self::adoptions::Adoptions;
 pub use self::delivery::check_delivery;
 pub use self::description::describe_grants;
 pub use self::hosts::HostArguments;

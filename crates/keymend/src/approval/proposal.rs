@@ -62,6 +62,14 @@ impl ChangeReport {
             delivery: None,
         })
     }
+
+    /// States that the `adoption_count` changes that a rotation omits are adopted together with it.
+    pub fn add_adoptions(mut self, adoption_count: usize) -> Self {
+        self.effects.extend((adoption_count > 0).then(|| {
+            format!("ADOPT these {adoption_count} omitted changes, which therefore stay valid.")
+        }));
+        self
+    }
 }
 
 impl fmt::Display for ChangeReport {

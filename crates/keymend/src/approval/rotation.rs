@@ -31,8 +31,8 @@ pub fn check_omissions(change: &Change, state: &ClusterState) -> Result<()> {
         Failure::Refused(format!(
             "the rotation omits the changes {}, which were made after it was proposed. Two approved \
              rotations of the same operators can split the cluster, so do not propose another one \
-             if any copy of this one has an approval. Pass --allow-omissions, and after the \
-             submission run `keymend operator adopt` for each of these changes",
+             if any copy of this one has an approval. Pass --adoptions FILE to keep these \
+             changes valid, or --allow-omissions to adopt or lift each after the submission",
             format_list(&omissions)
         ))
     );

@@ -31,6 +31,8 @@ pub struct Session<'a> {
     pub survey: Option<Survey>,
     /// Whether a rotation may omit changes of the merged state (T6).
     pub allows_omissions: bool,
+    /// The signed adoptions of those changes, which are submitted in one batch with the rotation.
+    pub adoptions: Vec<SignedChange>,
     /// The merged state at the time of the survey.
     pub(super) initial_state: Arc<ClusterState>,
     pub(super) assessments: Assessments,
@@ -70,6 +72,7 @@ impl<'a> Session<'a> {
             client,
             survey,
             allows_omissions: false,
+            adoptions: Vec::new(),
             initial_state,
             assessments: Assessments::default(),
         }
@@ -95,7 +98,7 @@ impl<'a> Session<'a> {
     /// T10: the first current operator among `keys` signs the submission.
     pub async fn submit_change(&self, mut signed: SignedChange, keys: &[SigningKey]) -> Result<()> {
         let (state, change) = (self.get_state(), signed.parse_body()?);
-        let mut report = ChangeReport::new(&signed, &state)?;
+        let mut report = ChangeReport::new(&signed, &state)?.add_adoptions(self.adoptions.len());
         let mut save_result = Ok(());
         let withheld = self.find_withheld_changes().await;
         // Any other change could build on a withheld one. A restriction needs only its operators.
@@ -116,9 +119,9 @@ impl<'a> Session<'a> {
             }
             self.survey.iter().try_for_each(|survey| check_permission_change(&change, survey))?;
             sign_submission(&mut signed, &state, keys)?;
-            check_length(&signed)?;
+            let changes = [vec![signed], self.adoptions.clone()].concat();
+            changes.iter().try_for_each(check_length)?;
             // The cluster file must not gain a change that the nodes refuse.
-            let changes = [signed];
             if let Some((_, error)) = (*state).clone().merge_submission(&changes).refused.pop() {
                 return Err(Failure::Refused(error.to_string()).into());
             }

@@ -4,14 +4,14 @@ use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
-use clap::Subcommand;
+use clap::{Args, Subcommand};
 use keymend_api::{WriteMode, read_key_file};
 use keymend_protocol::ChangeDigest;
 use keymend_protocol::cluster::{Change, SignedChange};
 
 use crate::approval::{
-    ChangeReport, HostArguments, add_approval, check_against_state, check_expiry, check_omissions,
-    read_proposal, write_proposal,
+    Adoptions, ChangeReport, HostArguments, add_approval, check_against_state, check_expiry,
+    check_omissions, read_proposal, write_proposal,
 };
 use crate::context::Context;
 use crate::failure::Failure;
@@ -33,27 +33,42 @@ pub enum Command {
         /// Do not ask, provided that the change has this digest, as `proposal show` prints it
         #[arg(long)]
         digest: Option<ChangeDigest>,
-        /// Accept a rotation that omits later changes; the new operators then adopt them
-        #[arg(long)]
-        allow_omissions: bool,
+        #[command(flatten)]
+        omissions: OmissionArguments,
     },
     /// Send an approved proposal to the nodes
     Submit {
         /// The proposal file, or several copies of it with different approvals
         #[arg(required = true)]
         files: Vec<PathBuf>,
-        /// The private key of the operator who submits it
+        /// The private key of the operator who submits it; --adoptions also needs a new operator's
         #[arg(long, value_name = "FILE")]
-        operator_key: Option<PathBuf>,
+        operator_key: Vec<PathBuf>,
         /// Update only the cluster file
         #[arg(long)]
         offline: bool,
         #[command(flatten)]
         hosts: HostArguments,
-        /// Accept a rotation that omits later changes; the new operators then adopt them
-        #[arg(long)]
-        allow_omissions: bool,
+        #[command(flatten)]
+        omissions: OmissionArguments,
     },
+}
+
+/// What happens to the changes that were made after a rotation was proposed.
+#[derive(Debug, Args)]
+pub struct OmissionArguments {
+    /// Accept a rotation that omits later changes; the new operators then adopt them
+    #[arg(long)]
+    allow_omissions: bool,
+    /// Adopt those changes together with the rotation; this file collects the new operators' approvals
+    #[arg(long, value_name = "FILE", conflicts_with = "allow_omissions")]
+    adoptions: Option<PathBuf>,
+}
+
+impl OmissionArguments {
+    fn allows_omissions(&self) -> bool {
+        self.allow_omissions || self.adoptions.is_some()
+    }
 }
 
 impl Command {
@@ -62,12 +77,13 @@ impl Command {
             Self::Show { file } => context
                 .output
                 .print_report(&ChangeReport::new(&read_proposal(&file)?, &context.load_state()?)?),
-            Self::Approve { file, operator_key, digest, allow_omissions } => {
-                approve_proposal(context, &file, &operator_key, digest, allow_omissions)
+            Self::Approve { file, operator_key, digest, omissions } => {
+                approve_proposal(context, &file, &operator_key, digest, &omissions)
             }
-            Self::Submit { files, operator_key, offline, hosts, allow_omissions } => {
+            Self::Submit { files, operator_key, offline, hosts, omissions } => {
                 let signed = merge_copies(&files)?;
-                let key = operator_key.map(read_key_file).transpose().context("--operator-key")?;
+                let keys: Result<Vec<_>, _> = operator_key.iter().map(read_key_file).collect();
+                let keys = keys.context("--operator-key")?;
                 let records = match signed.parse_body()? {
                     Change::Records { records, .. } => records,
                     _ => Vec::new(),
@@ -76,8 +92,12 @@ impl Command {
                     let (mut session, _) = hosts
                         .open_checked_session(context, offline, |_| Ok(records.clone()))
                         .await?;
-                    session.allows_omissions = allow_omissions;
-                    session.submit_change(signed, key.as_slice()).await
+                    session.allows_omissions = omissions.allows_omissions();
+                    if let Some(path) = &omissions.adoptions {
+                        let adoptions = Adoptions::load_file(path, &signed, &session.get_state())?;
+                        session.adoptions = adoptions.sign_submissions(&keys)?;
+                    }
+                    session.submit_change(signed, &keys).await
                 })
             }
         }
@@ -89,16 +109,19 @@ fn approve_proposal(
     file: &Path,
     key_path: &Path,
     expected_digest: Option<ChangeDigest>,
-    allows_omissions: bool,
+    omissions: &OmissionArguments,
 ) -> Result<()> {
     let (state, mut signed) = (context.load_state()?, read_proposal(file)?);
     let change = signed.parse_body()?;
     check_expiry(&signed)?;
     check_against_state(&change, &state)?;
-    if !allows_omissions {
+    if !omissions.allows_omissions() {
         check_omissions(&change, &state)?;
     }
-    let report = ChangeReport::new(&signed, &state)?;
+    let load_adoptions = |path| Adoptions::load_file(path, &signed, &state);
+    let adoptions = omissions.adoptions.as_deref().map(load_adoptions).transpose()?;
+    let adoption_count = adoptions.as_ref().map_or(0, Adoptions::count_changes);
+    let report = ChangeReport::new(&signed, &state)?.add_adoptions(adoption_count);
     match expected_digest {
         Some(expected) => ensure!(
             report.digest == expected,
@@ -109,9 +132,12 @@ fn approve_proposal(
         ),
         None => ask_for_confirmation(&report)?,
     }
-    add_approval(&mut signed, &state, key_path)?;
+    let key = add_approval(&mut signed, &state, key_path)?;
+    if let Some((adoptions, path)) = adoptions.zip(omissions.adoptions.as_deref()) {
+        adoptions.save_approvals(path, &key)?;
+    }
     write_proposal(file, &signed, WriteMode::ReplacePublic)?;
-    context.output.print_report(&ChangeReport::new(&signed, &state)?)
+    context.output.print_report(&ChangeReport::new(&signed, &state)?.add_adoptions(adoption_count))
 }
 
 fn ask_for_confirmation(report: &ChangeReport) -> Result<()> {

@@ -150,6 +150,42 @@ async fn omitted_approval_is_refused_across_a_restart_and_serves_once_adopted() 
     });
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn rotation_with_its_adoptions_ejects_no_node_and_raises_no_alarm() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    workspace.run_command("key create --scheme ed25519");
+    let rotation = build_rotation(&workspace);
+    let report = workspace.run_json(&format!("{rotation} {APPROVAL} --propose r.proposal"));
+    let approve_adoptions = |operator_index: u32| {
+        let report = workspace.run_command(&format!(
+            "proposal approve r.proposal --adoptions a.json --digest {} \
+             --operator-key operator-{operator_index}.key",
+            report["digest"].as_str().unwrap()
+        ));
+        assert!(
+            report.contains("Give all shares of node 5") && report.contains("ADOPT"),
+            "{report}"
+        );
+    };
+    let node_id = keymend_protocol::NodeId(5);
+    cluster.destroy_node(node_id).await.unwrap();
+    cluster.replace_node(node_id).await.unwrap();
+    workspace.run_command("cluster status --wait 5m");
+    approve_adoptions(5);
+    workspace.run_command(&format!("{} {APPROVAL}", build_enrollment(&workspace, "wallet")));
+    approve_adoptions(6);
+
+    let submit = "proposal submit r.proposal --adoptions a.json --operator-key operator-1.key";
+    workspace.expect_error(2, submit, "one of the new operators");
+    let submit = format!("{submit} --operator-key operator-5.key");
+    workspace.expect_error(1, &submit, "has 1 approvals by the new operators and needs 2");
+    approve_adoptions(5);
+    assert!(workspace.run_command(&submit).contains("Stored by all 5 nodes."));
+    assert_eq!(workspace.run_json("cluster status --wait 5m")["is_healthy"], true);
+    assert!(workspace.run_command("client list").contains("wallet"));
+}
+
 /// T8
 #[tokio::test(flavor = "multi_thread")]
 async fn adoption_of_an_approval_is_checked_like_a_fencing() {
