@@ -34,9 +34,9 @@ Each figure is one run, on a machine whose speed drifted by a factor of 2.
 | Background frames yield; `SCHED_IDLE` threads | | 6,293; 7,611 |
 | Window, age order, retry budget, reported load, hedge budgets and yielding together | 1,038 | 0 in five runs, 563 to 4,883 in three |
 
-## Where the product departs from the prototype
+## What the first versions of the product got wrong
 
-Each of these was first built as in the prototype. The figures are from the simulator's tests, unless they name a scenario.
+The figures are from the simulator's tests, unless they name a scenario.
 
 | First version | What went wrong | Now |
 |---|---|---|
@@ -46,6 +46,7 @@ Each of these was first built as in the prototype. The figures are from the simu
 | One delay target for both protocols and for batches | In `overload.toml` on a busy machine, FROST batches took 10 times the signatures of ECDSA, and the other client's median was 71 ms | FROST and batches have lower targets |
 | A holder whose attempt a hedge overtook is left out of five-holder ECDSA for 1 s | On separate machines, one hot key had 447 late requests at 4,600/s just after some hedges, and none at 6,000/s. We attribute that to the three-holder fallback | A silent holder is left out only while it is silent |
 | Signers refuse above 60 ms of jobs, as before | On 48 machines with a zone cut, one machine lost 45% of its CPU to its host. It refused 1,300 attempts/s, and each retry consumed VOLEs | Coordinators refuse, before any work, while a needed signer is far behind |
+| Buckets of a fixed size | On a starved machine, a demo at 40 requests/s sent each request to all 6 nodes, and 73 of 523 failed | The size follows the last second's calls |
 
 Two choices were made without a measurement.
 

@@ -8,6 +8,9 @@ use std::time::Duration;
 /// The default time within which a signature should reach its caller.
 pub const DEFAULT_LATENCY_TARGET: Duration = Duration::from_millis(300);
 
+/// The tokens of each bucket of an idle caller.
+const MIN_CAPACITY: u32 = 16;
+
 /// Why an attempt starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Cause {
@@ -85,7 +88,7 @@ impl From<Cause> for Bucket {
 }
 
 impl Bucket {
-    /// Returns the tokens of a full bucket, and the calls that earn one token.
+    /// Returns the largest capacity, and the calls that earn one token.
     fn get_parameters(self) -> (u32, u32) {
         match self {
             Self::Silence => (256, 10),
@@ -101,6 +104,8 @@ impl Bucket {
 #[derive(Debug)]
 pub struct AttemptBudget {
     scale: u32,
+    /// About the calls of the last second.
+    recent_call_count: f32,
     /// By [`Bucket`]: the calls that must still start before it is full again.
     debts: [u32; 3],
 }
@@ -117,18 +122,24 @@ impl AttemptBudget {
 
     /// Returns a full budget for a caller that has as many open calls as `scale` coordinators.
     pub fn with_scale(scale: u32) -> Self {
-        Self { scale, debts: [0; 3] }
+        Self { scale, recent_call_count: 0.0, debts: [0; 3] }
     }
 
     /// Earns the tokens of `call_count` new calls.
     pub fn record_calls(&mut self, call_count: u32) {
+        self.recent_call_count += call_count as f32;
         self.debts = self.debts.map(|debt| debt.saturating_sub(call_count));
     }
 
     /// Earns the tokens of the whole [`Self::IDLE_CALL_INTERVAL`]s in `elapsed`.
     pub fn record_time(&mut self, elapsed: Duration) {
         let interval_count = elapsed.div_duration_f64(Self::IDLE_CALL_INTERVAL) as u32;
-        self.record_calls(interval_count.saturating_mul(self.scale));
+        self.recent_call_count /= 1.0 + elapsed.as_secs_f32();
+        for bucket in [Bucket::Silence, Bucket::Slowness, Bucket::Overload] {
+            let max_debt = self.get_capacity(bucket) * bucket.get_parameters().1;
+            let debt = &mut self.debts[bucket as usize];
+            *debt = max_debt.min(*debt).saturating_sub(interval_count);
+        }
     }
 
     /// Pays for the attempt at `index` of a plan. A call's first attempt is free, and so is the
@@ -148,8 +159,9 @@ impl AttemptBudget {
         *debt = debt.saturating_sub(bucket.get_parameters().1);
     }
 
+    /// A bucket that is large against the traffic would let every call of a slow period multiply.
     fn get_capacity(&self, bucket: Bucket) -> u32 {
-        bucket.get_parameters().0 * self.scale
+        (MIN_CAPACITY + self.recent_call_count as u32).min(bucket.get_parameters().0 * self.scale)
     }
 
     fn count_tokens(&self, bucket: Bucket) -> u32 {
@@ -187,6 +199,21 @@ mod tests {
             let count = plan_attempts(&build_situation(cause, age_ms), &AttemptBudget::default());
             assert_eq!(count, expected_count, "{cause:?} at {age_ms} ms");
         }
+    }
+
+    /// S6
+    #[test]
+    fn sizes_the_buckets_by_the_recent_calls() {
+        let (mut budget, mut hedge_count) = (AttemptBudget::with_scale(8), 0);
+        for _ in 0..100 {
+            budget.record_calls(1);
+            budget.record_time(Duration::from_millis(25));
+            while plan_attempts(&build_situation(Cause::Silence, 0), &budget) > 0 {
+                budget.record_attempt(Cause::Silence, 0);
+                hedge_count += 1;
+            }
+        }
+        assert!((60..100).contains(&hedge_count), "{hedge_count}");
     }
 
     /// S6
