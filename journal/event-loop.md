@@ -136,3 +136,81 @@ I expected a higher peak rate too. On a saturated Zen 3 the gain was 2 to 5%: qu
 
 mimalloc and jemalloc, preloaded, again gained nothing for Ed25519 (462 to 504 and 468 to 503 us, against 468 to 490). For
 ECDSA mimalloc saved 4%, and jemalloc cost 11%.
+
+## Pacing by load
+
+The rule above recognized ECDSA by its large frames. Five-holder ECDSA has 24 small ones, so lightly loaded nodes paused on each
+of its 3 delays. And a pause of 4 ms combines little where packets cost the most: at 25,000/s on 48 machines, a link carries a frame
+about every 6 ms, and a packet costs 0.2 to 0.35 ms of CPU. One packet per frame would need 80 to 140 cores of the 96.
+
+The loop now measures the share of time in which it is not parked. That is elapsed time, so it also grows when the network stack or
+another process takes the core. From 25% to 60%, a *write interval* per link grows from 0 to 10 ms. The first frame after a quiet
+interval leaves at once, so only a link that has something to combine delays anything. The pause between wake-ups is the same
+interval, up to 2 ms. This replaced the event count, the frame size, and the write credits of `scaling.md`.
+
+**Separate machines.** 48 with 2 cores, all variants on the same ones, **one ramp of 20 s each**: the custody mix up to 42,000/s
+(437,000 requests), and one ECDSA key up to 10,500/s (110,000). Single late requests are noise there; totals are not.
+
+| Variant | Mix: missed | p99 at 4,000/s; 32,000/s, ms | Segments per signature | One key: missed | Median at 6,000/s, ms |
+|---|---|---|---|---|---|
+| No pacing of signing | 48,715 | 22; 1,023 | 9.6 | 39,651 | 198 |
+| A: quadratic from 25% to 75%; writes 10 ms, wake-ups 4 ms | 306 | 26; 116 | 7.7 | 2,511 | 47 |
+| A, with wake-ups at 1 ms | 265 | 18; 156 | 7.8 | 12,199 | 43 |
+| A, with writes at 4 ms | 264 | 18; 153 | 8.8 | 256 | 28 |
+| A, and responses to clients wait too | 161 | 18; 111 | 7.8 | 2,658 | 50 |
+| Linear from 20% to 60%; writes 10 ms, wake-ups 2 ms | 0 | 22; 101 | 7.1 | 611 | 42 |
+
+The last row was kept, with three changes that were not measured alone:
+
+- It starts at 25%, to spare the hottest holders of `brief`.
+- A link with 32 waiting signing frames is written at once, since a hot key did best with short intervals.
+- An interval under 1 ms counts as none. Short pauses took 5 to 7% of a profile.
+
+On other, slower machines that version missed 1,663 of the mix, the first at 27,700/s, and 8,663 on one key, the first at 7,300/s.
+No variant reached a p99 of 15 ms at 4,000/s.
+
+**One idle machine** with 32 cores and without AVX-512 IFMA, 3 alternating runs. `brief` was shortened to 10 s and 20,000 keys, and
+the hot key ran for the first 6 s of a new cluster. The old rule is commit e828259, which also lacks range repair and the VOLE pools;
+only the other rows differ by one switch.
+
+| Scenario | Variant | Median, ms | p99, ms | Maximum, ms | CPU per signature, us |
+|---|---|---|---|---|---|
+| `brief` | The old rule | 5.9 to 6.9 | 16.3, 13.5, 15.1 | 24, 22, 23 | 1,810 to 1,906 |
+| | By load | 2.5 to 2.6 | 6.7, 9.0, 8.6 | 16, 17, 15 | 2,223 to 2,410 |
+| | No pacing | 2.4 to 2.5 | 6.3, 7.2, 5.9 | 12, 16, 13 | 2,234 to 2,547 |
+| | By load, with unlimited background slices | 2.4 to 2.6 | 11.9, 34.4, 6.9 | 43, 103, 15 | 2,187 to 2,482 |
+| One key, 8,000/s | The old rule | 23 to 24 | 40, 40, 40 | 53, 53, 56 | 849 to 858 |
+| | By load | 21 to 22 | 119, 139, 30 | 201, 264, 42 | 939 to 1,095 |
+| One key, 16,000/s | By load | 26 to 28 | 171, 150, 411 | 587, 583, 701 | 975 to 1,028 |
+
+So a node with spare capacity now spends about a fifth more CPU, for less than half the median latency. This processor misses the p99 of
+4 ms even without pacing. At 16,000/s each holder used about 3 cores, and 0.6 to 1.4% of the requests were late. The cause of the longer tail at
+8,000/s was not found; the first filling of the VOLE pools is the suspect. At 30,000 Ed25519 signatures/s the machine was saturated
+in every variant, at 905 to 1,012 us.
+
+## Background slices
+
+Frames and results of a recovery ran on the loop in their order of arrival. They now wait, undecoded, for a slice of 0.25 ms after each
+turn. The table above has the gain. Wrong guesses:
+
+- **A fixed share for background work.** Under full load, a pause of 7 times the slice followed it, up to 30 ms, and a background write waited
+  up to 30 ms too. A recovery takes such delays for a queue on its link. A zone's rebuild at 4,000/s took 6.7 to 12 s, in a run in which one machine
+  also lost 45% of its time to its host. With both limits at 10 ms, on other machines, it took 0.7 to 1.0 s, and no request was late.
+- **Background frames are not all optional.** The refills that replace used VOLEs are most of a node's bytes while a zone is down. One ramp each
+  to 9,000/s with a zone cut off missed 300 requests with the pauses, the first at 6,300/s, and 39 with no pacing of writes. It missed none with those
+  refills at signing priority, and none without the pauses (and with one worker thread, in batches of 2 ms). The pauses were removed, since refills at signing
+  priority would queue ahead of small messages on a distant link. The first of those runs followed an overload without a restart, so the evidence is weak.
+- **Dealings need 30 ms.** Creating 60,000 keys on 48 machines took 11.1 and 12.8 s with that write interval, and 10.2 and 12.6 s with 10 ms.
+  It was not tried on 1,000 machines, where `scaling.md` found a gain over 5 ms.
+
+## What remains per signature
+
+Call-graph samples of all node threads, on a busy machine, in percent:
+
+| | Kernel | Cryptography | Protocol | Allocation and copies | Node crate | TLS | Tokio | HTTP and JSON | Audit thread |
+|---|---|---|---|---|---|---|---|---|---|
+| Five-holder ECDSA, 5 nodes, 2,000/s | 27 | 28 | 12 | 9 | 6 | 5 | 5 | 7 | 2 |
+| Ed25519, 7 nodes, 3,000/s | 28 | 25 | 10 | 10 | 6 | 4 | 6 | 8 | 2 |
+
+No caller has more than 0.8% in allocation and copies, and no function of the protocol more than 1%, so none was changed. The kernel's
+part is sends, receives and wake-ups, which only the pacing above reduces.
