@@ -33,7 +33,11 @@ The second commit also has a new queue, hedging and pacing, so the rates are not
 when it matters: the busier a link, the more of them leave in one write. So the relayed variant was not built. It would also cost 30 ms
 more between regions 60 ms apart.
 
-In those runs the 1% of requests that use three holders, at 360 KB each, were about 40% of the bytes.
+In those runs the 1% of requests that use three holders, at 360 KB each, were about 40% of the bytes, calculated.
+
+Packets do dominate at a low rate per link. In `cost-ecdsa` (48 local nodes at 3,000/s, no AVX-512 IFMA, 3a2411a), every message was its own
+segment, and a signature took 2,524, 2,669 and 2,638 µs, of which 400 are cryptography. A cost model of the relayed variant had saved only
+1 to 4% more of the original CPU time than the direct one.
 
 ## Used contexts
 
@@ -68,4 +72,7 @@ The simulator found two faults in the planner:
    fallback had finished. A stall after five prompt responses now counts as silence, and suspends the holder set when it is detected.
 
 A stall's suspension ends with the next five-holder signature. A fixed time would turn one slow attempt on a hot key into an overload,
-because that key's fallback carries a fifth of the rate.
+because three holders sustain only a fraction of that key's rate.
+
+Open: on a machine with a load average of 136 on 32 cores, most peers looked silent, and two thirds of the first attempts used the more
+expensive protocol. `overload` on an otherwise idle machine sent 7 to 21% that way, partly because one node was down.
