@@ -271,7 +271,8 @@ async fn damage_that_names_no_key_is_erased_only_with_the_explicit_option() {
 
     cluster.restart_node(NodeId(1)).await.unwrap();
     wait_until("the status reports the damage", || {
-        workspace.run_command("node status 1").contains("erase-damage")
+        let output = workspace.build_command("node status 1").output().unwrap();
+        String::from_utf8_lossy(&output.stdout).contains("erase-damage")
     });
     cluster.kill_node(NodeId(1)).await.unwrap();
     workspace.expect_error(1, command, "retains 1 runs of damaged blocks");
