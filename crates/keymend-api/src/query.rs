@@ -66,7 +66,7 @@ impl ListKeysQuery {
 pub struct InspectKeysQuery {
     /// Any 16 bytes.
     pub request_id: RequestId,
-    /// `all` (the default), `unrecovered`, `repaired`, `key:KEY_ID` or `at_risk_without:1,2`.
+    /// `all` (the default), `unrecovered`, `repaired`, `report`, `key:KEY_ID` or `at_risk_without:1,2`.
     pub filter: Option<String>,
     /// The `next_cursor` of the previous page.
     pub cursor: Option<Hex>,
@@ -131,6 +131,7 @@ fn parse_filter(text: &str) -> Result<InspectFilter, RequestError> {
         None if lowercase == "all" => Some(InspectFilter::All),
         None if lowercase == "unrecovered" => Some(InspectFilter::Unrecovered),
         None if lowercase == "repaired" => Some(InspectFilter::Repaired),
+        None if lowercase == "report" => Some(InspectFilter::Report),
         Some(("key", key_id)) => key_id.parse::<KeyId>().ok().map(InspectFilter::Key),
         Some(("at_risk_without", list)) => parse_node_ids(list).map(InspectFilter::AtRiskWithout),
         Some(("few_shares_without", list)) => {
@@ -140,7 +141,7 @@ fn parse_filter(text: &str) -> Result<InspectFilter, RequestError> {
     };
     filter.ok_or_else(|| {
         reject(format!(
-            "filter {}: expected all, unrecovered, repaired, key:KEY_ID, at_risk_without:1,2 or few_shares_without:1,2",
+            "filter {}: expected all, unrecovered, repaired, report, key:KEY_ID, at_risk_without:1,2 or few_shares_without:1,2",
             quote_value(text)
         ))
     })
@@ -153,6 +154,7 @@ fn format_filter(filter: &InspectFilter) -> String {
         InspectFilter::All => "all".into(),
         InspectFilter::Unrecovered => "unrecovered".into(),
         InspectFilter::Repaired => "repaired".into(),
+        InspectFilter::Report => "report".into(),
         InspectFilter::Key(key_id) => format!("key:{key_id}"),
         InspectFilter::AtRiskWithout(node_ids) => {
             format!("at_risk_without:{}", join_node_ids(node_ids))

@@ -13,6 +13,7 @@ use keymend_protocol::cluster::{Holders, LayoutId};
 use keymend_protocol::key::{
     Certificate, CertifiedRecord, EffectiveStatus, KeyDescriptor, KeyDetails, KeyRecord,
 };
+use keymend_protocol::recovery_report::SignedPart;
 use keymend_protocol::{KeyId, Namespace, RecordDigest, Seed};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -272,11 +273,15 @@ pub struct InspectionPageBody {
     pub next_cursor: Hex,
     /// Whether no further key matches at present.
     pub is_last: bool,
+    /// Replaces `keys` for the filter `report`; see `docs/recovery-report.md`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub report_part: Option<Box<SignedPart>>,
 }
 
 impl From<InspectionPage> for InspectionPageBody {
-    fn from(InspectionPage { keys, next_cursor, is_last }: InspectionPage) -> Self {
-        Self { keys, next_cursor: Hex(next_cursor), is_last }
+    fn from(InspectionPage { keys, next_cursor, is_last, report_part }: InspectionPage) -> Self {
+        Self { keys, next_cursor: Hex(next_cursor), is_last, report_part }
     }
 }
 
@@ -289,8 +294,8 @@ impl ResponseBody for InspectionPageBody {
     }
 
     fn into_response(self) -> Result<Response, RequestError> {
-        let Self { keys, next_cursor: Hex(next_cursor), is_last } = self;
-        Ok(Response::Inspection(InspectionPage { keys, next_cursor, is_last }))
+        let Self { keys, next_cursor: Hex(next_cursor), is_last, report_part } = self;
+        Ok(Response::Inspection(InspectionPage { keys, next_cursor, is_last, report_part }))
     }
 }
 

@@ -13,6 +13,7 @@ pub mod identity;
 mod index;
 mod point;
 mod polynomial;
+pub mod possession;
 pub mod repair;
 mod scheme;
 mod secret;

@@ -28,6 +28,7 @@ pub(crate) enum Purpose {
     EcdsaRefill,
     ProcessKey,
     TripleSeeds,
+    PossessionProof,
 }
 
 impl EntropySource {

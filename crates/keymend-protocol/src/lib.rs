@@ -34,6 +34,7 @@ pub mod message;
 mod node;
 mod peer_health;
 pub mod reconcile;
+pub mod recovery_report;
 pub mod repair;
 mod report;
 pub mod route;

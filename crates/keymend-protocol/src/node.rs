@@ -22,6 +22,7 @@ use crate::lifecycle::Lifecycle;
 use crate::list::Listings;
 use crate::message::{Frame, Message};
 use crate::reconcile::Reconciler;
+use crate::recovery_report::prepare_part;
 use crate::report::NodeView;
 use crate::route::{self, AuthorizedRequest, Handler, Origin, Requester, Routes, Service};
 use crate::schedule::{JobResult, Timer};
@@ -148,6 +149,9 @@ impl Node {
             }
             JobResult::Listing(checked) => self.listings.merge_verifications(context, checked),
             JobResult::Changes(result) => link::finish_verification(context, result),
+            JobResult::ReportPart(requester, page) => {
+                context.respond(requester, Ok(Response::Inspection(page)))
+            }
             JobResult::HolderCounts(tally) => self.health.finish_count(context, tally),
             JobResult::CorruptKeys(key_ids) => sweep::drop_corrupt_shares(context, key_ids),
         }
@@ -446,6 +450,16 @@ impl Node {
                 Ok(Response::Key(health::describe_key(context, reconciler, certified)))
             }
             Service::Inspection => self.get_view().inspect_keys(&request).map(Response::Inspection),
+            Service::Report { cursor, challenge } => {
+                return match prepare_part(&self.get_view(), &request, &cursor, challenge) {
+                    Ok(sign_part) => {
+                        self.context.start_job(crate::Priority::Background, move || {
+                            JobResult::ReportPart(requester, sign_part())
+                        })
+                    }
+                    Err(error) => self.context.refuse_request(requester, &request, error),
+                };
+            }
         };
         self.context.respond(requester, result);
     }

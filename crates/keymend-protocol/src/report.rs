@@ -13,6 +13,7 @@ use crate::key::{HeldVersion, Stage};
 use crate::lifecycle::Lifecycle;
 use crate::list::Listings;
 use crate::reconcile::Reconciler;
+use crate::recovery_report::MAX_PART_KEY_COUNT;
 use crate::route::Routes;
 use crate::sign::Planner;
 use crate::sweep::Sweep;
@@ -135,7 +136,7 @@ impl NodeView<'_> {
         waits.0
     }
 
-    fn get_recovery_status(&self) -> RecoveryStatus {
+    pub(crate) fn get_recovery_status(&self) -> RecoveryStatus {
         let count_milliseconds =
             |time: crate::Instant| (time - self.context.started_at).as_millis() as u64;
         let mut status = RecoveryStatus {
@@ -198,7 +199,9 @@ impl NodeView<'_> {
             let message = "the operation is no inspection";
             return Err(RequestError::new(ErrorCode::InvalidRequest, message));
         };
-        let (cursor, limit, salt) = (&cursor[..], *limit as usize, *salt);
+        let max_limit =
+            if *filter == InspectFilter::Report { MAX_PART_KEY_COUNT } else { u32::MAX };
+        let (cursor, limit, salt) = (&cursor[..], max_limit.min(*limit) as usize, *salt);
         let invalid_cursor = |_| {
             RequestError::new(
                 ErrorCode::InvalidRequest,
@@ -227,6 +230,7 @@ impl NodeView<'_> {
             let keys: Vec<_> = remaining.iter().take(limit).map(report_key).collect();
             let next_cursor = Bytes::copy_from_slice(&((offset + keys.len()) as u64).to_be_bytes());
             return Ok(InspectionPage {
+                report_part: None,
                 is_last: keys.len() == remaining.len(),
                 keys,
                 next_cursor,
@@ -236,6 +240,7 @@ impl NodeView<'_> {
             let is_known =
                 self.context.keys.get_entry(key_id).is_some() || self.reconciler.has_task(key_id);
             return Ok(InspectionPage {
+                report_part: None,
                 keys: is_known.then(|| report_key(key_id)).into_iter().collect(),
                 next_cursor: Bytes::new(),
                 is_last: true,
@@ -257,6 +262,7 @@ impl NodeView<'_> {
             };
             if keys.len() >= limit || scanned_count >= self.context.limits.inspection_scanned_keys {
                 return Ok(InspectionPage {
+                    report_part: None,
                     keys,
                     next_cursor: Bytes::copy_from_slice(&key_id.0),
                     is_last: false,
@@ -266,7 +272,7 @@ impl NodeView<'_> {
             unrecovered.next_if_eq(&key_id);
             keys.extend(self.matches_filter(filter, &key_id).then(|| report_key(&key_id)));
         }
-        Ok(InspectionPage { keys, next_cursor: Bytes::new(), is_last: true })
+        Ok(InspectionPage { report_part: None, keys, next_cursor: Bytes::new(), is_last: true })
     }
 
     fn matches_filter(&self, filter: &InspectFilter, key_id: &KeyId) -> bool {
@@ -289,7 +295,10 @@ impl NodeView<'_> {
                 node_ids,
                 Requirement::Share,
             ),
-            InspectFilter::All | InspectFilter::Key(_) | InspectFilter::Repaired => true,
+            InspectFilter::All
+            | InspectFilter::Key(_)
+            | InspectFilter::Repaired
+            | InspectFilter::Report => true,
         }
     }
 

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::api::InspectionPage;
 use crate::health::Tally;
 use crate::lifecycle::LifecycleResult;
 use crate::link::{LinkTimer, ReceivedChanges};
 use crate::list::CheckedKeys;
 use crate::reconcile::{RecoveryResult, RecoveryTimer};
-use crate::route::{RoutingResult, RoutingTimer};
+use crate::route::{Requester, RoutingResult, RoutingTimer};
 use crate::sign::{SigningResult, SigningTimer};
 use crate::sweep::SweepTimer;
 use crate::{Action, Completion, Context, Instant, Job, KeyId, LinkId, NodeId, Priority};
@@ -42,6 +43,7 @@ pub(crate) enum JobResult {
     /// The valid changes of an unapproved link, or the link that sent an invalid one.
     Changes(Result<ReceivedChanges, LinkId>),
     HolderCounts(Tally),
+    ReportPart(Requester, InspectionPage),
     /// The keys in which the sweep has found a corrupt share.
     CorruptKeys(Vec<KeyId>),
 }

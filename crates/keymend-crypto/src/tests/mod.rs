@@ -6,6 +6,7 @@ mod encoding;
 mod frost;
 mod identity;
 mod oracles;
+mod possession;
 mod repair;
 mod secrecy;
 pub(crate) mod support;

@@ -152,6 +152,7 @@ async fn queries_round_trip() {
         InspectFilter::All,
         InspectFilter::Unrecovered,
         InspectFilter::Repaired,
+        InspectFilter::Report,
         InspectFilter::Key(KEY_ID),
         InspectFilter::AtRiskWithout(Vec::new()),
         InspectFilter::AtRiskWithout(vec![NodeId(2), NodeId(1)]),

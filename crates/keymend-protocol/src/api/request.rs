@@ -140,6 +140,8 @@ pub enum InspectFilter {
     /// The keys that would have fewer than 3 shares on live nodes without these nodes, whether or
     /// not the others can sign at present.
     FewSharesWithout(Vec<NodeId>),
+    /// The keys of [`Self::All`], as a part of a recovery report whose challenge is the salt.
+    Report,
 }
 
 impl Operation {
@@ -212,6 +214,7 @@ impl Item {
                     InspectFilter::FewSharesWithout(node_ids) => {
                         (5, join_integers(&mut node_ids.iter().map(|node_id| node_id.0)))
                     }
+                    InspectFilter::Report => (6, Vec::new()),
                 };
                 let salt = salt.as_ref().map_or(&[][..], |salt| salt);
                 hash(

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{KeyReport, SignArguments};
 use crate::ClusterId;
 use crate::key::{KeyDescriptor, KeyDetails};
+use crate::recovery_report::SignedPart;
 
 /// The result of an [`super::Operation`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,4 +72,6 @@ pub struct InspectionPage {
     pub next_cursor: Bytes,
     /// Whether no further key matches at present.
     pub is_last: bool,
+    /// Replaces `keys` for [`super::InspectFilter::Report`].
+    pub report_part: Option<Box<SignedPart>>,
 }

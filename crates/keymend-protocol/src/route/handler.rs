@@ -1,7 +1,7 @@
 //! Which subsystem serves a request, and the authorization of those that have none of their own.
 
 use super::{Requester, Routes, RoutingResult, find_used_key};
-use crate::api::{ErrorCode, Operation, Request, RequestError};
+use crate::api::{ErrorCode, InspectFilter, Operation, Request, RequestError};
 use crate::event::Event;
 use crate::health::is_key_unrecoverable;
 use crate::key::CertifiedRecord;
@@ -25,6 +25,8 @@ pub(crate) enum Service {
     KeyDetails(CertifiedRecord),
     /// It reports its state per key.
     Inspection,
+    /// It signs a part of a recovery report.
+    Report { cursor: bytes::Bytes, challenge: [u8; 16] },
 }
 
 pub(crate) struct AuthorizedRequest {
@@ -59,6 +61,9 @@ pub(crate) fn select_handler(
             .map(|version| Service::Dealing(version.record.descriptor.namespace)),
         Operation::GetKey(key_id) => (context.find_settled(key_id))
             .and_then(|version| version.to_certified().map(Service::KeyDetails)),
+        Operation::InspectKeys { filter: InspectFilter::Report, cursor, salt, .. } => {
+            Some(Service::Report { cursor: cursor.clone(), challenge: salt.unwrap_or_default() })
+        }
         Operation::InspectKeys { .. } => Some(Service::Inspection),
     };
     service.map_or(Handler::OtherHolder, Handler::Authorized)
@@ -88,7 +93,7 @@ impl Routes {
         let (priority, namespace) = match &service {
             Service::Dealing(namespace) => (Priority::Background, Some(*namespace)),
             Service::KeyDetails(key) => (Priority::Signing, Some(key.record.descriptor.namespace)),
-            Service::Inspection => (Priority::Signing, None),
+            Service::Inspection | Service::Report { .. } => (Priority::Signing, None),
         };
         let check = match context.authorize_request(&request, namespace) {
             Ok(_) if self.unverified_count >= context.limits.unverified_requests => {

@@ -224,7 +224,7 @@ fn index_members(layout: &Layout) -> BTreeMap<NodeId, (u32, &str)> {
 }
 
 /// Formats milliseconds since the Unix epoch as RFC 3339.
-pub(super) fn format_timestamp(unix_time_ms: u64) -> String {
+pub fn format_timestamp(unix_time_ms: u64) -> String {
     humantime::format_rfc3339_seconds(
         UNIX_EPOCH + Duration::from_millis(unix_time_ms.min(MAX_TIMESTAMP_MS)),
     )

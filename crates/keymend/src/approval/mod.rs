@@ -29,7 +29,7 @@ use keymend_protocol::cluster::{
 
 pub use self::adoptions::Adoptions;
 pub use self::delivery::check_delivery;
-pub use self::description::describe_grants;
+pub use self::description::{describe_grants, format_timestamp};
 pub use self::hosts::HostArguments;
 pub use self::preconditions::{check_against_state, check_expiry, get_unix_time_ms};
 pub use self::proposal::{ChangeReport, add_approval, read_proposal, write_proposal};

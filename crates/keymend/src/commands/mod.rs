@@ -15,6 +15,7 @@ mod omission;
 mod operator;
 mod payload;
 mod proposal;
+mod report;
 mod sign;
 mod verify;
 
@@ -62,6 +63,9 @@ pub enum Command {
     /// Review, approve and submit a change that was written with --propose
     #[command(subcommand)]
     Proposal(proposal::Command),
+    /// Save and verify a node's proof that it holds its shares
+    #[command(subcommand)]
+    Report(report::Command),
     /// Check a node's audit log
     #[command(subcommand)]
     Audit(audit::Command),
@@ -90,6 +94,7 @@ impl Command {
             Self::Operator(command) => context.run_until_interrupted(command.run(context)),
             Self::Client(command) => context.run_until_interrupted(command.run(context)),
             Self::Proposal(command) => command.run(context),
+            Self::Report(command) => command.run(context),
             Self::Audit(command) => command.run(context),
             Self::Completions { shell } => {
                 let mut script = Vec::new();

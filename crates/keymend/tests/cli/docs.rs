@@ -64,6 +64,8 @@ fn documented_commands_deploy_and_recover_a_cluster() {
         "Approvals: 1 of the required 2",
         "Stored by all 7 nodes.",
         "complete;",
+        "match their certified commitments",
+        "match their certified commitments",
         "Give all shares of node 1 ",
         "Give all shares of node 5 ",
         "Stored by all 7 nodes.",

@@ -187,28 +187,34 @@ async fn live_blank_replacements_do_not_count_and_salvage_restores_their_keys() 
     }
 }
 
-/// Opens the store of a stopped node. Retries while it is locked: a process that another test forks
-/// inherits the lock of an earlier call until its `exec`.
+/// Opens the data directory of a stopped node. Retries while it is locked: a process that another
+/// test forks inherits the lock of an earlier call until its `exec`.
+pub fn open_directory(cluster: &LocalCluster, node_id: u32) -> DataDirectory {
+    let files = cluster.get_node_files(NodeId(node_id)).unwrap();
+    let cluster_id = cluster.get_cluster_state().get_cluster_id().0;
+    let sealing_key = files.read_sealing_key().unwrap();
+    let try_open =
+        || DataDirectory::open(files.get_data_directory(), cluster_id, node_id, &sealing_key);
+    let mut directory = try_open();
+    wait_until("the data directory is unlocked", || {
+        if directory.is_err() {
+            directory = try_open();
+        }
+        directory.is_ok()
+    });
+    directory.unwrap()
+}
+
+/// Opens the store of a stopped node.
 pub fn read_entries(
     cluster: &LocalCluster,
     node_id: u32,
 ) -> (ShareStore, Vec<([u8; 40], KeyEntry)>) {
-    let files = cluster.get_node_files(NodeId(node_id)).unwrap();
-    let cluster_id = cluster.get_cluster_state().get_cluster_id().0;
-    let sealing_key = files.read_sealing_key().unwrap();
-    let open_directory =
-        || DataDirectory::open(files.get_data_directory(), cluster_id, node_id, &sealing_key);
-    let mut directory = open_directory();
-    wait_until("the data directory is unlocked", || {
-        if directory.is_err() {
-            directory = open_directory();
-        }
-        directory.is_ok()
-    });
+    let directory = open_directory(cluster, node_id);
     let mut entries = Vec::new();
     let add_entry =
         |key: &[u8; 40], value: &[u8]| entries.push((*key, KeyEntry::decode(value).unwrap()));
-    (ShareStore::open(&directory.unwrap(), add_entry).unwrap().0, entries)
+    (ShareStore::open(&directory, add_entry).unwrap().0, entries)
 }
 
 /// Copies the share file of node 1 to `backup`, refreshes `key_id`, and stops node 1.

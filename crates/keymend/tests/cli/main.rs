@@ -21,5 +21,6 @@ mod operations;
 mod process;
 mod proposals;
 mod replacement;
+mod report;
 mod stale_state;
 mod support;

@@ -14,7 +14,7 @@ use clap::{Args, Subcommand};
 use keymend_node::Config;
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{ClusterState, NodeRecord, Record};
-pub use status::{NodeReport, describe_block_reason, watch_recovery};
+pub use status::{NodeReport, describe_block_reason, describe_key_state, watch_recovery};
 
 use crate::approval::ApprovalArguments;
 use crate::context::Context;

@@ -66,14 +66,7 @@ impl Arguments {
             return context.output.print_report(&NodeReport(status?));
         }
         for key in inspect_keys(&client, self.node_id, &InspectFilter::Unrecovered, None).await? {
-            let state = match key.state {
-                KeyState::Blocked(reason) => format!("blocked: {}", describe_block_reason(reason)),
-                KeyState::Pending if !key.waits.is_empty() => {
-                    let waits: Vec<_> = key.waits.iter().map(describe_wait).collect();
-                    format!("pending (waits for {})", waits.join("; "))
-                }
-                state => format_variant(state),
-            };
+            let state = describe_key_state(key.state);
             context.output.print_result(&key, format_args!("{} {state}", key.key_id))?;
         }
         Ok(())
@@ -128,6 +121,14 @@ pub async fn watch_recovery(
             output.print_note(format_args!("node {node_id}: {count} repaired; {}", detail.trim()));
         }
         tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Names `state`, with its reason.
+pub fn describe_key_state(state: KeyState) -> String {
+    match state {
+        KeyState::Blocked(reason) => format!("blocked: {}", describe_block_reason(reason)),
+        state => format_variant(state),
     }
 }
 
