@@ -24,7 +24,7 @@ use keymend_protocol::cluster::{
     Permission, Record, SignedChange,
 };
 use keymend_protocol::{KeyId, NodeId, RequestId};
-use keymend_store::SealingKey;
+use keymend_store::{SealingKey, StoreError};
 use tempfile::TempDir;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
@@ -183,7 +183,18 @@ impl TestCluster {
     }
 
     pub fn start_node(&mut self, node_id: u32) {
-        self.nodes.insert(node_id, TestNode::start(&self.configs[&node_id]).unwrap());
+        let config = &self.configs[&node_id];
+        // A process that another test forked shares the previous run's locks until its `exec`.
+        let deadline = Instant::now() + Duration::from_secs(5);
+        let node = loop {
+            match TestNode::start(config) {
+                Err(NodeError::Store(StoreError::Locked { .. })) if Instant::now() < deadline => {
+                    thread::sleep(Duration::from_millis(10));
+                }
+                result => break result.unwrap(),
+            }
+        };
+        self.nodes.insert(node_id, node);
     }
 
     /// Dropping the result stops the node.

@@ -179,6 +179,7 @@ async fn live_blank_replacements_do_not_count_and_salvage_restores_their_keys() 
     assert_eq!(workspace.run_json(&salvage_with_key)["salvaged_key_count"], 0);
     assert!(read_source_files(&workspace, 3) == source_files);
     assert_eq!(read_entries(&cluster, 3).1.len(), KEY_COUNT + 1);
+    workspace.wait_for_unlock(3);
 
     cluster.restart_node(NodeId(3)).await.unwrap();
     workspace.run_command("cluster status --wait 5m");
@@ -237,11 +238,7 @@ async fn salvaged_share_does_not_erase_a_newer_one_that_is_damaged() {
     let key = key_id.parse::<KeyId>().unwrap().0;
     let read_floor = || {
         let entries = read_entries(&cluster, 1).1;
-        // A process that another test has just forked shares those locks until its `exec`.
-        for name in ["node-1/data", "node-1/data/shares"] {
-            let file = File::open(workspace.get_path(name)).unwrap();
-            file.lock().and_then(|()| file.unlock()).unwrap();
-        }
+        workspace.wait_for_unlock(1);
         BTreeMap::from_iter(entries)[&key].get_floor()
     };
     let expected_floor = read_floor();
@@ -322,6 +319,7 @@ async fn salvage_skips_and_reports_records_that_do_not_verify() {
         store.write_batch(&[WriteOperation::Put { key: *key, value }]).unwrap();
     }
     drop(store);
+    workspace.wait_for_unlock(1);
 
     prepare_replacement(&workspace, &cluster, 1).await;
     let salvage =

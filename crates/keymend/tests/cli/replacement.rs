@@ -52,6 +52,7 @@ async fn interrupted_refresh_does_not_hold_up_two_replacements() {
     let key = key_id.parse::<KeyId>().unwrap().0;
     cluster.kill_node(NodeId(1)).await.unwrap();
     let mut entry = BTreeMap::from_iter(read_entries(&cluster, 1).1).remove(&key).unwrap();
+    workspace.wait_for_unlock(1);
     cluster.restart_node(NodeId(1)).await.unwrap();
     workspace.run_command("cluster status --wait 5m");
     back_up_and_refresh_key(&workspace, &cluster, &key_id).await;
@@ -60,6 +61,7 @@ async fn interrupted_refresh_does_not_hold_up_two_replacements() {
     entry.versions[1].certificate = None;
     store.write_batch(&[WriteOperation::Put { key, value: &entry.encode() }]).unwrap();
     drop(store);
+    workspace.wait_for_unlock(1);
 
     restart_only(&cluster, &[1, 2, 3]).await;
     wait_until("the key is blocked on node 1", || {
