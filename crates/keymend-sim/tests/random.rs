@@ -21,7 +21,7 @@ const RAREST_STATES: [RareState; 10] = [
 
 #[test]
 fn fixed_seeds_keep_every_promise() {
-    let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(4));
+    let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(16));
     let mut unreached = Coverage::default().list_unreached();
     unreached.retain(|state| !RAREST_STATES.contains(state));
     // Any change to the code changes what a seed does, so further seeds run until each state occurs.

@@ -27,7 +27,8 @@ fn run_with_each_delay(test: impl Fn(Duration) + Sync) {
     let test = &test;
     std::thread::scope(|scope| {
         for delay in [build_options().link_delay, WIDE_AREA_DELAY, REGION_DELAY] {
-            scope.spawn(move || test(delay));
+            let builder = std::thread::Builder::new().name(format!("link_delay {delay:?}"));
+            builder.spawn_scoped(scope, move || test(delay)).unwrap();
         }
     });
 }
@@ -118,31 +119,61 @@ impl Misbehavior {
     }
 }
 
-#[test]
-fn corrupt_holder_forces_the_fallback_for_its_own_keys_only() {
-    use Misbehavior::*;
-    let to_all = [
-        WrongPoint,
-        InvalidPoint,
-        WrongContext,
-        WrongFragment,
-        Abort,
-        WithheldPoint,
-        WithheldFragment,
-    ];
-    let to_one_peer = [WrongPoint, WithheldPoint].map(|misbehavior| (misbehavior, true));
-    let cases = to_all.map(|misbehavior| (misbehavior, false)).into_iter().chain(to_one_peer);
-    run_with_each_delay(|link_delay| {
-        for (misbehavior, is_selective) in cases.clone() {
-            println!("{misbehavior:?}, is_selective {is_selective}, link_delay {link_delay:?}");
-            let fixture = create_fixture_with(ClusterOptions {
-                node_count: 6,
-                link_delay,
-                ..build_options()
-            });
-            check_misbehavior(fixture, misbehavior, is_selective);
-        }
-    });
+mod corrupt_holder_forces_the_fallback_for_its_own_keys_only {
+    use super::Misbehavior::*;
+    use super::*;
+
+    fn check_each_delay(misbehavior: Misbehavior, is_selective: bool) {
+        run_with_each_delay(|link_delay| {
+            let options = ClusterOptions { node_count: 6, link_delay, ..build_options() };
+            check_misbehavior(create_fixture_with(options), misbehavior, is_selective);
+        });
+    }
+
+    #[test]
+    fn with_wrong_point() {
+        check_each_delay(WrongPoint, false);
+    }
+
+    #[test]
+    fn with_invalid_point() {
+        check_each_delay(InvalidPoint, false);
+    }
+
+    #[test]
+    fn with_wrong_context() {
+        check_each_delay(WrongContext, false);
+    }
+
+    #[test]
+    fn with_wrong_fragment() {
+        check_each_delay(WrongFragment, false);
+    }
+
+    #[test]
+    fn with_abort() {
+        check_each_delay(Abort, false);
+    }
+
+    #[test]
+    fn with_withheld_point() {
+        check_each_delay(WithheldPoint, false);
+    }
+
+    #[test]
+    fn with_withheld_fragment() {
+        check_each_delay(WithheldFragment, false);
+    }
+
+    #[test]
+    fn with_wrong_point_for_one_peer() {
+        check_each_delay(WrongPoint, true);
+    }
+
+    #[test]
+    fn with_withheld_point_for_one_peer() {
+        check_each_delay(WithheldPoint, true);
+    }
 }
 
 fn check_misbehavior(mut fixture: Fixture, misbehavior: Misbehavior, is_selective: bool) {
