@@ -87,6 +87,7 @@ async fn verifier_rejects_a_signed_report_with_one_wrong_share_or_record() {
     let (cluster, key_id) = start_populated_cluster(&workspace).await;
     cluster.kill_node(NodeId(1)).await.unwrap();
     let old_shares = read_shares(&cluster);
+    workspace.wait_for_unlock(1);
     cluster.restart_node(NodeId(1)).await.unwrap();
     workspace.run_command("cluster status --wait 5m");
     workspace.run_command(&format!("key refresh {key_id}"));
