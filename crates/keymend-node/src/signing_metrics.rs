@@ -1,7 +1,7 @@
 //! The protocol's counters of signing as Prometheus metrics.
 
 use keymend_protocol::attempts::Cause;
-use keymend_protocol::sign::Method;
+use keymend_protocol::sign::{Method, Urgency};
 use keymend_protocol::{Counter, DropCause};
 use prometheus_client::metrics::counter::{self, ConstCounter};
 use prometheus_client::metrics::family::Family;
@@ -10,13 +10,14 @@ use prometheus_client::registry::Registry;
 type CounterFamily = Family<Vec<(&'static str, &'static str)>, counter::Counter>;
 
 pub(crate) fn register_signing_metrics(registry: &mut Registry, counters: &[(Counter, u64)]) {
-    let [attempts, forwards, refusals, drops]: [CounterFamily; 4] = Default::default();
+    let [attempts, forwards, refusals, drops, voles]: [CounterFamily; 5] = Default::default();
     let mut queue_us = 0;
     // Prometheus cannot see the increase with which a series starts.
     let initial = [
         Counter::Attempts(Method::Frost, Cause::First),
         Counter::Forwards(Cause::First),
         Counter::SignerRefusals("busy"),
+        Counter::RequestedVoles(Urgency::Awaited),
         Counter::DroppedRequests(DropCause::QueueTimeout),
     ];
     for &(counter, value) in initial.map(|counter| (counter, 0)).iter().chain(counters) {
@@ -27,6 +28,7 @@ pub(crate) fn register_signing_metrics(registry: &mut Registry, counters: &[(Cou
             Counter::Forwards(cause) => (&forwards, vec![get_cause_label(cause)]),
             Counter::SignerRefusals(reason) => (&refusals, vec![("reason", reason)]),
             Counter::DroppedRequests(cause) => (&drops, vec![get_drop_label(cause)]),
+            Counter::RequestedVoles(urgency) => (&voles, vec![get_urgency_label(urgency)]),
             Counter::QueueMicroseconds => {
                 queue_us = value;
                 continue;
@@ -37,6 +39,7 @@ pub(crate) fn register_signing_metrics(registry: &mut Registry, counters: &[(Cou
     registry.register("sign_attempts", "Signing attempts started as coordinator", attempts);
     registry.register("forwarded_requests", "Requests sent to a holder", forwards);
     registry.register("signer_refusals", "Attempts that a signer refused", refusals);
+    registry.register("requested_voles", "VOLEs requested for three-holder ECDSA", voles);
     registry.register("dropped_requests", "Signing requests without capacity or time", drops);
     let queue_time = ConstCounter::new(queue_us as f64 / 1e6);
     registry.register("sign_queue_seconds", "Time that admitted requests were queued", queue_time);
@@ -62,4 +65,13 @@ fn get_drop_label(cause: DropCause) -> (&'static str, &'static str) {
         DropCause::Deadline => "deadline",
     };
     ("cause", value)
+}
+
+fn get_urgency_label(urgency: Urgency) -> (&'static str, &'static str) {
+    let value = match urgency {
+        Urgency::Reserve => "reserve",
+        Urgency::Replacement => "replacement",
+        Urgency::Awaited => "awaited",
+    };
+    ("urgency", value)
 }

@@ -21,6 +21,8 @@ pub enum Counter {
     SignerRefusals(&'static str),
     /// The signing requests that this node refused or abandoned for lack of capacity or time.
     DroppedRequests(DropCause),
+    /// The VOLEs that this node requested for its pools.
+    RequestedVoles(crate::sign::Urgency),
     /// The total time that admitted signing requests waited in the queue, in microseconds.
     QueueMicroseconds,
 }

@@ -192,7 +192,7 @@ pub struct RefillRequest {
 }
 
 /// Determines the priority of a refill's jobs and frames on both nodes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Urgency {
     /// It enlarges the pool. Its jobs are paced, and its frames have the background priority.
     Reserve,

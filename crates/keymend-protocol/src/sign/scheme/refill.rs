@@ -19,7 +19,7 @@ use crate::encoding::hash_parts;
 use crate::entropy::Purpose;
 use crate::key::KeyRecord;
 use crate::sign::{RefillRequest, SignMessage, Urgency, VoleMessage};
-use crate::{Context, NodeId};
+use crate::{Context, Counter, NodeId};
 
 /// The estimated CPU time of one VOLE in any of its jobs.
 const VOLE_COST: Duration = Duration::from_micros(50);
@@ -136,6 +136,7 @@ impl Schemes {
             && (are_recovered || urgency != Urgency::Reserve)
         {
             let (refill_id, setup) = (self.allocate_serial(), Arc::clone(&setup));
+            context.add_count(Counter::RequestedVoles(urgency), count as u64);
             let refill = Refill { count, urgency, started_at: now, exchanges: Vec::new() };
             self.get_vole_pool(peer_id).insert_refill(refill_id, refill);
             let job = RefillJob { peer_id, refill_id, urgency, count, is_answer: false };

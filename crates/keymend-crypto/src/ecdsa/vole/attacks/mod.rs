@@ -6,6 +6,7 @@
 
 mod corrupt_receiver;
 mod corrupt_sender;
+mod leaks;
 
 use std::{array, sync::Arc};
 
