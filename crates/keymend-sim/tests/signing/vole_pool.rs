@@ -280,10 +280,10 @@ fn empty_pools_add_one_round_trip_and_cause_no_hedge() {
 #[test]
 fn no_request_waits_for_a_refill_when_two_holders_are_lost() {
     let mut fixture = start_five_holders(Duration::from_millis(30), Limits::default());
-    sign_steadily(&mut fixture, 600, SECOND / 150);
+    sign_steadily(&mut fixture, 800, SECOND / 400);
     fixture.take_messages();
     fixture.cluster.partition_nodes(&fixture.peers[..2]);
-    let latency = sign_steadily(&mut fixture, 300, SECOND / 150);
+    let latency = sign_steadily(&mut fixture, 300, SECOND / 400);
     assert_eq!(count_awaited_refills(&fixture.take_messages()), 0);
     assert!(latency < DEADLINE, "{latency:?}");
 }
@@ -349,4 +349,18 @@ fn erases_the_halves_of_early_messages_after_a_suspension() {
         });
         assert_eq!(has_round2, !is_suspended, "is_suspended {is_suspended}");
     }
+}
+
+/// S6: on a saturated link, background frames wait behind the others for any length of time.
+#[test]
+fn pools_recover_although_background_refills_starve() {
+    let mut fixture = start_compact_holders();
+    fixture.set_interceptor(|_, _, message| {
+        !matches!(message, SignMessage::Vole(VoleMessage::Request(request)) if request.urgency != Urgency::Awaited)
+    });
+    assert!(sign_steadily(&mut fixture, 300, SECOND / 500) < DEADLINE);
+    let is_waiting =
+        |(.., message): &Envelope| matches!(message, SignMessage::EcdsaStart { round1: None, .. });
+    let waiting_count = fixture.take_messages().into_iter().filter(is_waiting).count() / 2;
+    assert!(waiting_count <= 20, "{waiting_count} of 300 attempts waited");
 }

@@ -259,12 +259,8 @@ impl Schemes {
                 pool.remove_destroyed();
             }
             Ok(RefillOutput::Checked(halves)) => {
-                if pool.refills.remove(&refill_id).is_some() {
-                    pool.throughput.record_events(context.get_now(), halves.len());
-                    pool.receiver_halves.extend(halves);
-                    pool.remove_destroyed();
-                    self.resume_waiting_sessions(context, peer_id);
-                }
+                pool.finish_refill(context.get_now(), refill_id, halves);
+                self.resume_waiting_sessions(context, peer_id);
             }
         }
         self.advance_refills(context, peer_id);

@@ -18,6 +18,8 @@ use crate::{Instant, Limits};
 /// accumulate until a failure is detected, and then TCP's slow start.
 const COVERED_TIME: Duration = Duration::from_millis(100);
 const COVERED_ROUND_TRIPS: u32 = 6;
+/// Limits the effect of a pause or of a slow link on the reserve.
+const MAX_REFILL_SAMPLE: Duration = Duration::from_millis(250);
 /// A refill replaces what this time consumes, so that a busy pair needs few packets and jobs, and an
 /// idle link gets no burst.
 const BATCH_TIME: Duration = Duration::from_secs(2);
@@ -51,6 +53,8 @@ pub(super) struct VolePool {
     pub(super) throughput: EventRate,
     /// The receiver halves that were used and have not been requested again.
     consumed_count: usize,
+    /// The smoothed duration of the refills that are not paced. It grows with the load.
+    refill_time: Duration,
 }
 
 /// One batch of VOLEs at its receiver.
@@ -136,7 +140,8 @@ impl VolePool {
             return Some((count.min(limits.voles_per_peer - awaited_count), Urgency::Awaited));
         }
 
-        let covered_time = COVERED_TIME + COVERED_ROUND_TRIPS * round_trip;
+        let covered_time =
+            COVERED_TIME + (COVERED_ROUND_TRIPS * round_trip).max(2 * self.refill_time);
         let min_count = limits.min_vole_demand * covered_time.as_millis() as usize / 1000;
         let max_count = limits.voles_per_peer.saturating_sub(MAX_BATCH_SIZE).max(1);
         let reserve = self.demand.estimate_count(now, covered_time).max(min_count).min(max_count);
@@ -144,12 +149,17 @@ impl VolePool {
             // No session must start on a replaced setup just before that is destroyed.
             self.receiver_halves.retain(is_current);
         }
-        let spare_count = requested_count.saturating_sub(self.waiters.len());
+        let spare_count = match waiter_count {
+            0 => requested_count,
+            _ => awaited_count.saturating_sub(waiter_count),
+        };
         let is_needed = held_count + spare_count < reserve && free_count > 0;
         // Like TCP's window, this one at most doubles per round trip and shrinks on an idle link. A
         // larger burst would wait in the socket, ahead of small messages.
         let window = self.throughput.estimate_count(now, covered_time).max(MIN_BATCH_SIZE);
         let (count, urgency) = match self.consumed_count {
+            // Otherwise these would stay behind the awaited ones, and the pool would remain empty.
+            _ if waiter_count > 0 => (batch_size, Urgency::Awaited),
             0 => (window.min(MAX_BATCH_SIZE), Urgency::Reserve),
             _ => (batch_size, Urgency::Replacement),
         };
@@ -170,6 +180,23 @@ impl VolePool {
     pub(super) fn insert_refill(&mut self, refill_id: u64, refill: Refill) {
         self.consumed_count = self.consumed_count.saturating_sub(refill.count);
         self.refills.insert(refill_id, refill);
+    }
+
+    /// Adds the `halves` of a refill, unless that was discarded.
+    pub(super) fn finish_refill(
+        &mut self,
+        now: Instant,
+        refill_id: u64,
+        halves: Vec<ReceiverVole>,
+    ) {
+        let Some(refill) = self.refills.remove(&refill_id) else { return };
+        if refill.urgency != Urgency::Reserve {
+            self.refill_time =
+                (7 * self.refill_time + (now - refill.started_at).min(MAX_REFILL_SAMPLE)) / 8;
+        }
+        self.throughput.record_events(now, halves.len());
+        self.receiver_halves.extend(halves);
+        self.remove_destroyed();
     }
 
     /// S10: erases the halves of destroyed setups.
