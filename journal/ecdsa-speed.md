@@ -87,7 +87,9 @@ We expected 17 ms from the second row; the base OTs dominate, so two directions 
 third row also lets the simulator use its stand-in group. Reusing one sender scalar for all 128 OTs would save more, but
 naive batching of base OTs is a known class of bug, so each OT keeps its own.
 
-## A pool of random VOLEs: not adopted
+## A pool of random VOLEs: not adopted at first
+
+[vole-pool.md](vole-pool.md) reverses this decision.
 
 VOLEs can be computed in advance on random inputs and corrected in round 2. "Measure ECDSA from a pool of random VOLEs"
 has the experiment. It runs the arithmetic of all nine checks in one thread, without the pool's bookkeeping. Medians of

@@ -1,0 +1,68 @@
+# Pools of VOLEs, and the base-16 VOLE
+
+## Problem
+
+A three-holder ECDSA signature sent 360 KB, all on its request's path. On 48 separate machines with one zone cut off, the last three holders
+of the hottest key were short of capacity, and 4,000 requests/s left about 430/s late. The five-holder protocol cannot run then. It also
+leaves the links idle, so TCP's windows are small just when a failure needs them.
+
+## Options
+
+`cost-ecdsa-three` (1,500 signatures/s on 3 nodes, 15 s) and `cargo bench --bench ecdsa`, on an idle 32-core AMD EPYC without AVX-512. The commits
+ran alternately, 3 times with the default arithmetic and 3 times with the libraries, which are the same code on that processor. The pools are at 9be6c3b.
+
+| | 04cd142 | Pool, binary VOLE | Pool, base-16 VOLE |
+|---|---|---|---|
+| Cryptography per signature, ms | 2.56 to 2.85 | 2.48 to 3.13 | 3.05 to 3.92 |
+| Node CPU per signature, ms | 4.20 to 4.96 | 4.20 to 5.15 | 4.70 to 5.31 |
+| Its median, against 04cd142 | 1 | 1.04 | 1.17 |
+| Loopback bytes per signature, clients included | 365 to 371 KB | 371 to 373 KB | 120 to 121 KB |
+| Loopback packets per signature | 12.9 to 13.4 | 12.5 to 13.9 | 6.1 to 6.5 |
+| Late, of 22,880 | 0, 0, 35, 299, 1,468, 5,444 | 2,954 to 6,597, with failures | 0 in all 6 |
+| Maximum latency | 63 ms to 5 s | 6.6 to 10 s | 68 to 119 ms |
+
+The base-16 VOLE is the best overall: a third of the bytes and half of the packets. It misses the target of 1.1 times the CPU on this processor.
+The pool with the binary VOLE was worse than no pool at this load; see [Overload](#overload). The coordinator's queue and the transport also
+changed between the two commits, so only the last two columns differ in the VOLE alone.
+
+## The arithmetic
+
+One side of a base-16 VOLE needs 6,176 BLAKE3 compressions: 1,024 for the extension, 1,568 for inner nodes and 3,584 for leaves. With 16 lanes and
+about 250 cycles per pass, both sides need 50 µs, or about 70 µs with the transcript hashes and the sums. That is the roofline.
+
+| Change | Effect |
+|---|---|
+| Word-major trees, with the children of node `p` at `p` and `p + 2^l`, and each leaf sum fused with its reduction | With AVX-512, in one run on a busy machine, the fastest VOLE took 125 µs, 1.45 times the binary one. A prototype with the usual numbering took 1.8 times |
+| The same source with AVX2 | 266 to 358 µs, about 1.5 times the binary one |
+| Zeros that fill a hashed buffer to a multiple of 4 chunks | The `blake3` crate was a quarter of the AVX-512 profile, because it hashes fewer than 4 chunks serially. We expected 15%. With AVX2, 6 VOLEs took 1,565 to 1,673 µs (once 2,147) against 1,628 to 1,785: about 2%, within the noise. Not measured with AVX-512 |
+
+Hashing the trees and columns is half of the time. Fewer compressions would need another construction: a leaf uses 96 of 128 output bytes.
+
+## Sizing and scheduling
+
+These results are from the simulator.
+
+| Attempt | Result |
+|---|---|
+| The coordinator waits for its own refill, and then proposes | Not built: the signers' refills would follow its own, so an empty pool would double the latency |
+| It proposes at once, without round 1 | An empty pool adds one round trip. But the delay caused hedges, until the planner was told of it |
+| Those proposals were sent before queued round 1 jobs had finished | They took the signers' last VOLEs from the earlier attempts, which were then hedged. An empty job now keeps the order |
+| 4 VOLEs in an idle pool | One fan-out to 6 quorums emptied it. Two paused holders at a round trip of 60 ms, 0.6 s after the load began, cost 377 ms. A minimum demand of 64 requests/s gives 274 ms |
+| Each node estimates the demand by itself | A signer sees only the attempts that select it. It now counts each twice, and a refill carries the receiver's estimate |
+| A reserve grows by one batch per round trip | Too slow: a zone cut 0.5 s after the load began cost 300 ms. The window now follows the throughput, like TCP's slow start |
+| Round 2 travels with the fragment | 12 packets instead of 14. The coordinator then cannot tell which signer has stopped, so it applies only below a round trip of 10 ms |
+| The coordinator's round 3 and its aggregation share a job | 4.75 jobs per signature with refills, instead of 5.75. Without it, two overload tests failed |
+
+Not built: revealing the gadget seed before round 1 would shrink a sender's half from 7.3 KB to 128 bytes, but needs another message.
+
+A model review found that round 1 messages which precede their proposal kept their halves across a suspension. They are now erased with the pool.
+
+## Overload
+
+On 48 machines with a zone cut off, the first request was late at 5,300/s, where 04cd142 reached 2,500/s. Above 7,000/s, sessions ran into their
+timeout. In an overloaded local run, 93% of the VOLEs were requested for sessions that already waited. Two properties of the first design explain that:
+
+- The reserve covered 100 ms, but under load a refill passes three job queues and takes longer.
+- Once a pool was empty, only the waiting sessions' refills had the signing priority. Those that would have restored the reserve stayed behind them.
+
+The reserve now follows the measured refill time, and all refills of an empty pool have the signing priority. The table above predates this change.
