@@ -60,9 +60,11 @@ A model review found that round 1 messages which precede their proposal kept the
 ## Overload
 
 On 48 machines with a zone cut off, the first request was late at 5,300/s, where 04cd142 reached 2,500/s. Above 7,000/s, sessions ran into their
-timeout. In an overloaded local run, 93% of the VOLEs were requested for sessions that already waited. Two properties of the first design explain that:
+timeout. In an overloaded local run, 93% of the VOLEs were requested for sessions that already waited. Three properties of the first design contributed:
 
 - The reserve covered 100 ms, but under load a refill passes three job queues and takes longer.
 - Once a pool was empty, only the waiting sessions' refills had the signing priority. Those that would have restored the reserve stayed behind them.
+- Up to 256 VOLEs could have the signing priority. In the binary construction they filled a link's queue, which then dropped frames.
 
-The reserve now follows the measured refill time, and all refills of an empty pool have the signing priority. The table above predates this change.
+The reserve now follows the measured refill time, and the refills of an empty pool have the signing priority, up to 48 VOLEs on a
+local link. The table above predates these changes, and their effect on real nodes has not been measured on an idle machine.

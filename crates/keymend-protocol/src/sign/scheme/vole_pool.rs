@@ -26,6 +26,9 @@ const BATCH_TIME: Duration = Duration::from_secs(2);
 const MIN_BATCH_SIZE: usize = 2;
 /// Keeps a job below 1 ms.
 pub(super) const MAX_BATCH_SIZE: usize = 8;
+/// Limits the VOLEs in transit with the signing priority, because probes queue behind them.
+const LOCAL_AWAITED_COUNT: usize = 48;
+const AWAITED_COUNT_PER_MS: usize = 4;
 /// After this time a refill counts as lost. Nothing of it is ever sent again. It is long, because
 /// a slow link would otherwise carry only responses that nobody awaits any more.
 const REFILL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -135,9 +138,13 @@ impl VolePool {
         let unserved_count = waiter_count
             .saturating_sub(awaited_count)
             .max(new_waiter_count.saturating_sub(timely_count));
-        if unserved_count > 0 && awaited_count < limits.voles_per_peer {
+        let max_awaited_count =
+            LOCAL_AWAITED_COUNT + AWAITED_COUNT_PER_MS * round_trip.as_millis() as usize;
+        let urgent_capacity =
+            max_awaited_count.min(limits.voles_per_peer).saturating_sub(awaited_count);
+        if unserved_count > 0 && urgent_capacity > 0 {
             let count = unserved_count.clamp(batch_size, MAX_BATCH_SIZE);
-            return Some((count.min(limits.voles_per_peer - awaited_count), Urgency::Awaited));
+            return Some((count.min(urgent_capacity), Urgency::Awaited));
         }
 
         let covered_time =
@@ -149,17 +156,16 @@ impl VolePool {
             // No session must start on a replaced setup just before that is destroyed.
             self.receiver_halves.retain(is_current);
         }
-        let spare_count = match waiter_count {
-            0 => requested_count,
-            _ => awaited_count.saturating_sub(waiter_count),
-        };
+        let is_urgent = waiter_count > 0 && urgent_capacity > 0;
+        let expected_count = if is_urgent { awaited_count } else { requested_count };
+        let spare_count = expected_count.saturating_sub(waiter_count);
         let is_needed = held_count + spare_count < reserve && free_count > 0;
         // Like TCP's window, this one at most doubles per round trip and shrinks on an idle link. A
         // larger burst would wait in the socket, ahead of small messages.
         let window = self.throughput.estimate_count(now, covered_time).max(MIN_BATCH_SIZE);
         let (count, urgency) = match self.consumed_count {
             // Otherwise these would stay behind the awaited ones, and the pool would remain empty.
-            _ if waiter_count > 0 => (batch_size, Urgency::Awaited),
+            _ if is_urgent => (batch_size, Urgency::Awaited),
             0 => (window.min(MAX_BATCH_SIZE), Urgency::Reserve),
             _ => (batch_size, Urgency::Replacement),
         };
