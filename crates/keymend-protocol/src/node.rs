@@ -155,7 +155,7 @@ impl Node {
             JobResult::HolderCounts(tally) => self.health.finish_count(context, tally),
             JobResult::CorruptKeys(key_ids) => sweep::drop_corrupt_shares(context, key_ids),
         }
-        self.dispatch_events();
+        self.dispatch_events_and_messages();
     }
 
     /// Continues after a write. `is_durable` is false if the write or its fsync failed.
