@@ -47,6 +47,8 @@ The figures are from the simulator's tests, unless they name a scenario.
 | A holder whose attempt a hedge overtook is left out of five-holder ECDSA for 1 s | On separate machines, one hot key had 447 late requests at 4,600/s just after some hedges, and none at 6,000/s. We attribute that to the three-holder fallback | A silent holder is left out only while it is silent |
 | Signers refuse above 60 ms of jobs, as before | On 48 machines with a zone cut, one machine lost 45% of its CPU to its host. It refused 1,300 attempts/s, and each retry consumed VOLEs | Coordinators refuse, before any work, while a needed signer is far behind |
 | Buckets of a fixed size | On a starved machine, a demo at 40 requests/s sent each request to all 6 nodes, and 73 of 523 failed | The size follows the last second's calls |
+| A request releases its slot as soon as a needed signer is silent | On a starved machine every signer looked silent, so the queue drained into requests that resumed just before their timeout: 73 signatures from 2,700 attempts | Under congestion it keeps the slot longer, and its hedges count as slowness. Late requests resume behind the queue |
+| Each request in the SDK checks its node every 15 ms | At 16,000/s on one key, the nodes signed 6,500/s after 100 ms in their queues, but the client saw almost none on time, and other keys were late too | At most 20,000 checks per second and node |
 
 Two choices were made without a measurement.
 

@@ -23,6 +23,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(15);
 /// The same for a request that is not hedged or is already late. Under overload, frequent checks of
 /// all the late requests would exhaust the client's CPU.
 const SLOW_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// The requests in flight to one node are checked at most once per this time, all together.
+const CHECK_COST: Duration = Duration::from_micros(50);
 /// S5: of the first node and the 2 nodes of a hedge, at least one is honest and answers.
 const HEDGE_WIDTH: usize = THRESHOLD - 1;
 /// The holders, and 2 other nodes in case only this client cannot reach the holders.
@@ -186,7 +188,10 @@ impl<'a> Dispatch<'a> {
             next_check = self
                 .in_flight
                 .iter()
-                .map(|open| find_next_check(&open.node.0, now, interval))
+                .map(|OpenAttempt { node, .. }| {
+                    find_next_check(&node.0, now, interval)
+                        .max(now + CHECK_COST * node.0.count_in_flight())
+                })
                 .min();
         }
     }

@@ -221,6 +221,10 @@ impl Endpoint {
             && health.get_reachability(Instant::now()) == Reachability::Responsive
     }
 
+    pub(crate) fn count_in_flight(&self) -> u32 {
+        self.health.lock().in_flight_count as u32
+    }
+
     pub(crate) fn apply_penalty(&self) {
         self.health.lock().penalty_end = Some(Instant::now() + PENALTY_DURATION);
     }

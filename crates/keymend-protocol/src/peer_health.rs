@@ -164,8 +164,8 @@ impl PeerHealth {
         self.get_silence(now) >= self.get_hedge_margin(now)
     }
 
-    pub(crate) fn is_falling_silent(&self, now: Instant) -> bool {
-        self.get_silence(now) >= self.get_hedge_margin(now) / 8
+    pub(crate) fn is_falling_silent(&self, now: Instant, grace_period: Duration) -> bool {
+        self.get_silence(now) >= self.get_hedge_margin(now) / 8 + grace_period
     }
 
     /// Returns the round trip of the network, without queueing.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keymend_crypto::derivation::SigningTarget;
 
-use super::admission::AdmittedRequest;
+use super::admission::{AdmittedRequest, Lane};
 use super::attempt::{Attempt, Phase};
 use super::history::History;
 use super::queue::count_slots;
@@ -82,10 +82,11 @@ impl Coordination {
     }
 
     /// Returns why the request needs another attempt, given that no open one is on time.
-    fn find_cause(&self, context: &Context) -> Cause {
+    fn find_cause(&self, context: &Context, best: &Choice, grace_period: Duration) -> Cause {
         // After a cut, an attempt is overdue slightly before its signer counts as silent.
-        let is_falling_silent =
-            |peer: &NodeId| context.peer_health[peer].is_falling_silent(context.get_now());
+        let is_falling_silent = |peer: &NodeId| {
+            context.peer_health[peer].is_falling_silent(context.get_now(), grace_period)
+        };
         let has_silent_signer = |attempt: &Attempt| {
             attempt.peers.iter().any(is_falling_silent) || attempt.has_silent_link(context)
         };
@@ -93,7 +94,11 @@ impl Coordination {
             Cause::First
         } else if self.has_failure {
             Cause::Failure
-        } else if self.attempts.iter().all(has_silent_signer) {
+        } else if self
+            .attempts
+            .iter()
+            .all(|attempt| has_silent_signer(attempt) && attempt.peers != best.peers)
+        {
             Cause::Silence
         } else {
             Cause::Slowness
@@ -239,7 +244,8 @@ impl Planner {
                 .for_each(|peer| coordination.history.get_holder(peer).strike_count += 1);
         }
         let Some(best) = self.find_best_signers(context, coordination)? else { return Ok(()) };
-        let cause = coordination.find_cause(context);
+        let grace_period = self.common_delay.get_grace_period(context.get_now());
+        let cause = coordination.find_cause(context, &best, grace_period);
         let count =
             plan_attempts(&coordination.describe_situation(context, cause, &best), &self.budget);
         let mut best = Some(Selection::Chosen(best));
@@ -247,7 +253,7 @@ impl Planner {
             let selection =
                 best.take().unwrap_or_else(|| self.select_signers(context, coordination, true));
             let Selection::Chosen(choice) = selection else { break };
-            if !self.acquire_slot(coordination)
+            if !self.acquire_slot(context, coordination)
                 || !self.prepare_signers(context, coordination, &choice)
             {
                 break;
@@ -276,8 +282,13 @@ impl Planner {
                     return Err(Outcome::Stale);
                 }
                 Selection::Silent => {
-                    // Requests for a key without a quorum must not block the other keys.
-                    self.release_slot(coordination);
+                    // Requests for a key without a quorum must not block the other keys. But while
+                    // all signers are slow, silence is a sign of load, and a free slot would add to it.
+                    let now = context.get_now();
+                    if now - coordination.admitted_at >= 2 * self.common_delay.get_grace_period(now)
+                    {
+                        self.release_slot(coordination);
+                    }
                     return Ok(None);
                 }
                 Selection::Delayed | Selection::Impossible => return Ok(None),
@@ -385,9 +396,21 @@ impl Planner {
     }
 
     /// S6: when silent holders return, their requests resume within the window, not all at once.
-    fn acquire_slot(&mut self, coordination: &mut Coordination) -> bool {
-        let window = self.get_window(coordination);
-        if !coordination.has_slot && window.can_resume_request() {
+    /// A late one goes behind the queue, and none starts a session that its deadline would cancel.
+    fn acquire_slot(&mut self, context: &Context, coordination: &mut Coordination) -> bool {
+        let now = context.get_now();
+        let Lane { queue, window } =
+            &mut self.lanes[Protocol::from(coordination.target.get_scheme()) as usize];
+        let has_room =
+            match coordination.requester.call.get_age(now) < context.limits.latency_target {
+                true => window.can_resume_request(),
+                false => {
+                    window.has_free_slot()
+                        && queue.get_slot_count() == 0
+                        && now + window.session_time < coordination.deadline
+                }
+            };
+        if !coordination.has_slot && has_room {
             window.used_slot_count += count_slots(&coordination.request);
             coordination.has_slot = true;
         }
