@@ -123,23 +123,63 @@ fn reconstruct_key(history: &VersionHistory) -> Option<[u8; 32]> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::mpsc;
+
     use keymend_crypto::Scheme;
-    use keymend_protocol::RequestHandle;
+    use keymend_protocol::repair::RepairMessage;
+    use keymend_protocol::{KeyId, RequestHandle};
 
     use super::*;
+    use crate::Verdict;
+
+    fn start_with_checked_key(scheme: Scheme) -> (Cluster, Checker, KeyId) {
+        let (mut cluster, mut checker) = (Cluster::with_node_count(5), Checker::default());
+        let request = cluster.create_key_request(scheme);
+        checker.record_request(RequestHandle(0), request.clone(), NodeId(1));
+        let record = cluster.execute_key_request(NodeId(1), request).unwrap().record;
+        for holder in record.holders {
+            let entry = cluster.get_stored_entry(holder, record.key_id).map(AsRef::as_ref);
+            checker.check_write(&cluster, holder, record.key_id, None, entry).unwrap();
+        }
+        (cluster, checker, record.key_id)
+    }
+
+    /// P3, R4
+    #[test]
+    fn frames_of_a_range_repair_pass_both_checks() {
+        let (mut cluster, mut checker, key_id) = start_with_checked_key(Scheme::Ed25519);
+        let (recorder, frames) = mpsc::channel();
+        cluster.set_frame_hook(move |sender, recipient, frame| {
+            if let Message::Repair(RepairMessage::RangeResponse(_)) = frame.message {
+                let mut bytes = Vec::new();
+                frame.encode_into(&mut bytes);
+                recorder.send((sender, recipient, bytes)).unwrap();
+            }
+            Verdict::Deliver
+        });
+        cluster.replace_node(NodeId(1));
+        cluster.wait_until("the share is stored", |cluster| {
+            cluster.get_stored_entry(NodeId(1), key_id).is_some()
+        });
+        let mut contribution_count = 0;
+        for (sender, recipient, bytes) in frames.try_iter() {
+            let frame = Frame::decode(&bytes).unwrap();
+            let recipient = (recipient, cluster.get_machine_id(recipient));
+            assert_eq!(
+                checker.check_frame(&cluster, cluster.get_machine_id(sender), recipient, &frame),
+                Ok(())
+            );
+            assert_eq!(checker.check_transcript(&bytes), Ok(()));
+            contribution_count += list_contribution_targets(&frame.message).len();
+        }
+        assert_eq!(contribution_count, 3);
+    }
 
     #[test]
     fn finds_planted_share_and_key() {
         for scheme in [Scheme::Ed25519, Scheme::Bip340] {
-            let (mut cluster, mut checker) = (Cluster::with_node_count(5), Checker::default());
-            let request = cluster.create_key_request(scheme);
-            checker.record_request(RequestHandle(0), request.clone(), NodeId(1));
-            let record = cluster.execute_key_request(NodeId(1), request).unwrap().record;
-            for holder in record.holders {
-                let entry = cluster.get_stored_entry(holder, record.key_id).map(AsRef::as_ref);
-                checker.check_write(&cluster, holder, record.key_id, None, entry).unwrap();
-            }
-            let history = checker.keys[&record.key_id].versions.values().next().unwrap();
+            let (_, mut checker, key_id) = start_with_checked_key(scheme);
+            let history = checker.keys[&key_id].versions.values().next().unwrap();
             let key = reconstruct_key(history).unwrap();
             let share = *history.shares[4].as_ref().unwrap().expose_bytes();
             assert_eq!(checker.check_transcript(&[7; 100]), Ok(()));
