@@ -10,6 +10,7 @@ from cluster import Cluster
 from faults import FaultInjector
 from history import HistoryWriter
 from recorder import read_client_key
+from service_faults import ServiceFaultInjector, erase_damage
 from share_archive import ShareArchive
 from starvation import StarvationDetector
 from workload import Workload, repeat_steps
@@ -34,6 +35,7 @@ def record_history(
             client = cluster.enroll_client("wallet", private_key=private_key)
             workload = Workload(client, seed, key_count)
             injector = FaultInjector(cluster, workload, seed)
+            service_injector = ServiceFaultInjector(cluster, workload, seed)
             detector = StarvationDetector(cluster)
             archive = ShareArchive(output_directory)
             archive.copy_new_records()
@@ -43,10 +45,14 @@ def record_history(
                     injector.upgrade_nodes(binary)
                 for _ in range(round_count):
                     injector.run_round()
+                    service_injector.run_round()
                 injector.destroy_three_disks()
             workload.record_final_state()
             for node_id in cluster.node_ids:
+                has_damage = cluster.get_status(node_id).get("retained_damage")
                 cluster.kill_node(node_id, signal.SIGTERM)
+                if has_damage:
+                    erase_damage(cluster, node_id)
                 directory = cluster.get_node_directory(node_id) / "data/audit"
                 result = cluster.execute_command("audit", "verify", directory, "--node", node_id)
                 cluster.record_exit(f"audit verify {directory}", result.returncode, 0)

@@ -57,21 +57,25 @@ class Endpoints:
         body: str | None = None,
         authorization: str = "",
         timeout_s: float = REQUEST_TIMEOUT_S,
+        hint: str = "",
     ) -> Json:
         """POST `body`, or GET without one, on a new connection. Return a `result` or an `error`."""
         connection = http.client.HTTPSConnection(
             self.addresses[node_id], timeout=timeout_s, context=self._tls_context
         )
         headers = {"Authorization": authorization, "Content-Type": "application/json"}
+        if hint:
+            headers["Keymend-Hint"] = hint
         try:
             connection.request("POST" if body else "GET", path, body, headers)
             response = connection.getresponse()
-            content: Json = json.loads(response.read() or "{}")
+            data = response.read()
         except (OSError, http.client.HTTPException) as error:
             code = "timeout" if isinstance(error, TimeoutError) else "connection"
             return {"error": {"code": code, "message": repr(error)}}
         finally:
             connection.close()
+        content: Json = {} if path == "/readyz" else json.loads(data or "{}")
         return content if response.status >= 300 else {"result": content}
 
     def get_status(self, node_id: int) -> Json:
@@ -88,11 +92,13 @@ class Recorder:
         self._private_key = Ed25519PrivateKey.from_private_bytes(private_key or os.urandom(32))
         self.public_key = self._private_key.public_key().public_bytes_raw().hex()
 
-    def send_items(self, node_id: int, operation: str, items: list[Json]) -> list[Json]:
+    def send_items(
+        self, node_id: int, operation: str, items: list[Json], hint: str = ""
+    ) -> list[Json]:
         """Record a single request or a batch, and return a `result` or an `error` per item."""
         items = [{"request_id": os.urandom(16).hex(), **item} for item in items]
         start = time.time()
-        outcomes = self._exchange_items(node_id, operation, items)
+        outcomes = self.exchange_items(node_id, operation, items, hint)
         self.endpoints.history.write_event(
             operation,
             start=start,
@@ -110,7 +116,7 @@ class Recorder:
         keys: list[Json] = []
         for _ in range(MAX_PAGE_COUNT):
             item["request_id"] = os.urandom(16).hex()
-            [outcome] = self._exchange_items(node_id, operation, [item])
+            [outcome] = self.exchange_items(node_id, operation, [item])
             if "error" in outcome:
                 self.endpoints.history.write_event(
                     "page_error", start=start, node_id=node_id, operation=operation, **outcome
@@ -133,7 +139,10 @@ class Recorder:
         )
         return f"Keymend {self.public_key}.{expires_at_ms}.{signature.hex()}"
 
-    def _exchange_items(self, node_id: int, operation: str, items: list[Json]) -> list[Json]:
+    def exchange_items(
+        self, node_id: int, operation: str, items: list[Json], hint: str = ""
+    ) -> list[Json]:
+        """Send `items` without recording them."""
         method, path = "POST", f"/v1/{operation}"
         fields: Json = {"items": items}
         if len(items) == 1:
@@ -143,7 +152,7 @@ class Recorder:
         body = json.dumps(fields) if method == "POST" else None
         path += "" if body else f"?{urlencode(fields)}"
         authorization = self._create_authorization(operation, items)
-        outcome = self.endpoints.send_request(node_id, path, body, authorization)
+        outcome = self.endpoints.send_request(node_id, path, body, authorization, hint=hint)
         if len(items) > 1 and "result" in outcome:
             return list(outcome["result"]["results"])
         return [outcome] * len(items)

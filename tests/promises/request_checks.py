@@ -150,8 +150,11 @@ def list_operations_with_quorum(history: History) -> Iterator[Operation]:
     """Yield the signatures and lookups that had a healthy entry node and 3 healthy holders."""
     state, faults = ClusterState(history), history.get_events("fault")
     select_holders, losses = cache(state.select_holders), history.get_events("quorum_loss")
+    bulk_clients = {event["client"] for event in history.get_events("overload")}
     for operation in get_authorized_operations(history, "sign", "get"):
         event, key_id = operation.event, operation.item["key_id"]
+        if event["client"] in bulk_clients:
+            continue  # Its deadlines are too short; see check_bulk_requests.
         faulty_nodes = get_faulty_nodes(faults, event) | get_starved_nodes(history, event)
         holder_sets = [set(select_holders(key_id, n)) for n in sorted(state.layouts)]
         has_quorum = not has_lost_quorum(losses, holder_sets[-1], event) and all(

@@ -245,6 +245,51 @@ def copy_share_to_other_stores(history, patch):
     patch_stores(history, patch, lambda _, values: [value + share for value in values])
 
 
+@register_falsifier("check_shutdowns")
+def stay_ready_after_sigterm(history, patch):
+    [shutdown] = history.get_events("shutdown")
+    patch.setitem(shutdown, "readiness", [(time, True) for time, _ in shutdown["readiness"]])
+
+
+@register_falsifier("check_shutdowns")
+def refuse_connections_after_sigterm(history, patch):
+    [shutdown] = history.get_events("shutdown")
+    for operation in history.get_successes("sign"):
+        if shutdown["start"] < operation.event["start"] < shutdown["end"]:
+            replace_outcome(patch, operation, {"error": {"code": "connection"}})
+
+
+@register_falsifier("check_bulk_requests")
+def leave_batch_unanswered(history, patch):
+    [overload] = history.get_events("overload")
+    operations = history.get_operations("sign")
+    operation = next(o for o in operations if o.event["client"] == overload["client"])
+    replace_outcome(patch, operation, {"error": {"code": "timeout"}})
+
+
+@register_falsifier("check_retryable_flags")
+def report_overload_as_final(history, patch):
+    outcome = {"error": {"code": "overloaded", "retryable": False}}
+    replace_outcome(patch, history.get_successes("sign")[0], outcome)
+
+
+@register_falsifier("check_proposals")
+def apply_abandoned_proposal(history, patch):
+    [idle] = history.get_events("idle")
+    patch.setitem(idle, "changes", idle["changes"] + history.get_events("proposal"))
+
+
+@register_falsifier("check_retained_damage")
+def erase_misread_record(history, patch):
+    patch.setitem(history.get_events("damage")[0], "is_retained", False)
+
+
+@register_falsifier("check_audit_logs")
+def sign_unrequested_item(history, patch):
+    item = history.get_successes("sign")[-1].item
+    patch.setitem(item, "request_id", change_hex(item["request_id"]))
+
+
 def test_every_check_has_a_falsifier():
     assert {case.values[0] for case in FALSIFIERS} | {"check_signatures"} == set(CHECKS)
 
