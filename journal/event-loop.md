@@ -203,6 +203,11 @@ turn. The table above has the gain. Wrong guesses:
 - **Dealings need 30 ms.** Creating 60,000 keys on 48 machines took 11.1 and 12.8 s with that write interval, and 10.2 and 12.6 s with 10 ms.
   It was not tried on 1,000 machines, where `scaling.md` found a gain over 5 ms.
 
+**Slices do not protect signing on a machine that all nodes saturate together.** `zone-rebuild-burst`, shortened to 24 s, ran on 32 cores
+without AVX-512 IFMA. With the pauses, 18,214, 9,999 and 14,253 of 83,821 requests were late; without them (b64fdd8), 13,803, 15,779 and
+15,848. None was late outside the rebuilds, which took 6.9 to 8.4 s. The cause was not isolated. The whole of `hot-key` passed there 3
+times of 3, with a p99 of 43, 41 and 91 ms, and a maximum of 107, 112 and 256 ms.
+
 ## What remains per signature
 
 Call-graph samples of all node threads, on a busy machine, in percent:
