@@ -3,6 +3,7 @@
 use keymend_crypto::Quorum;
 use keymend_crypto::identity::SigningKey;
 use keymend_protocol::api::Operation;
+use keymend_protocol::message::Message;
 use keymend_protocol::repair::{RepairMessage, RepairTarget};
 use keymend_protocol::{Alarm, AuditEvent, NodeId};
 use keymend_sim::{Cluster, create_sign_arguments};
@@ -29,14 +30,25 @@ fn count_events(
 
 #[test]
 fn helpers_and_requester_repair_without_an_audit_log() {
-    let (mut cluster, key, _, holders) = start_with_key(5);
-    cluster.replace_node(holders[4]);
-    for holder in holders {
-        cluster.with_node(holder, |node| node.set_audit_available(false));
+    for path in RepairPath::ALL {
+        let (mut cluster, key, _, holders) = start_with_key(5);
+        let response_paths = record_messages(&mut cluster, move |_, _, message| {
+            path.edit_message(message);
+            let is_range = matches!(message, Message::Repair(RepairMessage::RangeResponse(_)));
+            let response_path = if is_range { RepairPath::Range } else { RepairPath::PerKey };
+            is_repair_response(message).then_some(response_path)
+        });
+        cluster.replace_node(holders[4]);
+        for holder in holders {
+            cluster.with_node(holder, |node| node.set_audit_available(false));
+        }
+        cluster.run_for(10 * SECOND);
+        assert_eq!(cluster.get_node(holders[4]).get_status().keys.held, 1, "{path:?}");
+        // A per-key repair would otherwise hide the refusal of a range.
+        response_paths.borrow_mut().dedup();
+        assert_eq!(*response_paths.borrow(), [path]);
+        cluster.sign_with_key(holders[0], &key).unwrap_err();
     }
-    cluster.run_for(10 * SECOND);
-    assert_eq!(cluster.get_node(holders[4]).get_status().keys.held, 1);
-    cluster.sign_with_key(holders[0], &key).unwrap_err();
 }
 
 #[test]

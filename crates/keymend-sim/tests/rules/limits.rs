@@ -26,18 +26,21 @@ fn start_with_keys(limits: Limits, key_count: usize) -> (Cluster, Vec<KeyId>) {
 /// Every answer took longer than the requester's timeout, so the helpers served only abandoned requests.
 #[test]
 fn repairs_finish_when_the_helpers_queues_outlast_the_timeout() {
-    let limits = Limits { contributions_per_second: 10, ..Limits::default() };
-    let (mut cluster, key_ids) = start_with_keys(limits, 12);
-    let requests = record_messages(&mut cluster, |_, _, message| {
-        matches!(message, Message::Repair(RepairMessage::Request { .. })).then_some(())
-    });
-    let requesters = [NodeId(1), NodeId(2)];
-    requesters.iter().for_each(|node_id| cluster.replace_node(*node_id));
-    cluster.run_for(10 * SECOND);
-    for node_id in requesters {
-        assert_eq!(get_recovery(&cluster, node_id).repaired, key_ids.len());
+    for path in RepairPath::ALL {
+        let limits = Limits { contributions_per_second: 10, ..Limits::default() };
+        let (mut cluster, key_ids) = start_with_keys(limits, 12);
+        let requests = record_messages(&mut cluster, move |_, _, message| {
+            path.edit_message(message);
+            matches!(message, Message::Repair(RepairMessage::Request { .. })).then_some(())
+        });
+        let requesters = [NodeId(1), NodeId(2)];
+        requesters.iter().for_each(|node_id| cluster.replace_node(*node_id));
+        cluster.run_for(10 * SECOND);
+        for node_id in requesters {
+            assert_eq!(get_recovery(&cluster, node_id).repaired, key_ids.len(), "{path:?}");
+        }
+        assert!(requests.borrow().len() <= 2 * 3 * requesters.len() * key_ids.len(), "{path:?}");
     }
-    assert!(requests.borrow().len() <= 2 * 3 * requesters.len() * key_ids.len());
 }
 
 /// Both keys have a committed version, and only the second one can settle.

@@ -32,11 +32,13 @@ fn count_unrepaired(cluster: &Cluster, key_ids: &[KeyId]) -> usize {
 
 /// Replaces [`REQUESTER`] while 2 helpers withhold contributions. Returns the cluster, the blocked
 /// keys and the repairable ones.
-fn start_blocked_recovery() -> (Cluster, Vec<KeyId>, Vec<KeyId>) {
+fn start_blocked_recovery(path: RepairPath) -> (Cluster, Vec<KeyId>, Vec<KeyId>) {
     let (mut cluster, key_ids) = start_with_small_window();
     let liars = [NodeId(2), NodeId(3)];
-    drop_messages(&mut cluster, move |sender, _, message| {
-        liars.contains(&sender) && is_repair_response(message)
+    cluster.set_frame_hook(move |sender, _, frame| {
+        path.edit_message(&mut frame.message);
+        let is_withheld = liars.contains(&sender) && is_repair_response(&frame.message);
+        if is_withheld { Verdict::Drop } else { Verdict::Deliver }
     });
     let (blocked, repairable): (Vec<_>, Vec<_>) = (key_ids.into_iter())
         .partition(|key_id| liars.iter().all(|liar| cluster.get_holders(*key_id).contains(liar)));
@@ -48,41 +50,53 @@ fn start_blocked_recovery() -> (Cluster, Vec<KeyId>, Vec<KeyId>) {
 /// Each retry of a key with both liars occupies the window for the longest repair timeout.
 #[test]
 fn retries_of_blocked_keys_do_not_starve_other_repairs() {
-    let (mut cluster, _, repairable) = start_blocked_recovery();
-    cluster.run_for(60 * SECOND);
-    assert_eq!(count_unrepaired(&cluster, &repairable), 0);
+    for path in RepairPath::ALL {
+        let (mut cluster, _, repairable) = start_blocked_recovery(path);
+        cluster.run_for(60 * SECOND);
+        assert_eq!(count_unrepaired(&cluster, &repairable), 0, "{path:?}");
+    }
 }
 
 /// A request raises the priority of its key before its signature is verified.
 #[test]
 fn requests_for_blocked_keys_do_not_starve_other_repairs() {
-    let (mut cluster, blocked, repairable) = start_blocked_recovery();
-    let requests: Vec<_> =
-        blocked.iter().map(|key_id| cluster.create_request(Operation::GetKey(*key_id))).collect();
-    for route_id in 0..600 {
-        for request in &requests {
-            let message = RouteMessage::Forward {
-                route_id,
-                hint: Default::default(),
-                request: request.clone().into(),
-            };
-            cluster.inject_message(NodeId(2), REQUESTER, message);
+    for path in RepairPath::ALL {
+        let (mut cluster, blocked, repairable) = start_blocked_recovery(path);
+        let requests: Vec<_> = blocked
+            .iter()
+            .map(|key_id| cluster.create_request(Operation::GetKey(*key_id)))
+            .collect();
+        for route_id in 0..600 {
+            for request in &requests {
+                let message = RouteMessage::Forward {
+                    route_id,
+                    hint: Default::default(),
+                    request: request.clone().into(),
+                };
+                cluster.inject_message(NodeId(2), REQUESTER, message);
+            }
+            cluster.run_for(SECOND / 10);
         }
-        cluster.run_for(SECOND / 10);
+        assert_eq!(count_unrepaired(&cluster, &repairable), 0, "{path:?}");
     }
-    assert_eq!(count_unrepaired(&cluster, &repairable), 0);
 }
 
 /// A new link ends the backoff of each blocked key that the peer holds.
 #[test]
 fn reconnections_do_not_starve_other_repairs() {
-    for interval_ms in [100, 300, 600, 1000, 3000] {
-        let (mut cluster, _, repairable) = start_blocked_recovery();
-        for _ in 0..240_000 / interval_ms {
-            cluster.run_for(SECOND * interval_ms / 1000);
-            cluster.disconnect_nodes(NodeId(2), REQUESTER);
+    for path in RepairPath::ALL {
+        for interval_ms in [100, 300, 600, 1000, 3000] {
+            let (mut cluster, _, repairable) = start_blocked_recovery(path);
+            for _ in 0..240_000 / interval_ms {
+                cluster.run_for(SECOND * interval_ms / 1000);
+                cluster.disconnect_nodes(NodeId(2), REQUESTER);
+            }
+            assert_eq!(
+                count_unrepaired(&cluster, &repairable),
+                0,
+                "{path:?}, interval_ms {interval_ms}"
+            );
         }
-        assert_eq!(count_unrepaired(&cluster, &repairable), 0, "interval_ms {interval_ms}");
     }
 }
 

@@ -187,33 +187,44 @@ fn key_that_one_peer_lists_is_found() {
 /// R9
 #[test]
 fn repairs_keys_with_the_fewest_holders_first_and_then_requested_ones() {
-    let mut cluster = Cluster::start(ClusterOptions {
-        node_count: 8,
-        max_repair_rate: Some(10),
-        ..ClusterOptions::default()
-    });
-    let keys: Vec<_> = (0..40).map(|_| cluster.create_key(Scheme::Ed25519)).collect();
-    let (node, down) = (NodeId(1), NodeId(2));
-    let (at_risk, others): (Vec<_>, Vec<_>) = keys
-        .iter()
-        .filter(|key| key.record.holders.contains(&node))
-        .partition(|key| key.record.holders.contains(&down));
-    let requested = others.iter().max_by_key(|key| key.record.key_id).unwrap();
-    cluster.crash_node(down);
-    cluster.replace_node(node);
-    cluster.run_for(SECOND / 10);
-    let early_count = list_repaired_keys(&cluster, node).len();
-    let request =
-        cluster.create_request(Operation::Sign(create_sign_arguments(requested, [1; 32])));
-    cluster.execute_request(node, request).unwrap();
-    cluster
-        .wait_until("the recovery is complete", |cluster| get_recovery(cluster, node).is_complete);
+    for path in RepairPath::ALL {
+        let mut cluster = Cluster::start(ClusterOptions {
+            node_count: 8,
+            max_repair_rate: Some(10),
+            ..ClusterOptions::default()
+        });
+        let keys: Vec<_> = (0..40).map(|_| cluster.create_key(Scheme::Ed25519)).collect();
+        let (node, down) = (NodeId(1), NodeId(2));
+        let (at_risk, others): (Vec<_>, Vec<_>) = keys
+            .iter()
+            .filter(|key| key.record.holders.contains(&node))
+            .partition(|key| key.record.holders.contains(&down));
+        let requested = others.iter().max_by_key(|key| key.record.key_id).unwrap();
+        cluster.set_frame_hook(move |_, _, frame| {
+            path.edit_message(&mut frame.message);
+            Verdict::Deliver
+        });
+        cluster.crash_node(down);
+        cluster.replace_node(node);
+        cluster.run_for(SECOND / 10);
+        // The order applies to queued keys. Declined ranges delay the inventories that queue them.
+        cluster.wait_until("a key is repaired", |cluster| {
+            !list_repaired_keys(cluster, node).is_empty()
+        });
+        let early_count = list_repaired_keys(&cluster, node).len();
+        let request =
+            cluster.create_request(Operation::Sign(create_sign_arguments(requested, [1; 32])));
+        cluster.execute_request(node, request).unwrap();
+        cluster.wait_until("the recovery is complete", |cluster| {
+            get_recovery(cluster, node).is_complete
+        });
 
-    let order = list_repaired_keys(&cluster, node);
-    let is_at_risk = |key_id: &&KeyId| at_risk.iter().any(|key| key.record.key_id == **key_id);
-    let later: Vec<_> = order[early_count..].iter().skip_while(is_at_risk).collect();
-    assert!(early_count <= 2 && later.len() > 3 && !later.iter().any(is_at_risk));
-    assert_eq!(*later[0], requested.record.key_id);
+        let order = list_repaired_keys(&cluster, node);
+        let is_at_risk = |key_id: &&KeyId| at_risk.iter().any(|key| key.record.key_id == **key_id);
+        let later: Vec<_> = order[early_count..].iter().skip_while(is_at_risk).collect();
+        assert!(early_count <= 2 && later.len() > 3 && !later.iter().any(is_at_risk), "{path:?}");
+        assert_eq!(*later[0], requested.record.key_id, "{path:?}");
+    }
 }
 
 /// R9

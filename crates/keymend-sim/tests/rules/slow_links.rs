@@ -102,7 +102,9 @@ fn damaged_entries_are_repaired_at_the_speed_of_the_link() {
 /// The answers to the fast link's window take seconds on the slow one, which exceeds every timeout.
 #[test]
 fn link_that_becomes_slow_causes_few_repeated_requests() {
-    for lose_shares in [replace_disk, damage_entries] {
+    let [by_range, by_key] = [replace_disk, damage_entries];
+    // At 2 Mbit/s, per-key repairs that time out too early repeat too few bytes to exceed the bound.
+    for (lose_shares, mbit_s) in [(by_range, 2), (by_key, 2), (by_key, 1)] {
         let (mut cluster, keys) = start_with_shares(5, 3000);
         for helper in cluster.list_nodes() {
             cluster.set_link_delay(SLOW_NODE, helper, SECOND / 100);
@@ -116,30 +118,41 @@ fn link_that_becomes_slow_causes_few_repeated_requests() {
         cluster.wait_until("a third has arrived", |cluster| {
             3 * count_bytes(cluster) > fast.byte_count
         });
-        cluster.set_bandwidth(SLOW_NODE, Some(2));
+        cluster.set_bandwidth(SLOW_NODE, Some(mbit_s));
         let slow = measure_repair(&mut cluster, &lost_keys);
-        assert!(4 * count_bytes(&cluster) < 5 * fast.byte_count, "{slow:?}, against {fast:?}");
+        assert!(
+            4 * count_bytes(&cluster) < 5 * fast.byte_count,
+            "{mbit_s} Mbit/s: {slow:?}, against {fast:?}"
+        );
     }
 }
 
 /// Each key sends about 3.5 KB to each of its holders, so the link needs 7 s for 500 of them.
+/// Without a window they would still succeed, but signing requests would fail behind them.
 #[test]
 fn many_creations_and_refreshes_succeed_at_the_speed_of_the_link() {
-    let (mut cluster, keys) = start_with_shares(5, 500);
-    cluster.run_for(15 * SECOND);
-    cluster.set_bandwidth(SLOW_NODE, Some(2));
-    let creation = cluster.create_key_request(Scheme::Ed25519).item.operation;
-    let refreshes = keys.iter().map(|key| Operation::RefreshKey(key.record.key_id));
-    for operations in [vec![creation; keys.len()], refreshes.collect()] {
-        let coordinators = cluster.list_nodes().into_iter().cycle();
-        let send_request = |(operation, node_id)| {
-            let request = cluster.create_request(operation);
-            cluster.send_request(node_id, request)
-        };
-        for handle in operations.into_iter().zip(coordinators).map(send_request).collect::<Vec<_>>()
-        {
-            let reply = cluster.wait_for_reply(handle);
-            assert!(reply.result.is_ok() && reply.latency < 10 * SECOND, "{reply:?}");
+    for sign_count in [0, 40] {
+        let (mut cluster, keys) = start_with_shares(5, 500);
+        cluster.run_for(15 * SECOND);
+        cluster.set_bandwidth(SLOW_NODE, Some(2));
+        let creation = cluster.create_key_request(Scheme::Ed25519).item.operation;
+        let refreshes = keys.iter().map(|key| Operation::RefreshKey(key.record.key_id));
+        for operations in [vec![creation; keys.len()], refreshes.collect()] {
+            let coordinators = cluster.list_nodes().into_iter().cycle();
+            let send_request = |(operation, node_id)| {
+                let request = cluster.create_request(operation);
+                cluster.send_request(node_id, request)
+            };
+            let mut handles: Vec<_> =
+                operations.into_iter().zip(coordinators).map(send_request).collect();
+            for _ in 0..sign_count {
+                cluster.run_for(SECOND / 5);
+                handles.push(cluster.send_sign_request(SLOW_NODE, &keys[0]));
+            }
+            for handle in handles {
+                let reply = cluster.wait_for_reply(handle);
+                assert!(reply.result.is_ok() && reply.latency < 10 * SECOND, "{reply:?}");
+            }
         }
     }
 }
@@ -152,7 +165,11 @@ fn keys_move_to_a_new_node_at_the_speed_of_its_link() {
     cluster.set_bandwidth(added, Some(2));
     cluster.change_layout(&[added], &[]);
     cluster.run_for(15 * SECOND);
-    assert!(cluster.get_node(added).get_status().keys.held > 400);
+    let held_count = cluster.get_node(added).get_status().keys.held;
+    assert!(held_count > 400);
+    // A key needs about 3.5 KB, unless its rounds time out in the link's queue and are repeated.
+    let bytes_per_key = cluster.count_received_bytes(added) / held_count;
+    assert!(bytes_per_key < 5000, "bytes_per_key {bytes_per_key}");
     for node_id in cluster.list_nodes() {
         assert_eq!(cluster.get_node(node_id).get_status().keys.awaiting_move, Some(0));
     }

@@ -97,6 +97,24 @@ pub fn is_repair_response(message: &Message) -> bool {
     )
 }
 
+/// How a blank node repairs its keys.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum RepairPath {
+    Range,
+    PerKey,
+}
+
+impl RepairPath {
+    pub const ALL: [Self; 2] = [Self::Range, Self::PerKey];
+
+    /// For [`Self::PerKey`], edits `message` so that its sender declines to help with ranges.
+    pub fn edit_message(self, message: &mut Message) {
+        if let (Self::PerKey, Message::Repair(RepairMessage::Count(count))) = (self, message) {
+            *count = None;
+        }
+    }
+}
+
 /// Returns a request for the contributions of `helpers` to all keys.
 pub fn create_range_request(helpers: Vec<NodeId>) -> RepairMessage {
     let keys = KeyRange { first: 0, last: u32::MAX, ..KeyRange::default() };

@@ -9,6 +9,7 @@ use keymend_protocol::cluster::Record;
 use keymend_protocol::key::CertifiedRecord;
 use keymend_protocol::{NodeId, RequestHandle};
 use keymend_sim::{Cluster, ClusterOptions, create_sign_arguments};
+use rand::RngExt;
 
 use crate::fixture::{DEADLINE, Fixture, JOB_TIME};
 
@@ -74,10 +75,11 @@ fn serves_single_requests_before_batches() {
     );
 }
 
-/// The bottleneck of the hot key is the coordinator, or 3 of its other holders.
+/// The bottleneck of the hot key is the coordinator, or 3 of its other holders. A request with
+/// `age_ms` 300 arrives late, as after a failed attempt on another node.
 #[test]
 fn serves_other_keys_beside_an_overloaded_one() {
-    for slow_holders in [0..1, 2..5] {
+    for (slow_holders, age_ms) in [(0..1, 0), (2..5, 0), (0..1, 300), (2..5, 300)] {
         let mut cluster =
             Cluster::start(ClusterOptions { node_count: 9, worker_count: 1, ..Default::default() });
         let hot_key = cluster.create_key(Scheme::EcdsaSecp256k1);
@@ -93,7 +95,12 @@ fn serves_other_keys_beside_an_overloaded_one() {
         check_victim(
             &mut cluster,
             |cluster| _ = cluster.send_sign_request(holders[0], &hot_key),
-            |cluster| cluster.send_sign_request(holders[0], &other_key),
+            |cluster| {
+                let arguments = create_sign_arguments(&other_key, cluster.get_rng().random());
+                let request = cluster.create_request(Operation::Sign(arguments));
+                let hint = AttemptHint { age_ms, ..Default::default() };
+                cluster.send_hinted_request(holders[0], request, hint)
+            },
         );
     }
 }
