@@ -12,6 +12,7 @@ use keymend_protocol::KeyId;
 use keymend_protocol::api::{ErrorCode, Operation, Payload, SignArguments};
 use keymend_store::audit::{list_log_files, verify_log};
 use support::{NODE_IDS, TestCluster, wait_until};
+use tokio::net::unix::pipe;
 
 async fn wait_for_metric(cluster: &TestCluster, node_id: u32, line: &str) {
     let line = format!("\n{line}\n");
@@ -91,14 +92,18 @@ async fn retention_does_not_extend_the_forecast_of_a_failing_log() {
     wait_for_metric(&cluster, 1, "keymend_audit_remaining_days 0").await;
 }
 
-/// D3, S6: opening a FIFO blocks, as any operation does on a stalled volume.
+/// D3, S6: a write to a full FIFO blocks, as any operation does on a stalled volume.
 #[tokio::test]
 async fn stalled_log_is_reported_and_stops_neither_signing_nor_the_exit() {
     let mut cluster = TestCluster::start().await;
     let key_ids = cluster.create_keys(3).await;
     let file = list_log_files(&cluster.configs[&1].get_audit_directory()).unwrap().remove(0);
     let temporary_path = file.get_path().with_added_extension("tmp");
-    assert!(std::process::Command::new("mkfifo").arg(temporary_path).status().unwrap().success());
+    assert!(std::process::Command::new("mkfifo").arg(&temporary_path).status().unwrap().success());
+    // With free space in the FIFO, the node's write would return and its sync would fail at once.
+    let fifo = pipe::OpenOptions::new().read_write(true).open_sender(temporary_path).unwrap();
+    fifo.writable().await.unwrap();
+    while fifo.try_write(&[0; 4096]).is_ok() {}
     wait_for_metric(&cluster, 1, "keymend_audit_available 1").await;
     file.remove().unwrap();
     cluster.wait_for_status(1, |status| !status.faults.is_empty()).await;
