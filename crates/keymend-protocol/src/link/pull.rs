@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::gossip::merge_peer_changes;
+use super::gossip::{is_link_key_approved, merge_peer_changes};
 use super::staging::StagedPages;
 use super::{HEARTBEAT_INTERVAL, LinkMessage};
 use crate::api::NodeState;
@@ -150,8 +150,13 @@ fn finish_pull(
         report_fork(context, link_id, &outcome);
         has_refusal |= !outcome.refused.is_empty();
     }
+    let is_approved = is_link_key_approved(context, link_id);
     let Some(link) = context.links.links.get_mut(&link_id) else { return };
     link.sync.has_open_request = link.sync.transfer.is_some();
+    // T3, T10: a refused submission can be valid as history, once the link's key is approved.
+    if has_refusal && !is_approved {
+        return;
+    }
     // T3: a refused change can be a revocation, so a starting node repeats the pull.
     if !has_refusal || context.state == NodeState::Serving {
         link.sync.merged_tag = Some(tag);

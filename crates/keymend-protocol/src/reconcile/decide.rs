@@ -44,7 +44,7 @@ impl Task {
             .collect()
     }
 
-    /// Counts the holders that have a share of `version` in any stage, given this node's `entry`.
+    /// Counts the shares of `version`, in any stage, in this round's answers and this node's `entry`.
     pub(super) fn count_shares(
         &self,
         version: VersionId,
@@ -52,7 +52,9 @@ impl Task {
         entry: &KeyEntry,
     ) -> usize {
         let has_share = |holder: &&NodeId| {
-            self.views.get(holder).is_some_and(|view| view.get_stage(version).is_some())
+            self.views
+                .get(holder)
+                .is_some_and(|view| view.is_fresh && view.get_stage(version).is_some())
         };
         certified.record.holders.iter().filter(has_share).count()
             + usize::from(entry.find_version(&version.digest).is_some())

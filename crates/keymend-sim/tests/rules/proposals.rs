@@ -5,7 +5,9 @@ use keymend_crypto::identity::SigningKey;
 use keymend_protocol::NodeId;
 use keymend_protocol::api::{ErrorCode, NodeState};
 use keymend_protocol::cluster::SignedChange;
-use keymend_sim::{Cluster, Disk};
+use keymend_protocol::link::LinkMessage;
+use keymend_protocol::message::Message;
+use keymend_sim::{Cluster, Disk, Verdict};
 
 use crate::support::*;
 
@@ -42,8 +44,8 @@ fn abandoned_proposal_files_have_no_effect_even_from_a_corrupt_node() {
         cluster.submit_changes(NodeId(5), std::slice::from_ref(&proposal));
         let sent = record_messages(&mut cluster, move |sender, _, message| {
             let changes = vec![proposal.clone()];
-            let push = keymend_protocol::link::LinkMessage::Changes { page: None, changes };
-            (sender == NodeId(5)).then(|| *message = keymend_protocol::message::Message::Link(push))
+            let push = LinkMessage::Changes { page: None, changes };
+            (sender == NodeId(5)).then(|| *message = Message::Link(push))
         });
         cluster.run_for(2 * SECOND);
         assert!(!sent.borrow().is_empty());
@@ -71,6 +73,37 @@ fn replacement_takes_no_history_from_a_host_that_its_state_does_not_approve() {
     cluster.run_for(30 * SECOND);
     assert_all_nodes_have_the_operators_state(&cluster);
     cluster.sign_with_key(NodeId(1), &key).unwrap();
+}
+
+/// T3, T10: until a heartbeat identifies node 3, its approval is a submission that ties (T7).
+#[test]
+fn change_that_was_refused_before_the_authentication_of_its_link_is_pulled_again() {
+    let mut cluster = Cluster::with_node_count(5);
+    let (source, unix_ms) = (NodeId(3), cluster.get_unix_ms());
+    let [earlier, later] =
+        [1, 2].map(|offset_ms| approve_spare_host(&mut cluster, NodeId(1), unix_ms + offset_ms).1);
+    [1, 2, 4, 5].into_iter().for_each(|node_id| cluster.crash_node(NodeId(node_id)));
+    cluster.submit_changes(source, &[later]);
+    cluster.submit_changes(source, std::slice::from_ref(&earlier));
+    cluster.run_for(SECOND);
+    cluster.crash_node(source);
+    let peers = [2, 4, 5].map(NodeId);
+    peers.into_iter().for_each(|peer| cluster.restart_node(peer));
+    cluster.submit_changes(peers[0], &[earlier]);
+    cluster.run_for(5 * SECOND);
+
+    cluster.set_frame_hook(move |sender, recipient, frame| match frame.message {
+        // Any further link would start a pull of its own.
+        _ if sender == source && recipient != peers[0] => Verdict::Drop,
+        Message::Link(LinkMessage::Heartbeat(_)) if sender == source => {
+            Verdict::Delay(SECOND / 100)
+        }
+        _ => Verdict::Deliver,
+    });
+    cluster.restart_node(source);
+    cluster.run_for(10 * SECOND);
+    let expected = cluster.get_node(source).get_stored_digest();
+    assert_eq!(peers.map(|peer| cluster.get_node(peer).get_stored_digest()), [expected; 3]);
 }
 
 #[test]

@@ -168,6 +168,28 @@ fn silent_helper_gets_no_further_request_and_its_keys_go_to_other_helpers() {
     }
 }
 
+/// P6: the helpers answer each request for their count, so the pass always has helpers again.
+#[test]
+fn keys_of_ranges_that_are_never_answered_are_repaired_individually() {
+    for node_count in [5, 9] {
+        let mut rebuild = Rebuild::with_node_count(node_count, 300);
+        drop_messages(&mut rebuild.cluster, |_, _, message| {
+            matches!(message, Message::Repair(RepairMessage::RangeRequest(_)))
+        });
+        rebuild.assert_recovery(10 * SECOND);
+    }
+}
+
+/// P6: a helper drops the requests that exceed `jobs_per_peer`, and each lost range has one retry per helper.
+#[test]
+fn retries_of_lost_ranges_do_not_multiply() {
+    let limits = Limits { jobs_per_peer: 1, range_keys: 1, ..Limits::default() };
+    let mut rebuild =
+        Rebuild::from_options(ClusterOptions { limits, ..ClusterOptions::default() }, 6);
+    rebuild.cluster.cut_power(HELPER);
+    rebuild.assert_recovery(15 * SECOND);
+}
+
 /// By itself, the helper would need more than 2 s for its part.
 #[test]
 fn slow_helper_does_not_set_the_pace() {

@@ -253,6 +253,28 @@ fn omitted_destruction_does_not_free_the_seed() {
     assert!(list_settled_keys(&cluster).is_empty());
 }
 
+/// V3: the other holders still have the last answer of `dead`, which shows the third share.
+#[test]
+fn undecided_creation_names_a_holder_that_showed_its_share_before_it_failed() {
+    let mut cluster = Cluster::with_node_count(7);
+    let (request, holders) = create_request(&mut cluster);
+    let dead = holders[0];
+    strand_creation(&mut cluster, &request, dead, &holders[3..]);
+    drop_messages(&mut cluster, move |sender, _, message| {
+        sender == dead && !matches!(message, Message::Link(_) | Message::Reconcile(_))
+    });
+    cluster.run_for(10 * SECOND);
+    cluster.destroy_node(dead);
+    cluster.clear_frame_hook();
+    cluster.change_layout(&[], &[dead]);
+    assert!(!cluster.run_until(30 * SECOND, can_retire));
+    for holder in &holders[1..3] {
+        assert_eq!(cluster.get_node(*holder).get_status().keys.deciding_holders, [dead]);
+    }
+    cluster.replace_node(dead);
+    cluster.wait_until("nothing blocks the retirement", can_retire);
+}
+
 /// V3: the 2 holders that lack the creation could be lying, and the third share be on the silent one.
 #[test]
 fn undecided_creation_names_the_holder_whose_replacement_permits_the_retirement() {

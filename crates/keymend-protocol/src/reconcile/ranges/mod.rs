@@ -38,6 +38,8 @@ pub(super) struct RangePass {
     progressed_at: Instant,
     /// How long a majority needed for the latest range. A few slow helpers do not affect it.
     majority_delay: Duration,
+    /// Whether a range has timed out without a majority, and no range has had one since.
+    is_stalled: bool,
     /// The pulls can cover the buckets below this one.
     finished_bucket: u8,
     pulled_at: Instant,
@@ -82,6 +84,7 @@ impl Reconciler {
                 open: BTreeMap::new(),
                 progressed_at: context.get_now(),
                 majority_delay: Duration::ZERO,
+                is_stalled: false,
                 finished_bucket: 0,
                 pulled_at: context.get_now(),
                 checker: None,

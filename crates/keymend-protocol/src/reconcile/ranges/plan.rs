@@ -13,6 +13,7 @@ const PREFIX_COUNT: f64 = (1_u64 << u32::BITS) as f64;
 const PRIOR_KEY_COUNT: f64 = 8.0;
 
 /// The keys that a pass has not yet requested.
+#[derive(Default)]
 pub(super) struct Plan {
     /// Each span but the last has only keys with a holder that cannot help.
     spans: VecDeque<Span>,

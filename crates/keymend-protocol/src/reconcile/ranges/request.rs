@@ -113,6 +113,7 @@ impl Reconciler {
         if range.answered_at.is_none() && are_enough(context, range.responses.len()) {
             range.answered_at = Some(context.get_now());
             pass.majority_delay = context.get_now() - range.stamp.sent_at;
+            pass.is_stalled = false;
         }
         if range.awaited.is_empty() {
             pass.start_check(context, response.range_id);
@@ -120,10 +121,11 @@ impl Reconciler {
         }
     }
 
-    /// Stops waiting for the helpers that are silent, or much slower than the others.
+    /// Stops waiting for the helpers that are silent, or much slower than the others. The second
+    /// consecutive timeout without a majority ends the pass, since the pulls wait for it (P6).
     pub(in crate::reconcile) fn expire_range_requests(&mut self, context: &mut Context) {
         let Some(pass) = &self.range_pass else { return };
-        let mut overdue = BTreeSet::new();
+        let (mut overdue, mut is_stalled) = (BTreeSet::new(), false);
         let unanswered = pass
             .open
             .values()
@@ -143,10 +145,19 @@ impl Reconciler {
                 context.get_now() > deadline || context.links.get_boot_id(**helper).is_none()
             };
             overdue.extend(range.awaited.iter().filter(is_overdue));
+            is_stalled |= range.answered_at.is_none()
+                && !range.awaited.is_empty()
+                && context.get_now() > stalled_at;
         }
         for helper in overdue {
             self.repairs.add_suspect(helper, context.get_now());
             self.dismiss_range_helper(context, helper);
+        }
+        if let Some(pass) = &mut self.range_pass
+            && is_stalled
+            && std::mem::replace(&mut pass.is_stalled, true)
+        {
+            (pass.plan, pass.gaps) = Default::default();
         }
     }
 
@@ -166,7 +177,9 @@ impl Reconciler {
                     continue;
                 }
                 pass.gaps.add_range(context, helper, &range.keys, &range.keys.any_of);
-                if range.keys.any_of.is_empty() || range.keys.any_of.contains(&helper) {
+                // P6: a retry must narrow the range, or the pass would not end and the pulls not start.
+                let any_of = &range.keys.any_of;
+                if any_of.is_empty() || (any_of.len() > 1 && any_of.contains(&helper)) {
                     pass.plan.prepend_span(KeyRange { any_of: vec![helper], ..range.keys.clone() });
                 }
             }
