@@ -87,7 +87,8 @@ impl Reconciler {
                 .is_some_and(|holders| holders.contains(&peer) && holders.contains(&context.id))
         });
         let Some(&(highest_version, _)) = versions.iter().max() else { return };
-        let entry = context.keys.get_latest(&key_id);
+        // R7: a pending write can fail, and a key without a task counts as recovered.
+        let entry = context.keys.get_entry(&key_id);
         let floor = entry.and_then(|entry| entry.get_floor());
         // Later pulls often see a round in progress. If it stalls, the watch of unsettled keys acts.
         let is_ahead = versions.iter().any(|(version, stage)| {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keymend_crypto::{Scheme, SecretScalar};
-use keymend_protocol::api::KeyState;
+use keymend_protocol::api::{KeyState, Operation};
 use keymend_protocol::message::Message;
 use keymend_protocol::repair::{RangeBody, RepairMessage};
 use keymend_protocol::{Alarm, AuditEvent, KeyId, Limits, NodeId};
@@ -165,6 +165,33 @@ fn silent_helper_gets_no_further_request_and_its_keys_go_to_other_helpers() {
             !range_starts.borrow().is_empty()
                 && range_starts.borrow().is_sorted_by(|left, right| left < right)
         );
+    }
+}
+
+/// R7: the refresh's write includes the repaired share, and is in flight when the range's write has
+/// failed and the inventories arrive.
+#[test]
+fn share_that_only_failing_writes_contain_is_not_reported_as_recovered() {
+    for refresh_delay_ms in (0..80).step_by(10) {
+        let mut rebuild = Rebuild::with_node_count(5, 1);
+        let (key_id, cluster) = (rebuild.shares[0].0, &mut rebuild.cluster);
+        let responses = record_range_responses(cluster);
+        cluster.replace_node(REQUESTER);
+        cluster.wait_until("a helper has answered", |_| !responses.borrow().is_empty());
+        cluster.set_disk_step_time(REQUESTER, Duration::from_millis(20));
+        cluster.set_disk_full(REQUESTER, true);
+        cluster.run_for(Duration::from_millis(refresh_delay_ms));
+        let request = cluster.create_request(Operation::RefreshKey(key_id));
+        cluster.send_request(HELPER, request);
+        let is_reported = |cluster: &Cluster| {
+            get_key_state(cluster, REQUESTER, key_id) == KeyState::Recovered
+                || get_recovery(cluster, REQUESTER).is_complete
+        };
+        assert!(!cluster.run_until(SECOND, is_reported), "refresh_delay_ms is {refresh_delay_ms}");
+
+        cluster.set_disk_full(REQUESTER, false);
+        cluster.wait_until("the key is recovered", is_reported);
+        assert!(!list_shares(cluster, REQUESTER, key_id).is_empty());
     }
 }
 
