@@ -8,7 +8,59 @@ the status fields and the causes of violations, and wrote the two P4 fixes below
 Its clients use plain HTTP, enter through any node, faulty ones included, and never retry a signature. That choice found
 all three product bugs: the SDK sends each request straight to a holder of the newest layout, and retries.
 
-## The last runs
+## The runs for 0.2.0-alpha.1
+
+Another model, which had written none of the code, repeated the check at `9a9a389`, with release binaries on one shared machine. This is a
+model review. It added faults and checks for SIGTERM, overload, submission signatures, retained damage and the audit logs.
+
+The table sums 4 recorded histories with 90 faults, and has **no violation**. Their seeds are from 3301 on; seed 3303 is a finding below.
+Seed 3304 began on `04cd142` and restarted all nodes on the new binary. In seed 3302, a second operator enrolled and revoked clients and saved
+recovery reports from an outdated cluster file during the faults. The audit logs show 26,494 shares repaired in ranges and 5,063 singly, and
+87,589 parts of five-holder signatures.
+
+| Promise | Check | Observations |
+|---|---|---|
+| P1, S1 | Signatures and their nonces; unchanged public keys | 124,758; 169,992 |
+| P2 | Reported shares are on disk after a kill; stored shares are on the committed polynomial | 205,914; 45,659 |
+| P3, V5 | Files and unsealed stores without a foreign secret; current shares only | 1,677; 22,595 |
+| P4 | Requests with a quorum succeed without a retry | 100,829 |
+| P5 | Salted hashes of shares are unchanged | 33,184 |
+| P6, S7 | Outcomes of requests; blocked keys; unrecoverable keys | 191,207; 219; 484 |
+| P7 | Confirmed keys survive | 4,318 |
+| P8 | Certificates; audit events match requests | 22,578; 413,140 |
+| P10, T8, T10 | Requests of unauthorized clients, and for disabled keys; approvals; proposals | 942, 235; 73; 12 |
+| L2, V2 | Creations; refreshes; listings | 9,332; 21,801; 337 |
+| S6 | An overloading client's items; `retryable` flags | 16,000; 15,561 |
+| D1 | Misread records are retained, and `node erase-damage` keeps current shares | 25 |
+| SIGTERM | `/readyz` fails while the node still signs | 2,149 |
+
+**The harness** ran 12 new scenarios on 8 to 12 nodes, at 240 to 360 signatures/s with Zipf popularity, beside refreshes and creations:
+helper crashes, second losses, power losses of all nodes and damaged disks during rebuilds, silent ECDSA holders, and a bulk client.
+All passed, with no late request that had a quorum. A further run scanned 557 MB of frames, files and memory for 76,722 secrets, and found no leak.
+With the 2 overload runs below, these 15 runs verified 183,983 signatures and 68,945 recovered shares.
+
+| Open finding | Frequency | Cause |
+|---|---|---|
+| **Sessions stayed open for 90 s after 3 disks were lost (P6)** | Seed 3303, in which some nodes had `ecdsa_mode = "baseline"` | A former holder, restored from a backup, had obsolete shares of 2 keys that then became unrecoverable. It started their move again every 2 s, and the blank holders accepted each plan. Why it had not erased those shares earlier is unknown. That history has no final phase; its 31,276 signatures and 24,621 stored shares are valid. |
+| **10 of 11,669 requests of a client were late, by up to 87 ms**, while another offered 8,000/s on one ECDSA key and got 2,200/s (S6) | 2 of 2 runs, 10 nodes on 6 cores | Not isolated. All began within 280 ms after a holder of that key was destroyed or replaced. None failed. |
+| **Under CPU starvation, requests with a quorum fail.** With the cluster and the harness on one shared core, 2,216 of 5,659 did | 1 of 1 run | That load needs about 2 cores, and retries add to it: 2.4 attempts per signature. |
+| `node approve` asked for `--accept-key-loss` with only 2 disks lost (T8) | Twice, on earlier commits | For up to 4 s after all nodes start during a move, they do not yet report `has_settled_shares`. The command does not wait for that. |
+
+A first pass at `6c44efa`, at load averages of 100 to 340, had no violation in 4 histories with 84,196 signatures; one of them had no
+blocked key to observe. Its 3 harness runs failed from CPU starvation, with 4 to 11 attempts per signature, as did 2 of 6 on an earlier build. Another of those
+6 missed a trigger. None had a wrong signature or share.
+
+Two expectations of the checker were outdated:
+
+| Expectation | Why the product was right | Replacement |
+|---|---|---|
+| No store keeps a replaced share; one kept 14 | They shared pages with unidentified damage, which D1 retains and reports | The recorder runs `node erase-damage` where a node reports damage. The check is unchanged |
+| A serving node without a disk fault never justifies a refused approval | It can still be starting; see the last finding | It counts as starting until it has its settled shares, for at most 10 s |
+
+Not checked here: the brief's 48 nodes at 4,000 signatures/s, separate machines, several cells, corrupt nodes, and the bound of 1 s for
+`overloaded`. No leak scan knows the VOLEs.
+
+## The runs for 0.1.0
 
 The checker's author started these runs. The product's author collected their results and wrote this section.
 
@@ -47,7 +99,7 @@ The recorder now waits up to 90 s for every key that is not lost to settle, and 
 **The rolling upgrade** under load from `b613d24` passed once, on a commit shortly before `d264049`. The upgrade to `83aa6bf` was
 seed 1000, which failed on 3 of the connection errors above. The later run of that seed included no upgrade.
 
-## What the check found
+## What the check of 0.1.0 found
 
 | Finding | Frequency | Cause | Result |
 |---|---|---|---|
