@@ -39,6 +39,10 @@ helper crashes, second losses, power losses of all nodes and damaged disks durin
 All passed, with no late request that had a quorum. A further run scanned 557 MB of frames, files and memory for 76,722 secrets, and found no leak.
 With the 2 overload runs below, these 15 runs verified 183,983 signatures and 68,945 recovered shares.
 
+**A short pass after the fix `18e11e3`** (R7) had no violation in 2 histories, seeds 3504 and 3505: 33,995 signatures, 56,394 reported shares found
+on disk, and 1,242 surviving keys. One of them failed the writes of 5 rebuilds, beside refreshes. 4 harness runs with new seeds passed, with 23,116 signatures,
+23,370 recovered shares and no late request that had a quorum. The earlier passes had not found that bug, and this one was not run without its fix.
+
 | Open finding | Frequency | Cause |
 |---|---|---|
 | **Sessions stayed open for 90 s after 3 disks were lost (P6)** | Seed 3303, in which some nodes had `ecdsa_mode = "baseline"` | A former holder, restored from a backup, had obsolete shares of 2 keys that then became unrecoverable. It started their move again every 2 s, and the blank holders accepted each plan. Why it had not erased those shares earlier is unknown. That history has no final phase; its 31,276 signatures and 24,621 stored shares are valid. |
