@@ -67,3 +67,26 @@ latency of three-holder ECDSA stayed at 194 ms for a round trip of 40 ms, and fe
 Another seed then took 356 ms. Just after a cut, attempts were overdue before their signers counted as silent, so their last rounds
 emptied the small budget for slowness. A signer that owes an answer for an eighth of its margin now selects the budget for silence. All of 16
 seeds then stayed within 300 ms, with at most 110 extra attempts.
+
+## Results on separate machines
+
+48 machines with 2 cores. "Before" is one run of 922a3f0, and "after" is 64cc50f on 3 clusters. The gains include five-holder ECDSA, the
+VOLE pools and range repair, which were not measured apart there.
+
+| Case | Before | After |
+|---|---|---|
+| A zone is cut off for 5 minutes: late; failed | 106,987; 12,811 | 0, 98, 844; none |
+| A zone is rebuilt: late | 4,825 | 0, 23, 0 |
+| The mix's rate at the first late request | 7,312 | 25,357 to 32,544 |
+| One ECDSA key's rate at the first late request | 808 | 3,384; over 6,100 twice |
+
+A fourth cluster, whose zone was stopped behind a partition instead of losing power, had 433, 801 and 694 late requests in the zone rebuild at
+9a9a389. I suspected that commit's change to range retries, but 64cc50f had 454, 787 and 606 there. The hottest key's 3 remaining holders used
+1.25 cores during the outage and 1.6 as the zone returned, when the cluster's traffic rose from 300 to between 420 and 570 MB/s.
+
+Without the bound on the SDK's checks, 16,000/s on one key made 3,363 requests for other keys late. With it, 14,000/s made none late in 3 runs.
+The rates differ, so this does not isolate the bound. The hot key's timely rate still fell by 32 to 59% within 16 s. We suspect the late
+requests that the SDK keeps retrying, and have not tested that.
+
+On one shared machine, `slow-links.toml` had no late request during the cut, and 1,695 in the 1.3 s in which the zone returned and one of its nodes was
+rebuilt. `zone-rebuild-burst.toml` fails at the same moment. Links, setups and pool refills for 16 nodes all start then. We have not isolated which of them matters.

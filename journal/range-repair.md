@@ -52,6 +52,16 @@ took 0.7 to 1.0 s, with no late request.
 `zone-rebuild-burst.toml`, shortened to 24 s, still failed 3 of 3 runs at 25d211d on 32 cores without IFMA: 11,600 to 18,400 late
 requests from the moment of the replacement, and rebuilds of up to 8 s. The part that repair has in that is not known.
 
+## Faults that only long simulations found
+
+| Seeds | Fault | Fix |
+|---|---|---|
+| 2 of 200,000 | Helpers dropped range requests, each retry was retried, and the pulls waited for the pass without end | A retry must narrow its range, and the second timeout without a majority ends the pass |
+| 3 of 240,000 | A range's write failed on a full disk, while a refresh's pending write contained the repaired share. The listings matched that write and opened no task, so the node reported the key as recovered without a share | Listings are compared with the durable entry |
+
+I had assumed that a pass cannot affect safety, because the pulls decide. But the pulls relied on a task that watches each repair's write, and
+a pass has no tasks. The first 200,000 seeds did not show that.
+
 ## Memory
 
 A share still takes about 1.4 KB, and the target is 1 KB. By calculation its six allocations alone are 1,056 bytes, of which the
