@@ -33,6 +33,7 @@ compare. Both levels ran at the same time, once, on a loaded machine:
 | 3aa67d1 | 99 of 100 | R6 `skip-denied-settled-version` | Its test had only an unsettled version, so nothing checked that denials cannot skip a settled one. Added `settled_version_is_not_skipped_after_two_denials` |
 | 6f3bbac | 108 of 109 | S3 `keep-setup-after-failed-check` | Its test needs 8 threads to race. They did in the first run and not in the second. The manifest now names a deterministic unit test |
 | d264049 | 111 of 111 | none | |
+| 9a9a389 | 413 of 415 | R4 `copy-range-to-helper-in-scan`; R6 `count-inventories-of-successive-processes` | The first sent its copy to a node that the test restarts, probably before the link was up. With another recipient, the scan reported 528 leaks. The second is open |
 
 Two guesses were wrong. `--quick` only shows that a patch applies and that its test exists, not that the test fails. And one
 successful kill does not show that a test kills reliably.
