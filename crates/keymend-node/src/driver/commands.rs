@@ -54,6 +54,7 @@ impl Driver {
             }
             Command::GetStatus(reply) => {
                 *self.services.metrics.signing_counters.lock() = self.node.list_counters();
+                self.services.metrics.triple_seeds.set(self.node.count_triple_seeds() as i64);
                 let audit_remaining_days =
                     self.services.metrics.audit_remaining_days.get().try_into().ok();
                 let retained_damage = self.services.metrics.retained_damage.get() as usize;

@@ -331,7 +331,6 @@ impl Driver {
 
     fn report_status(&mut self, now: Instant) {
         self.services.metrics.warmed_up.set((!self.node.is_warming_up()).into());
-        self.services.metrics.triple_seeds.set(self.node.count_triple_seeds() as i64);
         let new_faults = self.status_log.log_faults(self.node.list_faults());
         // R10: the audit log can be on the store's volume, and a holder needs it to sign.
         if new_faults.iter().any(|fault| fault.prevents_storing()) {

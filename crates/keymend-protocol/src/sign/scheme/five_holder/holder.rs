@@ -54,7 +54,13 @@ impl FiveHolderState {
 
     fn remove_session(&mut self, handle: SessionHandle) -> Option<Box<Session>> {
         self.find_job_session(handle)?;
-        self.sessions.get_mut(&handle.id.coordinator)?.remove(&handle.id.attempt_id)
+        let sessions = self.sessions.get_mut(&handle.id.coordinator)?;
+        let session = sessions.remove(&handle.id.attempt_id);
+        // Every input counts the sessions, which visits each entry.
+        if sessions.is_empty() {
+            self.sessions.remove(&handle.id.coordinator);
+        }
+        session
     }
 
     fn abort_session(&mut self, context: &mut Context, handle: SessionHandle, error: &RoundError) {
