@@ -1,6 +1,6 @@
 //! Decoding of bodies and queries, with errors that name the field.
 
-use keymend_protocol::api::RequestError;
+use keymend_types::api::RequestError;
 use serde::de::DeserializeOwned;
 
 use crate::text::reject;

@@ -6,9 +6,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use keymend_crypto::identity::SigningKey;
-use keymend_protocol::ClusterId;
-use keymend_protocol::cluster::{ChangeError, ClusterState, SignedChange};
-use keymend_protocol::encoding::parse_hex_array;
+use keymend_types::ClusterId;
+use keymend_types::cluster::{ChangeError, ClusterState, SignedChange};
+use keymend_types::encoding::parse_hex_array;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use utoipa::ToSchema;

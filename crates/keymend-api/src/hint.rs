@@ -1,7 +1,7 @@
 //! The header in which a signing request carries its [`AttemptHint`].
 
-use keymend_protocol::NodeId;
-use keymend_protocol::api::{AttemptHint, ErrorCode, RequestError};
+use keymend_types::NodeId;
+use keymend_types::api::{AttemptHint, ErrorCode, RequestError};
 use serde::{Deserialize, Serialize};
 
 use crate::decode_query;

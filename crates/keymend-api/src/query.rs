@@ -1,8 +1,8 @@
 //! Query strings of the `GET` routes.
 
 use keymend_crypto::derivation::Tweak;
-use keymend_protocol::api::{InspectFilter, Item, MAX_PAGE_SIZE, Operation, RequestError};
-use keymend_protocol::{KeyId, Namespace, NodeId, RequestId};
+use keymend_types::api::{InspectFilter, Item, MAX_PAGE_SIZE, Operation, RequestError};
+use keymend_types::{KeyId, Namespace, NodeId, RequestId};
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 

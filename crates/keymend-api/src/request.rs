@@ -1,11 +1,11 @@
 //! Request bodies. Each converts to the item that the client signed.
 
 use keymend_crypto::Scheme;
-use keymend_protocol::api::{
+use keymend_types::api::{
     Authorization, Item, MAX_BATCH_SIZE, MAX_MESSAGE_BYTES, Operation, Payload, Request,
     RequestError, SignArguments,
 };
-use keymend_protocol::{KeyId, Namespace, RequestId};
+use keymend_types::{KeyId, Namespace, RequestId};
 use serde::{Deserialize, Deserializer, Serialize, de};
 use utoipa::ToSchema;
 

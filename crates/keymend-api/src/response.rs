@@ -5,16 +5,16 @@ use std::sync::Arc;
 use keymend_crypto::derivation::{Tweak, derive_target, export_xpub};
 use keymend_crypto::ecdsa::encode_der;
 use keymend_crypto::{Commitments, Curve, PointBytes, Scheme, THRESHOLD};
-use keymend_protocol::api::{
+use keymend_types::api::{
     ErrorCode, InspectionPage, KeyPage, KeyReport, Operation, RequestError, Response,
     SignArguments, SignatureOutput,
 };
-use keymend_protocol::cluster::{Holders, LayoutId};
-use keymend_protocol::key::{
+use keymend_types::cluster::{Holders, LayoutId};
+use keymend_types::key::{
     Certificate, CertifiedRecord, EffectiveStatus, KeyDescriptor, KeyDetails, KeyRecord,
 };
-use keymend_protocol::recovery_report::SignedPart;
-use keymend_protocol::{KeyId, Namespace, RecordDigest, Seed};
+use keymend_types::recovery_report::SignedPart;
+use keymend_types::{KeyId, Namespace, RecordDigest, Seed};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -90,7 +90,7 @@ pub struct KeyBody {
     /// The layout that selected the holders.
     pub layout: LayoutId,
     /// The 5 node IDs by share index.
-    #[schema(value_type = Vec<keymend_protocol::NodeId>)]
+    #[schema(value_type = Vec<keymend_types::NodeId>)]
     pub holders: Holders,
     /// The seed of the request that caused this version.
     pub origin: Seed,

@@ -1,7 +1,7 @@
 //! Pages of cluster state, so that its size never exceeds the limit of a body (T3).
 
-use keymend_protocol::ClusterId;
-use keymend_protocol::cluster::SignedChange;
+use keymend_types::ClusterId;
+use keymend_types::cluster::SignedChange;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 

@@ -5,9 +5,9 @@ use std::fmt;
 use bytes::Bytes;
 use keymend_crypto::derivation::Tweak;
 use keymend_crypto::identity::{PublicKey, Signature};
-use keymend_protocol::StateDigest;
-use keymend_protocol::api::{Authorization, ErrorCode, RequestError};
-use keymend_protocol::encoding::parse_hex_array;
+use keymend_types::StateDigest;
+use keymend_types::api::{Authorization, ErrorCode, RequestError};
+use keymend_types::encoding::parse_hex_array;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::ToSchema;
 

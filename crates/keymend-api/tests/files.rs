@@ -5,8 +5,8 @@ use std::os::unix::fs::PermissionsExt;
 
 use keymend_api::{ClusterFile, FileError, read_key_file, write_key_file};
 use keymend_crypto::identity::SigningKey;
-use keymend_protocol::ClusterId;
-use keymend_protocol::cluster::{Change, OperatorSet, SignedChange};
+use keymend_types::ClusterId;
+use keymend_types::cluster::{Change, OperatorSet, SignedChange};
 
 #[test]
 fn key_file_is_private_and_never_overwritten() {
@@ -66,7 +66,7 @@ fn cluster_file_is_verified_against_its_cluster_id() {
 fn merge_keeps_a_change_that_only_a_later_release_accepts() {
     let operator = SigningKey::from_seed(&[1; 32]);
     let operators = OperatorSet::new(1, [operator.get_public_key()]).unwrap();
-    let mut state = keymend_protocol::cluster::ClusterState::create_cluster([0; 16], operators);
+    let mut state = keymend_types::cluster::ClusterState::create_cluster([0; 16], operators);
     let change = state.sign_change(&state.propose_records(Vec::new()), [&operator], 0);
     let later =
         SignedChange::from_body(change.body.replace(r#""node":"0."#, r#""node":"99."#).into());

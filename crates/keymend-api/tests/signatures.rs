@@ -7,10 +7,10 @@ use keymend_api::{
 use keymend_crypto::derivation::Tweak;
 use keymend_crypto::identity::SigningKey;
 use keymend_crypto::{PointBytes, Scheme};
-use keymend_protocol::api::{Payload, SignArguments, SignatureOutput, sign_batch};
-use keymend_protocol::cluster::{Cell, Layout, Member, Placement};
-use keymend_protocol::key::KeyDescriptor;
-use keymend_protocol::{ClusterId, NodeId, RequestId, Seed};
+use keymend_types::api::{Payload, SignArguments, SignatureOutput, sign_batch};
+use keymend_types::cluster::{Cell, Layout, Member, Placement};
+use keymend_types::key::KeyDescriptor;
+use keymend_types::{ClusterId, NodeId, RequestId, Seed};
 
 const DOCUMENT: &str = include_str!("../../../docs/api.md");
 const CLUSTER_ID: ClusterId = ClusterId([0x11; 16]);

@@ -10,7 +10,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use keymend_client::{Client, KeyId, NodeId, Payload, Scheme, SignArguments, Tweak};
-use keymend_protocol::api::MAX_PAGE_SIZE;
+use keymend_types::api::MAX_PAGE_SIZE;
 use rand::seq::IndexedRandom;
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use futures_util::future::join_all;
 use futures_util::{FutureExt, StreamExt, stream};
-use keymend_protocol::api::{Item, Operation, Request, Response};
+use keymend_types::api::{Item, Operation, Request, Response};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::Instant;

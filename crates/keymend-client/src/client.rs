@@ -8,13 +8,13 @@ use std::time::{Duration, SystemTime};
 
 use keymend_api::{ClusterFile, FileError, Resolver, read_key_file, validate_sign_arguments};
 use keymend_crypto::identity::{PreparedPublicKey, PublicKey, SigningKey};
-use keymend_protocol::api::{
+use keymend_types::api::{
     ErrorCode, Item, MAX_EXPIRY_MS, Operation, Request, Response, SignArguments, SignatureOutput,
     sign_batch,
 };
-use keymend_protocol::attempts::DEFAULT_LATENCY_TARGET;
-use keymend_protocol::cluster::ClusterState;
-use keymend_protocol::{ClusterId, KeyId, RequestId};
+use keymend_types::attempts::DEFAULT_LATENCY_TARGET;
+use keymend_types::cluster::ClusterState;
+use keymend_types::{ClusterId, KeyId, RequestId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use http::HeaderValue;
 use keymend_api::{Resolver, format_entity_tag};
-use keymend_protocol::NodeId;
-use keymend_protocol::cluster::{ClusterState, MergeOutcome, SignedChange};
+use keymend_types::NodeId;
+use keymend_types::cluster::{ClusterState, MergeOutcome, SignedChange};
 use parking_lot::{Mutex, RwLock};
 use rand::seq::SliceRandom;
 use tokio::sync::Notify;

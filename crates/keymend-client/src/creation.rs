@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use keymend_crypto::{HOLDER_COUNT, Scheme, THRESHOLD};
-use keymend_protocol::api::{ErrorCode, Item, Operation, Request};
-use keymend_protocol::cluster::{Cell, Holders, count_placeable};
-use keymend_protocol::encoding::hash_parts;
-use keymend_protocol::{Namespace, NodeId, RequestId, Seed};
+use keymend_types::api::{ErrorCode, Item, Operation, Request};
+use keymend_types::cluster::{Cell, Holders, count_placeable};
+use keymend_types::encoding::hash_parts;
+use keymend_types::{Namespace, NodeId, RequestId, Seed};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::batch::map_chunks;

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
-use keymend_protocol::NodeId;
-use keymend_protocol::api::NodeStatus;
+use keymend_types::NodeId;
+use keymend_types::api::NodeStatus;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 

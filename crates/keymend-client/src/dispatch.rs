@@ -7,9 +7,9 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
-use keymend_protocol::api::{AttemptHint, ErrorCode, Operation, Request, Response};
-use keymend_protocol::attempts::{Cause, Situation, Token, plan_attempts};
-use keymend_protocol::{NodeId, Seed};
+use keymend_types::api::{AttemptHint, ErrorCode, Operation, Request, Response};
+use keymend_types::attempts::{Cause, Situation, Token, plan_attempts};
+use keymend_types::{NodeId, Seed};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep_until};
 
@@ -506,7 +506,7 @@ mod tests {
     use crate::client::build_item;
     use crate::pacing::MAX_LATE_RETRY_COUNT;
     use crate::tests::MockCluster;
-    use keymend_protocol::api::RequestError;
+    use keymend_types::api::RequestError;
 
     /// S5 and S6
     #[tokio::test]

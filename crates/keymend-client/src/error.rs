@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use keymend_protocol::api::{ErrorCode, RequestError};
-use keymend_protocol::cluster::{ChangeError, Holders};
-use keymend_protocol::{NodeId, VERSION, Version};
+use keymend_types::api::{ErrorCode, RequestError};
+use keymend_types::cluster::{ChangeError, Holders};
+use keymend_types::{NodeId, VERSION, Version};
 
 /// The result of a call.
 pub type Result<T, E = Error> = std::result::Result<T, E>;

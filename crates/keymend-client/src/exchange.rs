@@ -8,7 +8,7 @@ use keymend_api::{
     ItemBody, KeyBody, KeyPageBody, Outcome, RefreshKeyBody, ResponseBody, SignBody, SignatureBody,
     format_authorization, format_hint, format_target,
 };
-use keymend_protocol::api::{AttemptHint, Operation, Request, Response};
+use keymend_types::api::{AttemptHint, Operation, Request, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

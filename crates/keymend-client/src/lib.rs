@@ -46,12 +46,12 @@ pub use error::{Error, Result};
 pub use keymend_crypto::Scheme;
 pub use keymend_crypto::derivation::Tweak;
 pub use keymend_crypto::identity::SigningKey;
-pub use keymend_protocol::api::{ErrorCode, Payload, SignArguments, SignatureOutput};
-pub use keymend_protocol::key::EffectiveStatus;
-pub use keymend_protocol::{KeyId, Namespace, NodeId, RequestId};
+pub use keymend_types::api::{ErrorCode, Payload, SignArguments, SignatureOutput};
+pub use keymend_types::key::EffectiveStatus;
+pub use keymend_types::{KeyId, Namespace, NodeId, RequestId};
 pub use operator::SubmitReport;
 
 /// A key's settled version with its verified certificate, and its `status`.
 ///
 /// It dereferences to the `record` and the `certificate`.
-pub type Key = keymend_protocol::key::KeyDetails;
+pub type Key = keymend_types::key::KeyDetails;

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keymend_crypto::THRESHOLD;
-use keymend_protocol::api::{KeyPage, Operation, Request, Response};
-use keymend_protocol::cluster::{MAX_HOLDERS_PER_ZONE, Member, count_placeable};
-use keymend_protocol::list::{Cursor, Filter, Frontier};
-use keymend_protocol::{KeyId, Namespace, NodeId};
+use keymend_types::api::{KeyPage, Operation, Request, Response};
+use keymend_types::cluster::{MAX_HOLDERS_PER_ZONE, Member, count_placeable};
+use keymend_types::list::{Cursor, Filter, Frontier};
+use keymend_types::{KeyId, Namespace, NodeId};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 

@@ -11,11 +11,11 @@ use http::header::DATE;
 use keymend_api::ClusterFile;
 use keymend_crypto::THRESHOLD;
 use keymend_crypto::identity::PublicKey;
-use keymend_protocol::api::{
+use keymend_types::api::{
     InspectFilter, InspectionPage, KeyPresence, NodeStatus, Operation, Response,
 };
-use keymend_protocol::cluster::{ClusterState, MergeOutcome, SignedChange};
-use keymend_protocol::{ChangeDigest, KeyId, NodeId};
+use keymend_types::cluster::{ClusterState, MergeOutcome, SignedChange};
+use keymend_types::{ChangeDigest, KeyId, NodeId};
 
 use crate::client::build_item;
 use crate::cluster::pages::{download_state, upload_changes};

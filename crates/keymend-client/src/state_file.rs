@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use keymend_api::ClusterFile;
-use keymend_protocol::StateDigest;
-use keymend_protocol::cluster::ClusterState;
+use keymend_types::StateDigest;
+use keymend_types::cluster::ClusterState;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;

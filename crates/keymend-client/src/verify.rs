@@ -6,9 +6,9 @@ use std::thread::available_parallelism;
 
 use futures_util::future::try_join_all;
 use keymend_crypto::identity::{PreparedPublicKey, PublicKey};
-use keymend_protocol::api::{ErrorCode, Operation, Request, RequestError, Response};
-use keymend_protocol::cluster::ClusterState;
-use keymend_protocol::key::{KeyRecord, Stage};
+use keymend_types::api::{ErrorCode, Operation, Request, RequestError, Response};
+use keymend_types::cluster::ClusterState;
+use keymend_types::key::{KeyRecord, Stage};
 
 use crate::endpoint::Endpoint;
 use crate::{Client, Error, Key, Result};

@@ -21,12 +21,12 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use keymend_client::{Client, ClientOptions, Payload, Scheme, SignArguments, Tweak};
 use keymend_gateway::AccessKey;
-use keymend_protocol::key::CertifiedRecord;
-use keymend_protocol::key::KeyDescriptor;
 use keymend_testbed::load::{KeySampler, LatencySummary, run_arrivals};
 use keymend_testbed::{
     CLUSTER_FILE_NAME, ClusterOptions, LocalCluster, create_keys, verify_independently,
 };
+use keymend_types::key::CertifiedRecord;
+use keymend_types::key::KeyDescriptor;
 use rand::RngExt;
 use serde_json::{Value, json};
 use time::UtcDateTime;

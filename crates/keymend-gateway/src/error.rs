@@ -79,7 +79,7 @@ mod tests {
     use std::time::Duration;
 
     use keymend_client::Error;
-    use keymend_protocol::api::RequestError;
+    use keymend_types::api::RequestError;
 
     use super::*;
 

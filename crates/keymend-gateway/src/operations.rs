@@ -8,8 +8,8 @@ use keymend_client::{
 };
 use keymend_crypto::derivation::{SigningTarget, derive_target};
 use keymend_crypto::ecdsa::encode_der;
-use keymend_protocol::cluster::KeyStatus;
-use keymend_protocol::key::KeyDescriptor;
+use keymend_types::cluster::KeyStatus;
+use keymend_types::key::KeyDescriptor;
 use serde_json::{Value, json};
 
 use crate::encode_public_key;

@@ -6,23 +6,19 @@
 
 mod action;
 pub mod api;
-pub mod attempts;
 mod audit_budget;
 mod authorize;
 mod backlog;
 mod client_verifier;
-pub mod cluster;
 mod context;
 mod counters;
 pub mod deal;
 mod ecdsa_mode;
-pub mod encoding;
 mod entropy;
 mod entry_map;
 mod event;
 mod flow;
 pub mod health;
-mod id;
 mod invariant;
 pub mod key;
 mod keyring;
@@ -43,7 +39,6 @@ pub mod settle;
 pub mod sign;
 mod sweep;
 mod time;
-mod version;
 
 pub use action::{
     Action, Alarm, AuditEvent, Completion, Job, LinkId, Priority, RequestHandle, WriteId,
@@ -53,13 +48,13 @@ pub(crate) use context::Context;
 pub use counters::{Counter, DropCause};
 pub use ecdsa_mode::EcdsaMode;
 pub use entropy::EntropySource;
-pub use id::{
-    BootId, ChangeDigest, ClusterId, DealingId, IncarnationDigest, KeyId, LayoutDigest, Namespace,
-    NodeId, ParseError, RecordDigest, RequestId, Seed, StateDigest,
-};
 pub use invariant::InvariantError;
+pub use keymend_types::{
+    BootId, ChangeDigest, ClusterId, DealingId, IncarnationDigest, KeyId, LayoutDigest, Namespace,
+    NodeId, ParseError, RecordDigest, RequestId, Seed, StateDigest, VERSION, Version, attempts,
+    cluster, encoding,
+};
 pub use limits::Limits;
 pub use link::LinkInfo;
 pub use node::{Node, NodeConfig};
 pub use time::{Instant, Time};
-pub use version::{VERSION, Version};

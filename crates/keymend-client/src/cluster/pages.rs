@@ -6,8 +6,8 @@ use std::time::Duration;
 use http::header::{ETAG, IF_NONE_MATCH};
 use http::{HeaderValue, StatusCode};
 use keymend_api::{ClusterFile, ClusterPage, STATE_PAGE_BYTES, UploadPage, UploadReceipt};
-use keymend_protocol::ChangeDigest;
-use keymend_protocol::cluster::{ChangeCursor, ChangePage, ClusterState};
+use keymend_types::ChangeDigest;
+use keymend_types::cluster::{ChangeCursor, ChangePage, ClusterState};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::connection::{HttpRequest, HttpResponse};

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use keymend_api::ClusterPage;
-use keymend_protocol::cluster::{Change, ChangeError, Record};
+use keymend_types::cluster::{Change, ChangeError, Record};
 
 use super::fixture::*;
 use super::mock::{MockCluster, wait_until};
@@ -131,7 +131,7 @@ async fn signs_after_a_change_of_a_later_release_unless_that_needs_a_newer_clien
     let mut body = body.replace("[]", r#"[{"fence_zone":"zone-1"}]"#);
     for (reader, needs_upgrade) in [("node", false), ("client", true)] {
         body = body.replace(&format!(r#""{reader}":"0."#), &format!(r#""{reader}":"99."#));
-        let mut change = keymend_protocol::cluster::SignedChange::from_body(body.as_str().into());
+        let mut change = keymend_types::cluster::SignedChange::from_body(body.as_str().into());
         change.add_approval(&derive_key("operator", 1));
         change.add_submission(&derive_key("operator", 1), 0);
         assert_eq!(client.merge_changes(&[change]).accepted.len(), 1);
@@ -160,10 +160,10 @@ fn unknown_error_code_follows_retryable() {
 /// C3
 #[test]
 fn unknown_key_status_is_not_resolved_to_enabled() {
-    use keymend_protocol::key::{Claim, EffectiveStatus};
+    use keymend_types::key::{Claim, EffectiveStatus};
     let state = build_state(&vec![String::new(); NODE_COUNT as usize]);
     let descriptor = build_descriptor(&state, &derive_key("key", 1));
-    let record = build_record(&state, descriptor, keymend_protocol::Seed([0; 16]));
+    let record = build_record(&state, descriptor, keymend_types::Seed([0; 16]));
     let mut key = certify_record(&state, record, Claim::Prepare);
     key.status = EffectiveStatus::Unknown;
     assert_eq!(key.resolve_status(&state).status, EffectiveStatus::Unknown);

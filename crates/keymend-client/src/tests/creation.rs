@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keymend_crypto::PointBytes;
-use keymend_protocol::Seed;
-use keymend_protocol::api::{RequestError, Response};
-use keymend_protocol::cluster::{ClusterState, Record};
-use keymend_protocol::key::{Claim, KeyDescriptor, KeyRecord};
+use keymend_types::Seed;
+use keymend_types::api::{RequestError, Response};
+use keymend_types::cluster::{ClusterState, Record};
+use keymend_types::key::{Claim, KeyDescriptor, KeyRecord};
 
 use super::fixture::*;
 use super::mock::{MockCluster, Reply};

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use keymend_crypto::identity::SigningKey;
 use keymend_crypto::{Commitments, PointBytes, Scheme};
-use keymend_protocol::cluster::{
+use keymend_types::cluster::{
     Cell, Change, ClusterState, Incarnation, Layout, Member, NodeRecord, OperatorSet, Record,
     SignedChange,
 };
-use keymend_protocol::key::{
+use keymend_types::key::{
     Certificate, CertifiedRecord, Claim, Endorsement, KeyDescriptor, KeyRecord,
 };
-use keymend_protocol::{ClusterId, Namespace, NodeId, Seed};
+use keymend_types::{ClusterId, Namespace, NodeId, Seed};
 
 use crate::Key;
 
@@ -19,7 +19,7 @@ pub(super) const NODE_COUNT: u32 = 12;
 const ZONE_COUNT: u32 = 4;
 
 pub(super) fn derive_key(label: &str, number: u64) -> SigningKey {
-    SigningKey::from_seed(&keymend_protocol::encoding::hash_parts(label, &[&number.to_be_bytes()]))
+    SigningKey::from_seed(&keymend_types::encoding::hash_parts(label, &[&number.to_be_bytes()]))
 }
 
 pub(super) fn derive_node_key(node_id: NodeId, incarnation: u64) -> SigningKey {

@@ -1,8 +1,8 @@
 //! The status in each read of a key.
 
 use bytes::Bytes;
-use keymend_protocol::api::Response;
-use keymend_protocol::cluster::KeyStatus;
+use keymend_types::api::Response;
+use keymend_types::cluster::KeyStatus;
 
 use super::fixture::*;
 use super::mock::{MockCluster, Reply};

@@ -1,9 +1,9 @@
 //! The checks on listed keys (P8).
 
 use bytes::Bytes;
-use keymend_protocol::api::{KeyPage, Response};
-use keymend_protocol::cluster::ClusterState;
-use keymend_protocol::key::{Claim, KeyDescriptor, KeyRecord};
+use keymend_types::api::{KeyPage, Response};
+use keymend_types::cluster::ClusterState;
+use keymend_types::key::{Claim, KeyDescriptor, KeyRecord};
 
 use super::fixture::*;
 use super::mock::{MockCluster, Reply};

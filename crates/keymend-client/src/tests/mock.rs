@@ -17,12 +17,12 @@ use keymend_api::{
     decode_json, decode_query, parse_authorization,
 };
 use keymend_crypto::identity::SigningKey;
-use keymend_protocol::api::{
+use keymend_types::api::{
     Authorization, Item, KeyPage, Operation, Request, RequestError, Response, SignatureOutput,
 };
-use keymend_protocol::cluster::{ClusterState, Holders};
-use keymend_protocol::key::{Claim, KeyRecord};
-use keymend_protocol::{KeyId, NodeId, Seed};
+use keymend_types::cluster::{ClusterState, Holders};
+use keymend_types::key::{Claim, KeyRecord};
+use keymend_types::{KeyId, NodeId, Seed};
 use parking_lot::Mutex;
 use rustls::pki_types::PrivatePkcs8KeyDer;
 use serde::Serialize;

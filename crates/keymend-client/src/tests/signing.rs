@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use keymend_protocol::api::{MAX_MESSAGE_BYTES, Operation, RequestError, Response};
+use keymend_types::api::{MAX_MESSAGE_BYTES, Operation, RequestError, Response};
 
 use super::fixture::*;
 use super::mock::{MockCluster, Reply, wait_until};

@@ -1,15 +1,8 @@
-//! Key records, their certificates, and what a holder stores for a key.
+//! What a holder stores for a key, besides the records and certificates of [`keymend_types::key`].
 
-mod certificate;
-mod details;
 mod entry;
 #[cfg(test)]
 pub(crate) mod fixture;
-mod record;
 
-pub use certificate::{Certificate, CertificateCheck, CertifiedRecord, Claim, Endorsement, Stage};
-pub use details::{EffectiveStatus, KeyDetails};
 pub use entry::{EntryError, HeldVersion, KeyEntry, StoredEntry, StoredVersion};
-pub use record::{KeyDescriptor, KeyRecord, RecordError, VersionId};
-
-pub(crate) use record::{encode_scheme, find_index};
+pub use keymend_types::key::*;

@@ -8,7 +8,6 @@
 //! forged reports first, so that they cannot make the client reject the page.
 
 mod candidates;
-mod cursor;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -16,11 +15,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
+pub use keymend_types::list::{Cursor, Filter, Frontier};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use self::candidates::{Candidate, Candidates};
-pub use self::cursor::{Cursor, Filter, Frontier};
 use crate::api::{ErrorCode, Operation, Request, RequestError, Response, WaitList, WaitReason};
 use crate::cluster::{ClusterState, LayoutId, count_placeable};
 use crate::key::{CertifiedRecord, HeldVersion, KeyDetails, KeyEntry};

@@ -241,7 +241,7 @@ impl SignedChange {
     }
 
     /// Returns the keys whose approvals verify.
-    pub(crate) fn list_approvers(&self) -> impl Iterator<Item = PublicKey> {
+    pub fn list_approvers(&self) -> impl Iterator<Item = PublicKey> {
         let message = self.get_signed_message();
         let is_valid = move |approval: &&Approval| {
             approval.operator.verify_signature(&message, &approval.signature).is_ok()

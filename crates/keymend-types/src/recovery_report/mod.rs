@@ -2,7 +2,6 @@
 //!
 //! A report is a sequence of parts. Each covers a range of key IDs, and has its own signature.
 
-mod serve;
 mod verify;
 
 use keymend_crypto::identity::{Signature, SigningKey};
@@ -11,7 +10,6 @@ use keymend_crypto::{Curve, VerifiedShare};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::serve::prepare_part;
 pub use self::verify::{ReportError, ReportSummary, ReportVerifier};
 use crate::api::KeyState;
 use crate::encoding::{hash_parts, hex_array};

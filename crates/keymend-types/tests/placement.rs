@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use keymend_crypto::identity::PublicKey;
-use keymend_protocol::cluster::{Cell, Layout, Member, Placement};
-use keymend_protocol::{NodeId, RequestId, Seed};
+use keymend_types::cluster::{Cell, Layout, Member, Placement};
+use keymend_types::{NodeId, RequestId, Seed};
 
 fn create_placement(cell_count: u32, cell_size: u32, zone_count: u32) -> Placement {
     let create_member =

@@ -1,7 +1,7 @@
 //! C1 to C3: the changes and responses of a later release.
 
-use keymend_protocol::api::{BlockReason, KeyPresence, KeyState, NodeFault, NodeState};
-use keymend_protocol::key::EffectiveStatus;
+use keymend_types::api::{BlockReason, KeyPresence, KeyState, NodeFault, NodeState};
+use keymend_types::key::EffectiveStatus;
 use serde_json::{Value, from_value, json};
 
 use super::*;

@@ -9,7 +9,6 @@ mod wait;
 
 pub use error::{ErrorCode, RequestError};
 pub use hint::AttemptHint;
-pub(crate) use hint::Call;
 pub use request::{
     Authorization, InspectFilter, Item, MAX_BATCH_SIZE, MAX_EXPIRY_MS, MAX_MESSAGE_BYTES,
     MAX_PAGE_SIZE, Operation, Payload, Request, SignArguments, sign_batch,
@@ -19,5 +18,4 @@ pub use status::{
     BlockReason, CellMerge, KeyCounts, KeyPresence, KeyReport, KeyState, NodeFault, NodeState,
     NodeStatus, PeerStatus, RecoveryStatus, Requirement, StartupStatus, VersionReport,
 };
-pub(crate) use wait::WaitList;
 pub use wait::{Wait, WaitReason};

@@ -1,24 +1,11 @@
-//! What a caller says about an attempt, besides the request that it has signed.
+//! The requests and responses of [`keymend_types::api`], and what only a node adds to them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
-use serde::{Deserialize, Serialize};
+pub use keymend_types::api::*;
 
 use crate::{Instant, NodeId};
-
-/// Unsigned facts about the call to which an attempt belongs (S5). They affect timing, never safety.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AttemptHint {
-    /// The time since the call began.
-    pub age_ms: u32,
-    /// The time after which the caller no longer needs an answer.
-    pub remaining_ms: Option<u32>,
-    /// The nodes that fell silent during this call.
-    pub failed_nodes: [Option<NodeId>; HOLDER_COUNT - THRESHOLD],
-    /// Whether a responsive node is still working on the call. Such an attempt is never queued.
-    pub is_speculative: bool,
-}
 
 /// An [`AttemptHint`] with the time at which it reached this node.
 #[derive(Clone, Copy, Debug)]
@@ -47,5 +34,36 @@ impl Call {
             remaining_ms: self.hint.remaining_ms.map(|ms| ms.saturating_sub(elapsed_ms)),
             ..self.hint
         }
+    }
+}
+
+/// Bounds the cost of a status under load.
+const MAX_EXAMINED_COUNT: usize = 64;
+
+/// Collects one [`Wait`] per reason, in the order of the reasons.
+#[derive(Default)]
+pub(crate) struct WaitList(pub(crate) Vec<Wait>);
+
+impl WaitList {
+    /// Adds `count` waiters. Only if there are few so far is `node_ids` consumed, and only in part.
+    pub(crate) fn add_waiters(
+        &mut self,
+        reason: WaitReason,
+        count: usize,
+        node_ids: impl IntoIterator<Item = NodeId>,
+    ) {
+        if count == 0 {
+            return;
+        }
+        let index =
+            self.0.binary_search_by_key(&reason, |wait| wait.reason).unwrap_or_else(|index| {
+                self.0.insert(index, Wait { reason, count: 0, node_ids: BTreeSet::new() });
+                index
+            });
+        let wait = &mut self.0[index];
+        if wait.count < MAX_EXAMINED_COUNT {
+            wait.node_ids.extend(node_ids.into_iter().take(MAX_EXAMINED_COUNT));
+        }
+        wait.count += count;
     }
 }

@@ -7,9 +7,6 @@ use utoipa::ToSchema;
 
 use crate::NodeId;
 
-/// Bounds the cost of a status under load.
-const MAX_EXAMINED_COUNT: usize = 64;
-
 /// The requests or keys that wait for one reason.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Wait {
@@ -101,32 +98,4 @@ pub enum WaitReason {
     #[error("something that is unknown to this release")]
     #[serde(other)]
     Unknown,
-}
-
-/// Collects one [`Wait`] per reason, in the order of the reasons.
-#[derive(Default)]
-pub(crate) struct WaitList(pub(crate) Vec<Wait>);
-
-impl WaitList {
-    /// Adds `count` waiters. Only if there are few so far is `node_ids` consumed, and only in part.
-    pub(crate) fn add_waiters(
-        &mut self,
-        reason: WaitReason,
-        count: usize,
-        node_ids: impl IntoIterator<Item = NodeId>,
-    ) {
-        if count == 0 {
-            return;
-        }
-        let index =
-            self.0.binary_search_by_key(&reason, |wait| wait.reason).unwrap_or_else(|index| {
-                self.0.insert(index, Wait { reason, count: 0, node_ids: BTreeSet::new() });
-                index
-            });
-        let wait = &mut self.0[index];
-        if wait.count < MAX_EXAMINED_COUNT {
-            wait.node_ids.extend(node_ids.into_iter().take(MAX_EXAMINED_COUNT));
-        }
-        wait.count += count;
-    }
 }

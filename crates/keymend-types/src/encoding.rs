@@ -17,12 +17,12 @@ pub fn hash_parts<const N: usize>(label: &str, parts: &[&[u8]]) -> [u8; N] {
 }
 
 /// Hashes the binary encoding of `value`. Only nodes compute such digests.
-pub(crate) fn hash_value<const N: usize>(label: &str, value: &impl Serialize) -> [u8; N] {
+pub fn hash_value<const N: usize>(label: &str, value: &impl Serialize) -> [u8; N] {
     hash_parts(label, &[&encode_value(value)])
 }
 
 /// Returns the binary encoding of `value`.
-pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
+pub fn encode_value(value: &impl Serialize) -> Vec<u8> {
     postcard::to_vec(value).expect("protocol types have no unsupported serde shapes")
 }
 

@@ -17,7 +17,7 @@ pub struct Cursor {
     layout: LayoutId,
     cell_offset: usize,
     /// The keys up to this one have been returned.
-    pub(super) after: Option<KeyId>,
+    pub after: Option<KeyId>,
 }
 
 /// How far a scan or a page reached in its cell.
@@ -32,7 +32,8 @@ pub enum Frontier {
 /// Selects the keys that belong after a cursor in its cell.
 pub struct Filter {
     namespace: Option<Namespace>,
-    pub(super) cursor: Cursor,
+    /// The position after which keys match.
+    pub cursor: Cursor,
     placement: Arc<Placement>,
 }
 
@@ -121,18 +122,20 @@ impl Filter {
         KeyPage { keys, next_cursor: next_cursor.map(|cursor| cursor.encode()) }
     }
 
-    pub(super) fn is_progress(&self, frontier: Frontier) -> bool {
+    /// Returns whether `frontier` is after the cursor.
+    pub fn is_progress(&self, frontier: Frontier) -> bool {
         Some(frontier) > self.cursor.after.map(Frontier::Key)
     }
 
-    pub(super) fn get_cell_id(&self) -> u32 {
+    /// Returns the ID of the cursor's cell.
+    pub fn get_cell_id(&self) -> u32 {
         self.placement.get_layout().cells[self.cursor.cell_offset].cell_id
     }
 
     /// Returns the cells of all active layouts that can contain a matching key (L4).
     ///
     /// Under rendezvous hashing, no key changes between two cells that are both in both layouts.
-    pub(super) fn find_source_cells<'a>(&self, cluster: &'a ClusterState) -> Vec<&'a Cell> {
+    pub fn find_source_cells<'a>(&self, cluster: &'a ClusterState) -> Vec<&'a Cell> {
         let contains = |placement: &Placement, cell_id| {
             placement.get_layout().cells.iter().any(|cell| cell.cell_id == cell_id)
         };

@@ -1,6 +1,7 @@
 //! Turns a page of an inspection into a part of a report.
 
-use super::{PartBody, RecoveryClaims, ReportSubject};
+pub use keymend_types::recovery_report::*;
+
 use crate::KeyId;
 use crate::api::{ErrorCode, InspectionPage, KeyReport, KeyState, Request, RequestError};
 use crate::cluster::Permission;

@@ -11,8 +11,8 @@ mod rotation;
 mod ties;
 
 use keymend_crypto::identity::{PublicKey, SigningKey};
-use keymend_protocol::cluster::*;
-use keymend_protocol::{ClusterId, KeyId, NodeId};
+use keymend_types::cluster::*;
+use keymend_types::{ClusterId, KeyId, NodeId};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha12Rng;

@@ -159,7 +159,7 @@ impl ClusterState {
     }
 
     /// Returns the digest of the state that has all of this one's changes except `excluded`.
-    pub(crate) fn compute_digest_without(&self, excluded: &[ChangeDigest]) -> StateDigest {
+    pub fn compute_digest_without(&self, excluded: &[ChangeDigest]) -> StateDigest {
         let included = self.changes.keys().filter(|digest| !excluded.contains(digest));
         let digests: Vec<&[u8]> = included.map(|digest| digest.0.as_slice()).collect();
         StateDigest(hash_parts("keymend/1/state", &digests))
@@ -266,12 +266,12 @@ impl ClusterState {
     }
 
     /// T6: returns whether an omitted change may cancel or postpone a destruction.
-    pub(crate) fn has_omitted_cancellation(&self) -> bool {
+    pub fn has_omitted_cancellation(&self) -> bool {
         !self.restrictions.protected_keys.is_empty()
     }
 
     /// T6: returns whether the operators have discarded `layout_id`, and with it its key versions.
-    pub(crate) fn is_layout_lifted(&self, layout_id: LayoutId) -> bool {
+    pub fn is_layout_lifted(&self, layout_id: LayoutId) -> bool {
         self.records.lifted_layouts.contains(&layout_id)
     }
 
@@ -363,7 +363,7 @@ impl ClusterState {
     }
 
     /// L2: returns a key among `key_ids` that has a status record, be it in an omitted change.
-    pub(crate) fn find_key_with_status(&self, key_ids: RangeInclusive<KeyId>) -> Option<KeyId> {
+    pub fn find_key_with_status(&self, key_ids: RangeInclusive<KeyId>) -> Option<KeyId> {
         let Restrictions { disabled_keys, protected_keys, .. } = &self.restrictions;
         let omitted = [disabled_keys, protected_keys].map(|keys| keys.range(key_ids.clone()));
         let valid = self.records.key_statuses.range(key_ids).map(|(key_id, _)| key_id);

@@ -72,7 +72,7 @@ pub struct Certificate {
 
 impl Certificate {
     /// Returns the certificate once every holder has endorsed `claim`.
-    pub(crate) fn assemble(
+    pub fn assemble(
         claim: Claim,
         endorsements: &[Option<Endorsement>; HOLDER_COUNT],
     ) -> Option<Self> {

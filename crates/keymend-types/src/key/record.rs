@@ -50,7 +50,7 @@ impl KeyDescriptor {
 }
 
 /// Returns the byte that represents `scheme` in hashes and signatures.
-pub(crate) fn encode_scheme(scheme: Scheme) -> u8 {
+pub fn encode_scheme(scheme: Scheme) -> u8 {
     match scheme {
         Scheme::Ed25519 => 1,
         Scheme::Bip340 => 2,
@@ -150,7 +150,7 @@ impl KeyRecord {
 }
 
 /// Returns the share index of `node_id` among `holders`.
-pub(crate) fn find_index(holders: &Holders, node_id: NodeId) -> Option<ShareIndex> {
+pub fn find_index(holders: &Holders, node_id: NodeId) -> Option<ShareIndex> {
     ShareIndex::ALL.into_iter().find(|index| holders[index.to_offset()] == node_id)
 }
 

@@ -1,0 +1,20 @@
+//! What keymend's nodes and clients share: identifiers, requests, key records and cluster state.
+//!
+//! A client verifies a node's answers with the code that the nodes use among themselves. This crate
+//! performs no I/O and reads no clock. Identifiers such as T3 name the rules in `docs/guarantees.md`.
+
+pub mod api;
+pub mod attempts;
+pub mod cluster;
+pub mod encoding;
+mod id;
+pub mod key;
+pub mod list;
+pub mod recovery_report;
+mod version;
+
+pub use id::{
+    BootId, ChangeDigest, ClusterId, DealingId, IncarnationDigest, KeyId, LayoutDigest, Namespace,
+    NodeId, ParseError, RecordDigest, RequestId, Seed, StateDigest,
+};
+pub use version::{VERSION, Version};
