@@ -100,9 +100,9 @@ fn run_locally(options: &RunOptions) -> Result<bool> {
     let mut scenario = Scenario::read_file(&options.scenario)?;
     options.node_overrides.update_scenario(&mut scenario);
     options.rate_override.update_scenario(&mut scenario)?;
-    let report_path = options.output_dir.join("report.json");
-    std::fs::create_dir_all(&options.output_dir)
-        .with_context(|| format!("--output-dir {}", options.output_dir.display()))?;
+    let report_path = options.output_directory.join("report.json");
+    std::fs::create_dir_all(&options.output_directory)
+        .with_context(|| format!("--output-dir {}", options.output_directory.display()))?;
     write_json(&report_path, &build_failure_report("the run has not finished"))?;
     // The proxy has its own threads, so that the load generator cannot add to its delay.
     let (runtime, proxy_runtime) = (build_runtime("load")?, build_runtime("proxy")?);

@@ -98,7 +98,7 @@ impl Lifecycle {
     ) {
         match write {
             LifecycleWrite::Share { coordinator, vote, .. } if is_durable => {
-                context.send(coordinator, *vote)
+                context.send_message(coordinator, *vote)
             }
             LifecycleWrite::Share { coordinator, dealing_id, .. } => {
                 let error = context.create_write_error();

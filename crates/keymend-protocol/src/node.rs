@@ -150,9 +150,9 @@ impl Node {
             JobResult::Listing(checked) => self.listings.merge_verifications(context, checked),
             JobResult::Changes(result) => link::finish_verification(context, result),
             JobResult::ReportPart(requester, page) => {
-                context.respond(requester, Ok(Response::Inspection(page)))
+                context.send_response(requester, Ok(Response::Inspection(page)))
             }
-            JobResult::HolderCounts(tally) => self.health.finish_count(context, tally),
+            JobResult::HolderCounts(histogram) => self.health.finish_count(context, histogram),
             JobResult::CorruptKeys(key_ids) => sweep::drop_corrupt_shares(context, key_ids),
         }
         self.dispatch_events_and_messages();
@@ -344,7 +344,9 @@ impl Node {
                 reconciler.check_key_for(context, sender, key_id)
             }
             Event::RequestAuthorized(authorized) => self.serve_authorized_request(*authorized),
-            Event::VersionSettled(record) => self.lifecycle.remember_origin(context, &record),
+            Event::VersionSettled(record) => {
+                self.lifecycle.record_settled_refresh(context, &record)
+            }
             Event::KeyStateChanged(key_id) => {
                 self.health.update_superseded_key(context, reconciler, key_id)
             }
@@ -461,7 +463,7 @@ impl Node {
                 };
             }
         };
-        self.context.respond(requester, result);
+        self.context.send_response(requester, result);
     }
 
     fn handle_sign_message(&mut self, sender: NodeId, message: SignMessage) {

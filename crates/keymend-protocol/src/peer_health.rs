@@ -260,7 +260,7 @@ impl Context {
     pub(crate) fn send_request(&mut self, peer_id: NodeId, message: SignMessage) {
         let now = self.get_now();
         self.get_health(peer_id).record_request(now);
-        self.send(peer_id, message);
+        self.send_message(peer_id, message);
     }
 
     /// Asks whether `peer_id` is alive, unless that was asked a moment ago.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::api::InspectionPage;
-use crate::health::Tally;
+use crate::health::HolderHistogram;
 use crate::lifecycle::LifecycleResult;
 use crate::link::{LinkTimer, ReceivedChanges};
 use crate::list::CheckedKeys;
@@ -42,7 +42,7 @@ pub(crate) enum JobResult {
     Listing(CheckedKeys),
     /// The valid changes of an unapproved link, or the link that sent an invalid one.
     Changes(Result<ReceivedChanges, LinkId>),
-    HolderCounts(Tally),
+    HolderCounts(HolderHistogram),
     ReportPart(Requester, InspectionPage),
     /// The keys in which the sweep has found a corrupt share.
     CorruptKeys(Vec<KeyId>),
@@ -136,7 +136,7 @@ impl Context {
 #[derive(Default)]
 pub(crate) struct RateLimiter {
     /// When the work admitted so far has been paid for.
-    paid_until_ns: u64,
+    next_admission_ns: u64,
 }
 
 impl RateLimiter {
@@ -145,18 +145,20 @@ impl RateLimiter {
     /// Admits one unit at `rate` per second, or returns a delay after which it will.
     pub(crate) fn try_acquire(&mut self, now: Instant, rate: u32) -> Result<(), Duration> {
         let now_ns = now.0.saturating_mul(1000);
-        let debt_ns = self.paid_until_ns.saturating_sub(now_ns);
-        if debt_ns > Self::BURST_NS {
-            return Err(Duration::from_nanos(debt_ns - Self::BURST_NS) + Duration::from_millis(1));
+        let backlog_ns = self.next_admission_ns.saturating_sub(now_ns);
+        if backlog_ns > Self::BURST_NS {
+            return Err(
+                Duration::from_nanos(backlog_ns - Self::BURST_NS) + Duration::from_millis(1)
+            );
         }
-        self.paid_until_ns = now_ns + debt_ns;
-        self.add_debt(1, rate);
+        self.next_admission_ns = now_ns + backlog_ns;
+        self.consume_units(1, rate);
         Ok(())
     }
 
     /// Charges `unit_count` further units for the work that was just admitted.
-    pub(crate) fn add_debt(&mut self, unit_count: usize, rate: u32) {
-        self.paid_until_ns += unit_count as u64 * 1_000_000_000 / u64::from(rate.max(1));
+    pub(crate) fn consume_units(&mut self, unit_count: usize, rate: u32) {
+        self.next_admission_ns += unit_count as u64 * 1_000_000_000 / u64::from(rate.max(1));
     }
 }
 

@@ -28,7 +28,7 @@ const SCRUB_COUNT: usize = 8;
 #[derive(Default)]
 pub(crate) struct Sweep {
     /// The counts of the last finished pass.
-    finished: Tally,
+    finished: SweepCounts,
     /// The running pass. A timer continues it.
     pass: Option<Pass>,
     pub(crate) backlog: MoveBacklog,
@@ -59,7 +59,7 @@ impl From<SweepTimer> for Timer {
 }
 
 struct Pass {
-    tally: Tally,
+    counts: SweepCounts,
     /// Whether it visits all keys.
     is_full: bool,
     /// Whether it fills `move_queue`. That starts empty, so keys that cannot move starve no others.
@@ -67,7 +67,7 @@ struct Pass {
 }
 
 #[derive(Default, PartialEq, Eq)]
-struct Tally {
+struct SweepCounts {
     layout: Option<LayoutId>,
     /// It shows whether the moves progress. A retirement needs [`Sweep::count_awaiting_move`].
     awaiting_move: usize,
@@ -88,7 +88,7 @@ impl Sweep {
                 || layout != self.finished.layout;
             self.active_layouts = active_layouts;
             self.pass = Some(Pass {
-                tally: Tally { layout, awaiting_move: 0 },
+                counts: SweepCounts { layout, awaiting_move: 0 },
                 is_full,
                 is_queueing_moves: self.move_queue.is_empty(),
             });
@@ -155,10 +155,10 @@ impl Sweep {
         }
         self.backlog.mark_complete();
         let is_paused = context.cluster.get_move_rate().keys_per_second == 0;
-        if is_paused || pass.tally != self.finished {
+        if is_paused || pass.counts != self.finished {
             self.progressed_at = context.get_now();
         }
-        (self.finished, self.finished_at) = (pass.tally, context.get_now());
+        (self.finished, self.finished_at) = (pass.counts, context.get_now());
     }
 
     fn sweep_key(
@@ -176,8 +176,8 @@ impl Sweep {
         if context.needs_move(&settled.record) {
             let verified_holders: BTreeSet<_> =
                 health::list_verified_holders(context, reconciler, settled).collect();
-            pass.tally.awaiting_move += 1;
-            let is_stalled = self.finished.layout == pass.tally.layout
+            pass.counts.awaiting_move += 1;
+            let is_stalled = self.finished.layout == pass.counts.layout
                 && self.finished_at - self.progressed_at > MOVE_STALL_TIMEOUT;
             // The seed spreads the moves, and so their rate limit, evenly over the holders.
             let mover_offset = usize::from(key_id.get_seed().0[0]) % verified_holders.len().max(1);

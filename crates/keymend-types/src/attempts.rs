@@ -107,7 +107,7 @@ pub struct AttemptBudget {
     /// About the calls of the last second.
     recent_call_count: f32,
     /// By [`Bucket`]: the calls that must still start before it is full again.
-    debts: [u32; 3],
+    used_units: [u32; 3],
 }
 
 impl Default for AttemptBudget {
@@ -122,13 +122,13 @@ impl AttemptBudget {
 
     /// Returns a full budget for a caller that has as many open calls as `scale` coordinators.
     pub fn with_scale(scale: u32) -> Self {
-        Self { scale, recent_call_count: 0.0, debts: [0; 3] }
+        Self { scale, recent_call_count: 0.0, used_units: [0; 3] }
     }
 
     /// Earns the tokens of `call_count` new calls.
     pub fn record_calls(&mut self, call_count: u32) {
         self.recent_call_count += call_count as f32;
-        self.debts = self.debts.map(|debt| debt.saturating_sub(call_count));
+        self.used_units = self.used_units.map(|used_count| used_count.saturating_sub(call_count));
     }
 
     /// Earns the tokens of the whole [`Self::IDLE_CALL_INTERVAL`]s in `elapsed`.
@@ -136,9 +136,9 @@ impl AttemptBudget {
         let interval_count = elapsed.div_duration_f64(Self::IDLE_CALL_INTERVAL) as u32;
         self.recent_call_count /= 1.0 + elapsed.as_secs_f32();
         for bucket in [Bucket::Silence, Bucket::Slowness, Bucket::Overload] {
-            let max_debt = self.get_capacity(bucket) * bucket.get_parameters().1;
-            let debt = &mut self.debts[bucket as usize];
-            *debt = max_debt.min(*debt).saturating_sub(interval_count);
+            let max_used_count = self.get_capacity(bucket) * bucket.get_parameters().1;
+            let used_count = &mut self.used_units[bucket as usize];
+            *used_count = max_used_count.min(*used_count).saturating_sub(interval_count);
         }
     }
 
@@ -148,15 +148,15 @@ impl AttemptBudget {
         let bucket = Bucket::from(cause);
         let is_free = index == 0 && matches!(cause, Cause::First | Cause::Failure);
         (!is_free).then(|| {
-            self.debts[bucket as usize] += bucket.get_parameters().1;
+            self.used_units[bucket as usize] += bucket.get_parameters().1;
             Token(bucket)
         })
     }
 
     /// Takes back the token of the attempt that produced a call's result.
     pub fn refund_token(&mut self, Token(bucket): Token) {
-        let debt = &mut self.debts[bucket as usize];
-        *debt = debt.saturating_sub(bucket.get_parameters().1);
+        let used_count = &mut self.used_units[bucket as usize];
+        *used_count = used_count.saturating_sub(bucket.get_parameters().1);
     }
 
     /// A bucket that is large against the traffic would let every call of a slow period multiply.
@@ -165,7 +165,7 @@ impl AttemptBudget {
     }
 
     fn count_tokens(&self, bucket: Bucket) -> u32 {
-        let spent_count = self.debts[bucket as usize].div_ceil(bucket.get_parameters().1);
+        let spent_count = self.used_units[bucket as usize].div_ceil(bucket.get_parameters().1);
         self.get_capacity(bucket).saturating_sub(spent_count)
     }
 }

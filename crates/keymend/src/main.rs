@@ -5,13 +5,13 @@
 mod addresses;
 mod allocator;
 mod approval;
+mod cluster_status;
 mod commands;
 mod context;
 mod failure;
 mod output;
 mod parsers;
 mod risk;
-mod survey;
 mod table_file;
 
 use std::env;

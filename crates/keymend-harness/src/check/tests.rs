@@ -46,7 +46,7 @@ fn rejects_a_signature_that_ignores_the_derivation_path() {
 }
 
 #[test]
-fn excuses_only_errors_and_latency_of_best_effort_requests_and_checks_their_rate() {
+fn exempts_only_errors_and_latency_of_best_effort_requests_and_checks_their_rate() {
     let mut run = build_run();
     for (start_s, end_s) in [(6, 7), (1, 4), (2, 3)] {
         let text =
@@ -66,7 +66,7 @@ fn excuses_only_errors_and_latency_of_best_effort_requests_and_checks_their_rate
 }
 
 #[test]
-fn excuses_a_failure_only_without_three_live_holders() {
+fn exempts_a_failure_only_without_three_live_holders() {
     for operation in [Sign, GetKey] {
         let mut run = build_run();
         run.add_failure(operation, 2500.0);
@@ -116,7 +116,7 @@ fn applies_the_deadline_to_requests_whose_keys_all_have_a_quorum() {
 }
 
 #[test]
-fn excuses_a_failed_refresh_only_for_an_impaired_holder_or_another_refresh() {
+fn exempts_a_failed_refresh_only_for_an_impaired_holder_or_another_refresh() {
     let mut run = build_run();
     run.add_failure(RefreshKey, 2400.0);
     assert_eq!(run.list_violated_rules(), [RequestFailed]);
@@ -131,7 +131,7 @@ fn excuses_a_failed_refresh_only_for_an_impaired_holder_or_another_refresh() {
 }
 
 #[test]
-fn excuses_a_failed_creation_only_near_a_fault_or_without_three_zones() {
+fn exempts_a_failed_creation_only_near_a_fault_or_without_three_zones() {
     let mut run = build_run();
     run.events.faults.push(ExecutedFault {
         at_ms: 1000.0,

@@ -39,11 +39,11 @@ pub struct SliceOptions {
     #[arg(long, default_value = "0/1", value_name = "INDEX/COUNT")]
     slice: Slice,
     /// Holds the slice's list of keys, about 300 bytes per key, between the steps.
-    #[arg(long)]
-    data_dir: PathBuf,
+    #[arg(long = "data-dir", value_name = "DATA_DIR")]
+    data_directory: PathBuf,
     /// Receives the partial report.
-    #[arg(long)]
-    output_dir: PathBuf,
+    #[arg(long = "output-dir", value_name = "OUTPUT_DIR")]
+    output_directory: PathBuf,
 }
 
 /// The options of `remote load`.
@@ -64,14 +64,14 @@ pub struct LoadOptions {
 impl SliceOptions {
     async fn open_directory(&self) -> Result<(TestDirectory, Client)> {
         let test = TestDirectory::read_directory(&self.directory)?;
-        fs::create_dir_all(&self.data_dir)?;
-        fs::create_dir_all(&self.output_dir)?;
+        fs::create_dir_all(&self.data_directory)?;
+        fs::create_dir_all(&self.output_directory)?;
         let client = test.connect_client().await?;
         Ok((test, client))
     }
 
     fn get_key_path(&self) -> PathBuf {
-        self.data_dir.join(format!("keys-{}.bin", self.slice.index))
+        self.data_directory.join(format!("keys-{}.bin", self.slice.index))
     }
 
     fn read_keys(&self) -> Result<Vec<Key>> {
@@ -98,7 +98,7 @@ impl SliceOptions {
         println!("{name}: {key_count} keys in {:.1} s{violations}", interval.get_length_ms() / 1e3);
         let has_passed = violations.is_empty();
         let part = wrap(KeysPart { slice: self.slice, interval, key_count, violations });
-        part.write_file(&self.output_dir, &format!("{name}-{}", self.slice.index))?;
+        part.write_file(&self.output_directory, &format!("{name}-{}", self.slice.index))?;
         Ok(has_passed)
     }
 }
@@ -164,7 +164,7 @@ pub async fn run_load(options: &LoadOptions) -> Result<bool> {
     );
     let has_passed = part.violations.is_empty();
     Part::Load(part.into())
-        .write_file(&options.slice.output_dir, &format!("load-{}", slice.index))?;
+        .write_file(&options.slice.output_directory, &format!("load-{}", slice.index))?;
     Ok(has_passed)
 }
 

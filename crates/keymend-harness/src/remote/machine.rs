@@ -32,11 +32,11 @@ pub struct StartOptions {
     #[arg(long)]
     machine: usize,
     /// Receives one data directory per node.
-    #[arg(long)]
-    data_dir: PathBuf,
+    #[arg(long = "data-dir", value_name = "DATA_DIR")]
+    data_directory: PathBuf,
     /// Receives the nodes' configuration files and logs, and the partial report.
-    #[arg(long)]
-    output_dir: PathBuf,
+    #[arg(long = "output-dir", value_name = "OUTPUT_DIR")]
+    output_directory: PathBuf,
     /// The keymend executable [default: the one beside this program]
     #[arg(long)]
     binary: Option<PathBuf>,
@@ -74,7 +74,7 @@ impl RunningNode {
 pub async fn run_nodes(options: &StartOptions) -> Result<bool> {
     let mut nodes = spawn_nodes(options)?;
     let name = format!("{}-{:.0}{USAGE_SUFFIX}", options.machine, read_unix_ms());
-    let mut writer = UsageWriter::create(&options.output_dir.join(name))?;
+    let mut writer = UsageWriter::create(&options.output_directory.join(name))?;
     let mut meters: [TrafficMeter; 2] = Default::default();
     while nodes.iter_mut().any(|node| matches!(node.child.try_wait(), Ok(None))) {
         let [peer_traffic, api_traffic] = [0, 1].map(|index| {
@@ -98,7 +98,7 @@ pub async fn run_nodes(options: &StartOptions) -> Result<bool> {
         tokio::time::sleep(SAMPLE_INTERVAL).await;
         join_all(nodes.iter_mut().map(RunningNode::update_values)).await;
     }
-    eprintln!("every node has exited; see the logs in {}", options.output_dir.display());
+    eprintln!("every node has exited; see the logs in {}", options.output_directory.display());
     Ok(false)
 }
 
@@ -121,8 +121,8 @@ fn spawn_nodes(options: &StartOptions) -> Result<Vec<RunningNode>> {
     })?;
     let binary = crate::find_binary(options.binary.as_deref())?;
     let directory = absolute(&options.directory)?;
-    fs::create_dir_all(&options.output_dir)?;
-    fs::create_dir_all(&options.data_dir)?;
+    fs::create_dir_all(&options.output_directory)?;
+    fs::create_dir_all(&options.data_directory)?;
     let loopback_ip = machine.host.parse().ok().filter(Ipv4Addr::is_loopback);
     let mut nodes = Vec::new();
     for (node, ports) in machine.list_nodes() {
@@ -132,7 +132,7 @@ fn spawn_nodes(options: &StartOptions) -> Result<Vec<RunningNode>> {
             (Ipv4Addr::LOCALHOST, ports[2]),
         ]
         .map(|(ip, port)| SocketAddr::from((loopback_ip.unwrap_or(ip), port)));
-        let data_directory = absolute(options.data_dir.join(format!("node-{node}")))?;
+        let data_directory = absolute(options.data_directory.join(format!("node-{node}")))?;
         let sealing_key = SealingKeySource::File(directory.join(SEALING_KEY_FILE_NAME));
         let config = Config {
             max_repair_rate: test.scenario.cluster.max_repair_rate.and_then(NonZeroU32::new),
@@ -147,7 +147,7 @@ fn spawn_nodes(options: &StartOptions) -> Result<Vec<RunningNode>> {
                 sealing_key,
             )
         };
-        let config_path = options.output_dir.join(format!("node-{node}.toml"));
+        let config_path = options.output_directory.join(format!("node-{node}.toml"));
         fs::write(&config_path, encode_config(&config, &test.scenario.cluster.node_settings)?)?;
         let log =
             OpenOptions::new().create(true).append(true).open(config_path.with_extension("log"))?;

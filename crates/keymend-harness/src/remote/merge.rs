@@ -32,8 +32,8 @@ pub struct MergeOptions {
     #[arg(long, default_value = "5")]
     interval_s: NonZeroU32,
     /// Receives report.json and timeline.svg.
-    #[arg(long)]
-    output_dir: PathBuf,
+    #[arg(long = "output-dir", value_name = "OUTPUT_DIR")]
+    output_directory: PathBuf,
 }
 
 /// Reads the partial reports, judges the failed and late items, and prints the summary.
@@ -48,9 +48,9 @@ pub fn merge_parts(options: &MergeOptions) -> Result<bool> {
         parts.monitor.violations.merge_violations(violations);
     }
     let (merged, timeline) = parts.build_report(f64::from(options.interval_s.get()) * 1e3);
-    std::fs::create_dir_all(&options.output_dir)?;
-    write_json(&options.output_dir.join("report.json"), &merged)?;
-    timeline.write_svg(&options.output_dir.join("timeline.svg"))?;
+    std::fs::create_dir_all(&options.output_directory)?;
+    write_json(&options.output_directory.join("report.json"), &merged)?;
+    timeline.write_svg(&options.output_directory.join("timeline.svg"))?;
     println!("{merged}");
     Ok(merged.report.passed)
 }

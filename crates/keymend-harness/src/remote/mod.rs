@@ -14,7 +14,7 @@ mod monitor;
 mod part;
 mod profile;
 mod report;
-mod share_ledger;
+mod share_history;
 mod usage;
 mod verdict;
 

@@ -16,7 +16,7 @@ use super::approve::{list_changes, probe_waiting_key, sign_approval};
 use super::directory::TestDirectory;
 use super::part::{MonitorPart, Part, RemoteRecovery};
 use super::read_unix_ms;
-use super::share_ledger::ShareLedger;
+use super::share_history::ShareHistory;
 use crate::check::Rule;
 use crate::history::Interval;
 use crate::inspect::Inspection;
@@ -44,8 +44,8 @@ pub struct MonitorOptions {
     #[arg(long, value_delimiter = ',')]
     nodes: Vec<u32>,
     /// Receives the partial report.
-    #[arg(long)]
-    output_dir: PathBuf,
+    #[arg(long = "output-dir", value_name = "OUTPUT_DIR")]
+    output_directory: PathBuf,
 }
 
 struct Shared {
@@ -60,7 +60,7 @@ struct Shared {
 struct Watcher {
     shared: Arc<Shared>,
     node: NodeId,
-    ledger: ShareLedger,
+    share_history: ShareHistory,
     repairs: Inspection,
     listed_count: usize,
     /// The time of the last answer, and the uptime in it.
@@ -80,7 +80,7 @@ pub async fn monitor_nodes(options: &MonitorOptions) -> Result<bool> {
         options.nodes,
         cluster.node_count
     );
-    std::fs::create_dir_all(&options.output_dir)?;
+    std::fs::create_dir_all(&options.output_directory)?;
     let hashes_all = options.nodes.is_empty() && test.scenario.keys.count <= MAX_DEFAULT_KEY_COUNT;
     let shared = Arc::new(Shared {
         client: test.connect_client().await?,
@@ -93,7 +93,7 @@ pub async fn monitor_nodes(options: &MonitorOptions) -> Result<bool> {
     let prepare_watcher = async |node: NodeId| {
         let mut watcher = Watcher::new(shared.clone(), node);
         if hashes_all || options.nodes.contains(&node.0) {
-            watcher.ledger.compare_shares(&watcher.read_all_shares().await?);
+            watcher.share_history.compare_shares(&watcher.read_all_shares().await?);
         }
         anyhow::Ok(watcher)
     };
@@ -105,7 +105,7 @@ pub async fn monitor_nodes(options: &MonitorOptions) -> Result<bool> {
     let interval = Some(Interval::new(read_unix_ms(), shared.until_ms));
     println!(
         "hashed the shares of {} nodes; watching",
-        watchers.iter().filter(|watcher| watcher.ledger.has_shares()).count()
+        watchers.iter().filter(|watcher| watcher.share_history.has_shares()).count()
     );
     let mut part = MonitorPart { interval, ..MonitorPart::default() };
     for node_part in
@@ -120,7 +120,7 @@ pub async fn monitor_nodes(options: &MonitorOptions) -> Result<bool> {
         part.violations
     );
     let has_passed = part.violations.is_empty();
-    Part::Monitor(part).write_file(&options.output_dir, "monitor")?;
+    Part::Monitor(part).write_file(&options.output_directory, "monitor")?;
     Ok(has_passed)
 }
 
@@ -136,7 +136,7 @@ impl Watcher {
             repairs: shared.begin_inspection(node, InspectFilter::Repaired),
             shared,
             node,
-            ledger: ShareLedger::new(node),
+            share_history: ShareHistory::new(node),
             listed_count: 0,
             last_answer: (read_unix_ms(), 0),
             outage_start_ms: None,
@@ -171,9 +171,9 @@ impl Watcher {
         };
         let check_shares = async {
             result?;
-            if self.ledger.has_shares() {
+            if self.share_history.has_shares() {
                 let reports = self.read_all_shares().await?;
-                self.part.final_compared_count = self.ledger.check_final_shares(&reports);
+                self.part.final_compared_count = self.share_history.check_final_shares(&reports);
             }
             anyhow::Ok(())
         };
@@ -186,7 +186,7 @@ impl Watcher {
             self.outage_start_ms
                 .map(|start_ms| (self.node, Interval::new(start_ms, read_unix_ms()))),
         );
-        self.part.violations.merge_violations(self.ledger.violations);
+        self.part.violations.merge_violations(self.share_history.violations);
         self.part
     }
 
@@ -235,7 +235,7 @@ impl Watcher {
 
     fn begin_boot(&mut self, is_replaced: bool) {
         self.begin_outage();
-        self.ledger.begin_boot(is_replaced);
+        self.share_history.begin_boot(is_replaced);
         self.repairs = self.shared.begin_inspection(self.node, InspectFilter::Repaired);
         (self.listed_count, self.last_answer.1) = (0, 0);
     }
@@ -283,7 +283,7 @@ impl Watcher {
             recovery.ended_ms = status.recovery.is_complete.then_some(now_ms);
             recovery.progress.push((
                 now_ms,
-                self.ledger.count_recovered()
+                self.share_history.count_recovered()
                     + status.recovery.repaired.saturating_sub(self.listed_count),
             ));
         }
@@ -294,9 +294,9 @@ impl Watcher {
             let repairs = self.part.repairs.entry(self.node).or_default();
             let read_ms = read_unix_ms();
             repairs.extend(reports.iter().map(|report| (report.key_id, read_ms)));
-            let comparison = self.ledger.record_repairs(&reports);
+            let comparison = self.share_history.record_repairs(&reports);
             if let Some(recovery) = &mut recovery {
-                recovery.share_count = self.ledger.count_recovered();
+                recovery.share_count = self.share_history.count_recovered();
                 recovery.compared_share_count += comparison.compared_count;
                 recovery.wrong_share_count += comparison.wrong_count;
             }

@@ -52,7 +52,7 @@ pub struct Parts {
 }
 
 /// The operation and the scheduled time of a failed item that was allowed to fail.
-type ExcusedFailure = (Operation, f64);
+type ExemptFailure = (Operation, f64);
 
 impl Parts {
     /// Judges the parts, and summarizes them in intervals of `interval_ms`.
@@ -154,7 +154,7 @@ impl Parts {
             .map_or(0.0, |load| check_best_effort_rate(&load.scenario, success_count, violations))
     }
 
-    fn collect_violations(&self) -> (Violations, Vec<ExcusedFailure>) {
+    fn collect_violations(&self) -> (Violations, Vec<ExemptFailure>) {
         let mut violations = self.monitor.violations.clone();
         let keys_parts = self.creations.iter().chain(&self.key_checks).map(|part| &part.violations);
         keys_parts
@@ -222,7 +222,7 @@ impl Parts {
         &self,
         operation: Operation,
         classes: &[bool],
-        excused: &[ExcusedFailure],
+        excused: &[ExemptFailure],
         is_selected: impl Fn(Interval) -> bool,
     ) -> ItemSummary {
         let is_bin_selected = |index: u64| {
@@ -241,7 +241,7 @@ impl Parts {
             sum
         });
         total.add_bin(&best_effort);
-        let is_counted = |(other, start_ms): &&ExcusedFailure| {
+        let is_counted = |(other, start_ms): &&ExemptFailure| {
             *other == operation && is_bin_selected((start_ms / BIN_WIDTH_MS) as u64)
         };
         let excused_count = excused.iter().filter(is_counted).count() + best_effort.failed_count;

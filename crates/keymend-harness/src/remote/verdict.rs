@@ -188,7 +188,7 @@ mod tests {
     }
 
     #[test]
-    fn excuses_a_late_signature_only_for_declared_faults_of_three_holders() {
+    fn exempts_a_late_signature_only_for_declared_faults_of_three_holders() {
         let mut parts = build_parts();
         let outage = Interval::new(103_000.0, 106_000.0);
         parts.1.outages = [1, 2, 3].map(|node| (NodeId(node), outage)).into();
@@ -227,7 +227,7 @@ mod tests {
     }
 
     #[test]
-    fn excuses_a_failed_creation_only_near_a_declared_fault() {
+    fn exempts_a_failed_creation_only_near_a_declared_fault() {
         let mut parts = build_parts();
         let mut run = build_run();
         run.add_failure(Operation::CreateKey, 5000.0);

@@ -44,8 +44,8 @@ pub struct RunOptions {
     /// The scenario file.
     pub scenario: PathBuf,
     /// Receives report.json, history.jsonl, timeline.svg and the nodes' logs.
-    #[arg(long)]
-    pub output_dir: PathBuf,
+    #[arg(long = "output-dir", value_name = "OUTPUT_DIR")]
+    pub output_directory: PathBuf,
     /// Also search files, logs, responses, peer messages and memory for keys and shares.
     #[arg(long)]
     pub scan: bool,
@@ -78,7 +78,7 @@ pub async fn run_scenario(
     binary: PathBuf,
     proxy: Proxy,
 ) -> Result<Report> {
-    let output_directory = std::path::absolute(&options.output_dir)?;
+    let output_directory = std::path::absolute(&options.output_directory)?;
     let work_directory = tempfile::Builder::new()
         .prefix("data-")
         .disable_cleanup(options.keep_data)

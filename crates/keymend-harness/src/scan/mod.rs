@@ -24,7 +24,7 @@ use walkdir::WalkDir;
 pub use search::ScanSummary;
 pub use tap_build::build_tap_binary;
 
-use self::secrets::{Decoys, LinkSecretKind, Secret, WrittenShares};
+use self::secrets::{Canaries, LinkSecretKind, Secret, WrittenShares};
 use self::sources::{Owner, Source, SourceKind, decompress_file, dump_memory, unseal_directory};
 use self::tap::{LinkSecrets, read_written_shares};
 use crate::check::{Rule, RunRecord, Violations};
@@ -43,8 +43,8 @@ pub struct Scan {
     work_directory: PathBuf,
     log_directory: PathBuf,
     memory_images: Mutex<Vec<Source>>,
-    decoys: Mutex<Decoys>,
-    decoy_sealing_key: SealingKey,
+    canaries: Mutex<Canaries>,
+    canary_sealing_key: SealingKey,
 }
 
 impl Scan {
@@ -57,8 +57,8 @@ impl Scan {
             work_directory: work_directory.to_owned(),
             log_directory: log_directory.to_owned(),
             memory_images: Mutex::default(),
-            decoys: Mutex::default(),
-            decoy_sealing_key: SealingKey::generate(),
+            canaries: Mutex::default(),
+            canary_sealing_key: SealingKey::generate(),
         })
     }
 
@@ -83,7 +83,7 @@ impl Scan {
                 nodes = hit;
             }
             if let Some(node) = nodes.get(number / 2 % nodes.len().max(1)) {
-                // A fault may kill the process meanwhile. The decoys prove that the final images work.
+                // A fault may kill the process meanwhile. The canaries prove that the final images work.
                 let _ = self.take_memory_image(context, *node).await;
             }
         }
@@ -119,9 +119,9 @@ impl Scan {
         Ok(())
     }
 
-    /// Plants decoys in every kind of source, and takes the final memory images.
+    /// Plants canaries in every kind of source, and takes the final memory images.
     ///
-    /// The decoys for messages, responses and memory pass through the running nodes: as a message to
+    /// The canaries for messages, responses and memory pass through the running nodes: as a message to
     /// sign, and as the names of clients in the cluster state.
     pub async fn plant_secrets(&self, context: &RunContext, run: &RunRecord) -> Result<()> {
         let mut nodes = context.list_running_nodes();
@@ -177,9 +177,14 @@ impl Scan {
             let bytes = self.generate_planted_bytes(kind).join(&b'\n');
             OpenOptions::new().create(true).append(true).open(path)?.write_all(&bytes)?;
         }
-        let path = self.get_decoy_directory();
-        let directory =
-            DataDirectory::initialize(&path, [0; 16], 0, &self.decoy_sealing_key, &rand::random())?;
+        let path = self.get_canary_directory();
+        let directory = DataDirectory::initialize(
+            &path,
+            [0; 16],
+            0,
+            &self.canary_sealing_key,
+            &rand::random(),
+        )?;
         let value = self.generate_planted_bytes(SourceKind::UnsealedStore).join(&b'\n');
         Ok(ShareStore::open(&directory, |_, _| {})?
             .0
@@ -187,10 +192,10 @@ impl Scan {
     }
 
     fn generate_planted_bytes(&self, kind: SourceKind) -> Vec<Vec<u8>> {
-        lock_mutex(&self.decoys).generate_decoys(kind)
+        lock_mutex(&self.canaries).generate_canaries(kind)
     }
 
-    fn get_decoy_directory(&self) -> PathBuf {
+    fn get_canary_directory(&self) -> PathBuf {
         self.work_directory.join("images/planted")
     }
 
@@ -234,19 +239,19 @@ impl Scan {
         sources.extend(self.unseal_stores(context, run)?);
 
         check_tap(run, &written, &link_secrets, violations);
-        let mut decoys = std::mem::take(&mut *lock_mutex(&self.decoys));
-        for (kind, value) in &decoys.link_values {
+        let mut canaries = std::mem::take(&mut *lock_mutex(&self.canaries));
+        for (kind, value) in &canaries.link_values {
             if link_secrets.has_kind(*kind) {
-                link_secrets.add_decoy(*kind, value)?;
+                link_secrets.add_canary(*kind, value)?;
             } else {
-                decoys.source_kinds.remove(value);
+                canaries.source_kinds.remove(value);
             }
         }
         let secrets: Vec<Secret> = (written.list_secrets().into_iter())
             .chain(link_secrets.list_secrets())
-            .chain(decoys.shares)
+            .chain(canaries.shares)
             .collect();
-        search::search_sources(&secrets, &decoys.source_kinds, &sources, violations)
+        search::search_sources(&secrets, &canaries.source_kinds, &sources, violations)
     }
 
     fn decompress_files(&self, sources: &[Source]) -> Result<Vec<Source>> {
@@ -261,7 +266,7 @@ impl Scan {
     }
 
     fn unseal_stores(&self, context: &RunContext, run: &RunRecord) -> Result<Vec<Source>> {
-        let mut stores = vec![(None, self.get_decoy_directory())];
+        let mut stores = vec![(None, self.get_canary_directory())];
         stores.extend(context.list_copies().into_iter().map(|copy| (Some(copy.node), copy.path)));
         for node in run.final_state.images.keys() {
             stores.push((Some(*node), context.cluster.get_node_files(*node)?.get_data_directory()));
@@ -269,7 +274,7 @@ impl Scan {
         let unseal_store = |(index, (owner, directory)): (usize, (Option<NodeId>, PathBuf))| {
             let sealing_key = match owner {
                 Some(node) => context.cluster.get_node_files(node)?.read_sealing_key()?,
-                None => self.decoy_sealing_key.clone(),
+                None => self.canary_sealing_key.clone(),
             };
             let path = self
                 .work_directory

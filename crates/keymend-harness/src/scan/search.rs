@@ -31,12 +31,12 @@ pub struct ScanSummary {
     pub planted_found_count: usize,
 }
 
-/// Searches `sources` for `secrets`, and reports leaks and decoys that were not found.
+/// Searches `sources` for `secrets`, and reports leaks and canaries that were not found.
 ///
-/// `decoy_kinds` has the kind of source in which each decoy among `secrets` was planted.
+/// `canary_kinds` has the kind of source in which each canary among `secrets` was planted.
 pub fn search_sources(
     secrets: &[Secret],
-    decoy_kinds: &HashMap<ScalarBytes, SourceKind>,
+    canary_kinds: &HashMap<ScalarBytes, SourceKind>,
     sources: &[Source],
     violations: &mut Violations,
 ) -> Result<ScanSummary> {
@@ -62,15 +62,15 @@ pub fn search_sources(
         *summary.scanned_bytes_by_kind.entry(format!("{kind:?}")).or_default() += length;
         matches.extend(found);
     }
-    let mut found_decoys = HashSet::<&ScalarBytes>::new();
+    let mut found_canaries = HashSet::<&ScalarBytes>::new();
     for ((index, secret), (offset, form)) in matches {
         let source = &sources[index];
         let Secret { identity, value, .. } = &secrets[secret];
-        match (identity.is_allowed_in(source), decoy_kinds.get(value)) {
+        match (identity.is_allowed_in(source), canary_kinds.get(value)) {
             (true, _) if matches!(identity, Identity::Share { .. }) => summary.own_share_count += 1,
             (true, _) if matches!(identity, Identity::TripleSeed(_)) => summary.own_seed_count += 1,
             (true, _) => summary.own_link_secret_count += 1,
-            (false, Some(kind)) => found_decoys.extend((*kind == source.kind).then_some(value)),
+            (false, Some(kind)) => found_canaries.extend((*kind == source.kind).then_some(value)),
             (false, None) => {
                 summary.leak_count += 1;
                 let path = source.path.display();
@@ -84,16 +84,16 @@ pub fn search_sources(
             }
         }
     }
-    for (_, kind) in decoy_kinds.iter().filter(|(value, _)| !found_decoys.contains(value)) {
+    for (_, kind) in canary_kinds.iter().filter(|(value, _)| !found_canaries.contains(value)) {
         violations.add_violation(
             Rule::ScanIncomplete,
             format_args!("a secret planted in {kind:?} was not found"),
         );
     }
     Ok(ScanSummary {
-        secret_count: secrets.len().saturating_sub(decoy_kinds.len()),
-        planted_count: decoy_kinds.len(),
-        planted_found_count: found_decoys.len(),
+        secret_count: secrets.len().saturating_sub(canary_kinds.len()),
+        planted_count: canary_kinds.len(),
+        planted_found_count: found_canaries.len(),
         ..summary
     })
 }
@@ -119,12 +119,12 @@ mod tests {
 
     use super::*;
     use crate::algebra::get_algebra;
-    use crate::scan::secrets::{Decoys, LinkSecretKind};
+    use crate::scan::secrets::{Canaries, LinkSecretKind};
     use crate::scan::sources::Owner;
 
     fn list_rules(
         secrets: &[Secret],
-        decoy_kinds: &HashMap<ScalarBytes, SourceKind>,
+        canary_kinds: &HashMap<ScalarBytes, SourceKind>,
         (kind, owner): (SourceKind, Option<Owner>),
         content: &[u8],
     ) -> Vec<Rule> {
@@ -132,7 +132,7 @@ mod tests {
         std::fs::write(&file, content).unwrap();
         let mut violations = Violations::default();
         let sources = [Source { kind, path: file.path().into(), owner }];
-        search_sources(secrets, decoy_kinds, &sources, &mut violations).unwrap();
+        search_sources(secrets, canary_kinds, &sources, &mut violations).unwrap();
         violations.count_by_rule().into_keys().collect()
     }
 
@@ -191,17 +191,17 @@ mod tests {
     }
 
     #[test]
-    fn fails_unless_every_decoy_is_found_in_its_kind_of_source() {
-        let mut decoys = Decoys::default();
-        let planted = decoys.generate_decoys(SourceKind::Log);
-        let search_lines = |decoys: &Decoys, kind, lines: &[Vec<u8>]| {
-            list_rules(&decoys.shares, &decoys.source_kinds, (kind, None), &lines.join(&b'\n'))
+    fn fails_unless_every_canary_is_found_in_its_kind_of_source() {
+        let mut canaries = Canaries::default();
+        let planted = canaries.generate_canaries(SourceKind::Log);
+        let search_lines = |canaries: &Canaries, kind, lines: &[Vec<u8>]| {
+            list_rules(&canaries.shares, &canaries.source_kinds, (kind, None), &lines.join(&b'\n'))
         };
         // No frame has made secrets of the planted contribution and sub-share.
-        assert_eq!(search_lines(&decoys, SourceKind::Log, &planted), [Rule::ScanIncomplete]);
-        decoys.link_values.iter().for_each(|(_, value)| _ = decoys.source_kinds.remove(value));
-        assert_eq!(search_lines(&decoys, SourceKind::Log, &planted), []);
-        assert_eq!(search_lines(&decoys, SourceKind::Log, &planted[1..]), [Rule::ScanIncomplete]);
-        assert_eq!(search_lines(&decoys, SourceKind::File, &planted), [Rule::ScanIncomplete]);
+        assert_eq!(search_lines(&canaries, SourceKind::Log, &planted), [Rule::ScanIncomplete]);
+        canaries.link_values.iter().for_each(|(_, value)| _ = canaries.source_kinds.remove(value));
+        assert_eq!(search_lines(&canaries, SourceKind::Log, &planted), []);
+        assert_eq!(search_lines(&canaries, SourceKind::Log, &planted[1..]), [Rule::ScanIncomplete]);
+        assert_eq!(search_lines(&canaries, SourceKind::File, &planted), [Rule::ScanIncomplete]);
     }
 }

@@ -1,4 +1,4 @@
-//! The secrets of a run, the sources that may contain each, and the decoys that prove the scan.
+//! The secrets of a run, the sources that may contain each, and the canaries that prove the scan.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt;
@@ -53,7 +53,7 @@ pub enum LinkSecretKind {
 
 /// The values that were planted, each in one kind of source.
 #[derive(Default)]
-pub struct Decoys {
+pub struct Canaries {
     /// Shares of a key that does not exist.
     pub shares: Vec<Secret>,
     /// These become secrets only through the decoder of the tapped frames.
@@ -152,12 +152,12 @@ pub fn build_patterns(secrets: &[Secret]) -> PatternSet<u32> {
     PatternSet::new(secrets.par_iter().enumerate().flat_map_iter(list_patterns).collect::<Vec<_>>())
 }
 
-impl Decoys {
-    /// Adds random decoys for a source of `kind`, and returns the bytes to plant.
+impl Canaries {
+    /// Adds random canaries for a source of `kind`, and returns the bytes to plant.
     ///
     /// They cover every kind of secret, both curves, both byte orders, plain, negated and weighted
     /// values, and every form.
-    pub fn generate_decoys(&mut self, kind: SourceKind) -> Vec<Vec<u8>> {
+    pub fn generate_canaries(&mut self, kind: SourceKind) -> Vec<Vec<u8>> {
         let encoders: [fn(ScalarBytes) -> Vec<u8>; 4] = [
             |bytes| const_hex::encode(bytes).into(),
             |bytes| STANDARD.encode(bytes).into(),

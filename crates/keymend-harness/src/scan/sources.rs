@@ -16,7 +16,7 @@ use super::patterns::MAX_FORM_BYTES;
 
 const CHUNK_BYTES: u64 = 4 << 20;
 
-/// A class of sources. Each gets its own decoys.
+/// A class of sources. Each gets its own canaries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum SourceKind {
     /// A file as stored.
@@ -45,7 +45,7 @@ pub enum Owner {
 }
 
 impl SourceKind {
-    /// Returns whether decoys reach such a source as text.
+    /// Returns whether canaries reach such a source as text.
     pub fn is_text(self) -> bool {
         matches!(self, Self::ApiResponses | Self::Memory)
     }

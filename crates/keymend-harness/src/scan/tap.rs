@@ -21,7 +21,7 @@ use super::sources::{Link, Owner, Source, SourceKind};
 use crate::algebra::ScalarBytes;
 
 /// The link of the planted contributions and sub-shares. No node has ID 0.
-const DECOY_LINK: Link = [NodeId(0); 2];
+const CANARY_LINK: Link = [NodeId(0); 2];
 
 /// The contributions, sub-shares and triple seeds in the peer frames of a run.
 #[derive(Default)]
@@ -97,15 +97,15 @@ impl LinkSecrets {
     }
 
     /// Decodes a real frame of `kind` in which `value` replaces the secret.
-    pub fn add_decoy(&mut self, kind: LinkSecretKind, value: &ScalarBytes) -> Result<()> {
+    pub fn add_canary(&mut self, kind: LinkSecretKind, value: &ScalarBytes) -> Result<()> {
         let (mut frame, secret) = self.samples.get(&kind).cloned().context("no such frame")?;
         let offset = frame.array_windows().position(|window| *window == secret);
         let offset = offset.context("the frame lacks the raw form of its secret")?;
         frame[offset..][..value.len()].copy_from_slice(value);
-        self.add_frame(&frame, DECOY_LINK)
+        self.add_frame(&frame, CANARY_LINK)
     }
 
-    /// Returns every secret, decoys included.
+    /// Returns every secret, canaries included.
     pub fn list_secrets(&self) -> impl Iterator<Item = Secret> {
         let seeds =
             self.triple_seeds.iter().map(|(value, triple)| (value, Identity::TripleSeed(*triple)));

@@ -44,7 +44,7 @@ impl Preparation {
         self.certificates
             .into_iter()
             .try_for_each(CertificateCheck::verify_signatures)
-            .map_err(create_conflict)?;
+            .map_err(create_version_conflict)?;
         let mut rng = entropy.create_generator(entropy::Purpose::Dealing);
         Ok(self.secret.map(|secret| match secret {
             DealtSecret::Random(curve, index) => {
@@ -64,7 +64,7 @@ impl Lifecycle {
         index: ShareIndex,
     ) -> Result<Preparation, RequestError> {
         let (namespace, scheme) = get_creation_arguments(request)
-            .ok_or_else(|| create_conflict("the plan's request is not a creation"))?;
+            .ok_or_else(|| create_version_conflict("the plan's request is not a creation"))?;
         let check = context.authorize_request(request, Some(namespace))?;
         self.check_seed_unused(context, reconciler, request.derive_seed())?;
         Ok(Preparation {
@@ -116,16 +116,18 @@ impl Lifecycle {
                 || record.layout > plan.layout
                 || record.descriptor != parent.descriptor
             {
-                return Err(create_conflict("the plan's versions do not fit together"));
+                return Err(create_version_conflict("the plan's versions do not fit together"));
             }
             let entry = context.keys.get_entry(&record.key_id);
             if entry
                 .and_then(|entry| entry.find_committed(&record.compute_version_id().digest))
                 .is_none_or(|held| held.record != *record)
             {
-                preparation
-                    .certificates
-                    .push(context.prepare_certificate_check(certified).map_err(create_conflict)?);
+                preparation.certificates.push(
+                    context
+                        .prepare_certificate_check(certified)
+                        .map_err(create_version_conflict)?,
+                );
             }
         }
         if !parent.get_members(resharing.dealers).contains(&context.id) {
@@ -133,7 +135,7 @@ impl Lifecycle {
         }
         let entry = context.keys.get_entry(&parent.key_id).cloned().unwrap_or_default();
         let held = entry.find_committed(&parent.compute_version_id().digest).ok_or_else(|| {
-            create_conflict(format!(
+            create_version_conflict(format!(
                 "node_id {} does not hold version {}",
                 context.id, parent.number
             ))
@@ -161,7 +163,7 @@ impl Lifecycle {
             }
         };
         if !is_authorized {
-            return Err(create_conflict(format!(
+            return Err(create_version_conflict(format!(
                 "node_id {} sees no reason for a dealing of key_id {}",
                 context.id, parent.key_id
             )));
@@ -201,7 +203,7 @@ impl Lifecycle {
         };
         candidate.check_admission(entry, &resharing.known_refreshes, &context.limits).map_err(
             |refusal| {
-                create_conflict(format!(
+                create_version_conflict(format!(
                     "node_id {} refuses a version of key_id {key_id}: {refusal}",
                     context.id
                 ))
@@ -217,7 +219,9 @@ pub(super) fn get_target_layout(
 ) -> Result<&Arc<Placement>, RequestError> {
     (context.cluster.get_newest_layout())
         .filter(|placement| placement.get_id() == layout_id)
-        .ok_or_else(|| create_conflict(format!("layout {} is not the newest", layout_id.number)))
+        .ok_or_else(|| {
+            create_version_conflict(format!("layout {} is not the newest", layout_id.number))
+        })
 }
 
 /// L2: refuses `seed` if it can have a key although no holder in an active layout has an entry.
@@ -242,6 +246,6 @@ pub(super) fn create_concurrency_error(context: &Context) -> RequestError {
     RequestError::new(ErrorCode::Unavailable, message)
 }
 
-pub(super) fn create_conflict(problem: impl ToString) -> RequestError {
+pub(super) fn create_version_conflict(problem: impl ToString) -> RequestError {
     RequestError::new(ErrorCode::VersionConflict, problem.to_string())
 }

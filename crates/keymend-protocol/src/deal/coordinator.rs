@@ -8,7 +8,7 @@ use keymend_crypto::{HOLDER_COUNT, Quorum, THRESHOLD};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
-use super::check::{check_seed_history, create_conflict};
+use super::check::{check_seed_history, create_version_conflict};
 use super::plan::get_creation_arguments;
 use super::seed::get_key_range;
 use super::{DealMessage, Plan, Purpose, Reason, Resharing};
@@ -26,7 +26,7 @@ use crate::schedule::Timer;
 use crate::settle::Waiters;
 use crate::{Context, DealingId, KeyId, NodeId, health};
 
-pub(super) struct Coordination {
+pub(super) struct DealingCoordination {
     plan: Arc<Plan>,
     recipients: Holders,
     /// The dealers and recipients, all of which must take part.
@@ -37,7 +37,7 @@ pub(super) struct Coordination {
     stamp: RequestStamp,
 }
 
-impl Coordination {
+impl DealingCoordination {
     pub(super) fn collect_wait(&self, waits: &mut WaitList) {
         let votes = self.recipients.into_iter().zip(&self.endorsements);
         let awaited = votes.filter_map(|(holder, vote)| vote.is_none().then_some(holder));
@@ -58,7 +58,7 @@ impl Lifecycle {
         if queued_count >= context.limits.queued_dealings {
             let message = format!("node_id {} has {queued_count} dealings queued", context.id);
             return context
-                .respond(requester, Err(RequestError::new(ErrorCode::Overloaded, message)));
+                .send_response(requester, Err(RequestError::new(ErrorCode::Overloaded, message)));
         }
         self.dealings.waiting.push_back((requester, request));
         self.start_waiting_dealings(context, reconciler);
@@ -108,7 +108,7 @@ impl Lifecycle {
                 _ => self.start_creation(context, reconciler, requester, request),
             };
             if let Err(error) = result {
-                context.respond(requester, Err(error));
+                context.send_response(requester, Err(error));
             }
         }
     }
@@ -139,7 +139,7 @@ impl Lifecycle {
                 (_, successor) => successor
                     .clone()
                     .map(|moved| (moved.record, Some(moved.certificate)))
-                    .ok_or_else(|| create_conflict("the key is being erased"))?,
+                    .ok_or_else(|| create_version_conflict("the key is being erased"))?,
             };
         if get_creation_arguments(&request)
             != Some((record.descriptor.namespace, record.descriptor.scheme))
@@ -190,7 +190,7 @@ impl Lifecycle {
         let parent = entry
             .get_settled()
             .and_then(HeldVersion::to_certified)
-            .ok_or_else(|| create_conflict("the key has moved"))?;
+            .ok_or_else(|| create_version_conflict("the key has moved"))?;
         let highest = entry
             .get_committed()
             .next()
@@ -277,12 +277,12 @@ impl Lifecycle {
         context.check_reachable(participants.iter().copied())?;
         context.check_stores(recipients)?;
         for participant in &participants {
-            context.send(*participant, DealMessage::Start(plan.clone()));
+            context.send_message(*participant, DealMessage::Start(plan.clone()));
         }
         let dealing_id = plan.compute_id(context.id);
         let (endorsements, stamp) =
             ([None; HOLDER_COUNT], self.dealings.window.stamp_request(context.get_now()));
-        let coordination = Coordination {
+        let coordination = DealingCoordination {
             plan,
             recipients,
             participants,
@@ -311,13 +311,14 @@ impl Lifecycle {
             return self.fail_dealing(
                 context,
                 dealing_id,
-                create_conflict("the recipients computed different records"),
+                create_version_conflict("the recipients computed different records"),
             );
         }
         coordination.endorsements[index.to_offset()] = Some(endorsement);
         if let Some(certificate) = Certificate::assemble(Claim::Prepare, &coordination.endorsements)
-            && let Some(Coordination { plan, record: Some(record), requester, stamp, .. }) =
-                self.dealings.coordinated.remove(&dealing_id)
+            && let Some(DealingCoordination {
+                plan, record: Some(record), requester, stamp, ..
+            }) = self.dealings.coordinated.remove(&dealing_id)
         {
             self.dealings.timeout.record_sample(context.get_now() - stamp.sent_at);
             let mut waiters = Waiters::from_requester(requester);
@@ -367,13 +368,14 @@ impl Lifecycle {
 
     pub(super) fn expire_coordinations(&mut self, context: &mut Context) {
         let (now, timeout) = (context.get_now(), self.dealings.timeout.get());
-        let is_late = |coordination: &Coordination| now - coordination.stamp.sent_at > timeout;
+        let is_late =
+            |coordination: &DealingCoordination| now - coordination.stamp.sent_at > timeout;
         let late = self.dealings.coordinated.values().filter(|coordination| is_late(coordination));
         if let Some(stamp) = late.map(|late| late.stamp).max_by_key(|stamp| stamp.sent_at) {
             self.dealings.window.record_timeout(now, stamp);
             self.dealings.timeout.record_timeout();
         }
-        let find_error = |(dealing_id, coordination): (&DealingId, &Coordination)| {
+        let find_error = |(dealing_id, coordination): (&DealingId, &DealingCoordination)| {
             let timed_out = || {
                 RequestError::new(
                     ErrorCode::Unavailable,
@@ -397,7 +399,7 @@ impl Lifecycle {
     fn fail_dealing(&mut self, context: &mut Context, dealing_id: DealingId, error: RequestError) {
         let Some(coordination) = self.dealings.coordinated.remove(&dealing_id) else { return };
         if let Some(requester) = coordination.requester {
-            context.respond(requester, Err(error));
+            context.send_response(requester, Err(error));
         }
         let key_id = coordination.plan.get_key_id();
         if let Some(key_id) = key_id {

@@ -80,7 +80,7 @@ const MIN_REQUEST_WINDOW: usize = 16;
 const SETTLEMENT_TARGET: Duration = Duration::from_millis(1500);
 
 pub(crate) struct Dealings {
-    coordinated: BTreeMap<DealingId, coordinator::Coordination>,
+    coordinated: BTreeMap<DealingId, coordinator::DealingCoordination>,
     /// Client requests that wait for a slot in the window.
     waiting: VecDeque<(Requester, Request)>,
     /// Refreshes that wait for this node's dealing or settlement of the same key.
@@ -224,7 +224,7 @@ impl Lifecycle {
     }
 
     /// Remembers that the refresh `record` has settled, so that its request is not executed again.
-    pub(crate) fn remember_origin(&mut self, context: &mut Context, record: &KeyRecord) {
+    pub(crate) fn record_settled_refresh(&mut self, context: &mut Context, record: &KeyRecord) {
         if record.is_refresh() {
             self.dealings.settled_origins.insert(
                 (record.key_id, record.origin),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use super::check::create_conflict;
+use super::check::create_version_conflict;
 use crate::api::{ErrorCode, RequestError};
 use crate::backlog::is_misplaced;
 use crate::cluster::{ClusterState, Holders, LayoutId};
@@ -27,7 +27,7 @@ pub(super) fn check_parent_active(
 ) -> Result<(), RequestError> {
     if is_stranded(parent, cluster) {
         let number = parent.record.layout.number;
-        return Err(create_conflict(format!(
+        return Err(create_version_conflict(format!(
             "the dealt version is unsettled in retired layout {number}"
         )));
     }

@@ -26,22 +26,22 @@ const REVIEW_DELAY: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub(super) struct HolderCounts {
-    current: Tally,
+    current: HolderHistogram,
     /// While a job counts a snapshot: its holder states, and the changes since the snapshot.
-    next: Option<Tally>,
+    next: Option<HolderHistogram>,
     /// The keys that are not counted, because a holder has shown a higher settled version.
     superseded: BTreeMap<KeyId, Holders>,
     is_review_scheduled: bool,
 }
 
 #[derive(Clone, Default)]
-pub(crate) struct Tally {
+pub(crate) struct HolderHistogram {
     /// Each state with whether it is this node's. Empty while this node does not serve.
     states: Arc<BTreeMap<NodeId, (HolderState, bool)>>,
     totals: [isize; HOLDER_COUNT + 1],
 }
 
-impl Tally {
+impl HolderHistogram {
     /// Adds `change` to the total of `key_id`, if this node is the one of `holders` that counts it.
     fn count_key(&mut self, key_id: &KeyId, holders: Holders, change: isize) {
         let list_states = |requirement| {
@@ -58,21 +58,21 @@ impl Tally {
     }
 
     fn count_entries(&self, entries: &EntryMap) -> Self {
-        let mut tally = Self { states: self.states.clone(), ..Self::default() };
+        let mut histogram = Self { states: self.states.clone(), ..Self::default() };
         for slot in entries.list_slots(..) {
             if let Some(holders) = slot.get_settled_holders() {
-                tally.count_key(&slot.key_id, holders, 1);
+                histogram.count_key(&slot.key_id, holders, 1);
             }
         }
-        tally
+        histogram
     }
 }
 
 impl HolderCounts {
     fn count_key(&mut self, key_id: &KeyId, holders: Option<Holders>, change: isize) {
         let Some(holders) = holders else { return };
-        for tally in self.next.iter_mut().chain([&mut self.current]) {
-            tally.count_key(key_id, holders, change);
+        for histogram in self.next.iter_mut().chain([&mut self.current]) {
+            histogram.count_key(key_id, holders, change);
         }
     }
 }
@@ -143,7 +143,7 @@ impl Health {
         if counts.next.is_some() || states == *counts.current.states {
             return;
         }
-        let next = Tally { states: states.into(), ..Tally::default() };
+        let next = HolderHistogram { states: states.into(), ..HolderHistogram::default() };
         let changes = counts.next.insert(next.clone());
         counts
             .superseded
@@ -155,10 +155,10 @@ impl Health {
         });
     }
 
-    pub(crate) fn finish_count(&mut self, context: &mut Context, mut tally: Tally) {
+    pub(crate) fn finish_count(&mut self, context: &mut Context, mut histogram: HolderHistogram) {
         let changes = self.counts.next.take().unwrap_or_default().totals;
-        tally.totals.iter_mut().zip(changes).for_each(|(total, change)| *total += change);
-        self.counts.current = tally;
+        histogram.totals.iter_mut().zip(changes).for_each(|(total, change)| *total += change);
+        self.counts.current = histogram;
         self.review_holder_counts(context);
     }
 

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use clock::measure_clock_offset;
 pub(crate) use condition::{ProbeWrite, has_settled_shares};
-pub(crate) use counts::Tally;
+pub(crate) use counts::HolderHistogram;
 pub(crate) use holders::{
     describe_key, is_certainly_absent, is_key_at_risk, is_key_unrecoverable, list_holders,
     list_verified_holders,

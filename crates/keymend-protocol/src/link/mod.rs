@@ -251,7 +251,7 @@ impl Context {
     /// Sends `message` to the current incarnation of `recipient`, which may be this node.
     ///
     /// A node outside this node's cells is dialed on demand. Delivery is not guaranteed.
-    pub(crate) fn send(&mut self, recipient: NodeId, message: impl Into<Message>) {
+    pub(crate) fn send_message(&mut self, recipient: NodeId, message: impl Into<Message>) {
         if recipient == self.id {
             return self.loopback.push_back(message.into());
         }

@@ -177,7 +177,7 @@ impl Listings {
     ) {
         if let Err(error) = self.start_listing(context, requester, &request) {
             context.record_refusal(&request, &error);
-            context.respond(requester, Err(error));
+            context.send_response(requester, Err(error));
         }
     }
 
@@ -191,7 +191,7 @@ impl Listings {
         match message {
             ListMessage::ScanRequest { listing_id, request, cursor, max_key_count } => {
                 let scan = scan_keys(context, reconciler, &request, cursor, max_key_count);
-                context.send(sender, ListMessage::ScanResponse { listing_id, scan });
+                context.send_message(sender, ListMessage::ScanResponse { listing_id, scan });
             }
             ListMessage::ScanResponse { listing_id, scan } => {
                 self.merge_scan(context, sender, listing_id, scan);
@@ -228,7 +228,7 @@ impl Listings {
         let listing_id = context.rng.random();
         for node_id in &awaited {
             let request = Box::new(request.clone());
-            context.send(
+            context.send_message(
                 *node_id,
                 ListMessage::ScanRequest { listing_id, request, cursor, max_key_count },
             );
@@ -368,7 +368,7 @@ impl Listings {
                 ),
             )),
         };
-        context.respond(requester, result);
+        context.send_response(requester, result);
     }
 
     pub(crate) fn collect_waits(&self, waits: &mut WaitList) {

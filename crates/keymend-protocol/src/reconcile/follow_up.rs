@@ -137,7 +137,7 @@ impl Reconciler {
     }
 
     /// Settles or supersedes the highest known version. Returns whether the key needs more rounds.
-    pub(super) fn follow_up_key(
+    pub(super) fn advance_unsettled_key(
         &mut self,
         context: &mut Context,
         key_id: KeyId,
@@ -177,7 +177,10 @@ impl Reconciler {
         });
         let age = context.get_now() - task.opened_at;
         for (holder, version, certificate) in uncertified {
-            context.send(holder, SettleMessage { key_id, version, step: Step::Store(certificate) });
+            context.send_message(
+                holder,
+                SettleMessage { key_id, version, step: Step::Store(certificate) },
+            );
         }
         let is_turn = |(_, _, index): &(_, _, keymend_crypto::ShareIndex)| {
             age >= STAGGER * u32::from(index.get() - 1)

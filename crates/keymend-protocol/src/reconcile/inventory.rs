@@ -162,7 +162,7 @@ impl Reconciler {
                 None if !inventory.is_synced => self.start_pull(context, peer),
                 _ => {}
             }
-            context.send(peer, ReconcileMessage::Summary { digest, may_lack_keys });
+            context.send_message(peer, ReconcileMessage::Summary { digest, may_lack_keys });
         }
     }
 

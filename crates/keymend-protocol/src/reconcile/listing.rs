@@ -25,7 +25,7 @@ const REFUTING_HOLDER_COUNT: usize = 2;
 const MAX_REFUTED_LISTINGS: usize = 8;
 
 /// What one peer's inventory shows of a key. Its size does not depend on the peer's input (S6).
-pub(super) struct Listing {
+pub(super) struct InventoryClaim {
     peer: NodeId,
     highest_version: VersionId,
     /// Whether `highest_version` is settled and no other version is listed.
@@ -35,7 +35,7 @@ pub(super) struct Listing {
     is_refuted: bool,
 }
 
-impl Listing {
+impl InventoryClaim {
     fn get_sole_version(&self) -> Option<VersionId> {
         self.is_sole_and_settled.then_some(self.highest_version)
     }
@@ -101,7 +101,7 @@ impl Reconciler {
             self.schedule_task_slice(context);
         }
         let is_settled = versions.iter().any(|(_, stage)| *stage == Stage::Settled);
-        let mut listing = Listing {
+        let mut listing = InventoryClaim {
             peer,
             highest_version,
             is_sole_and_settled: is_settled && versions.len() == 1,

@@ -145,7 +145,7 @@ impl Reconciler {
             has_recovered: self.update_has_recovered(context),
         };
         let Some(entries) = page.take_snapshot(context.keys.get_entries()) else {
-            return context.send(peer, ReconcileMessage::Page(page));
+            return context.send_message(peer, ReconcileMessage::Page(page));
         };
         let max_key_count = request.max_key_count.clamp(1, context.limits.inventory_page_keys);
         let max_scanned_count = context.limits.inventory_scanned_keys;
@@ -165,7 +165,7 @@ pub(super) fn send_page(
     page: InventoryPage,
 ) {
     if context.links.get_boot_id(peer).is_some_and(|current| Some(current) == boot_id) {
-        context.send(peer, ReconcileMessage::Page(page));
+        context.send_message(peer, ReconcileMessage::Page(page));
     }
 }
 

@@ -106,7 +106,7 @@ impl Reconciler {
             remaining_digest,
             max_key_count,
         };
-        context.send(peer, ReconcileMessage::Pull(request));
+        context.send_message(peer, ReconcileMessage::Pull(request));
     }
 
     pub(super) fn handle_page(&mut self, context: &mut Context, peer: NodeId, page: InventoryPage) {

@@ -52,7 +52,7 @@ impl Reconciler {
         }
         let entry = context.keys.get_latest(&key_id).cloned().unwrap_or_default();
         let Some(task) = self.tasks.get_mut(&key_id) else { return };
-        task.learn_entry(&entry);
+        task.insert_known_entry(&entry);
         let Task { records, views, .. } = task.as_mut();
         // A removed node never answers again, and has no shares.
         let holders = records.values().flat_map(|known| known.record.holders);
@@ -234,8 +234,8 @@ impl Reconciler {
         });
         self.update_task(key_id, |task| task.concluded_state_tag = task.queried_state_tag);
         // T3: a starting node neither settles nor deals. Its tick takes the key up once it serves.
-        let has_follow_up =
-            context.state == NodeState::Serving && self.follow_up_key(context, key_id, &entry);
+        let has_follow_up = context.state == NodeState::Serving
+            && self.advance_unsettled_key(context, key_id, &entry);
         self.finish_task_round(
             context,
             key_id,

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use super::Reconciler;
 use keymend_crypto::THRESHOLD;
 
-use super::listing::Listing;
+use super::listing::InventoryClaim;
 use super::queue::{QueuePosition, Source};
 use super::view::{Query, View};
 use crate::api::{BlockReason, KeyState, WaitReason};
@@ -37,7 +37,7 @@ pub(super) struct Task {
     pub(super) round_count: u32,
     /// Set when something changes during a round, so that another round follows at once.
     pub(super) is_outdated: bool,
-    pub(super) listings: Vec<Listing>,
+    pub(super) listings: Vec<InventoryClaim>,
     /// What holders answered to queries.
     pub(super) views: BTreeMap<NodeId, View>,
     /// The versions whose certificates are verified, each with its strongest certificate.

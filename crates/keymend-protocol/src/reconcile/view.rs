@@ -84,7 +84,7 @@ pub(super) struct Query {
 
 impl Task {
     /// Remembers a verified record, unless a stronger certificate is known.
-    pub(super) fn learn_record(&mut self, certified: CertifiedRecord) {
+    pub(super) fn insert_known_record(&mut self, certified: CertifiedRecord) {
         let known =
             self.records.entry(certified.record.compute_version_id()).or_insert_with(|| {
                 self.has_new_record = true;
@@ -95,8 +95,8 @@ impl Task {
         }
     }
 
-    pub(super) fn learn_entry(&mut self, entry: &KeyEntry) {
-        list_certified(entry).for_each(|certified| self.learn_record(certified));
+    pub(super) fn insert_known_entry(&mut self, entry: &KeyEntry) {
+        list_certified(entry).for_each(|certified| self.insert_known_record(certified));
     }
 }
 
@@ -121,7 +121,11 @@ impl Reconciler {
 
     pub(super) fn query_holders(&mut self, context: &mut Context, key_id: KeyId) {
         let Some(task) = self.tasks.get_mut(&key_id) else { return };
-        context.keys.get_latest(&key_id).into_iter().for_each(|entry| task.learn_entry(entry));
+        context
+            .keys
+            .get_latest(&key_id)
+            .into_iter()
+            .for_each(|entry| task.insert_known_entry(entry));
         task.views.values_mut().for_each(|view| view.is_fresh = false);
         (task.has_new_record, task.queried_state_tag) = (false, context.gossip.get_tag());
         let known: VersionList = task
@@ -137,7 +141,10 @@ impl Reconciler {
             .filter(|holder| context.is_reachable(*holder))
             .collect();
         for holder in &awaited {
-            context.send(*holder, ReconcileMessage::Query { key_id, round, known: known.clone() });
+            context.send_message(
+                *holder,
+                ReconcileMessage::Query { key_id, round, known: known.clone() },
+            );
         }
         let timeout = if awaited.is_empty() { Duration::ZERO } else { ANSWER_TIMEOUT };
         let timer = context.start_timer(timeout, RecoveryTimer::QueryTimeout(key_id));
@@ -190,7 +197,7 @@ impl Reconciler {
                 .filter(|version| has_recovered && is_lacking(version))
                 .collect(),
         };
-        context.send(sender, ReconcileMessage::View(view));
+        context.send_message(sender, ReconcileMessage::View(view));
     }
 
     pub(super) fn handle_view(&mut self, context: &mut Context, holder: NodeId, mut view: KeyView) {
@@ -250,7 +257,7 @@ impl Reconciler {
             return;
         }
         let (timer, awaited) = (query.timer, query.awaited.clone());
-        records.into_iter().for_each(|certified| task.learn_record(certified));
+        records.into_iter().for_each(|certified| task.insert_known_record(certified));
         let is_proved = |version: &VersionId, stage: Stage| {
             task.records.get(version).is_some_and(|known| known.certificate.get_stage() >= stage)
         };

@@ -67,9 +67,8 @@ impl Reconciler {
         match queue
             .push_request(QueuedRequest { requester, work }, context.limits.queued_repair_requests)
         {
-            Some(QueuedRequest { requester, work: Work::Key { target, .. } }) => {
-                context.send(requester, RepairMessage::Response { target, contribution: None })
-            }
+            Some(QueuedRequest { requester, work: Work::Key { target, .. } }) => context
+                .send_message(requester, RepairMessage::Response { target, contribution: None }),
             None if queue.count_requests() == 1 => self.answer_repair_requests(context),
             _ => {}
         }
@@ -90,11 +89,12 @@ impl Reconciler {
             match work {
                 Work::Key { target, needs_record } => {
                     let contribution = contribute_to_key(context, requester, target, needs_record);
-                    context.send(requester, RepairMessage::Response { target, contribution });
+                    context
+                        .send_message(requester, RepairMessage::Response { target, contribution });
                 }
                 Work::Range(request, received_at) => {
                     let cost = self.start_range_answer(context, requester, request, received_at);
-                    self.repairs.helper_budget.add_debt(cost, rate);
+                    self.repairs.helper_budget.consume_units(cost, rate);
                 }
             }
         }

@@ -161,7 +161,7 @@ impl Reconciler {
                 self.admit_repair_request(context, sender, Work::Range(request, context.get_now()))
             }
             RepairMessage::CountRequest => {
-                context.send(sender, RepairMessage::Count(self.count_common_keys(sender)))
+                context.send_message(sender, RepairMessage::Count(self.count_common_keys(sender)))
             }
             RepairMessage::Count(count) => self.handle_key_count(context, sender, count),
             RepairMessage::RangeResponse(response) => {

@@ -186,7 +186,7 @@ impl AnsweredRange {
         context.actions.extend(event.map(Action::Audit));
         let service_us = (context.get_now() - received_at).as_micros() as u64;
         let response = RangeResponse { range_id, service_us, body };
-        context.send(recipient.node_id, RepairMessage::RangeResponse(response));
+        context.send_message(recipient.node_id, RepairMessage::RangeResponse(response));
     }
 }
 

@@ -32,7 +32,7 @@ pub(crate) struct RepairOrder {
 pub(super) struct Repair {
     order: RepairOrder,
     /// Earlier attempts stay open, so a slow helper's answer still counts.
-    attempts: Vec<Attempt>,
+    attempts: Vec<RepairAttempt>,
     timer: Option<TimerId>,
     failure: BlockReason,
     suspicion: Option<Suspicion>,
@@ -53,7 +53,7 @@ impl Suspicion {
     }
 }
 
-struct Attempt {
+struct RepairAttempt {
     helpers: Quorum,
     stamp: RequestStamp,
     contributions: [Option<Contribution>; THRESHOLD],
@@ -74,7 +74,7 @@ impl super::Repairs {
 
 impl Repair {
     /// Returns the helpers that have not answered `attempt`, while it is open.
-    fn list_awaited(&self, attempt: &Attempt) -> impl Iterator<Item = NodeId> {
+    fn list_awaited(&self, attempt: &RepairAttempt) -> impl Iterator<Item = NodeId> {
         let members =
             self.order.get_members(attempt.helpers).into_iter().zip(&attempt.contributions);
         members
@@ -141,7 +141,7 @@ impl Reconciler {
             .min_by_key(count_suspects)
         else {
             let timeout = self.repairs.timeout.get().max(ANSWER_TIMEOUT);
-            let is_awaited = |attempt: &Attempt| {
+            let is_awaited = |attempt: &RepairAttempt| {
                 !attempt.is_closed
                     && is_available(&attempt.helpers)
                     && !repair.list_awaited(attempt).any(|helper| {
@@ -177,7 +177,7 @@ impl Reconciler {
             .max()
             .unwrap_or_default();
         for (position, helper) in members.into_iter().enumerate() {
-            context.send(
+            context.send_message(
                 helper,
                 RepairMessage::Request {
                     target,
@@ -185,7 +185,7 @@ impl Reconciler {
                 },
             );
         }
-        repair.attempts.push(Attempt {
+        repair.attempts.push(RepairAttempt {
             helpers,
             stamp: self.traffic.stamp_request(context),
             contributions: Default::default(),

@@ -76,7 +76,7 @@ impl Route {
         hint.failed_nodes = std::array::from_fn(|_| failed_nodes.next());
         hint.is_speculative |= cause == Cause::Slowness;
         context.add_count(Counter::Forwards(cause), 1);
-        context.send(
+        context.send_message(
             holder,
             RouteMessage::Forward { route_id, hint, request: Box::new(self.request.clone()) },
         );
@@ -300,7 +300,7 @@ impl Routes {
         {
             context.log_request(&route.request, &route.requester.call, || error.message.clone());
         }
-        context.respond(route.requester, result);
+        context.send_response(route.requester, result);
     }
 }
 

@@ -99,8 +99,10 @@ impl Routes {
             Ok(_) if self.unverified_count >= context.limits.unverified_requests => {
                 let message =
                     format!("node_id {} has {} requests queued", context.id, self.unverified_count);
-                return context
-                    .respond(requester, Err(RequestError::new(ErrorCode::Overloaded, message)));
+                return context.send_response(
+                    requester,
+                    Err(RequestError::new(ErrorCode::Overloaded, message)),
+                );
             }
             Ok(check) => check,
             Err(error) => return context.refuse_request(requester, &request, error),

@@ -146,7 +146,7 @@ impl Routes {
                 // S6: the signing queue accounts for the payload only.
                 match crate::authorize::check_limits(&request) {
                     Ok(()) => return Some((requester, request)),
-                    Err(error) => context.respond(requester, Err(error)),
+                    Err(error) => context.send_response(requester, Err(error)),
                 }
             }
             RouteMessage::Answer { route_id, answer } => {
@@ -192,7 +192,7 @@ impl Routes {
         match requester.origin {
             Origin::Client(_) => self.forward_request(context, requester, request, &answer),
             Origin::Peer { node_id, route_id } => {
-                context.send(node_id, RouteMessage::Answer { route_id, answer })
+                context.send_message(node_id, RouteMessage::Answer { route_id, answer })
             }
         }
     }
@@ -217,11 +217,17 @@ impl Context {
         self.keys.get_entry(key_id)?.find_signable()
     }
 
-    pub(crate) fn respond(&mut self, requester: Requester, result: Result<Response, RequestError>) {
+    pub(crate) fn send_response(
+        &mut self,
+        requester: Requester,
+        result: Result<Response, RequestError>,
+    ) {
         match requester.origin {
             Origin::Client(handle) => self.actions.push_back(Action::Respond { handle, result }),
-            Origin::Peer { node_id, route_id } => self
-                .send(node_id, RouteMessage::Answer { route_id, answer: Answer::Served(result) }),
+            Origin::Peer { node_id, route_id } => self.send_message(
+                node_id,
+                RouteMessage::Answer { route_id, answer: Answer::Served(result) },
+            ),
         }
     }
 
@@ -233,7 +239,7 @@ impl Context {
         error: RequestError,
     ) {
         self.record_refusal(request, &error);
-        self.respond(requester, Err(error));
+        self.send_response(requester, Err(error));
     }
 
     /// V4: returns the error for the first of `node_ids` that is unreachable.

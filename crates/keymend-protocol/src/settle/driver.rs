@@ -129,7 +129,7 @@ impl Lifecycle {
             return waiters
                 .requesters
                 .into_iter()
-                .for_each(|requester| context.respond(requester, Err(error.clone())));
+                .for_each(|requester| context.send_response(requester, Err(error.clone())));
         }
         let reachability = context.check_reachable(record.holders);
         let (endorsements, acknowledgements) = Default::default();
@@ -319,7 +319,7 @@ impl Lifecycle {
         let Some(settlement) = self.settlements.driven.get(&(key_id, version)) else { return };
         let step = settlement.round.to_step();
         for holder in settlement.list_awaited() {
-            context.send(holder, SettleMessage { key_id, version, step: step.clone() });
+            context.send_message(holder, SettleMessage { key_id, version, step: step.clone() });
         }
     }
 
@@ -344,10 +344,10 @@ impl Lifecycle {
             let response = result
                 .clone()
                 .map(|key| Response::Key(health::describe_key(context, reconciler, key)));
-            context.respond(requester, response);
+            context.send_response(requester, response);
         }
         for holder in waiters.departing_holders {
-            context.send(holder, ReconcileMessage::Changed(id.0));
+            context.send_message(holder, ReconcileMessage::Changed(id.0));
         }
         self.resume_waiting_dealings(context, Some(id.0));
     }

@@ -253,7 +253,7 @@ pub(crate) fn reply_to_driver(
     ReplyTo { driver, key_id, version }: ReplyTo,
     step: Step,
 ) {
-    context.send(driver, SettleMessage { key_id, version, step });
+    context.send_message(driver, SettleMessage { key_id, version, step });
 }
 
 fn sign_claim(context: &mut Context, reply_to: ReplyTo, claim: Claim) {

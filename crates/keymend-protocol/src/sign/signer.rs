@@ -124,7 +124,7 @@ impl Context {
         if let Refusal::Rejected(error) = &reason {
             self.record_refusal(request, error);
         }
-        self.send(coordinator, SignMessage::Refusal { attempt_id, reason });
+        self.send_message(coordinator, SignMessage::Refusal { attempt_id, reason });
     }
 
     /// Records `event`, which must precede the release of a part of a signature.

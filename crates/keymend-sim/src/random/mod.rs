@@ -101,7 +101,7 @@ struct Simulation {
     interceptor: Rc<RefCell<interceptor::Interceptor>>,
     trace: trace::Trace,
     /// What the generator does later, by time and by ID.
-    agenda: BTreeMap<(Duration, u64), Task>,
+    scheduled_tasks: BTreeMap<(Duration, u64), Task>,
     id_count: u64,
     observations: Vec<(MachineId, Observation)>,
     event_count: u64,
@@ -144,7 +144,7 @@ impl Simulation {
             checker: Checker::default(),
             interceptor,
             trace: trace::Trace::new(level),
-            agenda: BTreeMap::new(),
+            scheduled_tasks: BTreeMap::new(),
             id_count: 0,
             observations: Vec::new(),
             event_count: 0,
@@ -159,20 +159,20 @@ impl Simulation {
         }
     }
 
-    /// Runs the cluster and the agenda for `duration`, with the checks after every event.
+    /// Runs the cluster and the scheduled tasks for `duration`, with the checks after every event.
     fn run_for(&mut self, duration: Duration) -> CheckResult {
         let end = self.cluster.get_time() + duration;
         self.advance_listing()?;
         loop {
             self.check_event()?;
             let due = self
-                .agenda
+                .scheduled_tasks
                 .first_key_value()
                 .map(|((time, _), _)| *time)
                 .filter(|time| *time <= end);
             if self.cluster.step(due.unwrap_or(end)) {
                 self.event_count += 1;
-            } else if let Some((_, task)) = due.and_then(|_| self.agenda.pop_first()) {
+            } else if let Some((_, task)) = due.and_then(|_| self.scheduled_tasks.pop_first()) {
                 task(self);
             } else {
                 return Ok(());
@@ -219,7 +219,7 @@ impl Simulation {
 
     fn schedule(&mut self, delay: Duration, task: impl FnOnce(&mut Self) + 'static) {
         let id = self.allocate_id();
-        self.agenda.insert((self.cluster.get_time() + delay, id), Box::new(task));
+        self.scheduled_tasks.insert((self.cluster.get_time() + delay, id), Box::new(task));
     }
 
     fn allocate_id(&mut self) -> u64 {

@@ -82,7 +82,7 @@ impl Simulation {
     fn check_degraded_cluster(&mut self) -> CheckResult {
         note!(self, "the network and the disks work again");
         self.is_faulty = false;
-        self.agenda.clear();
+        self.scheduled_tasks.clear();
         self.finish_rotation();
         self.cluster.heal_partitions();
         self.cluster.set_frame_faults(FrameFaults::default());

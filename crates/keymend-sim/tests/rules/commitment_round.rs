@@ -378,20 +378,20 @@ fn dealing_job_does_not_outlive_a_jump_of_the_wall_clock() {
 /// honest holders have lost the hashes.
 #[test]
 fn evicted_or_restarted_participation_never_reuses_a_revealed_dealing() {
-    let forget_hashes: [fn(&mut Cluster, NodeId); 2] =
+    let discard_hashes: [fn(&mut Cluster, NodeId); 2] =
         [Cluster::restart_node, |cluster, holder| {
             for number in 0..Limits::default().participations_per_peer {
                 let other_id = DealingId(hash_parts("other", &[&number.to_be_bytes()]));
                 cluster.inject_message(CORRUPT, holder, DealMessage::Commitment(other_id, [0; 32]));
             }
         }];
-    for forget_hashes in forget_hashes {
+    for discard_hashes in discard_hashes {
         let mut creation = ScriptedCreation::start(Scheme::Ed25519);
         let [first, second] = [(); 2].map(|()| creation.create_dealing());
         creation.send_hash(&first);
         let earlier = creation.revealed.take();
         assert_eq!(earlier.len(), 4 * 4);
-        HONEST.iter().for_each(|holder| forget_hashes(&mut creation.cluster, *holder));
+        HONEST.iter().for_each(|holder| discard_hashes(&mut creation.cluster, *holder));
         creation.cluster.run_for(SECOND);
         creation.send_hash(&second);
         creation.send_dealing(&second);

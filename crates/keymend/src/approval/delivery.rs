@@ -14,15 +14,15 @@ use serde::Serialize;
 use super::Session;
 use super::exposure::Exposure;
 use super::withheld::WithheldChanges;
+use crate::cluster_status::get_live_node;
 use crate::failure::Failure;
 use crate::output::format_list;
-use crate::survey::get_live_node;
 
 /// Bounds the wait for a replacement that may not run yet. Its peers deliver the state too.
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Session<'_> {
-    /// Sends the state to the new incarnations of `node_ids`, which the survey could not accept.
+    /// Sends the state to the new incarnations of `node_ids`, which the status query could not accept.
     pub(super) async fn deliver_to_replacements(
         &self,
         node_ids: &[NodeId],
@@ -44,7 +44,7 @@ impl Session<'_> {
 
     /// Sends the changes that each reachable node may lack, and reports who has stored them.
     pub async fn deliver_state(&self, withheld: &WithheldChanges) -> Delivery {
-        let Some(survey) = &self.survey else { return Delivery::default() };
+        let Some(cluster_status) = &self.cluster_status else { return Delivery::default() };
         // A client sends its whole state to a node that refuses a part of it.
         let client = match withheld.exclude_from(&self.get_state()) {
             Some(state) => Client::new(state, None, self.context.get_client_options()),
@@ -60,9 +60,11 @@ impl Session<'_> {
                 .submit_changes_to(*node_id, missing.map(|(_, change)| change.clone()).collect())
                 .await
         };
-        let mut delivery = Delivery { not_stored: survey.errors.clone(), ..Delivery::default() };
-        let submissions = survey.statuses.iter().map(submit_missing);
-        let results: Vec<_> = survey.statuses.keys().zip(join_all(submissions).await).collect();
+        let mut delivery =
+            Delivery { not_stored: cluster_status.errors.clone(), ..Delivery::default() };
+        let submissions = cluster_status.statuses.iter().map(submit_missing);
+        let results: Vec<_> =
+            cluster_status.statuses.keys().zip(join_all(submissions).await).collect();
         let refusal = results.iter().find_map(|(node_id, result)| match result {
             Err(Error::Refused(error)) if !error.code.is_retryable() => Some((node_id, error)),
             _ => None,

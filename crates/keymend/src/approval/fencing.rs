@@ -106,7 +106,8 @@ impl Session<'_> {
     }
 
     async fn assess_fencing(&self, node_ids: &BTreeSet<NodeId>) -> Result<ShareRisk, String> {
-        let survey = self.survey.as_ref().ok_or("--offline cannot ask the nodes")?;
+        let cluster_status =
+            self.cluster_status.as_ref().ok_or("--offline cannot ask the nodes")?;
         if let Some(result) = self.assessments.borrow().get(node_ids) {
             return result.clone();
         }
@@ -116,7 +117,7 @@ impl Session<'_> {
         let public_key = key.as_ref().ok().map(|key| key.get_public_key());
         let options = context.get_client_options();
         let client = context.create_client_with(state, key.as_ref().ok().cloned(), options);
-        let result = assess_share_risk(&client, public_key, survey, node_ids).await;
+        let result = assess_share_risk(&client, public_key, cluster_status, node_ids).await;
         let result = result.map_err(|error| match key {
             Ok(_) => format!("the nodes' keys cannot be inspected: {error:#}"),
             Err(error) => {

@@ -12,9 +12,9 @@ use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{ClusterState, Record};
 
 use super::Session;
+use crate::cluster_status::{WaitingHost, find_waiting_hosts};
 use crate::context::Context;
 use crate::failure::Failure;
-use crate::survey::{WaitingHost, find_waiting_hosts};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -39,7 +39,7 @@ struct Replacement<'a> {
 impl HostArguments {
     /// Opens a session, and checks the replacements among the result of `build_records`.
     ///
-    /// A host has `--timeout` to start. Each attempt has a new session, since T8 needs a recent survey.
+    /// A host has `--timeout` to start. Each attempt has a new session, since T8 needs a recent status query.
     pub async fn open_checked_session<'a>(
         &self,
         context: &'a Context,
@@ -67,12 +67,14 @@ impl HostArguments {
     ) -> Result<Option<String>> {
         let state = session.get_state();
         let replacements = list_replacements(records, &state);
-        let Some(survey) = session.survey.as_ref().filter(|_| !replacements.is_empty()) else {
+        let Some(cluster_status) =
+            session.cluster_status.as_ref().filter(|_| !replacements.is_empty())
+        else {
             return Ok(None);
         };
         for Replacement { node_id, .. } in &replacements {
             ensure!(
-                self.fence_running || !survey.statuses.contains_key(node_id),
+                self.fence_running || !cluster_status.statuses.contains_key(node_id),
                 Failure::Refused(format!(
                     "the approved incarnation of node_id {node_id} still answers; check the ID, \
                      and stop that node or pass --fence-running"
@@ -83,14 +85,14 @@ impl HostArguments {
             return Ok(None);
         }
         let get_address = |node_id: &NodeId| state.get_nodes()[node_id].api_address.as_str();
-        let mut addresses: BTreeSet<_> = survey.errors.keys().map(get_address).collect();
+        let mut addresses: BTreeSet<_> = cluster_status.errors.keys().map(get_address).collect();
         addresses.extend(replacements.iter().map(|replacement| replacement.api_address));
         let hosts = find_waiting_hosts(&session.client, addresses).await;
         replacements.iter().try_for_each(|replacement| replacement.check_conflicts(&hosts))?;
         // No host can wait at the address on which the running incarnation listens.
         let absent = replacements.iter().find(|Replacement { node_id, api_address, .. }| {
-            let is_occupied =
-                survey.statuses.contains_key(node_id) && get_address(node_id) == *api_address;
+            let is_occupied = cluster_status.statuses.contains_key(node_id)
+                && get_address(node_id) == *api_address;
             !is_occupied && !hosts.contains_key(api_address)
         });
         Ok(absent.map(|Replacement { node_id, api_address, .. }| {

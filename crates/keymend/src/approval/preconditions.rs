@@ -13,9 +13,9 @@ use keymend_protocol::cluster::{
 
 use super::description::format_timestamp;
 use super::rotation::{find_adoption_problem, find_rotation_problem};
+use crate::cluster_status::ClusterStatus;
 use crate::failure::Failure;
 use crate::output::format_list;
-use crate::survey::Survey;
 
 /// Returns the milliseconds since the Unix epoch.
 pub fn get_unix_time_ms() -> u64 {
@@ -63,7 +63,7 @@ pub fn check_against_state(change: &Change, state: &ClusterState) -> Result<()> 
 pub(super) fn check_against_nodes(
     change: &Change,
     state: &ClusterState,
-    survey: Option<&Survey>,
+    cluster_status: Option<&ClusterStatus>,
 ) -> Result<()> {
     let Change::Records { records, .. } = change else { return Ok(()) };
     for record in records {
@@ -71,8 +71,10 @@ pub(super) fn check_against_nodes(
             return Err(Failure::Refused(problem).into());
         }
         let Record::RetireLayout(layout_id) = record else { continue };
-        let blockers = match survey {
-            Some(survey) => state.list_retirement_blockers(*layout_id, &survey.statuses),
+        let blockers = match cluster_status {
+            Some(cluster_status) => {
+                state.list_retirement_blockers(*layout_id, &cluster_status.statuses)
+            }
             None => vec!["--offline cannot ask the nodes".into()],
         };
         let message = format!(
@@ -116,11 +118,14 @@ pub(super) fn check_offline_submission(change: &Change) -> Result<()> {
 
 /// P10: a minority of the nodes can lack a restriction of a client, which two changes of its
 /// permissions would outrank. An enrollment and a revocation need no majority.
-pub(super) fn check_permission_change(change: &Change, survey: &Survey) -> Result<()> {
+pub(super) fn check_permission_change(
+    change: &Change,
+    cluster_status: &ClusterStatus,
+) -> Result<()> {
     let Change::Records { records, .. } = change else { return Ok(()) };
     let changes_permissions = |record: &Record| matches!(record, Record::Client(client) if client.sequence > 1 && !client.grants.is_empty());
-    let answer_count = survey.statuses.len();
-    let node_count = answer_count + survey.errors.len();
+    let answer_count = cluster_status.statuses.len();
+    let node_count = answer_count + cluster_status.errors.len();
     ensure!(
         2 * answer_count > node_count || !records.iter().any(changes_permissions),
         Failure::Refused(format!(
@@ -263,8 +268,8 @@ mod tests {
 
     use super::*;
 
-    /// Returns 9 nodes in 3 zones with 2 layouts, and a survey in which no key awaits a move.
-    fn build_cluster() -> (ClusterState, Survey) {
+    /// Returns 9 nodes in 3 zones with 2 layouts, and a status query in which no key awaits a move.
+    fn build_cluster() -> (ClusterState, ClusterStatus) {
         let build_node = |id| NodeRecord {
             node_id: NodeId(id),
             sequence: 1,
@@ -303,16 +308,16 @@ mod tests {
         };
         let statuses =
             state.get_nodes().keys().map(|node_id| (*node_id, build_status(*node_id))).collect();
-        (state, Survey { statuses, errors: Default::default() })
+        (state, ClusterStatus { statuses, errors: Default::default() })
     }
 
     fn can_retire(node_ids: &[u32], modify_status: fn(&mut NodeStatus)) -> bool {
-        let (state, mut survey) = build_cluster();
+        let (state, mut cluster_status) = build_cluster();
         node_ids
             .iter()
-            .for_each(|id| modify_status(survey.statuses.get_mut(&NodeId(*id)).unwrap()));
+            .for_each(|id| modify_status(cluster_status.statuses.get_mut(&NodeId(*id)).unwrap()));
         let old_layout = state.get_active_layouts().last().unwrap().get_id();
-        state.list_retirement_blockers(old_layout, &survey.statuses).is_empty()
+        state.list_retirement_blockers(old_layout, &cluster_status.statuses).is_empty()
     }
 
     /// C2
@@ -326,11 +331,15 @@ mod tests {
             state.propose_rotation(state.get_operators().clone()),
         ];
         for (old_count, expected) in [(0, [true; 3]), (1, [false, true, true]), (10, [false; 3])] {
-            let (_, mut survey) = build_cluster();
-            survey.statuses.values_mut().take(old_count).for_each(|status| status.version = None);
+            let (_, mut cluster_status) = build_cluster();
+            cluster_status
+                .statuses
+                .values_mut()
+                .take(old_count)
+                .for_each(|status| status.version = None);
             let is_accepted = |change| {
                 let signed = state.create_proposal(change, 0);
-                super::super::versions::check_node_versions(&signed, Some(&survey)).is_ok()
+                super::super::versions::check_node_versions(&signed, Some(&cluster_status)).is_ok()
             };
             assert_eq!(changes.each_ref().map(is_accepted), expected, "old_count {old_count}");
         }

@@ -8,9 +8,9 @@ use keymend_protocol::api::NodeStatus;
 use keymend_protocol::cluster::{Change, ClusterState, NodeRecord, Record, SignedChange};
 use keymend_protocol::{ChangeDigest, ClusterId};
 
+use crate::cluster_status::ClusterStatus;
 use crate::failure::Failure;
 use crate::output::format_list;
-use crate::survey::Survey;
 
 /// Returns the changes of `state` that would lose their validity if `change` is a rotation.
 pub(super) fn list_omissions(change: &Change, state: &ClusterState) -> Vec<ChangeDigest> {
@@ -72,27 +72,34 @@ pub(super) fn find_adoption_problem(
         .then(|| format!("the records differ from those of the adopted change {digest}"))
 }
 
-fn list_statuses(survey: Option<&Survey>) -> impl Iterator<Item = &NodeStatus> {
-    survey.into_iter().flat_map(|survey| survey.statuses.values())
+fn list_statuses(cluster_status: Option<&ClusterStatus>) -> impl Iterator<Item = &NodeStatus> {
+    cluster_status.into_iter().flat_map(|cluster_status| cluster_status.statuses.values())
 }
 
 /// Returns whether `change` adopts a change that 3 nodes, and so an honest one, report as omitted.
-pub(super) fn is_reported_adoption(change: &Change, survey: Option<&Survey>) -> bool {
+pub(super) fn is_reported_adoption(
+    change: &Change,
+    cluster_status: Option<&ClusterStatus>,
+) -> bool {
     let Change::Records { records, .. } = change else { return false };
     let first = records.iter().find(|record| !record.is_risk_acceptance());
     let Some(Record::Adopt(digest)) = first else { return false };
-    let reports = list_statuses(survey).filter(|status| status.omitted_changes.contains(digest));
+    let reports =
+        list_statuses(cluster_status).filter(|status| status.omitted_changes.contains(digest));
     reports.count() >= THRESHOLD
 }
 
 /// Refuses to retire a layout or remove a node while an omitted layout may have placed keys there.
-pub(super) fn check_reported_omissions(change: &Change, survey: Option<&Survey>) -> Result<()> {
+pub(super) fn check_reported_omissions(
+    change: &Change,
+    cluster_status: Option<&ClusterStatus>,
+) -> Result<()> {
     let Change::Records { records, .. } = change else { return Ok(()) };
     let is_removal = |record: &Record| {
         matches!(record, Record::RetireLayout(_) | Record::Node(NodeRecord { removed: true, .. }))
     };
     let digests: BTreeSet<_> =
-        list_statuses(survey).flat_map(|status| &status.omitted_changes).collect();
+        list_statuses(cluster_status).flat_map(|status| &status.omitted_changes).collect();
     ensure!(
         digests.is_empty() || !records.iter().any(is_removal),
         Failure::Refused(format!(

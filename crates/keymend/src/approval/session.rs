@@ -18,9 +18,9 @@ use super::rotation::{check_reported_omissions, is_reported_adoption};
 use super::versions::check_node_versions;
 use super::withheld::is_restriction;
 use super::{ChangeReport, check_delivery, check_omissions, get_unix_time_ms};
+use crate::cluster_status::ClusterStatus;
 use crate::context::Context;
 use crate::failure::Failure;
-use crate::survey::Survey;
 
 /// An operator's view of the cluster.
 pub struct Session<'a> {
@@ -28,12 +28,12 @@ pub struct Session<'a> {
     /// Holds the merged state.
     pub client: Client,
     /// The nodes' status, unless the session is offline or the cluster has no nodes yet.
-    pub survey: Option<Survey>,
+    pub cluster_status: Option<ClusterStatus>,
     /// Whether a rotation may omit changes of the merged state (T6).
     pub allows_omissions: bool,
     /// The signed adoptions of those changes, which are submitted in one batch with the rotation.
     pub adoptions: Vec<SignedChange>,
-    /// The merged state at the time of the survey.
+    /// The merged state at the time of the status query.
     pub(super) initial_state: Arc<ClusterState>,
     pub(super) assessments: Assessments,
 }
@@ -47,9 +47,9 @@ impl<'a> Session<'a> {
         if is_offline || state.get_nodes().is_empty() {
             return Ok(Self::new(context, client, None));
         }
-        let survey = Survey::collect(&client).await;
+        let cluster_status = ClusterStatus::fetch_status(&client).await;
         if let (true, Some((node_id, error))) =
-            (survey.statuses.is_empty(), survey.errors.first_key_value())
+            (cluster_status.statuses.is_empty(), cluster_status.errors.first_key_value())
         {
             let message = format!(
                 "no node is reachable (node_id {node_id}: {error}); --offline uses only the cluster file"
@@ -62,15 +62,19 @@ impl<'a> Session<'a> {
             // This must not hold back a revocation. A command that saves again fails after its delivery.
             context.output.print_note(format_args!("warning: {error:#}"));
         }
-        Ok(Self::new(context, client, Some(survey)))
+        Ok(Self::new(context, client, Some(cluster_status)))
     }
 
-    pub(super) fn new(context: &'a Context, client: Client, survey: Option<Survey>) -> Self {
+    pub(super) fn new(
+        context: &'a Context,
+        client: Client,
+        cluster_status: Option<ClusterStatus>,
+    ) -> Self {
         let initial_state = client.get_cluster_state();
         Self {
             context,
             client,
-            survey,
+            cluster_status,
             allows_omissions: false,
             adoptions: Vec::new(),
             initial_state,
@@ -83,7 +87,7 @@ impl<'a> Session<'a> {
         self.client.get_cluster_state()
     }
 
-    /// Returns whether the state has gained a change since the survey.
+    /// Returns whether the state has gained a change since the status query.
     pub fn has_new_changes(&self) -> bool {
         self.get_state().get_digest() != self.initial_state.get_digest()
     }
@@ -111,13 +115,15 @@ impl<'a> Session<'a> {
         }
         if !state.get_changes().contains_key(&report.digest) {
             check_expiry(&signed)?;
-            check_node_versions(&signed, self.survey.as_ref())?;
+            check_node_versions(&signed, self.cluster_status.as_ref())?;
             self.check_change(&change)?;
             check_fencing(self, &change).await?;
-            if self.survey.is_none() && !state.get_nodes().is_empty() {
+            if self.cluster_status.is_none() && !state.get_nodes().is_empty() {
                 check_offline_submission(&change)?;
             }
-            self.survey.iter().try_for_each(|survey| check_permission_change(&change, survey))?;
+            self.cluster_status
+                .iter()
+                .try_for_each(|cluster_status| check_permission_change(&change, cluster_status))?;
             sign_submission(&mut signed, &state, keys)?;
             let changes = [vec![signed], self.adoptions.clone()].concat();
             changes.iter().try_for_each(check_length)?;
@@ -138,7 +144,9 @@ impl<'a> Session<'a> {
             !replaced.is_empty() && delivery.exposure.as_ref().is_some_and(Exposure::is_empty);
         self.deliver_to_replacements(&replaced, delivery).await;
         let is_unreachable = |node_id: &NodeId| {
-            self.survey.as_ref().is_some_and(|survey| survey.errors.contains_key(node_id))
+            self.cluster_status
+                .as_ref()
+                .is_some_and(|cluster_status| cluster_status.errors.contains_key(node_id))
         };
         // A node that the change approves, moves or drains is expected to be down.
         let is_required = |node_id: &&NodeId| {
@@ -163,10 +171,10 @@ impl<'a> Session<'a> {
             check_omissions(change, &state)?;
         }
         // The nodes that an applied retirement removed can no longer confirm that they are empty.
-        let survey = self.survey.as_ref();
-        if !is_reported_adoption(change, survey) {
-            check_reported_omissions(change, survey)?;
-            check_against_nodes(change, &state, survey)?;
+        let cluster_status = self.cluster_status.as_ref();
+        if !is_reported_adoption(change, cluster_status) {
+            check_reported_omissions(change, cluster_status)?;
+            check_against_nodes(change, &state, cluster_status)?;
         }
         Ok(())
     }

@@ -5,9 +5,9 @@ use keymend_protocol::cluster::{Change, Record, SignedChange};
 use keymend_protocol::{VERSION, Version};
 
 use super::withheld::is_restriction;
+use crate::cluster_status::ClusterStatus;
 use crate::failure::Failure;
 use crate::output::format_list;
-use crate::survey::Survey;
 
 /// The version of every release whose status has none.
 const UNREPORTED_VERSION: Version = Version::new(0, 1, 0);
@@ -25,8 +25,11 @@ pub fn check_own_version(signed: &SignedChange) -> Result<()> {
 ///
 /// A corrupt node can report any version, so only all nodes together hold back a fencing, a
 /// revocation, a disabling or a rotation.
-pub(super) fn check_node_versions(signed: &SignedChange, survey: Option<&Survey>) -> Result<()> {
-    let Some(Survey { statuses, .. }) = survey else { return Ok(()) };
+pub(super) fn check_node_versions(
+    signed: &SignedChange,
+    cluster_status: Option<&ClusterStatus>,
+) -> Result<()> {
+    let Some(ClusterStatus { statuses, .. }) = cluster_status else { return Ok(()) };
     let min_version = signed.get_min_versions().node;
     let old_nodes: Vec<_> = (statuses.iter())
         .filter(|(_, status)| status.version.clone().unwrap_or(UNREPORTED_VERSION) < min_version)

@@ -10,8 +10,8 @@ use keymend_protocol::cluster::{Change, ClusterState, KeyStatus, Record, SignedC
 use super::Session;
 use super::fencing::check_fencing;
 use super::preconditions::{check_against_nodes, check_expiry};
+use crate::cluster_status::ClusterStatus;
 use crate::failure::Failure;
-use crate::survey::Survey;
 
 /// The changes of the cluster file that must not be delivered, each with the reason.
 #[derive(Default)]
@@ -81,7 +81,7 @@ impl Session<'_> {
 
     /// Returns a session with only the nodes' changes, unless one node has all of the cluster file's.
     async fn open_node_session(&self) -> Option<Self> {
-        let statuses = &self.survey.as_ref()?.statuses;
+        let statuses = &self.cluster_status.as_ref()?.statuses;
         let mut unread_states: BTreeSet<_> =
             statuses.values().map(|status| status.stored_state_digest).collect();
         if unread_states.contains(&self.initial_state.get_digest()) {
@@ -99,8 +99,8 @@ impl Session<'_> {
             }
         }
         let client = Client::new(state, None, self.context.get_client_options());
-        let survey = Survey::collect(&client).await;
-        Some(Self::new(self.context, client, Some(survey)))
+        let cluster_status = ClusterStatus::fetch_status(&client).await;
+        Some(Self::new(self.context, client, Some(cluster_status)))
     }
 
     async fn check_undelivered_change(&self, signed: &SignedChange) -> Result<()> {
@@ -109,7 +109,7 @@ impl Session<'_> {
             return Ok(());
         }
         check_expiry(signed)?;
-        check_against_nodes(&change, &self.get_state(), self.survey.as_ref())?;
+        check_against_nodes(&change, &self.get_state(), self.cluster_status.as_ref())?;
         check_fencing(self, &change).await
     }
 }

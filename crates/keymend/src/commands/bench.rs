@@ -16,11 +16,11 @@ use keymend_testbed::{CUSTODY_MIX, create_keys, get_creation_concurrency, split_
 use serde::Serialize;
 use tokio::sync::mpsc;
 
+use crate::cluster_status::list_keys;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::format_fields;
 use crate::parsers::{parse_duration, parse_rate};
-use crate::survey::list_keys;
 
 /// Bounds the records that are kept in memory until the load ends.
 const MAX_RETAINED_BYTES: f64 = 16e9;

@@ -9,11 +9,11 @@ use serde_json::json;
 
 use super::operator::KeygenArguments;
 use crate::approval::{ApprovalArguments, describe_grants};
+use crate::cluster_status::ClusterStatus;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::{format_list, format_titled_table, format_variant};
 use crate::parsers::{parse_label, parse_public_key};
-use crate::survey::Survey;
 
 #[derive(Debug, Subcommand)]
 pub enum Command {
@@ -131,7 +131,7 @@ fn propose_revocation(state: &ClusterState, name_or_key: &str) -> Result<Vec<Rec
 
 async fn list_clients(context: &Context) -> Result<()> {
     let client = context.create_anonymous_client()?;
-    if Survey::collect(&client).await.statuses.is_empty() {
+    if ClusterStatus::fetch_status(&client).await.statuses.is_empty() {
         context
             .output
             .print_note("No node is reachable; this list comes from the cluster file alone.");

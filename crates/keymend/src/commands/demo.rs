@@ -21,11 +21,11 @@ use super::bench::{
     check_summary, collect_records, create_load_keys, format_counts, get_load_options,
 };
 use super::local::{READY_TIMEOUT, wait_for_nodes, watch_rebuild};
+use crate::cluster_status::inspect_keys;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::{Output, format_fields};
 use crate::parsers::{parse_duration, parse_rate};
-use crate::survey::inspect_keys;
 
 /// The default node count, key count and rate for a machine with at least the given core count.
 /// The rate loads about half of the cores.

@@ -81,7 +81,8 @@ impl OmissionArguments {
             return select_change(ClusterFile::load(path)?.changes)
                 .ok_or_else(|| anyhow::anyhow!("--from-file {path:?} lacks the change {digest}"));
         }
-        let statuses = session.survey.iter().flat_map(|survey| &survey.statuses);
+        let statuses =
+            session.cluster_status.iter().flat_map(|cluster_status| &cluster_status.statuses);
         for (node_id, _) in statuses.filter(|(_, status)| status.omitted_changes.contains(&digest))
         {
             let changes = session.client.fetch_omitted_changes(*node_id).await;

@@ -21,11 +21,11 @@ use serde::Serialize;
 
 use super::node::describe_key_state;
 use crate::approval::format_timestamp;
+use crate::cluster_status::{ClusterStatus, get_live_node};
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::{format_fields, format_list};
 use crate::parsers::parse_node_id;
-use crate::survey::{Survey, get_live_node};
 
 #[derive(Debug, Subcommand)]
 pub enum Command {
@@ -89,7 +89,7 @@ impl Command {
                 let challenge = challenge.unwrap_or_else(rand::random);
                 let state = context.run_until_interrupted(async {
                     let client = context.create_client()?;
-                    Survey::collect(&client).await;
+                    ClusterStatus::fetch_status(&client).await;
                     get_live_node(&client.get_cluster_state(), node_id)?;
                     let content = fetch_report(&client, node_id, challenge).await?;
                     write_file(&file, &[&content], WriteMode::CreatePrivate)?;

@@ -13,8 +13,8 @@ use keymend_protocol::cluster::{ClusterState, count_placeable};
 use keymend_protocol::{KeyId, NodeId};
 
 pub use self::shares::{ShareRisk, assess_share_risk};
+use crate::cluster_status::{ClusterStatus, find_cell_members, inspect_keys};
 use crate::output::format_list;
-use crate::survey::{Survey, find_cell_members, inspect_keys};
 
 /// The result of [`assess_signing_risk`].
 #[derive(Debug, PartialEq, Eq)]
@@ -30,13 +30,13 @@ pub enum Risk {
 /// A node that does not answer counts as lost.
 pub async fn assess_signing_risk(
     client: &Client,
-    survey: &Survey,
+    cluster_status: &ClusterStatus,
     node_ids: &[NodeId],
 ) -> Result<Risk> {
     let state = client.get_cluster_state();
     let members = find_cell_members(&state, node_ids);
     let select_members =
-        |predicate: fn(&NodeStatus) -> bool| survey.select_nodes(&members, predicate);
+        |predicate: fn(&NodeStatus) -> bool| cluster_status.select_nodes(&members, predicate);
     let uninformed = &members - &select_members(knows_its_keys);
     // A status is more recent than what the node's peers have heard from it.
     let mut excluded = &members - &select_members(NodeStatus::can_sign);
@@ -58,9 +58,9 @@ pub async fn assess_signing_risk(
 }
 
 /// Returns whether all holders of a key can be among the nodes that do not know their keys.
-pub fn can_overlook_keys(state: &ClusterState, survey: &Survey) -> bool {
+pub fn can_overlook_keys(state: &ClusterState, cluster_status: &ClusterStatus) -> bool {
     let is_uninformed =
-        |node_id: &NodeId| !survey.statuses.get(node_id).is_some_and(knows_its_keys);
+        |node_id: &NodeId| !cluster_status.statuses.get(node_id).is_some_and(knows_its_keys);
     let uninformed = state.get_nodes().keys().copied().filter(is_uninformed).collect();
     count_placeable_holders(state, &uninformed) == HOLDER_COUNT
 }

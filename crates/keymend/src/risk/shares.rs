@@ -16,7 +16,7 @@ use keymend_protocol::key::{Stage, VersionId};
 use keymend_protocol::{KeyId, NodeId};
 
 use super::{can_be_inspected, count_placeable_holders};
-use crate::survey::{Survey, find_cell_members, inspect_selected_keys};
+use crate::cluster_status::{ClusterStatus, find_cell_members, inspect_selected_keys};
 
 /// The result of [`assess_share_risk`].
 #[derive(Clone, Debug, Default)]
@@ -44,12 +44,12 @@ struct KeyShares {
 pub async fn assess_share_risk(
     client: &Client,
     client_key: Option<PublicKey>,
-    survey: &Survey,
+    cluster_status: &ClusterStatus,
     fenced: &BTreeSet<NodeId>,
 ) -> Result<ShareRisk> {
     let state = client.get_cluster_state();
     let members = find_cell_members(&state, &Vec::from_iter(fenced.clone()));
-    let intact = survey.select_nodes(&members, |status| {
+    let intact = cluster_status.select_nodes(&members, |status| {
         has_its_shares(status, &state) && status.recovery.unrecoverable == 0
     });
     let doubtful = &(&members - &intact) | fenced;
@@ -62,7 +62,7 @@ pub async fn assess_share_risk(
     let filter = InspectFilter::FewSharesWithout(doubtful.into_iter().collect());
     let is_affected =
         |key: &KeyReport| !list_possible_holders(&state, key.key_id).is_disjoint(fenced);
-    let candidates = inspect_nodes(client, survey, &members, &filter, is_affected).await?;
+    let candidates = inspect_nodes(client, cluster_status, &members, &filter, is_affected).await?;
     let unheard = &members - &(&intact & &candidates.keys().copied().collect());
     risk.summary.may_overlook_keys = count_placeable_holders(&state, &unheard) == HOLDER_COUNT;
     let client_record = client_key.and_then(|key| state.get_clients().get(&key));
@@ -76,7 +76,7 @@ pub async fn assess_share_risk(
     let holders = keys.keys().flat_map(|key_id| list_possible_holders(&state, *key_id)).collect();
     let is_candidate = |key: &KeyReport| keys.contains_key(&key.key_id);
     let answers =
-        inspect_nodes(client, survey, &holders, &InspectFilter::All, is_candidate).await?;
+        inspect_nodes(client, cluster_status, &holders, &InspectFilter::All, is_candidate).await?;
     for (node_id, reports) in answers.iter().filter(|(node_id, _)| !fenced.contains(node_id)) {
         for report in reports {
             keys.entry(report.key_id).or_default().add_report(*node_id, report);
@@ -107,12 +107,12 @@ fn list_possible_holders(state: &ClusterState, key_id: KeyId) -> BTreeSet<NodeId
 /// Fails only if no node answers, so that one node cannot make the result unknown.
 async fn inspect_nodes(
     client: &Client,
-    survey: &Survey,
+    cluster_status: &ClusterStatus,
     node_ids: &BTreeSet<NodeId>,
     filter: &InspectFilter,
     is_selected: impl Fn(&KeyReport) -> bool,
 ) -> Result<Inspections> {
-    let node_ids = survey.select_nodes(node_ids, can_be_inspected);
+    let node_ids = cluster_status.select_nodes(node_ids, can_be_inspected);
     let inspect_node = |node_id| inspect_selected_keys(client, node_id, filter, None, &is_selected);
     let results = join_all(node_ids.iter().copied().map(inspect_node)).await;
     let (mut inspections, mut last_error) =

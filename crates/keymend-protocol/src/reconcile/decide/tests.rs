@@ -30,7 +30,7 @@ use Expected::{Finish, Repair};
 fn create_task(stage: Stage, answers: [Answer; 4]) -> Task {
     let version = create_version(2, stage);
     let mut task = Task::new(KeyState::Pending, false, Source::Local, Instant::default());
-    task.learn_record(version.to_certified().unwrap());
+    task.insert_known_record(version.to_certified().unwrap());
     for (holder, answer) in (2..).map(NodeId).zip(answers) {
         let mut view = View { is_fresh: true, ..View::default() };
         match answer {

@@ -13,13 +13,13 @@ const JOIN_INTERVAL: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 pub(super) struct Helpers {
-    peers: BTreeMap<NodeId, Peer>,
+    peers: BTreeMap<NodeId, HelperState>,
     /// When a peer was last asked for the first time, or first answered.
     pub(super) joined_at: Option<Instant>,
 }
 
 #[derive(Default)]
-struct Peer {
+struct HelperState {
     /// The content of its latest [`RepairMessage::Count`].
     answer: Option<Option<u32>>,
     /// Whether it has left a range unanswered since. The next count shows that its queue is empty.
@@ -36,10 +36,10 @@ impl Helpers {
     pub(super) fn request_count(&mut self, context: &mut Context, peer: NodeId) {
         self.peers.entry(peer).or_insert_with(|| {
             self.joined_at = Some(context.get_now());
-            Peer::default()
+            HelperState::default()
         });
         if self.find_answer(peer).flatten().is_none() {
-            context.send(peer, RepairMessage::CountRequest);
+            context.send_message(peer, RepairMessage::CountRequest);
         }
     }
 

@@ -46,7 +46,7 @@ impl Reconciler {
             context.links.get_cell_peers().len(),
         )?;
         if let Some(rate) = self.max_repair_rate {
-            self.queue.rate_limiter.add_debt(expected_count - 1, rate);
+            self.queue.rate_limiter.consume_units(expected_count - 1, rate);
         }
         if keys.required.is_none() {
             let absent: Vec<_> = (context.links.get_cell_peers().iter().copied())
@@ -68,7 +68,7 @@ impl Reconciler {
         pass.open.insert(self.round_count, range);
         let request = Arc::new(RangeRequest { range_id: self.round_count, keys, helpers });
         for helper in &request.helpers {
-            context.send(*helper, RepairMessage::RangeRequest(request.clone()));
+            context.send_message(*helper, RepairMessage::RangeRequest(request.clone()));
         }
         Some(())
     }

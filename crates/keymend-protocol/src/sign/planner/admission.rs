@@ -22,12 +22,12 @@ const MAX_QUEUE_WAIT: Duration = Duration::from_secs(1);
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(25);
 
 /// The queue and the window of one protocol.
-pub(super) struct Lane {
+pub(super) struct AdmissionQueue {
     pub(super) queue: FairQueue,
     pub(super) window: Window,
 }
 
-impl Lane {
+impl AdmissionQueue {
     pub(super) fn new(protocol: Protocol) -> Self {
         Self { queue: FairQueue::default(), window: Window::new(protocol) }
     }
@@ -68,7 +68,7 @@ impl Planner {
         };
         let protocol = Protocol::from(record.descriptor.scheme);
         let has_capacity = self.has_capacity(context);
-        let Lane { queue, window } = &mut self.lanes[protocol as usize];
+        let AdmissionQueue { queue, window } = &mut self.admission_queues[protocol as usize];
         let queued = QueuedRequest { requester, request };
         if has_capacity && window.has_free_slot() && queue.get_slot_count() == 0 {
             self.activate_request(context, protocol, queued);
@@ -86,13 +86,14 @@ impl Planner {
         self.handle_reports(context);
     }
 
-    /// Starts queued requests while there is capacity. The lanes take turns.
+    /// Starts queued requests while there is capacity. The queues are served round-robin.
     pub(super) fn activate_requests(&mut self, context: &mut Context) {
         let mut has_activated = true;
         while std::mem::take(&mut has_activated) {
             for protocol in Protocol::ALL {
                 if self.has_capacity(context)
-                    && let Some(queued) = self.lanes[protocol as usize].pop_request(context)
+                    && let Some(queued) =
+                        self.admission_queues[protocol as usize].pop_request(context)
                 {
                     self.activate_request(context, protocol, queued);
                     has_activated = true;
@@ -104,7 +105,7 @@ impl Planner {
     /// Refuses the calls that have waited too long, or have no time left for a session.
     pub(super) fn expire_requests(&mut self, context: &mut Context) {
         let now = context.get_now();
-        for Lane { queue, window } in &mut self.lanes {
+        for AdmissionQueue { queue, window } in &mut self.admission_queues {
             let is_late = |queued: &QueuedRequest| {
                 now + window.session_time >= queued.requester.call.get_deadline()
             };
@@ -123,7 +124,7 @@ impl Planner {
     }
 
     pub(super) fn count_queued_slots(&self) -> usize {
-        self.lanes.iter().map(|lane| lane.queue.get_slot_count()).sum()
+        self.admission_queues.iter().map(|admission| admission.queue.get_slot_count()).sum()
     }
 
     fn has_capacity(&self, context: &Context) -> bool {
@@ -162,7 +163,7 @@ impl Planner {
             Counter::QueueMicroseconds,
             (now - requester.call.received_at).as_micros() as u64,
         );
-        self.lanes[protocol as usize].window.used_slot_count += count_slots(&request);
+        self.admission_queues[protocol as usize].window.used_slot_count += count_slots(&request);
         self.budget.record_calls(1);
         self.schemes.start_signing_job(context, estimate_job_cost(&request), move || {
             let result = verify_request(&check, &request, &record.descriptor);
@@ -179,7 +180,7 @@ impl Planner {
         match result {
             Ok(target) => self.start_coordination(context, admitted, target),
             Err(error) => {
-                self.lanes[protocol as usize].window.used_slot_count -=
+                self.admission_queues[protocol as usize].window.used_slot_count -=
                     count_slots(&admitted.request);
                 context.refuse_request(admitted.requester, &admitted.request, error);
             }
@@ -197,7 +198,7 @@ fn drop_request(
     if cause != DropCause::Speculative {
         context.log_request(&request, &requester.call, || message.clone());
     }
-    context.respond(requester, Err(RequestError::new(ErrorCode::Overloaded, message)));
+    context.send_response(requester, Err(RequestError::new(ErrorCode::Overloaded, message)));
 }
 
 fn find_signable_record(context: &Context, request: &Request) -> Option<Arc<KeyRecord>> {

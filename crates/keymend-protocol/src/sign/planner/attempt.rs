@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Planner;
-use super::coordinator::Coordination;
+use super::coordinator::SigningCoordination;
 use super::selection::Choice;
 use crate::attempts::{Cause, Token};
 use crate::key::KeyRecord;
@@ -94,7 +94,7 @@ impl Planner {
     pub(super) fn start_attempt(
         &mut self,
         context: &mut Context,
-        coordination: &mut Coordination,
+        coordination: &mut SigningCoordination,
         Choice { method, version, peers }: Choice,
         cause: Cause,
         index: u32,
@@ -205,7 +205,7 @@ impl Planner {
     pub(super) fn mark_overdue_attempts(
         &mut self,
         context: &mut Context,
-        coordination: &mut Coordination,
+        coordination: &mut SigningCoordination,
         grace_period: Duration,
     ) {
         let (now, history) = (context.get_now(), &mut coordination.history);
@@ -218,7 +218,9 @@ impl Planner {
             let mut suspects = attempt.unresponsive_peers.clone();
             if let Phase::Proposed(since) = attempt.phase {
                 suspects.retain(|peer| now - since >= context.get_health(*peer).get_round_trip());
-                suspects.iter().for_each(|peer| history.get_holder(*peer).strike_count += 2);
+                suspects
+                    .iter()
+                    .for_each(|peer| history.get_or_insert_holder(*peer).failure_score += 2);
                 history.has_culprit = true;
             } else {
                 // After the first responses, any signer can stall the others.

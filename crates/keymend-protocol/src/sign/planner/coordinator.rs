@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keymend_crypto::derivation::SigningTarget;
 
-use super::admission::{AdmittedRequest, Lane};
+use super::admission::{AdmissionQueue, AdmittedRequest};
 use super::attempt::{Attempt, Phase};
 use super::history::History;
 use super::queue::count_slots;
@@ -35,7 +35,7 @@ const MAX_STARTUP_DURATION: Duration = Duration::from_secs(10);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// A request that this node coordinates.
-pub(super) struct Coordination {
+pub(super) struct SigningCoordination {
     pub(super) id: u64,
     requester: Requester,
     pub(super) request: Arc<Request>,
@@ -68,7 +68,7 @@ pub(super) enum Outcome {
     Stale,
 }
 
-impl Coordination {
+impl SigningCoordination {
     /// Makes sure that the request is reconsidered at `time` or earlier.
     pub(super) fn wake_by(&mut self, context: &mut Context, time: Instant) {
         let (now, time) = (context.get_now(), time.min(self.deadline));
@@ -148,7 +148,7 @@ impl Planner {
                 history.has_culprit |= version.record.holders.contains(&node_id);
             }
         }
-        let coordination = Box::new(Coordination {
+        let coordination = Box::new(SigningCoordination {
             id: (offset >> 24) + self.schemes.allocate_serial(),
             requester,
             key_id,
@@ -177,7 +177,7 @@ impl Planner {
         let mut coordinations = self.coordinations.values();
         now - context.started_at < MAX_STARTUP_DURATION
             && coordinations.find(|coordination| coordination.has_slot).is_some_and(|oldest| {
-                let round_trip = self.lanes[Protocol::Ecdsa as usize].window.round_trip;
+                let round_trip = self.admission_queues[Protocol::Ecdsa as usize].window.round_trip;
                 now - oldest.admitted_at > 2 * round_trip + context.limits.latency_target / 8
             })
     }
@@ -193,7 +193,7 @@ impl Planner {
     pub(super) fn continue_coordination(
         &mut self,
         context: &mut Context,
-        mut coordination: Box<Coordination>,
+        mut coordination: Box<SigningCoordination>,
         outcome: Option<Outcome>,
     ) {
         match outcome.map_or_else(|| self.advance_coordination(context, &mut coordination), Err) {
@@ -209,7 +209,7 @@ impl Planner {
     fn advance_coordination(
         &mut self,
         context: &mut Context,
-        coordination: &mut Coordination,
+        coordination: &mut SigningCoordination,
     ) -> Result<Instant, Outcome> {
         let now = context.get_now();
         if now >= coordination.deadline {
@@ -233,15 +233,15 @@ impl Planner {
     fn start_planned_attempts(
         &mut self,
         context: &mut Context,
-        coordination: &mut Coordination,
+        coordination: &mut SigningCoordination,
     ) -> Result<(), Outcome> {
         // A peer that withholds nonces or a setup must not be chosen forever.
         if let Some((peers, _)) =
             coordination.awaited.take_if(|(_, due_at)| context.get_now() >= *due_at)
         {
-            peers
-                .into_iter()
-                .for_each(|peer| coordination.history.get_holder(peer).strike_count += 1);
+            peers.into_iter().for_each(|peer| {
+                coordination.history.get_or_insert_holder(peer).failure_score += 1
+            });
         }
         let Some(best) = self.find_best_signers(context, coordination)? else { return Ok(()) };
         let grace_period = self.common_delay.get_grace_period(context.get_now());
@@ -270,7 +270,7 @@ impl Planner {
     fn find_best_signers(
         &mut self,
         context: &mut Context,
-        coordination: &mut Coordination,
+        coordination: &mut SigningCoordination,
     ) -> Result<Option<Choice>, Outcome> {
         loop {
             match self.select_signers(context, coordination, false) {
@@ -300,7 +300,7 @@ impl Planner {
     fn prepare_signers(
         &mut self,
         context: &mut Context,
-        coordination: &mut Coordination,
+        coordination: &mut SigningCoordination,
         choice: &Choice,
     ) -> bool {
         let (now, scheme) = (context.get_now(), coordination.target.get_scheme());
@@ -322,7 +322,7 @@ impl Planner {
     fn is_version_outdated(
         &self,
         context: &Context,
-        Coordination { key_id, history, .. }: &Coordination,
+        SigningCoordination { key_id, history, .. }: &SigningCoordination,
     ) -> bool {
         let Some(entry) = context.keys.get_entry(key_id) else { return true };
         // Holders from which a key has moved away list no version at all.
@@ -336,7 +336,7 @@ impl Planner {
     fn recheck_versions(
         &mut self,
         context: &mut Context,
-        coordination: &mut Coordination,
+        coordination: &mut SigningCoordination,
     ) -> Result<(), Outcome> {
         let entry = context.keys.get_entry(&coordination.key_id);
         let newest_layout = context.cluster.get_newest_layout().map(|placement| placement.get_id());
@@ -347,14 +347,18 @@ impl Planner {
             return Err(Outcome::Stale);
         }
         let is_first_check = !std::mem::replace(&mut coordination.has_rechecked_versions, true);
-        if is_first_check && coordination.history.forget_peer_versions() {
+        if is_first_check && coordination.history.clear_peer_versions() {
             return Ok(());
         }
         Err(Outcome::Failed(self.describe_failure(context, coordination)))
     }
 
-    fn describe_failure(&self, context: &Context, coordination: &Coordination) -> RequestError {
-        let Coordination { key_id, target, history, attempt_count, .. } = coordination;
+    fn describe_failure(
+        &self,
+        context: &Context,
+        coordination: &SigningCoordination,
+    ) -> RequestError {
+        let SigningCoordination { key_id, target, history, attempt_count, .. } = coordination;
         let version = context.keys.get_entry(key_id).and_then(|entry| entry.get_committed().next());
         let holders = version.into_iter().flat_map(|version| version.record.holders);
         let mut message = format!(
@@ -375,15 +379,15 @@ impl Planner {
         RequestError::new(code, message + &history.describe_faults())
     }
 
-    pub(super) fn get_window(&mut self, coordination: &Coordination) -> &mut Window {
-        &mut self.lanes[Protocol::from(coordination.target.get_scheme()) as usize].window
+    pub(super) fn get_window(&mut self, coordination: &SigningCoordination) -> &mut Window {
+        &mut self.admission_queues[Protocol::from(coordination.target.get_scheme()) as usize].window
     }
 
     /// S6: adapts the window to a session that took `delay` longer than its round trips.
     pub(super) fn record_session(
         &mut self,
         context: &Context,
-        coordination: &Coordination,
+        coordination: &SigningCoordination,
         delay: Duration,
     ) {
         if coordination.has_slot {
@@ -397,10 +401,10 @@ impl Planner {
 
     /// S6: when silent holders return, their requests resume within the window, not all at once.
     /// A late one goes behind the queue, and none starts a session that its deadline would cancel.
-    fn acquire_slot(&mut self, context: &Context, coordination: &mut Coordination) -> bool {
+    fn acquire_slot(&mut self, context: &Context, coordination: &mut SigningCoordination) -> bool {
         let now = context.get_now();
-        let Lane { queue, window } =
-            &mut self.lanes[Protocol::from(coordination.target.get_scheme()) as usize];
+        let AdmissionQueue { queue, window } =
+            &mut self.admission_queues[Protocol::from(coordination.target.get_scheme()) as usize];
         let has_room =
             match coordination.requester.call.get_age(now) < context.limits.latency_target {
                 true => window.can_resume_request(),
@@ -417,7 +421,7 @@ impl Planner {
         coordination.has_slot
     }
 
-    fn release_slot(&mut self, coordination: &mut Coordination) {
+    fn release_slot(&mut self, coordination: &mut SigningCoordination) {
         if std::mem::take(&mut coordination.has_slot) {
             self.get_window(coordination).used_slot_count -= count_slots(&coordination.request);
         }
@@ -426,11 +430,11 @@ impl Planner {
     fn finish_coordination(
         &mut self,
         context: &mut Context,
-        mut coordination: Coordination,
+        mut coordination: SigningCoordination,
         outcome: Outcome,
     ) {
         self.release_slot(&mut coordination);
-        let Coordination {
+        let SigningCoordination {
             requester,
             request,
             key_id,
@@ -455,7 +459,7 @@ impl Planner {
                         format!("signed after {prior_ms} ms elsewhere, {queue_ms} ms in the queue and {attempt_count} attempts{faults}")
                     });
                 }
-                context.respond(requester, Ok(Response::Signature(output)));
+                context.send_response(requester, Ok(Response::Signature(output)));
             }
             Outcome::Failed(error) => {
                 context.log_request(&request, call, || error.message.clone());
@@ -499,7 +503,7 @@ impl Planner {
 ///
 /// Both windows fill the same nodes' queues, which an ECDSA session passes more often. A batch
 /// keeps those queues shorter, for the single requests beside it.
-fn get_delay_target(latency_target: Duration, coordination: &Coordination) -> Duration {
+fn get_delay_target(latency_target: Duration, coordination: &SigningCoordination) -> Duration {
     let target = match Protocol::from(coordination.target.get_scheme()) {
         Protocol::Frost => latency_target / 10,
         Protocol::Ecdsa => latency_target / 4,

@@ -21,7 +21,7 @@ pub(super) struct History {
 #[derive(Default)]
 pub(super) struct HolderHistory {
     /// Ranks the holder behind those with fewer. An identified failure adds 2, a shared one 1.
-    pub(super) strike_count: u32,
+    pub(super) failure_score: u32,
     /// The holder's committed versions, if it has refused one.
     pub(super) versions: Option<Vec<RecordDigest>>,
     /// Why the holder is not asked again.
@@ -36,7 +36,7 @@ pub(super) struct QuorumHistory {
 }
 
 impl History {
-    pub(super) fn get_holder(&mut self, node_id: NodeId) -> &mut HolderHistory {
+    pub(super) fn get_or_insert_holder(&mut self, node_id: NodeId) -> &mut HolderHistory {
         self.holders.entry(node_id).or_default()
     }
 
@@ -52,7 +52,7 @@ impl History {
     pub(super) fn record_unattributed(&mut self, peers: &[NodeId]) {
         self.has_culprit = false;
         self.unattributed_count += 1;
-        peers.iter().for_each(|peer| self.get_holder(*peer).strike_count += 1);
+        peers.iter().for_each(|peer| self.get_or_insert_holder(*peer).failure_score += 1);
     }
 
     /// Ranks `suspect` last, and the other `holders` in its zone just before it.
@@ -64,7 +64,8 @@ impl History {
     ) {
         let get_zone = |node_id| cluster.get_nodes().get(&node_id).map(|node| &node.zone);
         for holder in holders.into_iter().filter(|holder| get_zone(*holder) == get_zone(suspect)) {
-            self.get_holder(holder).strike_count += if holder == suspect { 4 } else { 2 };
+            self.get_or_insert_holder(holder).failure_score +=
+                if holder == suspect { 4 } else { 2 };
         }
     }
 
@@ -99,7 +100,7 @@ impl History {
                 format!("; nodes {} are not linked", join_ids(peers.iter().collect()))
             })
             .collect();
-        let suspects = self.holders.iter().filter(|(_, holder)| holder.strike_count > 0);
+        let suspects = self.holders.iter().filter(|(_, holder)| holder.failure_score > 0);
         let suspects = join_ids(suspects.map(|(node_id, _)| node_id).collect());
         if !suspects.is_empty() {
             text += &format!("; suspected nodes: {suspects}");
@@ -118,7 +119,7 @@ impl History {
     }
 
     /// Forgets those lists, which a refresh in progress outdates. Returns whether there were any.
-    pub(super) fn forget_peer_versions(&mut self) -> bool {
+    pub(super) fn clear_peer_versions(&mut self) -> bool {
         let forgotten = self.holders.values_mut().filter_map(|holder| holder.versions.take());
         forgotten.count() > 0
     }

@@ -7,19 +7,19 @@ use crate::invariant::{InvariantResult, require_at_most, require_equal};
 
 impl Planner {
     pub(crate) fn check_invariants(&self, context: &Context, has_jobs: bool) -> InvariantResult {
-        for (lane, protocol) in self.lanes.iter().zip(Protocol::ALL) {
+        for (admission, protocol) in self.admission_queues.iter().zip(Protocol::ALL) {
             let occupants = self.coordinations.values().filter(|coordination| {
                 coordination.has_slot
                     && Protocol::from(coordination.target.get_scheme()) == protocol
             });
             let slot_count = occupants.map(|coordination| count_slots(&coordination.request)).sum();
-            lane.queue.check_invariants()?;
+            admission.queue.check_invariants()?;
             // A request whose signature a job is verifying has its slots already.
             let require_count = if has_jobs { require_at_most } else { require_equal };
             require_count(
                 "the open requests' slot count",
                 slot_count,
-                lane.window.used_slot_count,
+                admission.window.used_slot_count,
             )?;
         }
         for (peer_id, health) in &context.peer_health {

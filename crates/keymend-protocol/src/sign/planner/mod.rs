@@ -19,9 +19,9 @@ use std::time::Duration;
 
 use keymend_crypto::Scheme;
 
-use self::admission::Lane;
+use self::admission::AdmissionQueue;
 pub(super) use self::admission::VerifiedRequest;
-use self::coordinator::Coordination;
+use self::coordinator::SigningCoordination;
 use super::SignMessage;
 use super::input::{SigningResult, SigningTimer};
 use super::interface::Report;
@@ -41,8 +41,8 @@ const MAX_REPORTED_QUEUE_LENGTH: usize = 64;
 pub(crate) struct Planner {
     pub(super) schemes: Schemes,
     /// By [`Protocol`].
-    lanes: [Lane; 2],
-    coordinations: BTreeMap<u64, Box<Coordination>>,
+    admission_queues: [AdmissionQueue; 2],
+    coordinations: BTreeMap<u64, Box<SigningCoordination>>,
     has_queue_timer: bool,
     budget: AttemptBudget,
     /// The delay of each attempt's first response, which one slow peer cannot raise.
@@ -65,7 +65,7 @@ impl Default for Planner {
     fn default() -> Self {
         Self {
             schemes: Schemes::default(),
-            lanes: Protocol::ALL.map(Lane::new),
+            admission_queues: Protocol::ALL.map(AdmissionQueue::new),
             coordinations: BTreeMap::new(),
             has_queue_timer: false,
             budget: AttemptBudget::default(),
@@ -186,7 +186,7 @@ impl Planner {
             .collect();
         round_trips.sort_unstable();
         let median = round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
-        self.lanes.iter_mut().for_each(|lane| lane.window.round_trip = median);
+        self.admission_queues.iter_mut().for_each(|admission| admission.window.round_trip = median);
         self.budget.record_time(HEARTBEAT_INTERVAL);
         for peer_id in peer_ids.into_iter().chain([context.id]) {
             self.maintain_peer(context, peer_id);
@@ -242,7 +242,7 @@ impl Planner {
     fn answer_probe(&mut self, context: &mut Context, peer_id: NodeId, is_recovered: bool) {
         if context.state == NodeState::Serving {
             self.update_warm_up(context, is_recovered);
-            context.send(
+            context.send_message(
                 peer_id,
                 SignMessage::ProbeAck { is_recovered: self.has_warmed_up && is_recovered },
             );
@@ -258,7 +258,7 @@ impl Planner {
             && context.has_link(peer_id);
         if is_linked && !context.get_health(peer_id).is_recovered {
             // The answer is not timed, or a node that is still starting would count as silent.
-            context.send(peer_id, SignMessage::Probe);
+            context.send_message(peer_id, SignMessage::Probe);
         }
     }
 

@@ -6,7 +6,7 @@ use keymend_crypto::THRESHOLD;
 
 use super::Planner;
 use super::attempt::{Attempt, Phase};
-use super::coordinator::{Coordination, Outcome};
+use super::coordinator::{Outcome, SigningCoordination};
 use crate::api::{RequestError, SignatureOutput};
 use crate::sign::interface::{Aggregate, AggregateError};
 use crate::sign::{AttemptId, Refusal};
@@ -106,11 +106,11 @@ impl Planner {
             Err(AggregateError(culprits)) => {
                 coordination.record_failure(context, &attempt);
                 if culprits.is_empty() {
-                    coordination.blame_signers(context, &attempt);
+                    coordination.penalize_signers(context, &attempt);
                 }
                 for (index, problem) in culprits {
                     let culprit = attempt.record.get_holder(index);
-                    coordination.history.get_holder(culprit).exclusion =
+                    coordination.history.get_or_insert_holder(culprit).exclusion =
                         Some("sent an invalid part".into());
                     context.penalize_peer(
                         culprit,
@@ -129,7 +129,7 @@ impl Planner {
         context: &mut Context,
         attempt_id: AttemptId,
         signer: NodeId,
-    ) -> Option<(Box<Coordination>, Attempt)> {
+    ) -> Option<(Box<SigningCoordination>, Attempt)> {
         let mut attempts = self.coordinations.get(&attempt_id.signing_id)?.attempts.iter();
         let offset = attempts.position(|attempt| {
             attempt.id == attempt_id && (signer == context.id || attempt.peers.contains(&signer))
@@ -143,7 +143,7 @@ impl Planner {
     fn record_success(
         &mut self,
         context: &mut Context,
-        coordination: &Coordination,
+        coordination: &SigningCoordination,
         winner: &mut Attempt,
     ) {
         let now = context.get_now();
@@ -185,7 +185,7 @@ impl Planner {
     }
 }
 
-impl Coordination {
+impl SigningCoordination {
     fn record_failure(&mut self, context: &Context, attempt: &Attempt) {
         (self.has_failure, self.history.has_culprit) = (true, true);
         self.history.delay_quorum(context.get_now(), &attempt.peers, RETRY_DELAY);
@@ -198,16 +198,16 @@ impl Coordination {
         sender: NodeId,
         reason: Refusal,
     ) {
-        let holder = self.history.get_holder(sender);
+        let holder = self.history.get_or_insert_holder(sender);
         match reason {
             Refusal::NotLinked => return self.history.exclude_quorum(&attempt.peers),
             Refusal::PeerUnavailable => {
                 return attempt
                     .peers
                     .iter()
-                    .for_each(|peer| self.history.get_holder(*peer).strike_count += 1);
+                    .for_each(|peer| self.history.get_or_insert_holder(*peer).failure_score += 1);
             }
-            Refusal::CheckFailed => return self.blame_signers(context, attempt),
+            Refusal::CheckFailed => return self.penalize_signers(context, attempt),
             Refusal::Rejected(RequestError { code, .. }) => {
                 holder.exclusion = Some(format!("refused with the code {code:?}"))
             }
@@ -215,20 +215,20 @@ impl Coordination {
                 context.get_health(sender).is_recovered &= !versions.is_empty();
                 versions.truncate(MAX_LISTED_VERSIONS);
                 holder.versions = Some(versions);
-                holder.strike_count += 1;
+                holder.failure_score += 1;
             }
             Refusal::Busy => {
-                holder.strike_count += 1;
+                holder.failure_score += 1;
                 self.history.delay_quorum(context.get_now(), &attempt.peers, REFUSAL_PENALTY);
             }
-            Refusal::UnknownNonce => holder.strike_count += 1,
+            Refusal::UnknownNonce => holder.failure_score += 1,
         }
         let deadline = context.get_now() + REFUSAL_PENALTY;
         context.get_health(sender).avoid_until(deadline);
     }
 
     /// Notes a failure that identified nobody. If all holders signed, it says nothing about any.
-    fn blame_signers(&mut self, context: &mut Context, attempt: &Attempt) {
+    fn penalize_signers(&mut self, context: &mut Context, attempt: &Attempt) {
         self.history.record_unattributed(&attempt.peers);
         if !attempt.has_all_holders() {
             let deadline = context.get_now() + FAILURE_SUSPICION;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
 use rand::RngExt;
 
-use super::coordinator::Coordination;
+use super::coordinator::SigningCoordination;
 use super::history::History;
 use super::{Planner, Protocol};
 use crate::key::{HeldVersion, VersionId};
@@ -18,7 +18,7 @@ const LATENCY_JITTER_US: u64 = 2000;
 /// The expected wait for what an ECDSA signer lacks, besides the round trips.
 const SETUP_LATENCY: Duration = Duration::from_millis(100);
 /// One failure within the request outweighs any penalty from earlier requests.
-const STRIKE_PENALTY: u32 = 20;
+const FAILURE_PENALTY: u32 = 20;
 /// A holder that is recovering or has a fault ranks behind any that has only earlier penalties.
 const UNREADY_PENALTY: u32 = 5;
 
@@ -81,7 +81,7 @@ impl Planner {
     pub(super) fn select_signers(
         &mut self,
         context: &mut Context,
-        coordination: &Coordination,
+        coordination: &SigningCoordination,
         is_untried_required: bool,
     ) -> Selection {
         let (now, history) = (context.get_now(), &coordination.history);
@@ -193,11 +193,11 @@ impl Planner {
                 Protocol::Frost => round_trip + delay + jitter,
                 Protocol::Ecdsa => 2 * round_trip + SETUP_LATENCY,
             };
-            let strike_count = holder.map_or(0, |holder| holder.strike_count);
+            let failure_score = holder.map_or(0, |holder| holder.failure_score);
             candidates.push(Candidate {
                 node_id,
-                is_reliable: strike_count == 0 && !has_fault && health.is_reliable(now),
-                penalty: strike_count * STRIKE_PENALTY
+                is_reliable: failure_score == 0 && !has_fault && health.is_reliable(now),
+                penalty: failure_score * FAILURE_PENALTY
                     + health.get_penalty(now)
                     + UNREADY_PENALTY * u32::from(has_fault || !health.is_recovered),
                 round_trip,
@@ -215,7 +215,7 @@ impl Planner {
 /// no time would remain for the fallback.
 fn can_use_all_holders(
     context: &Context,
-    coordination: &Coordination,
+    coordination: &SigningCoordination,
     methods: &[Method],
     candidates: &[Candidate],
     pair: [Candidate; 2],

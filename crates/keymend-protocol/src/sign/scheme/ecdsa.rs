@@ -29,7 +29,7 @@ pub(super) struct Session {
     pub(super) record: Arc<KeyRecord>,
     /// The other two signers, in the order of the quorum and of the message arrays.
     pub(super) peers: [NodeId; 2],
-    pub(super) stage: Stage,
+    pub(super) stage: SessionStage,
     pub(super) round1: [Option<ReceivedRound1>; 2],
     pub(super) round2: [Option<Box<Round2Message>>; 2],
     /// This signer's round 2 for the coordinator, if it travels with the fragment.
@@ -37,7 +37,7 @@ pub(super) struct Session {
     expires_at: Instant,
 }
 
-pub(super) enum Stage {
+pub(super) enum SessionStage {
     Preparing(Box<Preparation>),
     /// A job owns the secrets.
     Computing,
@@ -87,7 +87,7 @@ impl Schemes {
         if self.ecdsa_sessions.contains_key(&id) {
             return;
         }
-        let is_full = self.get_peer(coordinator).session_count
+        let is_full = self.get_or_insert_peer(coordinator).session_count
             >= context.limits.ecdsa_sessions_per_peer
             || self.ecdsa_sessions.len() >= context.limits.ecdsa_sessions;
         let admitted = match is_full {
@@ -123,7 +123,10 @@ impl Schemes {
         let now = context.get_now();
         let Some(session) = self.ecdsa_sessions.get_mut(&id) else {
             if id.coordinator != context.id {
-                self.get_peer(sender).process.early_messages.push_message(now, id, message);
+                self.get_or_insert_peer(sender)
+                    .process
+                    .early_messages
+                    .push_message(now, id, message);
             }
             return;
         };
@@ -152,8 +155,8 @@ impl Schemes {
     /// Removes a session. Its secrets are erased when the caller drops it.
     pub(super) fn close_ecdsa_session(&mut self, id: SessionId) -> Option<Box<Session>> {
         let session = self.ecdsa_sessions.remove(&id)?;
-        self.get_peer(id.coordinator).session_count -= 1;
-        if matches!(session.stage, Stage::Preparing(_)) {
+        self.get_or_insert_peer(id.coordinator).session_count -= 1;
+        if matches!(session.stage, SessionStage::Preparing(_)) {
             for peer in session.peers {
                 self.get_vole_pool(peer).waiters.retain(|(_, waiter)| *waiter != id);
             }
@@ -211,14 +214,15 @@ impl Schemes {
             is_proposed: !is_coordinator,
             record: record.clone(),
             peers,
-            stage: Stage::Preparing(preparation),
-            round1: peers.map(|peer| self.get_peer(peer).process.early_messages.take_message(id)),
+            stage: SessionStage::Preparing(preparation),
+            round1: peers
+                .map(|peer| self.get_or_insert_peer(peer).process.early_messages.take_message(id)),
             round2: [None, None],
             deferred_round2: None,
             expires_at: proposal.get_deadline(context.get_now()),
         };
         self.ecdsa_sessions.insert(id, Box::new(session));
-        self.get_peer(id.coordinator).session_count += 1;
+        self.get_or_insert_peer(id.coordinator).session_count += 1;
         self.advance_session(context, id);
         if is_coordinator && is_waiting {
             self.queue_proposals(context, id);
@@ -236,7 +240,7 @@ impl Schemes {
         {
             let half = pool.receiver_halves.pop_front();
             let session = self.ecdsa_sessions.get_mut(&id).expect("a waiting session is open");
-            if let Stage::Preparing(preparation) = &mut session.stage {
+            if let SessionStage::Preparing(preparation) = &mut session.stage {
                 preparation.voles[usize::from(session.peers[1] == peer_id)] = half;
             }
             self.advance_session(context, id);

@@ -67,7 +67,7 @@ impl Schemes {
         self.close_ecdsa_session(SessionId { coordinator: context.id, attempt_id });
         for peer in attempt.plan.peers {
             if context.has_link(peer) {
-                context.send(peer, SignMessage::EcdsaCancel { attempt_id });
+                context.send_message(peer, SignMessage::EcdsaCancel { attempt_id });
             }
         }
     }

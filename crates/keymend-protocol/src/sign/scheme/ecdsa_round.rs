@@ -9,7 +9,7 @@ use keymend_crypto::ecdsa::{
     SigningError, SigningRequest, start_signing,
 };
 
-use super::ecdsa::{Authorization, Preparation, Session, Stage};
+use super::ecdsa::{Authorization, Preparation, Session, SessionStage};
 use super::{SchemeResult, Schemes};
 use crate::Context;
 use crate::api::RequestError;
@@ -76,19 +76,22 @@ impl Schemes {
     pub(super) fn advance_session(&mut self, context: &mut Context, id: SessionId) {
         let Some(session) = self.ecdsa_sessions.get_mut(&id) else { return };
         match (
-            std::mem::replace(&mut session.stage, Stage::Computing),
+            std::mem::replace(&mut session.stage, SessionStage::Computing),
             &mut session.round1,
             &mut session.round2,
         ) {
-            (Stage::Preparing(preparation), ..) if preparation.is_complete() => {
+            (SessionStage::Preparing(preparation), ..) if preparation.is_complete() => {
                 self.start_round1(context, id, *preparation)
             }
-            (Stage::Round1(signer), messages @ [Some(_), Some(_)], _) => {
+            (SessionStage::Round1(signer), messages @ [Some(_), Some(_)], _) => {
                 let [first, second] = take_pair(messages);
                 let (messages, mut voles) =
                     ([first.message, second.message], [first.vole, second.vole]);
                 if let Some(offset) = voles.iter().position(Option::is_none) {
-                    context.send(session.peers[offset], SignMessage::Vole(VoleMessage::Erased));
+                    context.send_message(
+                        session.peers[offset],
+                        SignMessage::Vole(VoleMessage::Erased),
+                    );
                     return self.abort_session(context, id, Refusal::PeerUnavailable);
                 }
                 let voles = take_pair(&mut voles);
@@ -99,7 +102,7 @@ impl Schemes {
                 };
                 self.run_round(context, id, work, RoundOutput::Second);
             }
-            (Stage::Round2(signer), _, messages @ [Some(_), Some(_)]) => {
+            (SessionStage::Round2(signer), _, messages @ [Some(_), Some(_)]) => {
                 let [first, second] = take_pair(messages);
                 let work = move || signer.run_round3([&first, &second]).map_err(RoundError::Failed);
                 let Some(aggregate) = self.prepare_aggregation(context, id) else {
@@ -187,13 +190,13 @@ impl Schemes {
         id: SessionId,
         (signer, messages): (AwaitingRound1, [Round1Message; 2]),
     ) {
-        let session = self.set_stage(id, Stage::Round1(signer));
+        let session = self.set_stage(id, SessionStage::Round1(signer));
         let peers = session.peers;
         if !session.is_proposed {
             self.send_proposals(context, id, messages.map(|message| Some(Box::new(message))));
         } else {
             for (peer, message) in peers.into_iter().zip(messages.map(Box::new)) {
-                context.send(peer, SignMessage::EcdsaRound1 { session_id: id, message });
+                context.send_message(peer, SignMessage::EcdsaRound1 { session_id: id, message });
             }
             if id.coordinator == context.id {
                 self.report_progress(id.attempt_id, Progress::Delayed);
@@ -226,7 +229,7 @@ impl Schemes {
         id: SessionId,
         (signer, messages): (AwaitingRound2, [Round2Message; 2]),
     ) {
-        let session = self.set_stage(id, Stage::Round2(signer));
+        let session = self.set_stage(id, SessionStage::Round2(signer));
         let is_near = session
             .peers
             .iter()
@@ -235,7 +238,7 @@ impl Schemes {
             if is_near && peer == id.coordinator {
                 session.deferred_round2 = Some(message);
             } else {
-                context.send(peer, SignMessage::EcdsaRound2 { session_id: id, message });
+                context.send_message(peer, SignMessage::EcdsaRound2 { session_id: id, message });
             }
         }
         self.advance_session(context, id);
@@ -244,10 +247,11 @@ impl Schemes {
     fn send_fragment(&mut self, context: &mut Context, id: SessionId, fragment: Fragment) {
         let Some(session) = self.release_session(context, id) else { return };
         let (attempt_id, fragment) = (id.attempt_id, Box::new(fragment));
-        context.send(id.coordinator, SignMessage::EcdsaFragment { attempt_id, fragment });
+        context.send_message(id.coordinator, SignMessage::EcdsaFragment { attempt_id, fragment });
         // In this order, one job of the coordinator runs its round 3 and the aggregation.
         if let Some(message) = session.deferred_round2 {
-            context.send(id.coordinator, SignMessage::EcdsaRound2 { session_id: id, message });
+            context
+                .send_message(id.coordinator, SignMessage::EcdsaRound2 { session_id: id, message });
         }
     }
 
@@ -266,7 +270,7 @@ impl Schemes {
         self.close_ecdsa_session(id)
     }
 
-    fn set_stage(&mut self, id: SessionId, stage: Stage) -> &mut Session {
+    fn set_stage(&mut self, id: SessionId, stage: SessionStage) -> &mut Session {
         let session =
             self.ecdsa_sessions.get_mut(&id).expect("a continuation runs only for an open session");
         session.stage = stage;

@@ -109,15 +109,16 @@ impl Schemes {
         let (now, curve) = (context.get_now(), plan.target.get_scheme().get_curve());
         let proposal = plan.build_proposal(plan.get_quorum());
         let members = plan.version.record.get_members(proposal.quorum);
-        let [first, second, third] =
-            members.map(|member| self.get_commitment_pool(member, curve).take_commitment(now));
+        let [first, second, third] = members
+            .map(|member| self.get_or_insert_commitment_pool(member, curve).take_commitment(now));
         let entries = [first?, second?, third?];
         let commitments = entries.map(|(_, commitment)| commitment);
         let mut own_nonce = None;
         for (member, (nonce_id, _)) in members.into_iter().zip(entries) {
             if member == context.id {
-                own_nonce =
-                    self.get_peer(member).process.nonces[curve as usize].take_nonce(nonce_id).ok();
+                own_nonce = self.get_or_insert_peer(member).process.nonces[curve as usize]
+                    .take_nonce(nonce_id)
+                    .ok();
             } else {
                 let start = FrostStart { proposal: proposal.clone(), curve, nonce_id, commitments };
                 context.send_request(member, SignMessage::FrostStart(Box::new(start)));
@@ -163,7 +164,7 @@ impl Schemes {
         let FrostStart { proposal, curve, nonce_id, commitments } = start;
         let (attempt_id, request) = (proposal.attempt_id, Arc::clone(&proposal.request));
         // S1: the nonce is gone after this message, whatever its outcome.
-        let peer = self.get_peer(coordinator);
+        let peer = self.get_or_insert_peer(coordinator);
         let is_busy = peer.backlog >= MAX_BACKLOG_PER_COORDINATOR;
         let admitted = match peer.process.nonces[curve as usize].take_nonce(nonce_id) {
             // A refusal of a duplicate could overtake the share, and abort a healthy attempt.
@@ -181,7 +182,7 @@ impl Schemes {
             }
         };
         let cost = estimate_job_cost(&request);
-        self.get_peer(coordinator).backlog += cost;
+        self.get_or_insert_peer(coordinator).backlog += cost;
         let work = move || {
             let target = verify_request(&check, &proposal.request, &version.record.descriptor)
                 .map_err(Refusal::Rejected)?;
@@ -202,12 +203,14 @@ impl Schemes {
 
     pub(super) fn release_frost_share(&mut self, context: &mut Context, job: ShareResult) {
         let ShareResult { coordinator, attempt_id, request, result } = job;
-        self.get_peer(coordinator).backlog -= estimate_job_cost(&request);
+        self.get_or_insert_peer(coordinator).backlog -= estimate_job_cost(&request);
         let released = result.and_then(|(share, event)| {
             context.record_release(&request, event).map(|()| share).map_err(Refusal::Rejected)
         });
         match released {
-            Ok(share) => context.send(coordinator, SignMessage::FrostShare { attempt_id, share }),
+            Ok(share) => {
+                context.send_message(coordinator, SignMessage::FrostShare { attempt_id, share })
+            }
             Err(reason) => context.refuse_attempt(coordinator, attempt_id, &request, reason),
         }
     }

@@ -75,7 +75,9 @@ impl Schemes {
         signer: NodeId,
     ) -> bool {
         match method {
-            Method::Frost => !self.get_commitment_pool(signer, scheme.get_curve()).is_empty(),
+            Method::Frost => {
+                !self.get_or_insert_commitment_pool(signer, scheme.get_curve()).is_empty()
+            }
             Method::EcdsaThree => signer == context.id || self.find_setup(signer).is_some(),
             Method::EcdsaFive => true,
         }
@@ -92,7 +94,8 @@ impl Schemes {
     ) {
         match method {
             Method::Frost => {
-                self.get_commitment_pool(signer, scheme.get_curve()).add_waiter(signing_id);
+                self.get_or_insert_commitment_pool(signer, scheme.get_curve())
+                    .add_waiter(signing_id);
                 self.replenish_commitments(context, signer, scheme.get_curve());
             }
             Method::EcdsaThree => self.expedite_setup(context, signer),
@@ -103,7 +106,7 @@ impl Schemes {
     /// Forgets what `signer` sent ahead, because it has answered [`crate::sign::Refusal::UnknownNonce`].
     pub(crate) fn discard_preparation(&mut self, method: Method, scheme: Scheme, signer: NodeId) {
         if method == Method::Frost {
-            self.get_commitment_pool(signer, scheme.get_curve()).discard_commitments();
+            self.get_or_insert_commitment_pool(signer, scheme.get_curve()).discard_commitments();
         }
     }
 

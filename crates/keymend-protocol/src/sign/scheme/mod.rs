@@ -35,7 +35,7 @@ use crate::{Context, Limits, NodeId, Priority};
 #[derive(Default)]
 pub(crate) struct Schemes {
     /// Includes this node, which draws its own nonces from a pool too.
-    peers: BTreeMap<NodeId, peer::Peer>,
+    peers: BTreeMap<NodeId, peer::SigningPeer>,
     /// The pools that have received commitments, and may have waiting requests.
     refilled_pools: BTreeSet<(NodeId, Curve)>,
     five_holder: five_holder::FiveHolderState,

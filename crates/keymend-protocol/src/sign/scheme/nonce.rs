@@ -25,12 +25,12 @@ pub(crate) struct NonceBatch {
 }
 
 impl Schemes {
-    pub(super) fn get_commitment_pool(
+    pub(super) fn get_or_insert_commitment_pool(
         &mut self,
         signer: NodeId,
         curve: Curve,
     ) -> &mut CommitmentPool {
-        &mut self.get_peer(signer).process.commitments[curve as usize]
+        &mut self.get_or_insert_peer(signer).process.commitments[curve as usize]
     }
 
     /// Requests commitments from `signer` if the pool is below its demand.
@@ -41,7 +41,9 @@ impl Schemes {
         curve: Curve,
     ) {
         let (now, timeout) = (context.get_now(), self.get_refill_timeout(context, signer));
-        if let Some(count) = self.get_commitment_pool(signer, curve).plan_refill(now, timeout) {
+        if let Some(count) =
+            self.get_or_insert_commitment_pool(signer, curve).plan_refill(now, timeout)
+        {
             let count = u16::try_from(count).expect("a pool holds fewer than 65,536 commitments");
             context.send_request(signer, SignMessage::NonceRequest { curve, count });
         }
@@ -55,7 +57,7 @@ impl Schemes {
         curve: Curve,
         count: u16,
     ) {
-        let process = &mut self.get_peer(coordinator).process;
+        let process = &mut self.get_or_insert_peer(coordinator).process;
         let serial = process.serial;
         let total = process.nonces[curve as usize].reserve_nonces(count.into());
         for offset in (0..total).step_by(NONCES_PER_JOB) {
@@ -72,10 +74,10 @@ impl Schemes {
 
     pub(super) fn send_commitments(&mut self, context: &mut Context, batch: NonceBatch) {
         let NonceBatch { coordinator, curve, serial, nonces, commitments } = batch;
-        let process = &mut self.get_peer(coordinator).process;
+        let process = &mut self.get_or_insert_peer(coordinator).process;
         if process.serial == serial {
             let first_id = process.nonces[curve as usize].insert_nonces(nonces);
-            context.send(coordinator, SignMessage::Nonces { curve, first_id, commitments });
+            context.send_message(coordinator, SignMessage::Nonces { curve, first_id, commitments });
         }
     }
 
@@ -89,7 +91,7 @@ impl Schemes {
         commitments: Vec<NonceCommitment>,
     ) {
         let (now, timeout) = (context.get_now(), self.get_refill_timeout(context, signer));
-        let pool = self.get_commitment_pool(signer, curve);
+        let pool = self.get_or_insert_commitment_pool(signer, curve);
         pool.insert_commitments(now, timeout, first_id, commitments);
         self.refilled_pools.insert((signer, curve));
     }
@@ -97,7 +99,8 @@ impl Schemes {
     /// Returns one waiting request at a time, because each consumes a commitment when it continues.
     pub(super) fn pop_nonce_waiter(&mut self) -> Option<u64> {
         while let Some(&(signer, curve)) = self.refilled_pools.first() {
-            if let Some(signing_id) = self.get_commitment_pool(signer, curve).pop_waiter() {
+            if let Some(signing_id) = self.get_or_insert_commitment_pool(signer, curve).pop_waiter()
+            {
                 return Some(signing_id);
             }
             self.refilled_pools.pop_first();

@@ -16,7 +16,7 @@ use crate::{BootId, Context, NodeId};
 
 /// What this node shares with one peer.
 #[derive(Default)]
-pub(super) struct Peer {
+pub(super) struct SigningPeer {
     /// Outlasts the peer's restarts, which would otherwise end it.
     pub(super) quarantine: Quarantine,
     pub(super) process: ProcessState,
@@ -60,7 +60,7 @@ impl Schemes {
         boot_id: BootId,
     ) -> bool {
         let serial = self.allocate_serial();
-        let peer = self.get_peer(peer_id);
+        let peer = self.get_or_insert_peer(peer_id);
         peer.process.commitments.iter_mut().for_each(CommitmentPool::discard_commitments);
         peer.process.voles.discard_refills();
         let is_new = peer.process.boot_id != Some(boot_id);
@@ -87,7 +87,7 @@ impl Schemes {
     /// Prepares what the first request with `peer_id` needs. Called after each tick and connection.
     pub(crate) fn maintain_peer(&mut self, context: &mut Context, peer_id: NodeId) {
         let (now, boot_id) = (context.get_now(), context.links.get_boot_id(peer_id));
-        let process = &mut self.get_peer(peer_id).process;
+        let process = &mut self.get_or_insert_peer(peer_id).process;
         // A link can be older than the layout that made its other end a cell peer.
         process.boot_id = process.boot_id.or(boot_id);
         process.early_messages.expire_messages(now);
@@ -127,10 +127,10 @@ impl Schemes {
         self.five_holder.erase_seeds();
         for peer_id in self.peers.keys().copied().collect::<Vec<_>>() {
             let serial = self.allocate_serial();
-            let process = &mut self.get_peer(peer_id).process;
+            let process = &mut self.get_or_insert_peer(peer_id).process;
             process.serial = serial;
             if !process.voles.sender_halves.is_empty() && context.has_link(peer_id) {
-                context.send(peer_id, SignMessage::Vole(VoleMessage::Erased));
+                context.send_message(peer_id, SignMessage::Vole(VoleMessage::Erased));
             }
             process.erase_voles();
             for pool in &mut process.nonces {
@@ -138,7 +138,7 @@ impl Schemes {
                 pool.pending_count = 0;
             }
         }
-        let own_commitments = &mut self.get_peer(context.id).process.commitments;
+        let own_commitments = &mut self.get_or_insert_peer(context.id).process.commitments;
         own_commitments.iter_mut().for_each(CommitmentPool::discard_commitments);
         for peer_id in self.peers.keys().copied().collect::<Vec<_>>() {
             self.abort_sessions_with(context, peer_id);
@@ -154,7 +154,7 @@ impl Schemes {
             || self.is_quarantined(context, peer_id)
     }
 
-    pub(super) fn get_peer(&mut self, peer_id: NodeId) -> &mut Peer {
+    pub(super) fn get_or_insert_peer(&mut self, peer_id: NodeId) -> &mut SigningPeer {
         self.peers.entry(peer_id).or_default()
     }
 }

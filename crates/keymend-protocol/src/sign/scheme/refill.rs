@@ -52,7 +52,7 @@ enum RefillOutput {
 
 impl Schemes {
     pub(super) fn get_vole_pool(&mut self, peer_id: NodeId) -> &mut VolePool {
-        &mut self.get_peer(peer_id).process.voles
+        &mut self.get_or_insert_peer(peer_id).process.voles
     }
 
     /// Notes ECDSA attempts of any protocol. A failure could move them to any pair of the holders.
@@ -148,7 +148,7 @@ impl Schemes {
     }
 
     fn answer_requests(&mut self, context: &mut Context, peer_id: NodeId) {
-        while self.get_peer(peer_id).answer_job_count < MAX_ANSWER_JOB_COUNT {
+        while self.get_or_insert_peer(peer_id).answer_job_count < MAX_ANSWER_JOB_COUNT {
             let process = &self.peers[&peer_id].process;
             let Some((offset, setup)) =
                 process.voles.requests.iter().enumerate().find_map(|(offset, (_, request))| {
@@ -158,7 +158,7 @@ impl Schemes {
             else {
                 return;
             };
-            let peer = self.get_peer(peer_id);
+            let peer = self.get_or_insert_peer(peer_id);
             let (_, RefillRequest { refill_id, urgency, requests, .. }) =
                 peer.process.voles.requests.remove(offset).expect("the request was just found");
             peer.answer_job_count += 1;
@@ -212,7 +212,7 @@ impl Schemes {
         work: impl FnOnce(&mut ChaCha12Rng) -> Result<RefillOutput, VoleError> + Send + 'static,
     ) {
         let (process_serial, entropy) =
-            (self.get_peer(job.peer_id).process.serial, context.entropy.clone());
+            (self.get_or_insert_peer(job.peer_id).process.serial, context.entropy.clone());
         // S9: even if the operating system repeats its entropy, no two jobs sample the same VOLE.
         let job_id = hash_parts(
             "keymend/3/refill-job",
@@ -228,7 +228,7 @@ impl Schemes {
 
     pub(super) fn finish_refill_job(&mut self, context: &mut Context, result: RefillResult) {
         let RefillJob { peer_id, refill_id, urgency, is_answer, .. } = result.job;
-        let peer = self.get_peer(peer_id);
+        let peer = self.get_or_insert_peer(peer_id);
         peer.answer_job_count -= usize::from(is_answer);
         let pool = &mut peer.process.voles;
         match result.output {
@@ -247,14 +247,14 @@ impl Schemes {
                     let demand_per_second = pool.demand.get_rate(context.get_now());
                     let request =
                         RefillRequest { refill_id, setup_id, urgency, demand_per_second, requests };
-                    context.send(peer_id, SignMessage::Vole(VoleMessage::Request(request)));
+                    context.send_message(peer_id, SignMessage::Vole(VoleMessage::Request(request)));
                 }
             }
             Ok(RefillOutput::Answered(answers)) => {
                 for (index, (half, response)) in (0..).zip(answers) {
                     pool.insert_sender_half(&context.limits, half);
                     let message = VoleMessage::Response { refill_id, index, urgency, response };
-                    context.send(peer_id, SignMessage::Vole(message));
+                    context.send_message(peer_id, SignMessage::Vole(message));
                 }
                 pool.remove_destroyed();
             }

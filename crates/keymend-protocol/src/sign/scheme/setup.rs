@@ -36,7 +36,7 @@ const MAX_STEP_BYTES: usize = 64 * 1024;
 /// The setup with one process of a peer.
 #[derive(Default)]
 pub(super) struct Pairing {
-    stage: Stage,
+    stage: SetupStage,
     /// The setup that stays in use while `stage` replaces it.
     replaced: Option<Arc<PairSetup>>,
     /// The previous setup, whose VOLEs remain usable, and when it is destroyed.
@@ -52,7 +52,7 @@ pub(super) struct Pairing {
 }
 
 #[derive(Default)]
-enum Stage {
+enum SetupStage {
     #[default]
     Missing,
     /// Waits for a job slot, or for the end of a quarantine.
@@ -74,8 +74,8 @@ enum Work {
 
 impl Pairing {
     /// Replaces the stage. Attempts that still hold the previous setup can no longer use it.
-    fn set_stage(&mut self, stage: Stage) {
-        if let Stage::Ready(setup, _) = std::mem::replace(&mut self.stage, stage) {
+    fn set_stage(&mut self, stage: SetupStage) {
+        if let SetupStage::Ready(setup, _) = std::mem::replace(&mut self.stage, stage) {
             setup.destroy();
         }
         self.next_send_at = Instant::default();
@@ -83,10 +83,10 @@ impl Pairing {
 
     /// Like [`Self::set_stage`], but keeps a finished setup in use.
     fn start_renewal(&mut self, work: Work) {
-        if let Stage::Ready(setup, _) = std::mem::take(&mut self.stage) {
+        if let SetupStage::Ready(setup, _) = std::mem::take(&mut self.stage) {
             self.replaced = Some(setup);
         }
-        self.set_stage(Stage::Queued(Box::new(work)));
+        self.set_stage(SetupStage::Queued(Box::new(work)));
     }
 
     /// Returns a live setup, which the peer can consider the current one.
@@ -98,7 +98,7 @@ impl Pairing {
 
     fn find_current(&self) -> Option<&Arc<PairSetup>> {
         match &self.stage {
-            Stage::Ready(setup, _) => Some(setup),
+            SetupStage::Ready(setup, _) => Some(setup),
             _ => self.replaced.as_ref(),
         }
     }
@@ -115,13 +115,14 @@ impl Pairing {
         if let Some(setup) = self.replaced.take() {
             setup.destroy();
         }
-        if matches!(self.stage, Stage::Ready(..)) {
-            self.set_stage(Stage::Missing);
+        if matches!(self.stage, SetupStage::Ready(..)) {
+            self.set_stage(SetupStage::Missing);
         }
     }
 
     fn mark_urgent(&mut self) {
-        if !matches!(self.stage, Stage::Ready(..)) && !std::mem::replace(&mut self.is_urgent, true)
+        if !matches!(self.stage, SetupStage::Ready(..))
+            && !std::mem::replace(&mut self.is_urgent, true)
         {
             self.next_send_at = Instant::default();
         }
@@ -142,18 +143,18 @@ impl Work {
         context: &[u8; 32],
         kind: VoleKind,
         rng: &mut impl rand::CryptoRng,
-    ) -> Result<Stage, SetupError> {
+    ) -> Result<SetupStage, SetupError> {
         Ok(match self {
-            Self::Offer => Stage::Offered(Box::new(SetupInitiator::start(context, kind, rng))),
+            Self::Offer => SetupStage::Offered(Box::new(SetupInitiator::start(context, kind, rng))),
             Self::Reply(offer) => {
-                Stage::Replied(Box::new(SetupResponder::start(context, kind, &offer, rng)?))
+                SetupStage::Replied(Box::new(SetupResponder::start(context, kind, &offer, rng)?))
             }
             Self::Confirm(initiator, reply) => {
                 let (setup, confirmation) = initiator.finish(&reply, rng)?;
-                Stage::Ready(Arc::new(setup), Some(Box::new(confirmation)))
+                SetupStage::Ready(Arc::new(setup), Some(Box::new(confirmation)))
             }
             Self::Finish(responder, confirmation) => {
-                Stage::Ready(Arc::new(responder.finish(&confirmation)?), None)
+                SetupStage::Ready(Arc::new(responder.finish(&confirmation)?), None)
             }
         })
     }
@@ -170,7 +171,7 @@ pub(super) struct Quarantine {
 pub(crate) struct SetupResult {
     peer_id: NodeId,
     serial: u64,
-    result: Result<Stage, SetupError>,
+    result: Result<SetupStage, SetupError>,
 }
 
 impl Schemes {
@@ -189,7 +190,7 @@ impl Schemes {
                 pairing.destroy_setup();
             } else if now >= pairing.renews_at
                 && context.id < *peer_id
-                && matches!(pairing.stage, Stage::Ready(..))
+                && matches!(pairing.stage, SetupStage::Ready(..))
             {
                 pairing.start_renewal(Work::Offer);
             }
@@ -213,9 +214,9 @@ impl Schemes {
         problem: String,
     ) {
         let now = context.get_now();
-        let peer = self.get_peer(peer_id);
+        let peer = self.get_or_insert_peer(peer_id);
         peer.process.pairing.destroy_setup();
-        peer.process.pairing.set_stage(Stage::Missing);
+        peer.process.pairing.set_stage(SetupStage::Missing);
         peer.process.erase_voles();
         if now >= peer.quarantine.ends_at {
             peer.quarantine.ends_at =
@@ -228,7 +229,7 @@ impl Schemes {
 
     /// Moves the setup with `peer_id` ahead of background work, because a request needs it.
     pub(super) fn expedite_setup(&mut self, context: &mut Context, peer_id: NodeId) {
-        self.get_pairing(peer_id).mark_urgent();
+        self.get_or_insert_pairing(peer_id).mark_urgent();
         self.advance_setup(context, peer_id);
     }
 
@@ -242,20 +243,20 @@ impl Schemes {
             context.id < peer_id,
             context.keys.has_scheme(Scheme::EcdsaSecp256k1),
         );
-        let peer = self.get_peer(peer_id);
+        let peer = self.get_or_insert_peer(peer_id);
         let pairing = &mut peer.process.pairing;
         let step = match &pairing.stage {
-            Stage::Missing if !has_ecdsa_key => return,
-            Stage::Missing if is_initiator => {
-                pairing.set_stage(Stage::Queued(Box::new(Work::Offer)));
+            SetupStage::Missing if !has_ecdsa_key => return,
+            SetupStage::Missing if is_initiator => {
+                pairing.set_stage(SetupStage::Queued(Box::new(Work::Offer)));
                 return self.start_setup_job(context, peer_id);
             }
-            Stage::Queued(_) => return self.start_setup_job(context, peer_id),
-            Stage::Computing(_) | Stage::Ready(..) => return,
+            SetupStage::Queued(_) => return self.start_setup_job(context, peer_id),
+            SetupStage::Computing(_) | SetupStage::Ready(..) => return,
             _ if now < pairing.next_send_at => return,
-            Stage::Missing => SetupStep::Request,
-            Stage::Offered(offered) => SetupStep::Offer(offered.1.clone()),
-            Stage::Replied(replied) => SetupStep::Reply(replied.1.clone()),
+            SetupStage::Missing => SetupStep::Request,
+            SetupStage::Offered(offered) => SetupStep::Offer(offered.1.clone()),
+            SetupStage::Replied(replied) => SetupStep::Reply(replied.1.clone()),
         };
         pairing.next_send_at = now
             + if pairing.is_urgent {
@@ -279,18 +280,21 @@ impl Schemes {
         if is_oversized || is_from_responder != (context.id < peer_id) {
             return context.penalize_peer(peer_id, format!("the setup step of generation {generation} is oversized or has the wrong direction"));
         }
-        let pairing = self.get_pairing(peer_id);
+        let pairing = self.get_or_insert_pairing(peer_id);
         let is_current = generation == pairing.generation;
         let is_newer = generation > pairing.generation;
         match (step, &pairing.stage) {
-            (SetupStep::Request, Stage::Queued(_) | Stage::Computing(_)) => {}
+            (SetupStep::Request, SetupStage::Queued(_) | SetupStage::Computing(_)) => {}
             (SetupStep::Request, stage)
-                if is_current || is_newer || matches!(stage, Stage::Missing) =>
+                if is_current || is_newer || matches!(stage, SetupStage::Missing) =>
             {
                 pairing.generation = pairing.generation.max(generation);
-                pairing.set_stage(Stage::Queued(Box::new(Work::Offer)));
+                pairing.set_stage(SetupStage::Queued(Box::new(Work::Offer)));
             }
-            (SetupStep::Request | SetupStep::Reply(_), Stage::Ready(_, Some(confirmation))) => {
+            (
+                SetupStep::Request | SetupStep::Reply(_),
+                SetupStage::Ready(_, Some(confirmation)),
+            ) => {
                 let step = SetupStep::Confirmation((**confirmation).clone());
                 return self.send_setup_step(context, peer_id, step);
             }
@@ -298,21 +302,24 @@ impl Schemes {
                 pairing.generation = generation;
                 pairing.start_renewal(Work::Reply(offer));
             }
-            (SetupStep::Reply(reply), Stage::Offered(_)) if is_current => {
-                if let Stage::Offered(offered) = std::mem::take(&mut pairing.stage) {
-                    pairing.set_stage(Stage::Queued(Box::new(Work::Confirm(offered.0, reply))));
+            (SetupStep::Reply(reply), SetupStage::Offered(_)) if is_current => {
+                if let SetupStage::Offered(offered) = std::mem::take(&mut pairing.stage) {
+                    pairing
+                        .set_stage(SetupStage::Queued(Box::new(Work::Confirm(offered.0, reply))));
                 }
             }
-            (SetupStep::Confirmation(confirmation), Stage::Replied(_)) if is_current => {
-                if let Stage::Replied(replied) = std::mem::take(&mut pairing.stage) {
-                    pairing
-                        .set_stage(Stage::Queued(Box::new(Work::Finish(replied.0, confirmation))));
+            (SetupStep::Confirmation(confirmation), SetupStage::Replied(_)) if is_current => {
+                if let SetupStage::Replied(replied) = std::mem::take(&mut pairing.stage) {
+                    pairing.set_stage(SetupStage::Queued(Box::new(Work::Finish(
+                        replied.0,
+                        confirmation,
+                    ))));
                 }
             }
             // The initiator finished an exchange that this node has forgotten. The next request names it.
             (SetupStep::Confirmation(_), _) if is_newer => {
                 pairing.generation = generation;
-                pairing.set_stage(Stage::Missing);
+                pairing.set_stage(SetupStage::Missing);
             }
             _ => {}
         }
@@ -326,8 +333,8 @@ impl Schemes {
     pub(super) fn start_setup_job(&mut self, context: &mut Context, peer_id: NodeId) {
         let (now, has_free_slot) = (context.get_now(), self.pacer.has_free_slot());
         let is_eligible = context.has_link(peer_id) && !self.is_quarantined(context, peer_id);
-        let pairing = self.get_pairing(peer_id);
-        let Stage::Queued(work) = &pairing.stage else { return };
+        let pairing = self.get_or_insert_pairing(peer_id);
+        let SetupStage::Queued(work) = &pairing.stage else { return };
         let is_new_exchange = matches!(**work, Work::Offer | Work::Reply(_));
         // The initiator already uses a setup that it has confirmed.
         let is_paced = !pairing.is_urgent && !matches!(**work, Work::Finish(..));
@@ -339,8 +346,9 @@ impl Schemes {
         }
         let Some(pair_context) = self.derive_pair_context(context, peer_id) else { return };
         let serial = self.allocate_serial();
-        let pairing = self.get_pairing(peer_id);
-        let Stage::Queued(work) = std::mem::replace(&mut pairing.stage, Stage::Computing(serial))
+        let pairing = self.get_or_insert_pairing(peer_id);
+        let SetupStage::Queued(work) =
+            std::mem::replace(&mut pairing.stage, SetupStage::Computing(serial))
         else {
             return;
         };
@@ -364,7 +372,7 @@ impl Schemes {
 
     pub(super) fn finish_setup_job(&mut self, context: &mut Context, job: SetupResult) {
         let SetupResult { peer_id, serial, result } = job;
-        if matches!(self.get_pairing(peer_id).stage, Stage::Computing(running) if running == serial)
+        if matches!(self.get_or_insert_pairing(peer_id).stage, SetupStage::Computing(running) if running == serial)
         {
             self.finish_setup_step(context, peer_id, result);
         }
@@ -374,19 +382,19 @@ impl Schemes {
         &mut self,
         context: &mut Context,
         peer_id: NodeId,
-        result: Result<Stage, SetupError>,
+        result: Result<SetupStage, SetupError>,
     ) {
         let stage = match result {
             Ok(stage) => stage,
-            Err(SetupError::TranscriptMismatch) => Stage::Missing,
+            Err(SetupError::TranscriptMismatch) => SetupStage::Missing,
             Err(error) => return self.quarantine_peer(context, peer_id, error.to_string()),
         };
         let (now, lifetime) = (context.get_now(), context.limits.ecdsa_setup_lifetime);
         // The random delay keeps the setups of a node that has started from being replaced together.
         let renewal_delay = context.rng.random_range(lifetime / 2..=lifetime * 3 / 4);
-        let pairing = self.get_pairing(peer_id);
+        let pairing = self.get_or_insert_pairing(peer_id);
         pairing.set_stage(stage);
-        let Stage::Ready(_, confirmation) = &pairing.stage else {
+        let SetupStage::Ready(_, confirmation) = &pairing.stage else {
             return self.advance_setup(context, peer_id);
         };
         let confirmation = confirmation.clone();
@@ -403,8 +411,11 @@ impl Schemes {
     }
 
     fn send_setup_step(&mut self, context: &mut Context, peer_id: NodeId, step: SetupStep) {
-        let Pairing { generation, is_urgent, .. } = *self.get_pairing(peer_id);
-        context.send(peer_id, SignMessage::Setup { generation, is_urgent, step: Box::new(step) });
+        let Pairing { generation, is_urgent, .. } = *self.get_or_insert_pairing(peer_id);
+        context.send_message(
+            peer_id,
+            SignMessage::Setup { generation, is_urgent, step: Box::new(step) },
+        );
     }
 
     /// S1: binds a setup to both nodes and both processes.
@@ -423,7 +434,7 @@ impl Schemes {
         Some(hash_parts("keymend/1/ecdsa-pair", &parts))
     }
 
-    fn get_pairing(&mut self, peer_id: NodeId) -> &mut Pairing {
-        &mut self.get_peer(peer_id).process.pairing
+    fn get_or_insert_pairing(&mut self, peer_id: NodeId) -> &mut Pairing {
+        &mut self.get_or_insert_peer(peer_id).process.pairing
     }
 }

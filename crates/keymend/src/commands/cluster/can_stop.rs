@@ -4,20 +4,20 @@ use anyhow::{Result, bail, ensure};
 use keymend_protocol::NodeId;
 use serde_json::json;
 
+use crate::cluster_status::{ClusterStatus, get_live_node};
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::format_list;
 use crate::risk::{Risk, assess_signing_risk};
-use crate::survey::{Survey, get_live_node};
 
 /// Asks every member of the cells of `node_ids`, those nodes included, for the keys at risk.
 pub async fn check_nodes(context: &Context, node_ids: Vec<NodeId>) -> Result<()> {
     let client = context.create_client()?;
-    let survey = Survey::collect(&client).await;
+    let cluster_status = ClusterStatus::fetch_status(&client).await;
     for node_id in &node_ids {
         get_live_node(&client.get_cluster_state(), *node_id)?;
     }
-    let at_risk = match assess_signing_risk(&client, &survey, &node_ids).await? {
+    let at_risk = match assess_signing_risk(&client, &cluster_status, &node_ids).await? {
         Risk::Keys(key_ids) => key_ids,
         Risk::Unknown(reason) => bail!(Failure::Unavailable(reason)),
     };

@@ -9,10 +9,10 @@ use keymend_protocol::api::NodeStatus;
 use keymend_protocol::cluster::ClusterState;
 
 use super::peer_addresses::check_peer_addresses;
+use crate::cluster_status::ClusterStatus;
 use crate::commands::checklist::Checklist;
 use crate::context::Context;
 use crate::output::format_list;
-use crate::survey::Survey;
 
 /// ECDSA takes 2 round trips between nodes and one to the client, which must fit in 300 ms.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(100);
@@ -24,32 +24,36 @@ const CONCURRENCY: usize = 16;
 /// Checks a running cluster from this machine.
 pub async fn check_cluster(context: &Context) -> Result<()> {
     let client = context.create_anonymous_client()?;
-    let survey = Survey::collect(&client).await;
+    let cluster_status = ClusterStatus::fetch_status(&client).await;
     let state = client.get_cluster_state();
     let mut checklist = Checklist::default();
-    checklist.add_check("API addresses", check_reachability(&survey));
-    if !survey.statuses.is_empty() {
-        checklist.add_check("readiness", check_readiness(&survey));
-        checklist.add_check("cluster state", check_state(&survey, &state));
-        let node_ids = survey.statuses.keys().copied();
+    checklist.add_check("API addresses", check_reachability(&cluster_status));
+    if !cluster_status.statuses.is_empty() {
+        checklist.add_check("readiness", check_readiness(&cluster_status));
+        checklist.add_check("cluster state", check_state(&cluster_status, &state));
+        let node_ids = cluster_status.statuses.keys().copied();
         check_peer_addresses(&mut checklist, &state, node_ids).await;
-        checklist.add_check("peer links", check_links(&survey));
-        checklist.add_check("round trips", check_round_trips(&survey));
-        checklist.add_check("clocks", check_clocks(&survey, &client).await);
+        checklist.add_check("peer links", check_links(&cluster_status));
+        checklist.add_check("round trips", check_round_trips(&cluster_status));
+        checklist.add_check("clocks", check_clocks(&cluster_status, &client).await);
     }
     checklist.finish(context.output)
 }
 
-fn check_reachability(survey: &Survey) -> Result<String> {
-    if let Some((node_id, error)) = survey.errors.first_key_value() {
-        bail!("nodes {} do not answer; node {node_id}: {error}", format_list(survey.errors.keys()));
+fn check_reachability(cluster_status: &ClusterStatus) -> Result<String> {
+    if let Some((node_id, error)) = cluster_status.errors.first_key_value() {
+        bail!(
+            "nodes {} do not answer; node {node_id}: {error}",
+            format_list(cluster_status.errors.keys())
+        );
     }
-    ensure!(!survey.statuses.is_empty(), "the cluster has no nodes");
-    Ok(format!("all {} nodes answer with their approved keys", survey.statuses.len()))
+    ensure!(!cluster_status.statuses.is_empty(), "the cluster has no nodes");
+    Ok(format!("all {} nodes answer with their approved keys", cluster_status.statuses.len()))
 }
 
-fn check_readiness(survey: &Survey) -> Result<String> {
-    let unready = survey.statuses.values().filter(|status| !status.is_ready_with_all_peers());
+fn check_readiness(cluster_status: &ClusterStatus) -> Result<String> {
+    let unready =
+        cluster_status.statuses.values().filter(|status| !status.is_ready_with_all_peers());
     let describe_node = |status: &NodeStatus| {
         let reason = status.describe_unreadiness();
         format!(
@@ -60,24 +64,30 @@ fn check_readiness(survey: &Survey) -> Result<String> {
     };
     let unready: Vec<_> = unready.map(describe_node).collect();
     ensure!(unready.is_empty(), "not ready: {}", format_list(unready));
-    Ok(format!("{} nodes can sign in every scheme", survey.statuses.len()))
+    Ok(format!("{} nodes can sign in every scheme", cluster_status.statuses.len()))
 }
 
-fn check_state(survey: &Survey, state: &ClusterState) -> Result<String> {
-    let outdated =
-        survey.statuses.values().filter(|status| status.stored_state_digest != state.get_digest());
+fn check_state(cluster_status: &ClusterStatus, state: &ClusterState) -> Result<String> {
+    let outdated = cluster_status
+        .statuses
+        .values()
+        .filter(|status| status.stored_state_digest != state.get_digest());
     let outdated: Vec<_> = outdated.map(|status| status.node_id).collect();
     ensure!(
         outdated.is_empty(),
         "nodes {} lack changes; run `keymend cluster sync`",
         format_list(outdated)
     );
-    Ok(format!("{} nodes have stored the state {}", survey.statuses.len(), state.get_digest()))
+    Ok(format!(
+        "{} nodes have stored the state {}",
+        cluster_status.statuses.len(),
+        state.get_digest()
+    ))
 }
 
-fn check_links(survey: &Survey) -> Result<String> {
+fn check_links(cluster_status: &ClusterStatus) -> Result<String> {
     let links = || {
-        survey
+        cluster_status
             .statuses
             .values()
             .flat_map(|status| status.peers.iter().map(move |peer| (status.node_id, peer)))
@@ -89,8 +99,8 @@ fn check_links(survey: &Survey) -> Result<String> {
     Ok(format!("all {} pairs of cell peers exchange messages", links().count() / 2))
 }
 
-fn check_round_trips(survey: &Survey) -> Result<String> {
-    let samples = survey.statuses.values().flat_map(|status| {
+fn check_round_trips(cluster_status: &ClusterStatus) -> Result<String> {
+    let samples = cluster_status.statuses.values().flat_map(|status| {
         status.peers.iter().filter_map(|peer| {
             Some((Duration::from_micros(peer.round_trip_us?), status.node_id, peer.node_id))
         })
@@ -103,7 +113,7 @@ fn check_round_trips(survey: &Survey) -> Result<String> {
     Ok(detail)
 }
 
-async fn check_clocks(survey: &Survey, client: &Client) -> Result<String> {
+async fn check_clocks(cluster_status: &ClusterStatus, client: &Client) -> Result<String> {
     // The node read its clock between the two local readings and rounded it down to a second, so
     // this is a lower bound of the skew.
     let measure_skew = async |node_id| {
@@ -113,7 +123,7 @@ async fn check_clocks(survey: &Survey, client: &Client) -> Result<String> {
         let ahead = node_time.duration_since(SystemTime::now()).unwrap_or_default();
         anyhow::Ok((behind.max(ahead), node_id))
     };
-    let results: Vec<_> = stream::iter(survey.statuses.keys().copied())
+    let results: Vec<_> = stream::iter(cluster_status.statuses.keys().copied())
         .map(measure_skew)
         .buffer_unordered(CONCURRENCY)
         .collect()

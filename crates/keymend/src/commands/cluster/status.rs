@@ -15,13 +15,13 @@ use keymend_protocol::cluster::ClusterState;
 use keymend_protocol::{ClusterId, NodeId};
 use serde::Serialize;
 
+use crate::cluster_status::{ClusterStatus, find_waiting_hosts};
 use crate::commands::node::describe_block_reason;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::{format_fields, format_list, format_titled_table};
 use crate::parsers::parse_duration;
 use crate::risk::can_overlook_keys;
-use crate::survey::{Survey, find_waiting_hosts};
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 const WAIT_INTERVAL: Duration = Duration::from_millis(200);
@@ -76,8 +76,8 @@ impl Arguments {
         let deadline = self.wait.map(|timeout| Instant::now() + timeout);
         let mut first_converged_at = None;
         loop {
-            let survey = Survey::collect(&client).await;
-            let mut report = ClusterReport::new(&client.get_cluster_state(), &survey);
+            let cluster_status = ClusterStatus::fetch_status(&client).await;
+            let mut report = ClusterReport::new(&client.get_cluster_state(), &cluster_status);
             // The first such report can have counts from before a restart or recovery.
             let is_confirmed = report.has_converged
                 && first_converged_at.get_or_insert_with(Instant::now).elapsed() >= KEY_COUNT_LAG
@@ -86,14 +86,14 @@ impl Arguments {
                 tokio::time::sleep(WAIT_INTERVAL).await;
                 continue;
             }
-            report.add_waiting_hosts(&client, &survey).await;
+            report.add_waiting_hosts(&client, &cluster_status).await;
             if self.watch && !context.output.json && Term::stdout().is_term() {
                 Term::stdout().clear_screen()?;
             }
             context.output.print_report(&report)?;
             if !self.watch {
                 ensure!(
-                    !survey.statuses.is_empty(),
+                    !cluster_status.statuses.is_empty(),
                     Failure::Unavailable("no node is reachable".into())
                 );
                 ensure!(
@@ -108,12 +108,12 @@ impl Arguments {
 }
 
 impl ClusterReport {
-    fn new(state: &ClusterState, survey: &Survey) -> Self {
-        let statuses = || survey.statuses.values();
+    fn new(state: &ClusterState, cluster_status: &ClusterStatus) -> Self {
+        let statuses = || cluster_status.statuses.values();
         let keys_by_holder_count: [usize; HOLDER_COUNT + 1] = std::array::from_fn(|holder_count| {
             statuses().map(|status| status.keys.by_holder_count[holder_count]).sum()
         });
-        let node_count = survey.statuses.len() + survey.errors.len();
+        let node_count = cluster_status.statuses.len() + cluster_status.errors.len();
         let ready_count = statuses().filter(|status| status.is_ready).count();
         let has_recovery = |status: &&NodeStatus| {
             !status.recovery.is_complete || status.recovery.unrecoverable > 0
@@ -129,7 +129,7 @@ impl ClusterReport {
                 && status.peers.iter().all(|peer| peer.is_responsive)
         };
         let has_converged = node_count > 0
-            && survey.errors.is_empty()
+            && cluster_status.errors.is_empty()
             && recoveries.is_empty()
             && statuses().all(is_node_converged)
             && keys_by_holder_count[..HOLDER_COUNT].iter().all(|count| *count == 0);
@@ -157,18 +157,18 @@ impl ClusterReport {
             keys_by_holder_count,
             is_awaiting_count: keys_by_holder_count.iter().all(|count| *count == 0)
                 && statuses().any(|status| status.keys.held > status.keys.unsettled),
-            can_overlook_keys: can_overlook_keys(state, survey),
+            can_overlook_keys: can_overlook_keys(state, cluster_status),
             recoveries,
             awaiting_approval: Vec::new(),
-            problems: find_problems(state, survey),
+            problems: find_problems(state, cluster_status),
         }
     }
 
-    async fn add_waiting_hosts(&mut self, client: &Client, survey: &Survey) {
+    async fn add_waiting_hosts(&mut self, client: &Client, cluster_status: &ClusterStatus) {
         let state = client.get_cluster_state();
         let get_address = |node_id: &NodeId| state.get_nodes()[node_id].api_address.as_str();
-        let hosts = find_waiting_hosts(client, survey.errors.keys().map(get_address)).await;
-        for node_id in survey.errors.keys() {
+        let hosts = find_waiting_hosts(client, cluster_status.errors.keys().map(get_address)).await;
+        for node_id in cluster_status.errors.keys() {
             if let Some(host) = hosts.get(get_address(node_id)) {
                 self.awaiting_approval.push(*node_id);
                 let problem = format!("a blank host {host}; see `keymend node approve`");
@@ -191,16 +191,19 @@ impl ClusterReport {
     }
 }
 
-fn find_problems(state: &ClusterState, survey: &Survey) -> BTreeMap<NodeId, Vec<String>> {
+fn find_problems(
+    state: &ClusterState,
+    cluster_status: &ClusterStatus,
+) -> BTreeMap<NodeId, Vec<String>> {
     let mut problems = BTreeMap::<_, Vec<_>>::new();
     let mut add_problem =
         |node_id: NodeId, problem: String| problems.entry(node_id).or_default().push(problem);
-    for (node_id, error) in &survey.errors {
+    for (node_id, error) in &cluster_status.errors {
         add_problem(*node_id, format!("unreachable: {error}"));
     }
     let (mut observers, mut round_trips) =
         (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
-    for (node_id, status) in &survey.statuses {
+    for (node_id, status) in &cluster_status.statuses {
         if let Some(reason) = status.describe_unreadiness() {
             add_problem(*node_id, format!("not ready: {reason}"));
         }
@@ -240,7 +243,9 @@ fn find_problems(state: &ClusterState, survey: &Survey) -> BTreeMap<NodeId, Vec<
                 format!("{alarm_count} alarms in its log, the latest {age_s} s ago"),
             );
         }
-        for peer in status.peers.iter().filter(|peer| survey.statuses.contains_key(&peer.node_id)) {
+        for peer in
+            status.peers.iter().filter(|peer| cluster_status.statuses.contains_key(&peer.node_id))
+        {
             if peer.is_responsive {
                 round_trips.entry(peer.node_id).or_default().extend(peer.round_trip_us);
             } else {

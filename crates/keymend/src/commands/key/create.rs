@@ -10,9 +10,9 @@ use keymend_protocol::Namespace;
 use keymend_protocol::key::{CertifiedRecord, KeyDetails};
 use keymend_testbed::{get_creation_concurrency, try_create_keys};
 
+use crate::cluster_status::list_keys;
 use crate::context::Context;
 use crate::failure::Failure;
-use crate::survey::list_keys;
 
 #[derive(Debug, Args)]
 pub struct Arguments {

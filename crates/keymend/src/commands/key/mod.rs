@@ -19,11 +19,11 @@ use keymend_protocol::{KeyId, Namespace};
 use serde::Serialize;
 
 use crate::approval::{ApprovalArguments, Session, get_unix_time_ms};
+use crate::cluster_status::list_keys;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::{Output, format_variant};
 use crate::parsers::parse_duration;
-use crate::survey::list_keys;
 
 /// The namespace of keys and permissions for which none is given.
 pub const DEFAULT_NAMESPACE: &str = "default";
@@ -113,7 +113,7 @@ impl StatusArguments {
     }
 
     async fn confirm_key(&self, session: &Session<'_>, key_id: KeyId) -> Result<()> {
-        let presence = match session.survey {
+        let presence = match session.cluster_status {
             Some(_) => session.client.get_key_presence(key_id).await,
             None => KeyPresence::Unknown,
         };

@@ -15,10 +15,10 @@ use keymend_protocol::{KeyId, Namespace, NodeId};
 use serde_json::json;
 use tokio::time::{MissedTickBehavior, interval};
 
+use crate::cluster_status::{ClusterStatus, list_keys};
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::parsers::{parse_node_id, parse_rate};
-use crate::survey::{Survey, list_keys};
 
 /// The longest time that one request's keys take at the given rate.
 const BATCH_INTERVAL: Duration = Duration::from_millis(50);
@@ -74,10 +74,10 @@ impl Arguments {
 
     async fn select_keys(&self, client: &Client) -> Result<Vec<KeyId>> {
         // Placement must be computed from the current layouts, even if the cluster file is old.
-        Survey::collect(client).await;
+        ClusterStatus::fetch_status(client).await;
         let state = client.get_cluster_state();
         for node_id in &self.held_by {
-            crate::survey::get_live_node(&state, *node_id).context("--held-by")?;
+            crate::cluster_status::get_live_node(&state, *node_id).context("--held-by")?;
         }
         let is_selected = |key_id: &KeyId| {
             let mut holders = state

@@ -14,9 +14,9 @@ use keymend_protocol::cluster::{
 
 use self::node_list::read_node_list;
 use crate::approval::ApprovalArguments;
+use crate::cluster_status::get_live_nodes;
 use crate::context::Context;
 use crate::parsers::parse_node_id;
-use crate::survey::get_live_nodes;
 
 #[derive(Debug, Subcommand)]
 pub enum Command {
@@ -90,11 +90,11 @@ async fn change_layout(
     let session = approval.open_session(context).await?;
     let state = session.get_state();
     let records = build_records(&state)?;
-    if let (Some(survey), Some(previous), Some(Record::Layout(layout))) =
-        (&session.survey, state.get_newest_layout(), records.last())
+    if let (Some(cluster_status), Some(previous), Some(Record::Layout(layout))) =
+        (&session.cluster_status, state.get_newest_layout(), records.last())
     {
         let key_count: usize =
-            survey.statuses.values().flat_map(|status| status.keys.by_holder_count).sum();
+            cluster_status.statuses.values().flat_map(|status| status.keys.by_holder_count).sum();
         let moved_count = (key_count as f64
             * estimate_moved_fraction(previous, &Placement::new(layout.clone())?))
         .round() as usize;

@@ -8,8 +8,8 @@ use keymend_crypto::identity::PublicKey;
 use keymend_protocol::cluster::{ClusterState, NodeRecord, Record};
 
 use crate::approval::get_unix_time_ms;
+use crate::cluster_status::get_live_nodes;
 use crate::parsers::{parse_address, parse_label, parse_node_id, parse_public_key};
-use crate::survey::get_live_nodes;
 use crate::table_file::{Row, Schema, read_table};
 
 const SCHEMA: Schema = Schema {

@@ -8,10 +8,10 @@ use anyhow::{Result, ensure};
 use keymend_protocol::cluster::{ClusterState, Layout};
 use serde::Serialize;
 
+use crate::cluster_status::ClusterStatus;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::{format_fields, format_list, format_titled_table, set_progress_detail};
-use crate::survey::Survey;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
 
@@ -33,12 +33,12 @@ pub async fn print_status(context: &Context, is_watching: bool) -> Result<()> {
     progress.unset_length();
     let mut initial_count = 0;
     loop {
-        let survey = Survey::collect(&client).await;
+        let cluster_status = ClusterStatus::fetch_status(&client).await;
         ensure!(
-            is_watching || !survey.statuses.is_empty(),
+            is_watching || !cluster_status.statuses.is_empty(),
             Failure::Unavailable("no node is reachable".into())
         );
-        let report = LayoutReport::new(&client.get_cluster_state(), &survey);
+        let report = LayoutReport::new(&client.get_cluster_state(), &cluster_status);
         let Some(blocker) = report.retirement_blockers.first().filter(|_| is_watching) else {
             drop(progress);
             return context.output.print_report(&report);
@@ -52,7 +52,7 @@ pub async fn print_status(context: &Context, is_watching: bool) -> Result<()> {
 }
 
 impl LayoutReport {
-    fn new(state: &ClusterState, survey: &Survey) -> Self {
+    fn new(state: &ClusterState, cluster_status: &ClusterStatus) -> Self {
         let old_layouts = state.get_active_layouts().skip(1);
         Self {
             active_layouts: state
@@ -60,14 +60,14 @@ impl LayoutReport {
                 .map(|layout| layout.get_layout().clone())
                 .collect(),
             moves_per_node_per_second: state.get_move_rate().keys_per_second,
-            shares_awaiting_move: survey
+            shares_awaiting_move: cluster_status
                 .statuses
                 .values()
                 .filter_map(|status| status.keys.awaiting_move)
                 .sum(),
             retirement_blockers: old_layouts
                 .flat_map(|layout| {
-                    state.list_retirement_blockers(layout.get_id(), &survey.statuses)
+                    state.list_retirement_blockers(layout.get_id(), &cluster_status.statuses)
                 })
                 .collect(),
         }

@@ -6,10 +6,10 @@ use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{Record, StateConfirmation};
 
 use crate::approval::{ApprovalArguments, check_delivery};
+use crate::cluster_status::get_live_node;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::parsers::parse_node_id;
-use crate::survey::get_live_node;
 
 #[derive(Debug, Args)]
 pub struct Arguments {
@@ -25,14 +25,15 @@ impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
         let session = self.approval.open_session(context).await?;
         let refuse = |message: String| anyhow::Error::new(Failure::Refused(message));
-        let survey = session.survey.as_ref().ok_or_else(|| {
+        let cluster_status = session.cluster_status.as_ref().ok_or_else(|| {
             refuse("a confirmation names running processes, so it cannot be --offline".into())
         })?;
         let state = session.get_state();
-        let find_startup = |node_id: &NodeId| survey.statuses.get(node_id)?.startup.as_ref();
+        let find_startup =
+            |node_id: &NodeId| cluster_status.statuses.get(node_id)?.startup.as_ref();
         let mut node_ids = self.node_ids;
         if node_ids.is_empty() {
-            node_ids.extend(survey.statuses.keys().filter(|id| find_startup(id).is_some()));
+            node_ids.extend(cluster_status.statuses.keys().filter(|id| find_startup(id).is_some()));
         }
         ensure!(!node_ids.is_empty(), Failure::Refused("no reachable node is merging".into()));
         let mut records = Vec::new();

@@ -125,7 +125,7 @@ fn describe_swap_protection() -> String {
 
 fn check_cluster_file(config: &Config) -> Result<String> {
     let state = ClusterFile::load_state(&config.cluster_file)?;
-    let node = crate::survey::get_live_node(&state, config.node_id)?;
+    let node = crate::cluster_status::get_live_node(&state, config.node_id)?;
     Ok(format!(
         "cluster {} dials node {} at {:?}",
         state.get_cluster_id(),

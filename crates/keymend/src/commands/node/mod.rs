@@ -17,9 +17,9 @@ use keymend_protocol::cluster::{ClusterState, NodeRecord, Record};
 pub use status::{NodeReport, describe_block_reason, describe_key_state, watch_recovery};
 
 use crate::approval::ApprovalArguments;
+use crate::cluster_status::get_live_node;
 use crate::context::Context;
 use crate::parsers::{parse_address, parse_node_id};
-use crate::survey::get_live_node;
 
 #[derive(Debug, Subcommand)]
 pub enum Command {

@@ -12,11 +12,11 @@ use keymend_protocol::api::{
 };
 use serde::Serialize;
 
+use crate::cluster_status::{ClusterStatus, get_live_node, inspect_keys};
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::{Output, format_fields, format_list, format_variant, set_progress_detail};
 use crate::parsers::parse_node_id;
-use crate::survey::{Survey, get_live_node, inspect_keys};
 
 /// Short, because the demo measures the rebuild time by polling.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -52,7 +52,7 @@ impl Arguments {
         let status = match client.with_timeout(POLL_TIMEOUT).get_node_status(self.node_id).await {
             Ok(status) => Ok(status),
             Err(_) => {
-                Survey::collect(&client).await;
+                ClusterStatus::fetch_status(&client).await;
                 get_live_node(&client.get_cluster_state(), self.node_id)?;
                 client.with_timeout(POLL_TIMEOUT).get_node_status(self.node_id).await
             }

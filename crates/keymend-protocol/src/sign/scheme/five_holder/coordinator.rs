@@ -26,7 +26,7 @@ const STALL_SUSPENSION: Duration = Duration::from_secs(1);
 const THREE_HOLDER_INTERVAL: u64 = 100;
 
 /// An attempt that this node coordinates. Each array is in the order of `peers`.
-pub(super) struct Attempt {
+pub(super) struct FiveHolderAttempt {
     plan: AttemptPlan,
     peers: [NodeId; PEER_COUNT],
     sequence: u64,
@@ -37,7 +37,7 @@ pub(super) struct Attempt {
     fragments: [Option<Fragment>; PEER_COUNT],
 }
 
-impl Attempt {
+impl FiveHolderAttempt {
     fn is_complete(&self) -> bool {
         self.signer.is_some()
             && self.points.iter().all(Option::is_some)
@@ -105,7 +105,8 @@ impl FiveHolderState {
     /// Returns the peers without a nonce point, or else those without a fragment. One of the latter
     /// need not be at fault: another holder can withhold its nonce point from it.
     pub(in crate::sign) fn list_awaited(&self, attempt_id: AttemptId) -> Option<Vec<NodeId>> {
-        let Attempt { peers, points, fragments, .. } = &**self.attempts.get(&attempt_id)?;
+        let FiveHolderAttempt { peers, points, fragments, .. } =
+            &**self.attempts.get(&attempt_id)?;
         let has_all_points = points.iter().all(Option::is_some);
         let offsets = (0..PEER_COUNT).filter(|offset| match has_all_points {
             true => fragments[*offset].is_none(),
@@ -119,7 +120,7 @@ impl FiveHolderState {
         &mut self,
         attempt_id: AttemptId,
         sender: NodeId,
-    ) -> Option<(&mut Attempt, usize)> {
+    ) -> Option<(&mut FiveHolderAttempt, usize)> {
         let attempt = self.attempts.get_mut(&attempt_id)?;
         let offset = attempt.peers.iter().position(|peer| *peer == sender)?;
         Some((attempt, offset))
@@ -154,7 +155,8 @@ impl Schemes {
         let (attempt_id, target, digest) =
             (plan.attempt_id, plan.target, get_digest(&plan.request));
         let (peers, (signer, points, fragments)) = (list_peers(version), Default::default());
-        let attempt = Attempt { plan, peers, sequence, seed_ids, signer, points, fragments };
+        let attempt =
+            FiveHolderAttempt { plan, peers, sequence, seed_ids, signer, points, fragments };
         state.attempts.insert(attempt_id, Box::new(attempt));
         self.start_signing_job(context, ROUND_COST, move || {
             FiveHolderResult::CoordinatorPoint(attempt_id, run_round1(target, digest))

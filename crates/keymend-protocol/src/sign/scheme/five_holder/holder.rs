@@ -70,7 +70,7 @@ impl FiveHolderState {
             context.penalize_peer(session.record.get_holder(*index), problem);
         }
         let SessionId { coordinator, attempt_id } = handle.id;
-        context.send(coordinator, FiveHolderMessage::Abort { attempt_id });
+        context.send_message(coordinator, FiveHolderMessage::Abort { attempt_id });
     }
 
     fn reject_request(
@@ -97,7 +97,7 @@ impl Schemes {
         match self.open_five_holder_session(context, SessionId { coordinator, attempt_id }, start) {
             Ok(()) | Err(Denial::Duplicate) => {}
             Err(Denial::Unavailable) => {
-                context.send(coordinator, FiveHolderMessage::Abort { attempt_id })
+                context.send_message(coordinator, FiveHolderMessage::Abort { attempt_id })
             }
             Err(Denial::Refused(reason)) => {
                 context.refuse_attempt(coordinator, attempt_id, &start.proposal.request, reason);
@@ -178,7 +178,7 @@ impl Schemes {
         let Some(session) = self.five_holder.find_job_session(handle) else { return };
         let nonce = session.signer.insert(signer).get_message();
         for peer in session.peers {
-            context.send(
+            context.send_message(
                 peer,
                 FiveHolderMessage::Point { session_id: handle.id, nonce: Box::new(nonce) },
             );
@@ -235,6 +235,6 @@ impl Schemes {
         }
         state.remove_session(handle);
         let SessionId { coordinator, attempt_id } = handle.id;
-        context.send(coordinator, FiveHolderMessage::Fragment { attempt_id, fragment });
+        context.send_message(coordinator, FiveHolderMessage::Fragment { attempt_id, fragment });
     }
 }

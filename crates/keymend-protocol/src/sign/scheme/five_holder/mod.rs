@@ -31,7 +31,7 @@ pub(super) struct FiveHolderState {
     seeds: seed::Seeds,
     used_contexts: replay::UsedContexts,
     /// The attempts that this node coordinates.
-    attempts: BTreeMap<AttemptId, Box<coordinator::Attempt>>,
+    attempts: BTreeMap<AttemptId, Box<coordinator::FiveHolderAttempt>>,
     /// S8: numbers those attempts, so this process never proposes a context twice.
     sequence: u64,
     /// The sessions of the other coordinators, by coordinator.
@@ -148,8 +148,10 @@ impl FiveHolderState {
             sessions.retain(|attempt_id, session| {
                 let is_lost = session.peers.contains(&peer_id);
                 if is_lost && *coordinator != peer_id {
-                    context
-                        .send(*coordinator, FiveHolderMessage::Abort { attempt_id: *attempt_id });
+                    context.send_message(
+                        *coordinator,
+                        FiveHolderMessage::Abort { attempt_id: *attempt_id },
+                    );
                 }
                 !is_lost
             });

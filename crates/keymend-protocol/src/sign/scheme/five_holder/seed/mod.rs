@@ -160,7 +160,7 @@ impl Seeds {
 
     fn send_cursor(&mut self, context: &mut Context, owner: NodeId, needs_reply: bool) {
         let cursor = self.table.open_subscription(owner);
-        context.send(owner, FiveHolderMessage::SeedCursor { cursor, needs_reply });
+        context.send_message(owner, FiveHolderMessage::SeedCursor { cursor, needs_reply });
     }
 
     pub(super) fn handle_timer(&mut self, context: &mut Context) {
@@ -194,7 +194,7 @@ impl Seeds {
         for node_id in self.round.drain(..update_count.min(self.round.len())) {
             let boot_id = find_boot_id(context, node_id);
             if let Some(update) = boot_id.and_then(|id| self.publisher.build_update(node_id, id)) {
-                context.send(node_id, FiveHolderMessage::SeedUpdate(Box::new(update)));
+                context.send_message(node_id, FiveHolderMessage::SeedUpdate(Box::new(update)));
             }
         }
         self.start_timer(context, if self.round.is_empty() { BATCH_DELAY } else { SLICE_DELAY });

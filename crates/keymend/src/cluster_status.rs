@@ -17,23 +17,23 @@ use keymend_protocol::{Namespace, NodeId};
 /// Bounds the wait for a silent node. A status needs no other node, so a live one answers at once.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Bounds the wait for an address that a survey has just found silent.
+/// Bounds the wait for an address that a status query has just found silent.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The status of every node that is not removed.
-pub struct Survey {
+pub struct ClusterStatus {
     /// The nodes that answered.
     pub statuses: BTreeMap<NodeId, NodeStatus>,
     /// The error of each other node.
     pub errors: BTreeMap<NodeId, String>,
 }
 
-impl Survey {
+impl ClusterStatus {
     /// Queries all nodes at once, after merging the state of one that knows other changes.
-    pub async fn collect(client: &Client) -> Self {
-        let survey = Self::query_nodes(client).await;
+    pub async fn fetch_status(client: &Client) -> Self {
+        let cluster_status = Self::query_nodes(client).await;
         let digest = client.get_cluster_state().get_digest();
-        let other_states: BTreeMap<_, _> = survey
+        let other_states: BTreeMap<_, _> = cluster_status
             .statuses
             .iter()
             .map(|(node_id, status)| (status.stored_state_digest, *node_id))
@@ -44,7 +44,7 @@ impl Survey {
         // A node that fails here keeps its different digest, which the callers report.
         join_all(node_ids.map(|node_id| client.fetch_cluster_state(node_id))).await;
         if client.get_cluster_state().get_digest() == digest {
-            survey
+            cluster_status
         } else {
             Self::query_nodes(&client).await
         }
@@ -67,16 +67,18 @@ impl Survey {
             get_live_nodes(&client.get_cluster_state()).map(|node| node.node_id).collect();
         let results =
             join_all(node_ids.iter().map(|node_id| client.get_node_status(*node_id))).await;
-        let mut survey = Self { statuses: BTreeMap::new(), errors: BTreeMap::new() };
+        let mut cluster_status = Self { statuses: BTreeMap::new(), errors: BTreeMap::new() };
         for (node_id, result) in node_ids.into_iter().zip(results) {
             match result {
-                Ok(status) => drop(survey.statuses.insert(node_id, status)),
-                Err(error) => {
-                    drop(survey.errors.insert(node_id, format!("{:#}", anyhow::Error::new(error))))
-                }
+                Ok(status) => drop(cluster_status.statuses.insert(node_id, status)),
+                Err(error) => drop(
+                    cluster_status
+                        .errors
+                        .insert(node_id, format!("{:#}", anyhow::Error::new(error))),
+                ),
             }
         }
-        survey
+        cluster_status
     }
 }
 

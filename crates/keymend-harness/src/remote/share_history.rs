@@ -9,7 +9,7 @@ use keymend_protocol::{KeyId, NodeId, RecordDigest};
 use crate::check::{Rule, Violations};
 
 /// What one node has reported about its shares.
-pub struct ShareLedger {
+pub struct ShareHistory {
     node: NodeId,
     /// The highest version of each key that any incarnation has shown, with the hash of its share.
     known: HashMap<KeyId, (VersionId, Option<RecordDigest>)>,
@@ -26,7 +26,7 @@ pub struct Comparison {
     pub wrong_count: usize,
 }
 
-impl ShareLedger {
+impl ShareHistory {
     pub fn new(node: NodeId) -> Self {
         Self {
             node,
@@ -157,33 +157,36 @@ mod tests {
         }]
     }
 
-    fn list_rules(act: impl FnOnce(&mut ShareLedger)) -> Vec<Rule> {
-        let mut ledger = ShareLedger::new(NodeId(1));
-        ledger.compare_shares(&build_report(1, 1));
-        ledger.begin_boot(true);
+    fn list_rules(act: impl FnOnce(&mut ShareHistory)) -> Vec<Rule> {
+        let mut share_history = ShareHistory::new(NodeId(1));
+        share_history.compare_shares(&build_report(1, 1));
+        share_history.begin_boot(true);
         assert_eq!(
-            ledger.record_repairs(&build_report(1, 1)),
+            share_history.record_repairs(&build_report(1, 1)),
             Comparison { compared_count: 1, wrong_count: 0 }
         );
-        act(&mut ledger);
-        ledger.violations.count_by_rule().into_keys().collect()
+        act(&mut share_history);
+        share_history.violations.count_by_rule().into_keys().collect()
     }
 
     #[test]
     fn rejects_changed_missing_and_twice_repaired_shares() {
-        assert_eq!(list_rules(|ledger| _ = ledger.check_final_shares(&build_report(2, 9))), []);
         assert_eq!(
-            list_rules(|ledger| _ = ledger.check_final_shares(&build_report(1, 9))),
+            list_rules(|share_history| _ = share_history.check_final_shares(&build_report(2, 9))),
+            []
+        );
+        assert_eq!(
+            list_rules(|share_history| _ = share_history.check_final_shares(&build_report(1, 9))),
             [Rule::WrongShare]
         );
         assert_eq!(
-            list_rules(|ledger| _ = ledger.check_final_shares(&[])),
+            list_rules(|share_history| _ = share_history.check_final_shares(&[])),
             [Rule::ReportedShareMissing]
         );
         for (is_replaced, expected) in [(true, &[][..]), (false, &[Rule::ReportedShareMissing])] {
-            let repair_again = |ledger: &mut ShareLedger| {
-                ledger.begin_boot(is_replaced);
-                ledger.record_repairs(&build_report(1, 1));
+            let repair_again = |share_history: &mut ShareHistory| {
+                share_history.begin_boot(is_replaced);
+                share_history.record_repairs(&build_report(1, 1));
             };
             assert_eq!(list_rules(repair_again), expected);
         }
