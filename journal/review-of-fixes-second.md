@@ -44,7 +44,7 @@ since a record that reads as zeros leaves no damage to notice. That costs one mo
 |---|---|
 | Anyone can post a cluster file with an offline submission | An operator did submit it. Offline retirements and changes of permissions are refused, and approvals need `--accept-key-loss`. A file without nodes is exempt from the last two |
 | A narrowing that only a minority stored can still be outranked | The command reports that minority. Closing it needs records that name their predecessors, in both SDKs |
-| A later layout with the original 5 holders lets a hidden creation settle | It needs a corrupt holder, and loses or discloses no key. A feature that names keys must close it or state it |
+| A later layout with the original 5 holders lets a hidden creation settle | [Fixed later](stranded-creations.md) |
 | The random simulation does not notice an ignored omitted cancellation | A directed test does |
 | If every download of the nodes' state fails after their statuses arrived, the CLI rechecks undelivered changes against the genesis alone | Read, not run. Those changes passed their checks when they were submitted |
 | A node list whose header begins with `#` is refused as having no header | A refusal, not a misreading |

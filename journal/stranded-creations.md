@@ -17,9 +17,19 @@ intermediate layout needed no corrupt node at all.
 The rule needed two additions. A stranded creation with 3 shares counts as `abandoned`, or it blocks every later retirement. A holder
 that supersedes a stranded move deals from the settled version, or every recipient refuses it without end.
 
-**Limit.** A later layout with exactly the original holders makes the creation current again, and a test confirms that it then
-settles. The cluster state does not record whether the retirement came before that layout. If it came afterwards, the same unsettled
-version can be a confirmed key, so the holders must not refuse it.
+**A later layout with the original holders** made the creation current again, and it settled. If that layout came before the retirement,
+the same unsettled version can be a confirmed key, so the holders must not refuse it. We first believed that the cluster state does not record
+the order. It does: every release retires all active layouts but the newest in one change, so that change implies the newest layout's number.
+
+| Option | Result |
+|---|---|
+| A holder refuses while it has another key with the seed | Not built. The creation can settle before the other key has moved there |
+| Refuse whenever a layout in between has other holders | Not built. It can strand a confirmed key that no count had included |
+| Wait until the layouts in between are retired | Not built. After a further layout, the waiting creation blocks that very retirement |
+| Ask the other layouts' holders before confirming | Not built. Holders would need sessions, and a proof to abandon the creation |
+| Stranded for good, if the layout that a retirement left active has other holders | Chosen. No message or record changes |
+
+If two layouts share a number, either may have been the newest, and the version is stranded only if both have other holders. A test covers that limit.
 
 ## Checks that had been weakened
 

@@ -226,6 +226,10 @@ impl Sweep {
         else {
             return true;
         };
+        // P6: a recipient that has the higher version refuses every dealing of this one (V7).
+        if reconciler.is_superseded(&key_id, settled.id) {
+            return true;
+        }
         let newest_layout = context.cluster.get_newest_layout().map(|placement| placement.get_id());
         let rate = context.cluster.get_move_rate().keys_per_second;
         let highest =

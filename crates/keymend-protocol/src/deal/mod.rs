@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 pub use commitment::{DealingHash, compute_dealing_hash};
 pub(crate) use participant::{Assignment, CombinedShare};
 pub use plan::{Plan, Purpose, Reason, Resharing};
-pub(crate) use seed::is_stranded;
+pub(crate) use seed::{is_layout_outdated, is_stranded};
 
 use self::participant::Participation;
 use self::seed::SeedIndex;

@@ -6,18 +6,27 @@ use std::ops::RangeInclusive;
 use super::check::create_version_conflict;
 use crate::api::{ErrorCode, RequestError};
 use crate::backlog::is_misplaced;
-use crate::cluster::{ClusterState, Holders, LayoutId};
+use crate::cluster::{ClusterState, Holders, LayoutId, Placement};
 use crate::key::{CertifiedRecord, Stage};
-use crate::{DealingId, KeyId, NodeId, Seed};
+use crate::{Context, DealingId, KeyId, NodeId, Seed};
 
-/// Returns whether `certified` is unsettled, and its holders are those of no active layout.
+/// Returns whether `certified` is unsettled, and a retirement has left its holders in no active layout.
 ///
-/// It must not be dealt again, because the dealers of a creation with its seed no longer ask those
-/// holders. That loses no confirmed key: all 5 holders of such a key have committed it, so an honest
-/// one blocks the retirement until it has moved.
+/// It must neither settle nor be dealt again, even if a later layout has the same holders, because the
+/// dealers of a creation with its seed may not have asked them. That loses no confirmed key: all 5
+/// holders of such a key have committed it, so an honest one blocks the retirement until it has moved.
 pub(crate) fn is_stranded(certified: &CertifiedRecord, cluster: &ClusterState) -> bool {
+    let record = &certified.record;
+    let has_other_holders = |placement: &Placement| is_misplaced(record, placement);
     certified.certificate.get_stage() != Stage::Settled
-        && cluster.get_active_layouts().all(|placement| is_misplaced(&certified.record, placement))
+        && (cluster.get_active_layouts().all(|placement| has_other_holders(placement))
+            || (cluster.list_retirement_targets(record.layout))
+                .any(|targets| targets.into_iter().all(has_other_holders)))
+}
+
+/// L2, L4: returns whether the layouts keep the holders of an unsettled `certified` from confirming it.
+pub(crate) fn is_layout_outdated(context: &Context, certified: &CertifiedRecord) -> bool {
+    context.needs_move(&certified.record) || is_stranded(certified, &context.cluster)
 }
 
 /// Refuses to receive shares that are dealt from a stranded `parent`.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use keymend_crypto::THRESHOLD;
 
 use super::Reconciler;
-use crate::deal::is_stranded;
+use crate::deal::{is_layout_outdated, is_stranded};
 use crate::event::{Event, Stall};
 use crate::key::{CertifiedRecord, KeyEntry, Stage, VersionId};
 use crate::keyring::WriteOwner;
@@ -119,7 +119,7 @@ impl Reconciler {
     ) -> bool {
         // L4: its holders do not confirm it any more.
         if certified.certificate.get_stage() == Stage::Committed
-            && context.needs_move(&certified.record)
+            && is_layout_outdated(context, certified)
         {
             return false;
         }

@@ -12,7 +12,7 @@ use crate::key::Stage;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct VersionState {
     pub(super) stage: Stage,
-    /// Whether the newest layout has other holders, or a rotation has omitted a layout.
+    /// Whether the newest layout has other holders, the version is stranded, or a rotation has omitted a layout.
     pub(super) is_layout_outdated: bool,
     /// V7: the highest stage among the versions that could undo this one.
     pub(super) rival_stage: Option<Stage>,

@@ -7,6 +7,7 @@ use keymend_crypto::HOLDER_COUNT;
 use super::decide::{Confirmation, VersionState, decide_confirmation};
 use super::{Acknowledgement, SettleMessage, Step};
 use crate::api::{ErrorCode, RequestError};
+use crate::deal::is_layout_outdated;
 use crate::encoding::hash_parts;
 use crate::event::Event;
 use crate::key::{
@@ -51,7 +52,9 @@ impl Lifecycle {
         let rivals = self.list_rivals(context, reply_to);
         let state = VersionState {
             stage: held.get_stage(),
-            is_layout_outdated: context.needs_move(&held.record)
+            is_layout_outdated: held
+                .to_certified()
+                .is_some_and(|certified| is_layout_outdated(context, &certified))
                 || context.cluster.has_omitted_layout(),
             rival_stage: rivals.iter().map(|rival| rival.get_stage()).max(),
             has_own_acknowledgement: all[held.share.get_index().to_offset()]

@@ -2,6 +2,7 @@
 
 use keymend_crypto::Scheme;
 use keymend_protocol::cluster::{Cell, Layout, MoveRate, Record};
+use keymend_protocol::deal::DealMessage;
 use keymend_protocol::key::Stage::Settled;
 use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
@@ -11,7 +12,7 @@ use keymend_sim::Cluster;
 
 use crate::support::*;
 
-fn set_move_rate(cluster: &mut Cluster, sequence: u64, keys_per_second: u32) {
+pub fn set_move_rate(cluster: &mut Cluster, sequence: u64, keys_per_second: u32) {
     cluster.publish_records(vec![Record::MoveRate(MoveRate { sequence, keys_per_second })]);
 }
 
@@ -191,4 +192,24 @@ fn former_holder_with_an_obsolete_share_does_not_wait_for_silent_holders() {
     let reply = cluster.wait_for_reply(handle);
     assert!(reply.result.is_ok(), "{:?}", reply.result);
     assert!(reply.latency.as_millis() < 300, "{:?}", reply.latency);
+}
+
+/// P6. V1 keeps the obsolete share, because 3 new holders cannot confirm its successor.
+#[test]
+fn restored_former_holder_does_not_repeat_the_move_of_an_unrecoverable_key() {
+    let (mut cluster, _, key_id, old_holders) = start_with_key(5);
+    let backup = cluster.snapshot_disk(old_holders[0]);
+    let new_holders = replace_all_holders(&mut cluster);
+    cluster.wait_until("the old shares are erased", |cluster| {
+        old_holders.iter().all(|holder| has_only_forwarding_record(cluster, *holder, key_id))
+    });
+    new_holders[..3].iter().for_each(|holder| cluster.replace_node(*holder));
+    cluster.restore_disk(old_holders[0], &backup);
+    cluster.run_for(30 * SECOND);
+    let plans = record_messages(&mut cluster, |sender, _, message| {
+        matches!(message, Message::Deal(DealMessage::Start(_))).then_some(sender)
+    });
+    cluster.run_for(30 * SECOND);
+    assert_eq!(*plans.borrow(), []);
+    assert_eq!(list_versions(&cluster, old_holders[0], key_id), [(1, Settled)]);
 }

@@ -11,6 +11,7 @@ use keymend_protocol::settle::{SettleMessage, Step};
 use keymend_protocol::{KeyId, NodeId};
 use keymend_sim::{Cluster, ClusterOptions, Verdict};
 
+use crate::moves::set_move_rate;
 use crate::regressions::swap_cells;
 use crate::retirement::{can_retire, list_blockers};
 use crate::seed_reuse::list_settled_keys;
@@ -115,9 +116,8 @@ fn one_corrupt_holder_and_a_retirement_yield_one_key() {
     }
 }
 
-/// The limit in the threat model: the first creation's holders are those of an active layout again.
-#[test]
-fn holder_of_two_keys_with_one_seed_returns_neither() {
+/// Hides a creation until its retry has created a key in layout 2. Returns layout 1 and its holders.
+fn create_key_beside_hidden_creation() -> (Cluster, Request, Layout, [NodeId; 5]) {
     let mut cluster = start_two_cells(0);
     let layout = cluster.get_cluster_state().get_newest_layout().unwrap().get_layout().clone();
     let (request, holders) = create_request(&mut cluster);
@@ -129,7 +129,55 @@ fn holder_of_two_keys_with_one_seed_returns_neither() {
         roles,
         swap_cells,
     );
+    (cluster, request, layout, holders)
+}
+
+/// The moves are paused at first, so that the original holders do not know the confirmed key.
+#[test]
+fn later_layout_with_the_original_holders_yields_no_second_key() {
+    let (mut cluster, request, layout, holders) = create_key_beside_hidden_creation();
+    let expected = list_settled_keys(&cluster);
+    set_move_rate(&mut cluster, 1, 0);
     cluster.publish_records(vec![Record::Layout(Layout { number: 3, ..layout })]);
+    cluster.run_for(40 * SECOND);
+    for holder in holders {
+        cluster.execute_key_request(holder, request.clone()).unwrap_err();
+    }
+    set_move_rate(&mut cluster, 2, 50);
+    cluster.run_for(10 * SECOND);
+    for holder in holders {
+        let key = cluster.execute_key_request(holder, request.clone()).unwrap();
+        assert_eq!(BTreeSet::from([key.record.key_id]), expected);
+    }
+    swap_cells(&mut cluster);
+    cluster.run_for(40 * SECOND);
+    assert_eq!(list_settled_keys(&cluster), expected);
+    assert_nothing_awaits_move(&cluster);
+}
+
+/// P7: no holder counted the creation against this retirement, so it could be a confirmed key.
+#[test]
+fn creation_settles_if_its_holders_returned_before_the_retirement() {
+    let mut cluster = start_two_cells(0);
+    let layout = cluster.get_cluster_state().get_newest_layout().unwrap().get_layout().clone();
+    let (request, holders) = create_request(&mut cluster);
+    let key_id = strand_creation(&mut cluster, &request, holders[0], &holders[3..]);
+    swap_cells(&mut cluster);
+    cluster.publish_records(vec![Record::Layout(Layout { number: 3, ..layout })]);
+    cluster.retire_old_layouts();
+    cluster.run_for(SECOND);
+    cluster.clear_frame_hook();
+    cluster.run_for(40 * SECOND);
+    assert_eq!(list_settled_keys(&cluster), BTreeSet::from([key_id]));
+}
+
+/// The limit in the threat model: the retirement does not show which layout 2 its operators knew.
+#[test]
+fn holder_of_two_keys_with_one_seed_returns_neither() {
+    let (mut cluster, request, layout, holders) = create_key_beside_hidden_creation();
+    for number in [2, 3] {
+        cluster.publish_records(vec![Record::Layout(Layout { number, ..layout.clone() })]);
+    }
     cluster.run_for(40 * SECOND);
     assert_eq!(list_settled_keys(&cluster).len(), 2);
     for holder in holders {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use keymend_crypto::THRESHOLD;
 
-use super::{Cell, ClusterState, LayoutId, count_placeable};
+use super::{Cell, ClusterState, LayoutId, Placement, count_placeable};
 use crate::api::{NodeState, NodeStatus};
 use crate::{KeyId, NodeId};
 
@@ -23,6 +23,24 @@ impl ClusterState {
             .filter(|holders| holders.len() >= THRESHOLD)
             .flatten()
             .collect()
+    }
+
+    /// L2: returns, for each retirement of `layout_id` or a later layout, the layouts against which the
+    /// nodes may have counted their keys for it. That is one layout, unless two share a number.
+    ///
+    /// A retirement names every active layout but the newest, so it implies which one that was.
+    pub fn list_retirement_targets(
+        &self,
+        layout_id: LayoutId,
+    ) -> impl Iterator<Item = Vec<&Placement>> {
+        let list_targets = |bound: &LayoutId| {
+            (self.records.layouts.range(bound..))
+                .take_while(|(id, _)| id.number - bound.number <= 1)
+                .filter_map(|(id, placement)| (id != bound).then_some(placement.as_ref()))
+                .collect::<Vec<_>>()
+        };
+        let bounds = self.records.retirement_bounds.range(layout_id..);
+        bounds.map(list_targets).filter(|targets| !targets.is_empty())
     }
 
     /// Returns the reasons why keys may remain in the layout `layout_id`.

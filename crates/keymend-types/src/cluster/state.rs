@@ -31,7 +31,7 @@ pub struct ClusterState {
     chain: OperatorChain,
     /// Of the valid changes and the unresolved omitted ones.
     min_versions: MinVersions,
-    records: RecordView,
+    pub(super) records: RecordView,
     /// Includes the adopted and lifted ones, because a later rotation can omit that decision too.
     omitted: BTreeMap<ChangeDigest, SignedChange>,
     restrictions: Restrictions,

@@ -23,6 +23,8 @@ pub(super) struct RecordView {
     approval_times: BTreeMap<(NodeId, u64), u64>,
     pub(super) layouts: BTreeMap<LayoutId, Arc<Placement>>,
     pub(super) retired_layouts: BTreeSet<LayoutId>,
+    /// The highest layout of each change that retires layouts.
+    pub(super) retirement_bounds: BTreeSet<LayoutId>,
     pub(super) move_rate: Option<MoveRate>,
     pub(super) clients: BTreeMap<PublicKey, ClientRecord>,
     pub(super) key_statuses: BTreeMap<KeyId, KeyStatusRecord>,
@@ -45,6 +47,7 @@ impl RecordView {
             self.layouts.insert(placement.get_id(), Arc::new(placement));
         }
         let (mut nodes, mut approvals) = (Vec::new(), BTreeMap::new());
+        let mut retired_layouts = BTreeSet::new();
         for record in records {
             match record {
                 Record::Layout(_)
@@ -56,7 +59,7 @@ impl RecordView {
                     self.apply_incarnation(incarnation);
                     keep_greater(&mut approvals, incarnation.node_id, incarnation, Ord::cmp);
                 }
-                Record::RetireLayout(layout_id) => drop(self.retired_layouts.insert(layout_id)),
+                Record::RetireLayout(layout_id) => drop(retired_layouts.insert(layout_id)),
                 Record::MoveRate(rate) => {
                     self.move_rate = self
                         .move_rate
@@ -81,6 +84,8 @@ impl RecordView {
                 }
             }
         }
+        self.retirement_bounds.extend(retired_layouts.last());
+        self.retired_layouts.extend(retired_layouts);
         let mut node_ids: BTreeSet<_> = approvals.keys().copied().collect();
         for node in nodes {
             node_ids.insert(node.node_id);
