@@ -4,6 +4,7 @@
 
 mod conformance;
 mod history;
+mod meaning;
 mod order;
 mod proposals;
 mod releases;

@@ -42,6 +42,14 @@ fn draw_record(rng: &mut ChaCha12Rng) -> Record {
 
 /// Returns the changes that operators sign, in that order. Their rotations are often outdated.
 pub fn draw_history(rng: &mut ChaCha12Rng) -> Vec<SignedChange> {
+    draw_history_with(rng, draw_record)
+}
+
+/// Like [`draw_history`], with the records of `draw_record`.
+pub fn draw_history_with(
+    rng: &mut ChaCha12Rng,
+    draw_record: fn(&mut ChaCha12Rng) -> Record,
+) -> Vec<SignedChange> {
     let (mut state, mut history) = (create_state(0), Vec::new());
     let mut earlier_state = state.clone();
     for _ in 0..12 {
