@@ -5,13 +5,13 @@ mod chain;
 mod change;
 mod key_risk;
 mod layout;
-mod omission;
 mod paging;
 mod planner;
 mod proposal;
 mod record;
 mod retirement;
 mod state;
+mod subject;
 mod submission;
 mod view;
 

@@ -100,7 +100,7 @@ fn is_zero(value: &u64) -> bool {
 }
 
 /// The limit on moves. The highest `sequence` wins; in a tie, the lower rate wins.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct MoveRate {
     /// Orders the records.
     pub sequence: u64,
@@ -109,7 +109,7 @@ pub struct MoveRate {
 }
 
 /// A client's permissions. The highest `sequence` per key wins; a tie keeps only what both grant.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ClientRecord {
     /// The subject, which is also the client ID.
     #[serde(with = "hex_array")]

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use keymend_crypto::identity::PublicKey;
 
 use super::chain::ParsedChange;
-use super::omission::Restrictions;
+use super::subject::SubjectMap;
 use super::submission::Submission;
 use super::view::RecordView;
 use super::{
@@ -34,7 +34,6 @@ pub struct ClusterState {
     pub(super) records: RecordView,
     /// Includes the adopted and lifted ones, because a later rotation can omit that decision too.
     omitted: BTreeMap<ChangeDigest, SignedChange>,
-    restrictions: Restrictions,
 }
 
 type Refusal<'a> = (&'a SignedChange, ChangeError);
@@ -97,7 +96,6 @@ impl ClusterState {
             min_versions: genesis.get_min_versions(),
             records: RecordView::default(),
             omitted: BTreeMap::new(),
-            restrictions: Restrictions::default(),
         };
         let mut errors = BTreeMap::from_iter(state.merge_changes(changes).refused);
         let refused = changes.iter().filter_map(|signed| {
@@ -179,7 +177,9 @@ impl ClusterState {
         match change {
             Change::Genesis { .. } => {}
             Change::Rotation { .. } => self.rotate_operators(chain),
-            Change::Records { records, .. } => self.records.apply_records(records)?,
+            Change::Records { records, .. } => {
+                self.records.apply_records(digest, records, false)?
+            }
         }
         self.min_versions.raise_to(signed.get_min_versions());
         self.omitted.remove(&digest);
@@ -200,28 +200,30 @@ impl ClusterState {
 
     fn rebuild_records(&mut self) {
         (self.records, self.min_versions) = Default::default();
-        for signed in self.changes.values() {
-            self.min_versions.raise_to(signed.get_min_versions());
-            if let Ok(Change::Records { records, .. }) = signed.parse_body() {
-                self.records.apply_records(records).expect("these records were applied before");
+        for (changes, is_omitted) in [(&self.changes, false), (&self.omitted, true)] {
+            for (digest, signed) in changes {
+                if is_omitted && self.records.resolved_changes.contains(digest) {
+                    continue;
+                }
+                // C1: an omitted change still forbids, also with what this release does not know.
+                self.min_versions.raise_to(signed.get_min_versions());
+                if let Ok(Change::Records { records, .. }) = signed.parse_body() {
+                    (self.records.apply_records(*digest, records, is_omitted))
+                        .expect("these records were applied before");
+                }
             }
-        }
-        // C1: an omitted change still forbids, also with what this release does not know.
-        for signed in self.restrictions.digests.iter().filter_map(|digest| self.omitted.get(digest))
-        {
-            self.min_versions.raise_to(signed.get_min_versions());
         }
     }
 
     /// T6: keeps in force what the omitted changes forbid, until the operators resolve them.
     fn update_restrictions(&mut self) {
-        let resolved = &self.records.resolved_changes;
-        let unresolved = self.omitted.iter().filter(|(digest, _)| !resolved.contains(digest));
-        if !unresolved.clone().map(|(digest, _)| digest).eq(&self.restrictions.digests) {
-            self.restrictions = Restrictions::from_changes(unresolved);
+        let RecordView { resolved_changes, omitted_changes, .. } = &self.records;
+        let unresolved = self.omitted.keys().filter(|digest| !resolved_changes.contains(digest));
+        if !unresolved.eq(omitted_changes) {
             self.rebuild_records();
         }
-        self.restrictions.restrict_view(&mut self.records);
+        self.records.nodes.restrict_values();
+        self.records.clients.restrict_values();
     }
 
     /// Returns the cluster ID.
@@ -257,17 +259,17 @@ impl ClusterState {
     /// T6: returns the changes that were applied here, that a rotation then omitted, and that the
     /// operators have neither adopted nor lifted.
     pub fn list_omitted_changes(&self) -> impl Iterator<Item = (ChangeDigest, &SignedChange)> {
-        self.restrictions.digests.iter().map(|digest| (*digest, &self.omitted[digest]))
+        self.records.omitted_changes.iter().map(|digest| (*digest, &self.omitted[digest]))
     }
 
     /// T6: returns whether keys can be in a layout that only an omitted change describes.
     pub fn has_omitted_layout(&self) -> bool {
-        self.restrictions.has_layout
+        self.records.has_omitted_layout
     }
 
     /// T6: returns whether an omitted change may cancel or postpone a destruction.
     pub fn has_omitted_cancellation(&self) -> bool {
-        !self.restrictions.protected_keys.is_empty()
+        self.records.key_statuses.omitted.values().flatten().any(may_cancel_destruction)
     }
 
     /// T6: returns whether the operators have discarded `layout_id`, and with it its key versions.
@@ -297,7 +299,7 @@ impl ClusterState {
 
     /// Returns the newest record of every node, removed ones included.
     pub fn get_nodes(&self) -> &BTreeMap<NodeId, NodeRecord> {
-        &self.records.nodes
+        &self.records.nodes.values
     }
 
     /// Returns the current incarnation of `node_id`. A removed node has none, and neither has one
@@ -306,14 +308,14 @@ impl ClusterState {
         &self,
         node_id: NodeId,
     ) -> Option<(Incarnation, IncarnationDigest)> {
-        self.records.nodes.get(&node_id).filter(|node| !node.removed)?;
+        self.records.nodes.values.get(&node_id).filter(|node| !node.removed)?;
         let newest = self.records.newest_incarnations.get(&node_id).copied();
-        newest.filter(|(incarnation, _)| !self.restrictions.is_fenced(incarnation))
+        newest.filter(|(incarnation, _)| !self.records.is_fenced(incarnation))
     }
 
     /// Returns whether the operators have removed `node_id`, so that its shares are gone for good.
     pub fn is_removed(&self, node_id: NodeId) -> bool {
-        self.records.nodes.get(&node_id).is_some_and(|node| node.removed)
+        self.records.nodes.values.get(&node_id).is_some_and(|node| node.removed)
     }
 
     /// Returns every incarnation that was ever approved, fenced ones included.
@@ -347,47 +349,49 @@ impl ClusterState {
 
     /// Returns the limit on moves.
     pub fn get_move_rate(&self) -> MoveRate {
-        let rate = self.records.move_rate.unwrap_or(DEFAULT_MOVE_RATE);
-        let limit = self.restrictions.max_move_rate.unwrap_or(u32::MAX);
-        MoveRate { keys_per_second: rate.keys_per_second.min(limit), ..rate }
+        self.records.move_rate.compute_value(&(), DEFAULT_MOVE_RATE)
     }
 
     /// Returns the newest record of every client, revoked ones included.
     pub fn get_clients(&self) -> &BTreeMap<PublicKey, ClientRecord> {
-        &self.records.clients
+        &self.records.clients.values
     }
 
     /// Returns the newest record of every key whose status was ever set.
     pub fn get_key_statuses(&self) -> &BTreeMap<KeyId, KeyStatusRecord> {
-        &self.records.key_statuses
+        &self.records.key_statuses.values
     }
 
     /// L2: returns a key among `key_ids` that has a status record, be it in an omitted change.
     pub fn find_key_with_status(&self, key_ids: RangeInclusive<KeyId>) -> Option<KeyId> {
-        let Restrictions { disabled_keys, protected_keys, .. } = &self.restrictions;
-        let omitted = [disabled_keys, protected_keys].map(|keys| keys.range(key_ids.clone()));
-        let valid = self.records.key_statuses.range(key_ids).map(|(key_id, _)| key_id);
-        valid.chain(omitted.into_iter().flatten()).next().copied()
+        let SubjectMap { values, omitted } = &self.records.key_statuses;
+        let valid = values.range(key_ids.clone()).map(|(key_id, _)| *key_id);
+        valid.chain(omitted.range(key_ids).map(|(key_id, _)| *key_id)).next()
     }
 
     /// Returns the newest status that the operators approved for `key_id`. An omitted change can
     /// only disable the key (T6).
     pub fn get_key_status(&self, key_id: &KeyId) -> KeyStatus {
-        let status = self.records.key_statuses.get(key_id).map(|record| record.status);
-        let floor = self.restrictions.disabled_keys.contains(key_id).then_some(KeyStatus::Disabled);
-        status.max(floor).unwrap_or_default()
+        let default = KeyStatusRecord { key_id: *key_id, sequence: 0, status: KeyStatus::Enabled };
+        self.records.key_statuses.compute_value(key_id, default).status
     }
 
     /// Returns whether the shares of `key_id` are to be erased at `unix_ms`: the operators approved
     /// its destruction directly after scheduling it, and the waiting period has ended.
     pub fn is_key_destroyed(&self, key_id: &KeyId, unix_ms: u64) -> bool {
-        (self.records.key_statuses.get(key_id))
+        (self.records.key_statuses.values.get(key_id))
             .filter(|record| record.status == KeyStatus::Destroyed)
             // C1: an unknown record could be a cancellation.
             .filter(|_| self.min_versions.find_node_upgrade().is_none())
-            .filter(|_| !self.restrictions.protected_keys.contains(key_id))
+            .filter(|_| {
+                !self.records.key_statuses.list_omitted(key_id).iter().any(may_cancel_destruction)
+            })
             .and_then(|record| record.sequence.checked_sub(1))
             .and_then(|sequence| self.records.waiting_periods.get(&(*key_id, sequence)))
             .is_some_and(|not_before_ms| unix_ms >= *not_before_ms)
     }
+}
+
+fn may_cancel_destruction(record: &KeyStatusRecord) -> bool {
+    record.status != KeyStatus::Destroyed
 }

@@ -1,11 +1,14 @@
-//! The winning record of each subject. No result depends on the order in which records are applied.
+//! What the records of a set of changes amount to. No result depends on their order.
+//!
+//! T6: retired keys may have signed an omitted change, so it grants nothing. What it forbids stays
+//! forbidden until the new quorum adopts or lifts it.
 
-use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use keymend_crypto::identity::PublicKey;
 
+use super::subject::SubjectMap;
 use super::{
     Change, ChangeError, ClientRecord, Incarnation, KeyStatus, KeyStatusRecord, LayoutId, MoveRate,
     NodeRecord, Placement, Record, SignedChange,
@@ -14,7 +17,7 @@ use crate::{ChangeDigest, IncarnationDigest, KeyId, NodeId};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct RecordView {
-    pub(super) nodes: BTreeMap<NodeId, NodeRecord>,
+    pub(super) nodes: SubjectMap<NodeId, NodeRecord>,
     /// Every record of each node, with the approval of that node in the same change.
     node_histories: BTreeMap<NodeId, Vec<(NodeRecord, Option<Incarnation>)>>,
     pub(super) incarnations: BTreeMap<IncarnationDigest, Incarnation>,
@@ -25,11 +28,16 @@ pub(super) struct RecordView {
     pub(super) retired_layouts: BTreeSet<LayoutId>,
     /// The highest layout of each change that retires layouts.
     pub(super) retirement_bounds: BTreeSet<LayoutId>,
-    pub(super) move_rate: Option<MoveRate>,
-    pub(super) clients: BTreeMap<PublicKey, ClientRecord>,
-    pub(super) key_statuses: BTreeMap<KeyId, KeyStatusRecord>,
+    pub(super) move_rate: SubjectMap<(), MoveRate>,
+    pub(super) clients: SubjectMap<PublicKey, ClientRecord>,
+    pub(super) key_statuses: SubjectMap<KeyId, KeyStatusRecord>,
     /// The latest `not_before_ms` that was scheduled under each key and sequence number.
     pub(super) waiting_periods: BTreeMap<(KeyId, u64), u64>,
+    /// T6: the omitted changes that are neither adopted nor lifted.
+    pub(super) omitted_changes: BTreeSet<ChangeDigest>,
+    /// The newest approval of each node in those changes.
+    omitted_incarnations: BTreeMap<NodeId, Incarnation>,
+    pub(super) has_omitted_layout: bool,
     /// T6: the omitted changes that the operators have adopted or lifted.
     pub(super) resolved_changes: BTreeSet<ChangeDigest>,
     /// The layouts in the lifted changes.
@@ -37,51 +45,50 @@ pub(super) struct RecordView {
 }
 
 impl RecordView {
-    /// Applies the `records` of one change, or none of them if a layout is invalid.
-    pub(super) fn apply_records(&mut self, records: Vec<Record>) -> Result<(), ChangeError> {
-        let placements = records.iter().filter_map(|record| match record {
-            Record::Layout(layout) => Some(Placement::new(layout.clone())),
-            _ => None,
-        });
-        for placement in placements.collect::<Result<Vec<_>, _>>()? {
-            self.layouts.insert(placement.get_id(), Arc::new(placement));
+    /// Applies the `records` of the change `digest`, or none of them if a layout is invalid.
+    pub(super) fn apply_records(
+        &mut self,
+        digest: ChangeDigest,
+        records: Vec<Record>,
+        is_omitted: bool,
+    ) -> Result<(), ChangeError> {
+        if is_omitted {
+            self.omitted_changes.insert(digest);
+        } else {
+            for placement in build_placements(&records).collect::<Result<Vec<_>, _>>()? {
+                self.layouts.insert(placement.get_id(), Arc::new(placement));
+            }
         }
         let (mut nodes, mut approvals) = (Vec::new(), BTreeMap::new());
         let mut retired_layouts = BTreeSet::new();
         for record in records {
             match record {
-                Record::Layout(_)
-                | Record::ConfirmState(_)
-                | Record::AcceptKeyLoss(_)
-                | Record::AcceptKeyRisk(_) => {}
+                Record::MoveRate(rate) => self.move_rate.insert_record((), rate, is_omitted),
+                Record::Client(client) => {
+                    self.clients.insert_record(client.public_key, client, is_omitted);
+                }
+                Record::KeyStatus(record) => self.apply_key_status(record, is_omitted),
+                Record::Layout(_) => self.has_omitted_layout |= is_omitted,
+                Record::Node(node) if is_omitted => {
+                    self.nodes.insert_record(node.node_id, node, true)
+                }
                 Record::Node(node) => nodes.push(node),
-                Record::Incarnation(incarnation) => {
-                    self.apply_incarnation(incarnation);
-                    keep_greater(&mut approvals, incarnation.node_id, incarnation, Ord::cmp);
+                Record::Incarnation(approval) if is_omitted => {
+                    keep_greater(&mut self.omitted_incarnations, approval.node_id, approval);
                 }
+                Record::Incarnation(approval) => {
+                    self.apply_incarnation(approval);
+                    keep_greater(&mut approvals, approval.node_id, approval);
+                }
+                // T6: a record that can forbid something belongs above this arm.
+                _ if is_omitted => {}
                 Record::RetireLayout(layout_id) => drop(retired_layouts.insert(layout_id)),
-                Record::MoveRate(rate) => {
-                    self.move_rate = self
-                        .move_rate
-                        .into_iter()
-                        .chain([rate])
-                        .max_by_key(|rate| (rate.sequence, Reverse(rate.keys_per_second)));
-                }
-                Record::Client(client) => self.apply_client(client),
-                Record::KeyStatus(record) => self.apply_key_status(record),
-                Record::Adopt(digest) => drop(self.resolved_changes.insert(digest)),
-                Record::AdoptedHeader(_) => {}
-                Record::Lift(body) => {
-                    let lifted = SignedChange::from_body(body);
-                    self.resolved_changes.insert(lifted.compute_digest());
-                    if let Ok(Change::Records { records, .. }) = lifted.parse_body() {
-                        let placements = records.into_iter().filter_map(|record| match record {
-                            Record::Layout(layout) => Placement::new(layout).ok(),
-                            _ => None,
-                        });
-                        self.lifted_layouts.extend(placements.map(|placement| placement.get_id()));
-                    }
-                }
+                Record::Adopt(adopted) => drop(self.resolved_changes.insert(adopted)),
+                Record::Lift(body) => self.apply_lift(&SignedChange::from_body(body)),
+                Record::ConfirmState(_)
+                | Record::AcceptKeyLoss(_)
+                | Record::AcceptKeyRisk(_)
+                | Record::AdoptedHeader(_) => {}
             }
         }
         self.retirement_bounds.extend(retired_layouts.last());
@@ -96,12 +103,31 @@ impl RecordView {
         Ok(())
     }
 
+    fn apply_key_status(&mut self, record: KeyStatusRecord, is_omitted: bool) {
+        if !is_omitted && let KeyStatus::PendingDestruction { not_before_ms } = record.status {
+            keep_greater(
+                &mut self.waiting_periods,
+                (record.key_id, record.sequence),
+                not_before_ms,
+            );
+        }
+        self.key_statuses.insert_record(record.key_id, record, is_omitted);
+    }
+
+    fn apply_lift(&mut self, lifted: &SignedChange) {
+        self.resolved_changes.insert(lifted.compute_digest());
+        if let Ok(Change::Records { records, .. }) = lifted.parse_body() {
+            let placements = build_placements(&records).flatten();
+            self.lifted_layouts.extend(placements.map(|placement| placement.get_id()));
+        }
+    }
+
     fn apply_incarnation(&mut self, incarnation: Incarnation) {
         let Incarnation { node_id, number, proposed_at_ms, .. } = incarnation;
         let digest = incarnation.compute_digest();
-        keep_greater(&mut self.incarnations, digest, incarnation, Ord::cmp);
-        keep_greater(&mut self.newest_incarnations, node_id, (incarnation, digest), Ord::cmp);
-        keep_greater(&mut self.approval_times, (node_id, number), proposed_at_ms, Ord::cmp);
+        keep_greater(&mut self.incarnations, digest, incarnation);
+        keep_greater(&mut self.newest_incarnations, node_id, (incarnation, digest));
+        keep_greater(&mut self.approval_times, (node_id, number), proposed_at_ms);
     }
 
     /// T7: the addresses that came with an abandoned approval are those of the abandoned host.
@@ -110,46 +136,31 @@ impl RecordView {
             approval.proposed_at_ms < self.approval_times[&(node_id, approval.number)]
         };
         let history = self.node_histories.get(&node_id).into_iter().flatten();
-        let ranked = history.map(|(node, approval)| (!approval.is_some_and(is_abandoned), node));
-        if let Some((_, node)) = ranked.max() {
-            self.nodes.insert(node_id, node.clone());
+        let (abandoned, others): (Vec<_>, Vec<_>) =
+            history.partition(|(_, approval)| approval.is_some_and(is_abandoned));
+        self.nodes.values.remove(&node_id);
+        for (node, _) in if others.is_empty() { abandoned } else { others } {
+            self.nodes.insert_record(node_id, node.clone(), false);
         }
     }
 
-    fn apply_client(&mut self, client: ClientRecord) {
-        match self.clients.get_mut(&client.public_key) {
-            Some(current) if current.sequence == client.sequence => {
-                current.intersect_grants(&client);
-                current.name = current.name.clone().max(client.name);
-            }
-            _ => keep_greater(&mut self.clients, client.public_key, client, |a, b| {
-                a.sequence.cmp(&b.sequence)
-            }),
-        }
-    }
-
-    fn apply_key_status(&mut self, record: KeyStatusRecord) {
-        if let KeyStatus::PendingDestruction { not_before_ms } = record.status {
-            let subject = (record.key_id, record.sequence);
-            keep_greater(&mut self.waiting_periods, subject, not_before_ms, Ord::cmp);
-        }
-        // T7: a destruction loses every tie.
-        let get_rank = |record: &KeyStatusRecord| {
-            (record.sequence, record.status != KeyStatus::Destroyed, record.status)
-        };
-        keep_greater(&mut self.key_statuses, record.key_id, record, |a, b| {
-            get_rank(a).cmp(&get_rank(b))
-        });
+    /// T6: returns whether an omitted approval replaced `incarnation`.
+    pub(super) fn is_fenced(&self, incarnation: &Incarnation) -> bool {
+        self.omitted_incarnations.get(&incarnation.node_id).is_some_and(|omitted| {
+            omitted > incarnation && omitted.public_key != incarnation.public_key
+        })
     }
 }
 
-pub(super) fn keep_greater<K: Ord, V>(
-    map: &mut BTreeMap<K, V>,
-    key: K,
-    value: V,
-    compare: impl Fn(&V, &V) -> Ordering,
-) {
-    if map.get(&key).is_none_or(|current| compare(&value, current).is_gt()) {
+fn build_placements(records: &[Record]) -> impl Iterator<Item = Result<Placement, ChangeError>> {
+    records.iter().filter_map(|record| match record {
+        Record::Layout(layout) => Some(Placement::new(layout.clone())),
+        _ => None,
+    })
+}
+
+fn keep_greater<K: Ord, V: Ord>(map: &mut BTreeMap<K, V>, key: K, value: V) {
+    if map.get(&key).is_none_or(|current| value > *current) {
         map.insert(key, value);
     }
 }
