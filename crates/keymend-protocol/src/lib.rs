@@ -10,6 +10,7 @@ mod audit_budget;
 mod authorize;
 mod backlog;
 mod client_verifier;
+mod conclusion;
 mod context;
 mod counters;
 pub mod deal;

@@ -12,6 +12,7 @@ use super::{Plan, Purpose, Reason, Resharing};
 use crate::api::{ErrorCode, Operation, Request, RequestError};
 use crate::authorize::SignatureCheck;
 use crate::cluster::{Holders, LayoutId, Placement};
+use crate::conclusion::Conclusion;
 use crate::key::{CertificateCheck, HeldVersion};
 use crate::lifecycle::Lifecycle;
 use crate::reconcile::Reconciler;
@@ -231,7 +232,7 @@ pub(super) fn check_seed_history(context: &Context, seed: Seed) -> Result<(), Re
         context.check_key_status(&Operation::GetKey(*key_id))?;
     }
     // T6: the holders in an omitted layout cannot be asked.
-    if context.cluster.has_omitted_layout() {
+    if !context.can_conclude(Conclusion::NoOtherVersion) {
         let message = format!(
             "node_id {} creates no key until the operators adopt or lift its omitted layout",
             context.id

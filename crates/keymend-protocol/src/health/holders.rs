@@ -6,6 +6,7 @@ use keymend_crypto::THRESHOLD;
 
 use super::ShareState;
 use crate::api::Requirement;
+use crate::conclusion::Conclusion;
 use crate::key::{CertifiedRecord, HeldVersion, KeyDetails, KeyRecord};
 use crate::reconcile::Reconciler;
 use crate::{Context, KeyId, NodeId};
@@ -140,5 +141,5 @@ pub(crate) fn is_certainly_absent(
     context.keys.get_latest(key_id).is_none()
         && !reconciler.has_task(key_id)
         && reconciler.has_heard_holders(context, key_id)
-        && !context.cluster.has_omitted_layout()
+        && context.can_conclude(Conclusion::NoOtherVersion)
 }

@@ -14,6 +14,7 @@ use super::process::Challenge;
 use super::pull::answer_page_request;
 use super::verification::{ReceivedChanges, receive_changes};
 use super::{Claim, HEARTBEAT_INTERVAL, Heartbeat, Introduction, Link, LinkInfo, LinkMessage};
+use crate::conclusion::Conclusion;
 use crate::event::Event;
 use crate::health::{PeerReport, measure_clock_offset};
 use crate::message::{Frame, Message};
@@ -159,8 +160,7 @@ pub(super) fn send_heartbeat(context: &mut Context, link_id: LinkId) {
         echo_us,
         unix_ms: context.time.unix_ms,
         condition: context.condition.clone(),
-        erasure_tag: (!context.cluster.has_omitted_cancellation())
-            .then(|| context.gossip.get_tag()),
+        erasure_tag: context.get_conclusive_tag(Conclusion::NoCancellation),
     };
     context.send_on_link(link_id, Message::Link(LinkMessage::Heartbeat(heartbeat)));
 }

@@ -107,7 +107,7 @@ pub struct Heartbeat {
     pub unix_ms: u64,
     /// What the sender says about itself (D3).
     pub condition: Condition,
-    /// T7: the sender's state tag, unless it keeps an omitted change that may cancel a destruction.
+    /// T7: the sender's state tag, unless that state may lack the cancellation of a destruction.
     pub erasure_tag: Option<u64>,
 }
 

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use self::candidates::{Candidate, Candidates};
 use crate::api::{ErrorCode, Operation, Request, RequestError, Response, WaitList, WaitReason};
 use crate::cluster::{ClusterState, LayoutId, count_placeable};
+use crate::conclusion::Conclusion;
 use crate::key::{CertifiedRecord, HeldVersion, KeyDetails, KeyEntry};
 use crate::reconcile::Reconciler;
 use crate::route::Requester;
@@ -145,11 +146,13 @@ impl Listing {
     ///
     /// A confirmed key is settled on 3 of its 5 holders (V2), so one of those 3 has reported it.
     /// Up to 2 holders that report a low frontier cannot slow the listing down.
-    fn find_frontier(&self, cluster: &ClusterState) -> Option<Frontier> {
+    fn find_frontier(&self, context: &Context) -> Option<Frontier> {
+        let cluster = &context.cluster;
         // L4: a key can have left a retired layout after its new holders answered.
         let is_active =
             |id: &LayoutId| cluster.get_active_layouts().any(|placement| placement.get_id() == *id);
-        if !self.layouts.iter().all(is_active) {
+        if !self.layouts.iter().all(is_active) || !context.can_conclude(Conclusion::NoOtherVersion)
+        {
             return None;
         }
         let cells = self.filter.find_source_cells(cluster);
@@ -274,9 +277,7 @@ impl Listings {
         });
         if listing.awaited.is_empty() {
             self.finish_listing(context, listing_id);
-        } else if listing.phase == Phase::Scanning
-            && listing.find_frontier(&context.cluster).is_some()
-        {
+        } else if listing.phase == Phase::Scanning && listing.find_frontier(context).is_some() {
             listing.phase = Phase::GracePeriod;
             context.start_timer(GRACE_PERIOD, Timer::Listing(listing_id));
         }
@@ -293,7 +294,7 @@ impl Listings {
         }
         listing.awaited.clear();
         // The cells are computed again, so a layout that arrived meanwhile cannot hide a key.
-        let Some(frontier) = listing.find_frontier(&context.cluster) else {
+        let Some(frontier) = listing.find_frontier(context) else {
             return self.answer_listing(context, listing_id, None);
         };
         let unverified = listing.candidates.list_unverified(frontier, listing.limit);
@@ -410,7 +411,9 @@ fn scan_keys(
     let (namespace, ..) = authorize_listing(context, request).ok()?;
     let filter = Filter::new(&context.cluster, namespace, cursor).ok()?;
     // A recovering node must not vouch for the absence of a key, nor one that lacks its layout (T6).
-    if !reconciler.is_recovery_complete(context) || context.cluster.has_omitted_layout() {
+    if !reconciler.is_recovery_complete(context)
+        || !context.can_conclude(Conclusion::NoOtherVersion)
+    {
         return None;
     }
     let start = cursor.after.map_or(Bound::Unbounded, Bound::Excluded);

@@ -7,6 +7,7 @@ use super::{Answer, Routes, RoutingResult, find_used_key, is_dealing};
 use crate::api::{ErrorCode, Operation, RequestError, Response};
 use crate::attempts::{Cause, Token};
 use crate::cluster::Holders;
+use crate::conclusion::Conclusion;
 use crate::key::{KeyDetails, Stage};
 use crate::{Context, KeyId, NodeId, Priority};
 
@@ -98,7 +99,8 @@ impl Routes {
                         >= THRESHOLD
                 };
                 // S7: under another cluster state, the key can be with holders that were not asked.
-                let is_current = route.state_digest == context.cluster.get_digest();
+                let tag = context.get_conclusive_tag(Conclusion::NoOtherVersion);
+                let is_current = tag.is_some() && route.state_tag == tag;
                 if let Some(key_id) = route
                     .request
                     .item

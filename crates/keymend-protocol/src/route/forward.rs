@@ -10,11 +10,12 @@ use super::{Answer, Requester, RouteMessage, Routes, is_dealing};
 use crate::api::{ErrorCode, Request, RequestError, Response};
 use crate::attempts::{Cause, Situation, Token, plan_attempts};
 use crate::cluster::Holders;
+use crate::conclusion::Conclusion;
 use crate::key::KeyDetails;
 use crate::link::HEARTBEAT_INTERVAL;
 use crate::schedule::{Timer, TimerId};
 use crate::sign::SignMessage;
-use crate::{Context, Counter, NodeId, StateDigest};
+use crate::{Context, Counter, NodeId};
 
 /// How often a holder that owes an answer is probed and checked for silence.
 const WATCH_INTERVAL: Duration = Duration::from_millis(20);
@@ -42,8 +43,8 @@ pub(super) struct Route {
     pub(super) request: Request,
     /// The holders in each active layout.
     pub(super) placements: Vec<Holders>,
-    /// The cluster state from which `placements` stems.
-    pub(super) state_digest: StateDigest,
+    /// The conclusive tag of the cluster state from which `placements` stems.
+    pub(super) state_tag: Option<u64>,
     pub(super) untried: VecDeque<NodeId>,
     /// Each with the token that its attempt has cost.
     pub(super) awaited: BTreeMap<NodeId, Option<Token>>,
@@ -143,7 +144,7 @@ impl Routes {
             requester,
             request,
             placements,
-            state_digest: context.cluster.get_digest(),
+            state_tag: context.get_conclusive_tag(Conclusion::NoOtherVersion),
             untried,
             awaited: BTreeMap::new(),
             verifying_count: 0,

@@ -7,6 +7,7 @@ use keymend_crypto::HOLDER_COUNT;
 use super::decide::{Confirmation, VersionState, decide_confirmation};
 use super::{Acknowledgement, SettleMessage, Step};
 use crate::api::{ErrorCode, RequestError};
+use crate::conclusion::Conclusion;
 use crate::deal::is_layout_outdated;
 use crate::encoding::hash_parts;
 use crate::event::Event;
@@ -55,7 +56,7 @@ impl Lifecycle {
             is_layout_outdated: held
                 .to_certified()
                 .is_some_and(|certified| is_layout_outdated(context, &certified))
-                || context.cluster.has_omitted_layout(),
+                || !context.can_conclude(Conclusion::NoOtherVersion),
             rival_stage: rivals.iter().map(|rival| rival.get_stage()).max(),
             has_own_acknowledgement: all[held.share.get_index().to_offset()]
                 == self.compute_acknowledgement(&digest),

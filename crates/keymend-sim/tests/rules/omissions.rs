@@ -1,6 +1,8 @@
 //! T6: what a node may conclude while a rotation has omitted an approval or a layout.
 
+use keymend_crypto::Scheme;
 use keymend_protocol::api::{ErrorCode, KeyState, Operation};
+use keymend_protocol::cluster::KeyStatus;
 use keymend_protocol::message::Message;
 use keymend_protocol::{Alarm, KeyId, NodeId};
 use keymend_sim::{Cluster, Verdict};
@@ -135,13 +137,21 @@ fn listing_fails_while_a_layout_is_omitted() {
     let (mut cluster, _, _, holders) = start_with_key(5);
     let rotation = cluster.propose_rotation();
     let members = (0..5).map(|_| cluster.add_node()).collect::<Vec<_>>();
+    let backup = cluster.snapshot_disk(holders[0]);
     cluster.change_layout(&members, &[]);
     cluster.publish_rotation(rotation);
-    cluster.run_for(5 * SECOND);
-    let listing = Operation::ListKeys { namespace: None, cursor: Default::default(), limit: 10 };
-    let request = cluster.create_request(listing);
-    let code = get_error_code(cluster.execute_request(holders[0], request));
-    assert_eq!(code, Some(ErrorCode::Unavailable));
+    let assert_listing_fails = |cluster: &mut Cluster| {
+        cluster.run_for(5 * SECOND);
+        let listing =
+            Operation::ListKeys { namespace: None, cursor: Default::default(), limit: 10 };
+        let request = cluster.create_request(listing);
+        let code = get_error_code(cluster.execute_request(holders[0], request));
+        assert_eq!(code, Some(ErrorCode::Unavailable));
+    };
+    assert_listing_fails(&mut cluster);
+    // Now only the other nodes know of the layout.
+    cluster.restore_disk(holders[0], &backup);
+    assert_listing_fails(&mut cluster);
 }
 
 /// R6: the node has read the listings, and loses their layout before it has repaired the key.
@@ -202,4 +212,45 @@ fn node_that_loses_the_layout_of_its_version_still_needs_three_holders() {
     cluster.adopt_omitted_changes();
     cluster.wait_until("the key is recovered", is_recovered);
     assert_eq!(list_shares(&cluster, added, key_id), expected);
+}
+
+/// S7: restored disks lack the omitted layout, so only the entry node knows that keys can be there.
+#[test]
+fn entry_node_with_an_omitted_layout_denies_no_key_on_the_word_of_nodes_without_it() {
+    let (mut cluster, _, key_id, old_nodes) = start_with_key(5);
+    let new_nodes = Vec::from_iter((0..5).map(|_| cluster.add_node()));
+    let backups = old_nodes.map(|node_id| cluster.snapshot_disk(node_id));
+    let rotation = cluster.propose_rotation();
+    cluster.change_layout(&new_nodes, &old_nodes);
+    cluster.wait_until("the key has moved", |cluster| {
+        list_shares(cluster, old_nodes[0], key_id).is_empty()
+    });
+    let new_key = cluster.create_key(Scheme::Ed25519);
+    cluster.publish_rotation(rotation);
+    for (node_id, backup) in old_nodes.iter().zip(&backups).skip(1) {
+        cluster.restore_disk(*node_id, backup);
+        cluster.run_for(5 * SECOND);
+    }
+    let listing = Operation::ListKeys { namespace: None, cursor: Default::default(), limit: 10 };
+    let codes = [Operation::GetKey(new_key.record.key_id), listing].map(|operation| {
+        let request = cluster.create_request(operation);
+        get_error_code(cluster.execute_request(old_nodes[0], request))
+    });
+    assert_eq!(codes, [Some(ErrorCode::Unavailable); 2]);
+}
+
+/// An omission holds back only the conclusions that it could refute.
+#[test]
+fn omitted_disabling_stops_no_creation_refresh_or_lookup_of_other_keys() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let rotation = cluster.propose_rotation();
+    cluster.set_key_status(key_id, KeyStatus::Disabled);
+    cluster.publish_rotation(rotation);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_node(holders[0]).get_status().omitted_changes.len(), 1);
+    let other_key = cluster.create_key(Scheme::Ed25519);
+    refresh_and_settle(&mut cluster, other_key.record.key_id);
+    let request = cluster.create_request(Operation::GetKey(KeyId::MIN));
+    let code = get_error_code(cluster.execute_request(holders[0], request));
+    assert_eq!(code, Some(ErrorCode::KeyNotFound));
 }
