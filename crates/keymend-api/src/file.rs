@@ -101,9 +101,12 @@ impl ClusterFile {
 
 /// Reads a private key: an Ed25519 seed as 64 hex digits. Blank lines and `#` comments are ignored.
 pub fn read_key_file(path: impl AsRef<Path>) -> Result<SigningKey, FileError> {
-    let path = path.as_ref();
-    let text = Zeroizing::new(read_text(path)?);
-    let mut lines = strip_byte_order_mark(&text)
+    parse_key_file(path.as_ref(), &Zeroizing::new(read_text(path.as_ref())?))
+}
+
+/// Parses `text`, which is the content of the private key file at `path`.
+pub fn parse_key_file(path: &Path, text: &str) -> Result<SigningKey, FileError> {
+    let mut lines = strip_byte_order_mark(text)
         .split(['\r', '\n'])
         .map(str::trim)
         .filter(|line| !line.is_empty() && !line.starts_with('#'));

@@ -3,6 +3,7 @@
 //! The node and the SDK share these types. Each converts to and from its counterpart in
 //! [`keymend_types::api`]. `docs/api.md` specifies the routes and the request signature.
 
+mod cosignature;
 mod decode;
 mod dial;
 mod file;
@@ -14,10 +15,12 @@ mod response;
 mod state_page;
 mod text;
 
+pub use cosignature::{COSIGNATURE_HEADER, PreparedBatch, format_cosignatures, parse_cosignatures};
 pub use decode::{decode_json, decode_query};
 pub use dial::{LookupError, Resolver, connect_first};
 pub use file::{
-    ClusterFile, FileError, KEY_FILE_HEADER, WriteMode, read_key_file, write_file, write_key_file,
+    ClusterFile, FileError, KEY_FILE_HEADER, WriteMode, parse_key_file, read_key_file, write_file,
+    write_key_file,
 };
 pub use hint::{HINT_HEADER, format_hint, parse_hint};
 pub use query::{GetKeyQuery, InspectKeysQuery, ListKeysQuery, format_target};

@@ -147,7 +147,13 @@ impl ItemBody for SignBody {
     }
 
     fn from_request(request: &Request) -> Option<Self> {
-        let Operation::Sign(arguments) = &request.item.operation else { return None };
+        Some(Self { proof: format_proof(request), ..Self::from_item(&request.item)? })
+    }
+}
+
+impl SignBody {
+    pub(crate) fn from_item(item: &Item) -> Option<Self> {
+        let Operation::Sign(arguments) = &item.operation else { return None };
         let (message, digest) = match &arguments.payload {
             Payload::Message(message) => (Some(Hex(message.clone())), None),
             Payload::Digest(digest) => (None, Some(Hex::from_slice(digest))),
@@ -155,14 +161,14 @@ impl ItemBody for SignBody {
         let path = &arguments.derivation_path;
         let (tweak, merkle_root) = format_tweak(&arguments.tweak);
         Some(Self {
-            request_id: request.item.request_id,
+            request_id: item.request_id,
             key_id: Some(arguments.key_id),
             message,
             digest,
             derivation_path: (!path.is_empty()).then(|| format_derivation_path(path)),
             tweak,
             merkle_root,
-            proof: format_proof(request),
+            proof: None,
         })
     }
 }
@@ -243,11 +249,11 @@ fn attach_proof(
 ) -> Result<Request, RequestError> {
     let Hex(bytes) = proof.unwrap_or_default();
     match bytes.as_chunks::<32>() {
-        (hashes, []) if hashes.len() <= MAX_PROOF_LENGTH => Ok(Request {
+        (hashes, []) if hashes.len() <= MAX_PROOF_LENGTH => Ok(Request::new(
             item,
             authorization,
-            proof: hashes.iter().map(|hash| (*hash).into()).collect(),
-        }),
+            hashes.iter().map(|hash| (*hash).into()).collect(),
+        )),
         _ => Err(reject(format!(
             "proof has {} bytes; expected at most {MAX_PROOF_LENGTH} hashes of 32 bytes",
             bytes.len()

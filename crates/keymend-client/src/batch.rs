@@ -53,10 +53,18 @@ impl Client {
         deadline: Instant,
     ) -> Vec<Result<Response>> {
         let item_count = items.len();
-        let requests: Arc<[Request]> = match self.sign_items(items) {
-            Ok(requests) => requests.into(),
-            Err(error) => return vec![Err(error); item_count],
-        };
+        match self.sign_items(items) {
+            Ok(requests) => self.execute_requests(requests.into(), deadline).await,
+            Err(error) => vec![Err(error); item_count],
+        }
+    }
+
+    /// Returns the verified result of each of `requests`, which belong to one signed batch.
+    pub(crate) async fn execute_requests(
+        &self,
+        requests: Arc<[Request]>,
+        deadline: Instant,
+    ) -> Vec<Result<Response>> {
         if let [request] = &*requests {
             return vec![self.dispatch_request(request, None, deadline).await];
         }

@@ -27,7 +27,7 @@ use crate::{Error, Key, Result};
 /// The difference between the client's and a node's clock that a request survives.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(30);
 /// A longer call would outlive the latest expiry that nodes accept.
-const MAX_TIMEOUT: Duration =
+pub(crate) const MAX_TIMEOUT: Duration =
     Duration::from_millis(MAX_EXPIRY_MS).saturating_sub(MAX_CLOCK_SKEW.saturating_mul(2));
 
 /// A client of one cluster. Clones are cheap and share their connections.
@@ -226,12 +226,18 @@ impl Client {
 
     /// T4: signs `items` as one batch.
     pub(crate) fn sign_items(&self, items: Vec<Item>) -> Result<Vec<Request>> {
+        self.sign_items_until(items, compute_expiry(self.timeout))
+    }
+
+    pub(crate) fn sign_items_until(
+        &self,
+        items: Vec<Item>,
+        expires_at_ms: u64,
+    ) -> Result<Vec<Request>> {
         // C3
         if let Some(version) = self.get_cluster_state().get_min_versions().find_client_upgrade() {
             return Err(Error::UpgradeRequired(version.clone()));
         }
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let expires_at_ms = (now + self.timeout + MAX_CLOCK_SKEW).as_millis() as u64;
         let authorization =
             sign_batch(self.get_signing_key()?, self.shared.cluster_id, expires_at_ms, &items);
         Ok(Request::split_batch(authorization, items))
@@ -260,6 +266,12 @@ impl fmt::Debug for Client {
     }
 }
 
+/// Returns the `expires_at_ms` of a batch that must stay valid for `lifetime`.
+pub(crate) fn compute_expiry(lifetime: Duration) -> u64 {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    (now + lifetime + MAX_CLOCK_SKEW).as_millis() as u64
+}
+
 /// Gives `operation` a random request ID.
 pub(crate) fn build_item(operation: Operation) -> Item {
     Item { request_id: RequestId(rand::random()), operation }
@@ -272,7 +284,7 @@ pub(crate) fn extract_key(result: Result<Response>) -> Result<Key> {
     }
 }
 
-fn extract_signature(result: Result<Response>) -> Result<SignatureOutput> {
+pub(crate) fn extract_signature(result: Result<Response>) -> Result<SignatureOutput> {
     match result? {
         Response::Signature(output) => Ok(*output),
         _ => unreachable!("a verified response matches its operation"),

@@ -4,9 +4,9 @@ use http::header::AUTHORIZATION;
 use http::uri::PathAndQuery;
 use http::{HeaderName, HeaderValue};
 use keymend_api::{
-    BatchBody, BatchResults, CreateKeyBody, ErrorResponse, HINT_HEADER, InspectionPageBody,
-    ItemBody, KeyBody, KeyPageBody, Outcome, RefreshKeyBody, ResponseBody, SignBody, SignatureBody,
-    format_authorization, format_hint, format_target,
+    BatchBody, BatchResults, COSIGNATURE_HEADER, CreateKeyBody, ErrorResponse, HINT_HEADER,
+    InspectionPageBody, ItemBody, KeyBody, KeyPageBody, Outcome, RefreshKeyBody, ResponseBody,
+    SignBody, SignatureBody, format_authorization, format_cosignatures, format_hint, format_target,
 };
 use keymend_types::api::{AttemptHint, Operation, Request, Response};
 use serde::Serialize;
@@ -30,9 +30,11 @@ pub(crate) fn encode_requests(requests: &[Request], hint: &AttemptHint) -> HttpR
     };
     let hint = matches!(first.item.operation, Operation::Sign(_))
         .then(|| (HeaderName::from_static(HINT_HEADER), format_hint(hint)));
-    for (name, text) in
-        [(AUTHORIZATION, format_authorization(&first.authorization))].into_iter().chain(hint)
-    {
+    let cosignatures = (!first.cosignatures.is_empty()).then(|| {
+        (HeaderName::from_static(COSIGNATURE_HEADER), format_cosignatures(&first.cosignatures))
+    });
+    let authorization = (AUTHORIZATION, format_authorization(&first.authorization));
+    for (name, text) in [authorization].into_iter().chain(hint).chain(cosignatures) {
         let mut value = HeaderValue::try_from(text).expect("the header is ASCII");
         // A value that never repeats would only evict others from the HPACK table.
         value.set_sensitive(true);

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, PoisonError};
 
-use keymend_crypto::identity::{PreparedPublicKey, PublicKey};
+use keymend_crypto::identity::{PreparedPublicKey, PublicKey, Signature};
 
 use crate::api::{
-    Call, ErrorCode, MAX_BATCH_SIZE, MAX_EXPIRY_MS, MAX_MESSAGE_BYTES, MAX_PAGE_SIZE, NodeState,
-    Operation, Request, RequestError,
+    Call, Cosignature, ErrorCode, MAX_BATCH_SIZE, MAX_COSIGNATURE_COUNT, MAX_EXPIRY_MS,
+    MAX_MESSAGE_BYTES, MAX_PAGE_SIZE, NodeState, Operation, Request, RequestError,
 };
 use crate::cluster::{KeyStatus, Permission};
 use crate::key::{CertificateCheck, CertifiedRecord, RecordError};
@@ -23,8 +23,16 @@ const MAX_DERIVATION_DEPTH: usize = 255;
 #[derive(Default)]
 pub(crate) struct Verifiers {
     prepared_keys: BTreeMap<PublicKey, Arc<PreparedPublicKey>>,
-    /// The signed messages of recent batches, so that a batch costs one verification per node.
-    verified_batches: Arc<Mutex<VecDeque<Vec<u8>>>>,
+    /// Recent batches, so that a batch costs one verification per node.
+    verified_batches: Arc<Mutex<VecDeque<VerifiedBatch>>>,
+}
+
+/// The signatures of a batch, and the message that its client signed.
+#[derive(PartialEq)]
+struct VerifiedBatch {
+    signature: Signature,
+    message: Vec<u8>,
+    cosignatures: Vec<Cosignature>,
 }
 
 impl Verifiers {
@@ -46,41 +54,56 @@ impl Verifiers {
 pub(crate) struct SignatureCheck {
     cluster_id: ClusterId,
     client: Arc<PreparedPublicKey>,
-    verified_batches: Arc<Mutex<VecDeque<Vec<u8>>>>,
+    /// Only keys that a policy names are prepared, so that no client can fill the cache.
+    cosigners: Vec<Arc<PreparedPublicKey>>,
+    verified_batches: Arc<Mutex<VecDeque<VerifiedBatch>>>,
     is_verified: bool,
 }
 
 impl SignatureCheck {
-    /// Omits the check if this node has made it when the request of `call` arrived.
+    /// Omits the check of the client's signature if this node has made it when `call` arrived.
     pub(crate) fn for_call(self, call: &Call) -> Self {
         Self { is_verified: call.is_verified, ..self }
     }
 
-    /// T4: verifies that the client signed `request`, with all its arguments, for this cluster.
+    /// T4, T9: verifies that the client and each listed co-signer signed `request`, with all its
+    /// arguments, for this cluster.
     pub(crate) fn verify_request(&self, request: &Request) -> Result<(), RequestError> {
-        if self.is_verified {
+        if self.is_verified && request.cosignatures.is_empty() {
             return Ok(());
         }
         let message = request.get_signed_message(self.cluster_id);
+        let (signature, cosignatures) = (request.authorization.signature, &request.cosignatures);
         let is_batch = !request.proof.is_empty();
         let lock_batches = || self.verified_batches.lock().unwrap_or_else(PoisonError::into_inner);
-        if is_batch && lock_batches().contains(&message) {
+        let batch = VerifiedBatch { signature, message, cosignatures: cosignatures.clone() };
+        if is_batch && lock_batches().contains(&batch) {
             return Ok(());
         }
-        self.client.verify_signature(&message, &request.authorization.signature).map_err(|_| {
-            let client = const_hex::encode(request.authorization.client.0);
-            RequestError::new(
-                ErrorCode::Unauthenticated,
-                format!(
-                    "the signature of client {client} does not cover request_id {}",
-                    request.item.request_id
-                ),
-            )
-        })?;
+        let reject = |role: &str, key: PublicKey| {
+            let (key, request_id) = (const_hex::encode(key.0), request.item.request_id);
+            let message =
+                format!("the signature of {role} {key} does not cover request_id {request_id}");
+            RequestError::new(ErrorCode::Unauthenticated, message)
+        };
+        if !self.is_verified && self.client.verify_signature(&batch.message, &signature).is_err() {
+            return Err(reject("client", request.authorization.client));
+        }
+        if !cosignatures.is_empty() {
+            let message = request.get_cosigned_message(self.cluster_id);
+            for Cosignature { cosigner, signature } in cosignatures {
+                let result =
+                    match self.cosigners.iter().find(|key| key.get_public_key() == *cosigner) {
+                        Some(prepared) => prepared.verify_signature(&message, signature),
+                        None => cosigner.verify_signature(&message, signature),
+                    };
+                result.map_err(|_| reject("co-signer", *cosigner))?;
+            }
+        }
         if is_batch {
             let mut batches = lock_batches();
             batches.truncate(MAX_REMEMBERED_BATCHES - 1);
-            batches.push_front(message);
+            batches.push_front(batch);
         }
         Ok(())
     }
@@ -129,6 +152,7 @@ impl Context {
         Ok(SignatureCheck {
             cluster_id: self.cluster.get_cluster_id(),
             client,
+            cosigners: Vec::new(),
             verified_batches: self.verifiers.verified_batches.clone(),
             is_verified: false,
         })
@@ -228,6 +252,7 @@ pub(crate) fn check_limits(request: &Request) -> Result<(), RequestError> {
         ))
     };
     check_range("batch proof length", request.proof.len(), 0, MAX_BATCH_SIZE.ilog2() as usize)?;
+    check_range("co-signature count", request.cosignatures.len(), 0, MAX_COSIGNATURE_COUNT)?;
     match &request.item.operation {
         Operation::Sign(arguments) => {
             check_range(

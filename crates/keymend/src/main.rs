@@ -11,6 +11,7 @@ mod context;
 mod failure;
 mod output;
 mod parsers;
+mod private_key;
 mod risk;
 mod table_file;
 

@@ -275,7 +275,7 @@ async fn execute_read<T: ResponseBody + Serialize>(
     item: Item,
     headers: &HeaderMap,
 ) -> Result<Vec<u8>, (StatusCode, Vec<u8>)> {
-    let request = Request { item, authorization: read_authorization(headers), proof: Vec::new() };
+    let request = Request::new(item, read_authorization(headers), Vec::new());
     match shared.execute_request::<T>(node_id, request).await {
         Ok(body) => Ok(serde_json::to_vec(&body).unwrap()),
         Err(error) => {

@@ -10,12 +10,13 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response as HttpResponse};
 use keymend_api::{
-    BatchBody, BatchResults, HINT_HEADER, ItemBody, ResponseBody, decode_json, parse_authorization,
-    parse_hint,
+    BatchBody, BatchResults, COSIGNATURE_HEADER, HINT_HEADER, ItemBody, ResponseBody, decode_json,
+    parse_authorization, parse_cosignatures, parse_hint,
 };
 use keymend_protocol::KeyId;
 use keymend_protocol::api::{
-    AttemptHint, Authorization, ErrorCode, Item, Operation, Request, RequestError, Response,
+    AttemptHint, Authorization, Cosignature, ErrorCode, Item, Operation, Request, RequestError,
+    Response,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -42,9 +43,10 @@ pub(super) struct Submission {
     pub(super) caller: Arc<Caller>,
     authorization: Authorization,
     hint: AttemptHint,
+    cosignatures: Vec<Cosignature>,
 }
 
-/// A [`Submission`] with its [`HINT_HEADER`], which is optional.
+/// A [`Submission`] with its [`HINT_HEADER`] and its [`COSIGNATURE_HEADER`], which are optional.
 pub(super) struct Hinted(pub(super) Submission);
 
 impl FromRequestParts<NodeHandle> for Submission {
@@ -59,6 +61,7 @@ impl FromRequestParts<NodeHandle> for Submission {
             node: node.clone(),
             caller: parts.extensions.remove().expect("the server adds the caller"),
             hint: AttemptHint::default(),
+            cosignatures: Vec::new(),
         })
     }
 }
@@ -69,20 +72,28 @@ impl FromRequestParts<NodeHandle> for Hinted {
     async fn from_request_parts(parts: &mut Parts, node: &NodeHandle) -> Result<Self, HttpError> {
         let submission = Submission::from_request_parts(parts, node).await?;
         let header = parts.headers.get(HINT_HEADER).and_then(|value| value.to_str().ok());
-        Ok(Self(Submission { hint: parse_hint(header.unwrap_or_default())?, ..submission }))
+        let (hint, mut cosignatures) = (parse_hint(header.unwrap_or_default())?, Vec::new());
+        for value in parts.headers.get_all(COSIGNATURE_HEADER) {
+            cosignatures.extend(parse_cosignatures(&String::from_utf8_lossy(value.as_bytes()))?);
+        }
+        Ok(Self(Submission { hint, cosignatures, ..submission }))
     }
 }
 
 impl IntoParams for Hinted {
     fn into_params(_: impl Fn() -> Option<ParameterIn>) -> Vec<Parameter> {
-        let description = "The call's deadline and history, such as `remaining_ms=250&age_ms=50`. docs/api.md lists the fields.";
-        let parameter = ParameterBuilder::new()
-            .name(HINT_HEADER)
-            .parameter_in(ParameterIn::Header)
-            .required(Required::False)
-            .description(Some(description))
-            .schema(Some(Object::with_type(Type::String)));
-        vec![parameter.build()]
+        let cosignatures = "The co-signatures that the key's policy requires: `COSIGNER.SIGNATURE` in hex, separated by commas.";
+        let hint = "The call's deadline and history, such as `remaining_ms=250&age_ms=50`. docs/api.md lists the fields.";
+        let build_parameter = |(name, description)| {
+            ParameterBuilder::new()
+                .name(name)
+                .parameter_in(ParameterIn::Header)
+                .required(Required::False)
+                .description(Some(description))
+                .schema(Some(Object::with_type(Type::String)))
+                .build()
+        };
+        [(HINT_HEADER, hint), (COSIGNATURE_HEADER, cosignatures)].map(build_parameter).into()
     }
 }
 
@@ -92,7 +103,7 @@ impl Submission {
         &self,
         item: Item,
     ) -> Result<(Operation, Response), HttpError> {
-        let request = Request { item, authorization: self.authorization, proof: Vec::new() };
+        let request = Request::new(item, self.authorization, Vec::new());
         let (operation, result) =
             self.submit_requests(0, || Ok(vec![request])).await?.swap_remove(0);
         Ok((operation, result?))
@@ -151,8 +162,10 @@ impl Submission {
         decode_body: impl FnOnce() -> ItemResult<Vec<Request>> + Send + 'static,
     ) -> ItemResult<Vec<(Operation, ItemResult<Response>)>> {
         let verifier = self.node.get_client_verifier();
+        let cosignatures = self.cosignatures.clone();
         let verify_body = move || {
-            let requests = decode_body()?;
+            let mut requests = decode_body()?;
+            requests.iter_mut().for_each(|request| request.cosignatures.clone_from(&cosignatures));
             let operations: Vec<_> =
                 requests.iter().map(|request| request.item.operation.clone()).collect();
             let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;

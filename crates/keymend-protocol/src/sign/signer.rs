@@ -32,7 +32,11 @@ pub(super) fn get_payload_length(request: &Request) -> usize {
 
 /// Returns the estimated CPU time of a FROST signer's job, or of an aggregation in any scheme.
 pub(super) fn estimate_job_cost(request: &Request) -> Duration {
-    Duration::from_micros(60) + Duration::from_nanos(4 * get_payload_length(request) as u64)
+    // The items of a batch share one verification of its co-signatures.
+    let cosignature_cost =
+        (20 * request.cosignatures.len() as u64).unbounded_shr(request.proof.len() as u32);
+    Duration::from_micros(60 + cosignature_cost)
+        + Duration::from_nanos(4 * get_payload_length(request) as u64)
 }
 
 /// Verifies the client's signature, and derives the key to sign with from the signed arguments.

@@ -21,6 +21,11 @@ pub const MAX_MESSAGE_BYTES: usize = 256 * 1024;
 pub const MAX_PAGE_SIZE: u32 = 10_000;
 /// How far an expiry may lie in the future.
 pub const MAX_EXPIRY_MS: u64 = 300_000;
+/// The most co-signatures of one batch.
+pub const MAX_COSIGNATURE_COUNT: usize = 16;
+
+const REQUEST_LABEL: &[u8] = b"keymend/1/request\0";
+const COSIGNATURE_LABEL: &[u8] = b"keymend/1/cosignature\0";
 
 /// One operation with the proof that a client requested it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +36,17 @@ pub struct Request {
     pub authorization: Authorization,
     /// The sibling hashes from the item to the batch's root.
     pub proof: Vec<serde_bytes::ByteArray<32>>,
+    /// T9: the co-signers' signatures of the item's batch. All of them must be valid.
+    pub cosignatures: Vec<Cosignature>,
+}
+
+/// A co-signer's approval of a batch (T9).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cosignature {
+    /// The co-signer's key.
+    pub cosigner: PublicKey,
+    /// Covers the same values as the client's signature, under another label.
+    pub signature: Signature,
 }
 
 /// One operation of a batch.
@@ -235,12 +251,21 @@ impl Item {
 }
 
 impl Request {
+    /// Returns a request without co-signatures.
+    pub fn new(
+        item: Item,
+        authorization: Authorization,
+        proof: Vec<serde_bytes::ByteArray<32>>,
+    ) -> Self {
+        Self { item, authorization, proof, cosignatures: Vec::new() }
+    }
+
     /// Attaches `authorization` and a proof to each of `items`. This verifies nothing.
     pub fn split_batch(authorization: Authorization, items: Vec<Item>) -> Vec<Self> {
         if items.len() == 1 {
             return items
                 .into_iter()
-                .map(|item| Self { item, authorization, proof: Vec::new() })
+                .map(|item| Self::new(item, authorization, Vec::new()))
                 .collect();
         }
         let levels = build_tree(&items);
@@ -249,18 +274,28 @@ impl Request {
                 .iter()
                 .enumerate()
                 .filter_map(|(height, level)| level.get((offset >> height) ^ 1));
-            Self { item, authorization, proof: siblings.map(|hash| (*hash).into()).collect() }
+            Self::new(item, authorization, siblings.map(|hash| (*hash).into()).collect())
         };
         items.into_iter().enumerate().map(attach_proof).collect()
     }
 
     /// Returns the bytes that `authorization.signature` must cover for this item to be authorized.
     pub fn get_signed_message(&self, cluster_id: ClusterId) -> Vec<u8> {
+        self.build_message(REQUEST_LABEL, cluster_id)
+    }
+
+    /// Returns the bytes that each of `cosignatures` must cover.
+    pub fn get_cosigned_message(&self, cluster_id: ClusterId) -> Vec<u8> {
+        self.build_message(COSIGNATURE_LABEL, cluster_id)
+    }
+
+    fn build_message(&self, label: &[u8], cluster_id: ClusterId) -> Vec<u8> {
         let root = self
             .proof
             .iter()
             .fold(self.item.compute_hash(), |hash, sibling| hash_pair(&hash, sibling));
         build_signed_message(
+            label,
             cluster_id,
             &self.authorization.client,
             self.authorization.expires_at_ms,
@@ -281,8 +316,14 @@ pub fn sign_batch(
     expires_at_ms: u64,
     items: &[Item],
 ) -> Authorization {
-    let root = build_tree(items).pop().and_then(|level| level.first().copied()).unwrap_or_default();
-    let message = build_signed_message(cluster_id, &client.get_public_key(), expires_at_ms, &root);
+    let root = compute_root(items);
+    let message = build_signed_message(
+        REQUEST_LABEL,
+        cluster_id,
+        &client.get_public_key(),
+        expires_at_ms,
+        &root,
+    );
     Authorization {
         client: client.get_public_key(),
         expires_at_ms,
@@ -290,20 +331,28 @@ pub fn sign_batch(
     }
 }
 
+/// Returns the bytes with which a co-signer approves the batch of `items` for `client`.
+pub fn build_cosigned_message(
+    client: &PublicKey,
+    cluster_id: ClusterId,
+    expires_at_ms: u64,
+    items: &[Item],
+) -> Vec<u8> {
+    build_signed_message(COSIGNATURE_LABEL, cluster_id, client, expires_at_ms, &compute_root(items))
+}
+
+fn compute_root(items: &[Item]) -> [u8; 32] {
+    build_tree(items).pop().and_then(|level| level.first().copied()).unwrap_or_default()
+}
+
 fn build_signed_message(
+    label: &[u8],
     cluster_id: ClusterId,
     client: &PublicKey,
     expires_at_ms: u64,
     root: &[u8; 32],
 ) -> Vec<u8> {
-    [
-        b"keymend/1/request\0".as_slice(),
-        &cluster_id.0,
-        &client.0,
-        &expires_at_ms.to_be_bytes(),
-        root,
-    ]
-    .concat()
+    [label, &cluster_id.0, &client.0, &expires_at_ms.to_be_bytes(), root].concat()
 }
 
 /// Returns the levels from the item hashes to the root. A hash without a sibling moves up unchanged.

@@ -212,10 +212,14 @@ impl SignedChange {
 
     /// Adds the approval of `operator`, or replaces its earlier one.
     pub fn add_approval(&mut self, operator: &SigningKey) {
-        let approval = Approval {
+        self.insert_approval(Approval {
             operator: operator.get_public_key(),
             signature: operator.sign_message(&self.get_signed_message()),
-        };
+        });
+    }
+
+    /// Adds `approval`, or replaces its operator's earlier one. This verifies nothing.
+    pub fn insert_approval(&mut self, approval: Approval) {
         self.approvals.retain(|other| other.operator != approval.operator);
         self.approvals.push(approval);
     }
@@ -258,11 +262,13 @@ impl SignedChange {
         hash_parts("keymend/1/change", &[self.body.as_bytes()])
     }
 
-    fn get_signed_message(&self) -> Vec<u8> {
+    /// Returns the bytes that an approval covers.
+    pub fn get_signed_message(&self) -> Vec<u8> {
         [b"keymend/1/approval\0".as_slice(), &self.hash_body::<32>()].concat()
     }
 
-    fn get_submission_message(&self, submitted_at_ms: u64) -> Vec<u8> {
+    /// Returns the bytes that a submission signature covers.
+    pub fn get_submission_message(&self, submitted_at_ms: u64) -> Vec<u8> {
         let label = b"keymend/1/submission\0".as_slice();
         [label, &self.hash_body::<32>(), &submitted_at_ms.to_be_bytes()].concat()
     }

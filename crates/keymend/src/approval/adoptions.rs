@@ -5,13 +5,13 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use keymend_api::{WriteMode, write_file};
-use keymend_crypto::identity::SigningKey;
 use keymend_protocol::ChangeDigest;
 use keymend_protocol::cluster::{Change, ChangeHeader, ClusterState, OperatorSet, SignedChange};
 
 use super::get_unix_time_ms;
 use super::rotation::list_omissions;
 use crate::failure::Failure;
+use crate::private_key::PrivateKey;
 
 /// One adoption for each change that a rotation omits from the operator's own cluster state.
 ///
@@ -59,16 +59,16 @@ impl Adoptions {
     }
 
     /// Approves each adoption with `key`, and writes them to `path`.
-    pub fn save_approvals(self, path: &Path, key: &SigningKey) -> Result<()> {
+    pub fn save_approvals(self, path: &Path, key: &PrivateKey) -> Result<()> {
         self.find_new_operator(std::slice::from_ref(key))?;
         let mut changes: Vec<_> = self.changes.into_iter().map(|(_, signed)| signed).collect();
-        changes.iter_mut().for_each(|signed| signed.add_approval(key));
+        changes.iter_mut().try_for_each(|signed| key.approve_change(signed))?;
         let text = serde_json::to_string_pretty(&changes)?;
         Ok(write_file(path, &[text.as_bytes(), b"\n"], WriteMode::ReplacePublic)?)
     }
 
     /// T10: returns the adoptions with the submission signature of a new operator among `keys`.
-    pub fn sign_submissions(mut self, keys: &[SigningKey]) -> Result<Vec<SignedChange>> {
+    pub fn sign_submissions(mut self, keys: &[PrivateKey]) -> Result<Vec<SignedChange>> {
         let key = self.find_new_operator(keys)?;
         for (digest, signed) in &mut self.changes {
             let approval_count = self.new_operators.list_approvers(signed).count();
@@ -81,12 +81,12 @@ impl Adoptions {
                      `keymend proposal approve` with --adoptions"
                 ))
             );
-            signed.add_submission(key, get_unix_time_ms());
+            key.sign_submission(signed, get_unix_time_ms())?;
         }
         Ok(self.changes.into_iter().map(|(_, signed)| signed).collect())
     }
 
-    fn find_new_operator<'a>(&self, keys: &'a [SigningKey]) -> Result<&'a SigningKey> {
+    fn find_new_operator<'a>(&self, keys: &'a [PrivateKey]) -> Result<&'a PrivateKey> {
         let operators = self.new_operators.get_keys();
         (keys.iter().find(|key| operators.contains(&key.get_public_key())))
             .context("--adoptions needs the --operator-key of one of the new operators")

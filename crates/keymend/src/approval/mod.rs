@@ -22,7 +22,6 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Args;
 use keymend_api::WriteMode;
-use keymend_crypto::identity::SigningKey;
 use keymend_protocol::cluster::{
     Change, ClusterState, DEFAULT_PROPOSAL_LIFETIME, Record, SignedChange,
 };
@@ -39,6 +38,7 @@ pub use self::versions::check_own_version;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::parsers::parse_duration;
+use crate::private_key::PrivateKey;
 
 /// What happens to the change that a command builds.
 #[derive(Debug, Args)]
@@ -103,7 +103,7 @@ impl ApprovalArguments {
         &self,
         signed: &mut SignedChange,
         state: &ClusterState,
-    ) -> Result<Vec<SigningKey>> {
+    ) -> Result<Vec<PrivateKey>> {
         self.operator_key.iter().map(|path| add_approval(signed, state, path)).collect()
     }
 

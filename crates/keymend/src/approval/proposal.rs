@@ -4,8 +4,7 @@ use std::path::Path;
 use std::{fmt, fs};
 
 use anyhow::{Context, Result, ensure};
-use keymend_api::{WriteMode, read_key_file, write_file};
-use keymend_crypto::identity::SigningKey;
+use keymend_api::{WriteMode, write_file};
 use keymend_protocol::ChangeDigest;
 use keymend_protocol::cluster::{Change, ClusterState, OperatorSet, SignedChange};
 use serde::Serialize;
@@ -13,6 +12,7 @@ use serde::Serialize;
 use super::check_own_version;
 use super::delivery::Delivery;
 use super::description::{describe_change, format_timestamp};
+use crate::private_key::PrivateKey;
 
 /// A change in plain words, with its approvals.
 #[derive(Debug, Serialize)]
@@ -107,8 +107,8 @@ pub fn add_approval(
     signed: &mut SignedChange,
     state: &ClusterState,
     key_path: &Path,
-) -> Result<SigningKey> {
-    let key = read_key_file(key_path).context("--operator-key")?;
+) -> Result<PrivateKey> {
+    let key = PrivateKey::load_operator_key(key_path)?;
     let change = signed.parse_body()?;
     let mut operator_sets = get_new_operators(&change).into_iter().chain([state.get_operators()]);
     ensure!(
@@ -117,7 +117,7 @@ pub fn add_approval(
         const_hex::encode(key.get_public_key().0),
         if get_new_operators(&change).is_some() { " or one of --operator" } else { "" }
     );
-    signed.add_approval(&key);
+    key.approve_change(signed)?;
     Ok(key)
 }
 

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use anyhow::{Context as _, Result, ensure};
 use keymend_client::Client;
-use keymend_crypto::identity::SigningKey;
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{Change, ClusterState, Record, SignedChange};
 
@@ -21,6 +20,7 @@ use super::{ChangeReport, check_delivery, check_omissions, get_unix_time_ms};
 use crate::cluster_status::ClusterStatus;
 use crate::context::Context;
 use crate::failure::Failure;
+use crate::private_key::PrivateKey;
 
 /// An operator's view of the cluster.
 pub struct Session<'a> {
@@ -100,7 +100,7 @@ impl<'a> Session<'a> {
     /// Adds `signed` to the cluster file and sends it to the nodes. Repeating this is harmless.
     ///
     /// T10: the first current operator among `keys` signs the submission.
-    pub async fn submit_change(&self, mut signed: SignedChange, keys: &[SigningKey]) -> Result<()> {
+    pub async fn submit_change(&self, mut signed: SignedChange, keys: &[PrivateKey]) -> Result<()> {
         let (state, change) = (self.get_state(), signed.parse_body()?);
         let mut report = ChangeReport::new(&signed, &state)?.add_adoptions(self.adoptions.len());
         let mut save_result = Ok(());
@@ -184,13 +184,13 @@ impl<'a> Session<'a> {
 fn sign_submission(
     signed: &mut SignedChange,
     state: &ClusterState,
-    keys: &[SigningKey],
+    keys: &[PrivateKey],
 ) -> Result<()> {
     if signed.parse_header()?.is_some() {
         let operators = state.get_operators().get_keys();
         let key = (keys.iter().find(|key| operators.contains(&key.get_public_key())))
             .context("the submission needs the --operator-key of one current operator")?;
-        signed.add_submission(key, get_unix_time_ms());
+        key.sign_submission(signed, get_unix_time_ms())?;
     }
     Ok(())
 }

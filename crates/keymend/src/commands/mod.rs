@@ -5,6 +5,7 @@ mod bench;
 mod checklist;
 mod client;
 mod cluster;
+mod cosigner;
 mod demo;
 mod gateway;
 mod key;
@@ -60,6 +61,9 @@ pub enum Command {
     /// Enroll and revoke clients
     #[command(subcommand)]
     Client(client::Command),
+    /// Approve a client's signing requests as a co-signer
+    #[command(subcommand)]
+    Cosigner(cosigner::Command),
     /// Review, approve and submit a change that was written with --propose
     #[command(subcommand)]
     Proposal(proposal::Command),
@@ -93,6 +97,7 @@ impl Command {
             Self::Layout(command) => context.run_until_interrupted(command.run(context)),
             Self::Operator(command) => context.run_until_interrupted(command.run(context)),
             Self::Client(command) => context.run_until_interrupted(command.run(context)),
+            Self::Cosigner(command) => command.run(context),
             Self::Proposal(command) => command.run(context),
             Self::Report(command) => command.run(context),
             Self::Audit(command) => command.run(context),

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
 use keymend_api::write_key_file;
 use keymend_crypto::identity::{PublicKey, SigningKey};
@@ -15,11 +15,25 @@ use super::omission::OmissionArguments;
 use crate::approval::ApprovalArguments;
 use crate::context::Context;
 use crate::parsers::parse_public_key;
+use crate::private_key::{PrivateKey, write_encrypted_key};
 
 #[derive(Debug, Subcommand)]
 pub enum Command {
     /// Write a new private key, and print its public key
-    Keygen(KeygenArguments),
+    Keygen(EncryptedKeygenArguments),
+    /// Write a copy of a private key that is encrypted with a new passphrase
+    Encrypt {
+        /// The private key file
+        file: PathBuf,
+        /// The encrypted file, which must not exist
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Check that a key file or its signing command signs, and print its public key
+    PublicKey {
+        /// The key file
+        file: PathBuf,
+    },
     /// Replace the operators; the present quorum and the new one approve
     Rotate {
         #[command(flatten)]
@@ -37,6 +51,19 @@ impl Command {
     pub async fn run(self, context: &Context) -> Result<()> {
         match self {
             Self::Keygen(arguments) => arguments.run(context),
+            Self::Encrypt { file, output } => {
+                let PrivateKey::Local(key) = PrivateKey::load_file(&file)? else {
+                    bail!("{file:?} names a signing command, and contains no private key");
+                };
+                write_encrypted_key(&output, &key)?;
+                context.output.print_note(format_args!("{file:?} still has the key; erase it."));
+                print_public_key(context, key.get_public_key())
+            }
+            Self::PublicKey { file } => {
+                let key = PrivateKey::load_file(&file)?;
+                key.sign_message(b"keymend/1/key-check\0")?;
+                print_public_key(context, key.get_public_key())
+            }
             Self::Adopt(arguments) => arguments.adopt_change(context).await,
             Self::Lift(arguments) => arguments.lift_change(context).await,
             Self::Rotate { operators, approval } => {
@@ -50,7 +77,7 @@ impl Command {
     }
 }
 
-/// Generates the key of an operator or a client.
+/// Generates the key of a client.
 #[derive(Debug, Args)]
 pub struct KeygenArguments {
     /// The private key file, which must not exist
@@ -61,9 +88,34 @@ impl KeygenArguments {
     pub fn run(self, context: &Context) -> Result<()> {
         let key = SigningKey::generate(&mut UnwrapErr(SysRng));
         write_key_file(&self.file, &key)?;
-        let public_key = const_hex::encode(key.get_public_key().0);
-        context.output.print_result(&json!({ "public_key": public_key }), &public_key)
+        print_public_key(context, key.get_public_key())
     }
+}
+
+/// Generates the key of an operator or a co-signer.
+#[derive(Debug, Args)]
+pub struct EncryptedKeygenArguments {
+    #[command(flatten)]
+    plain: KeygenArguments,
+    /// Encrypt the key with a passphrase, from the terminal or KEYMEND_PASSPHRASE_FILE
+    #[arg(long)]
+    encrypt: bool,
+}
+
+impl EncryptedKeygenArguments {
+    pub fn run(self, context: &Context) -> Result<()> {
+        if !self.encrypt {
+            return self.plain.run(context);
+        }
+        let key = SigningKey::generate(&mut UnwrapErr(SysRng));
+        write_encrypted_key(&self.plain.file, &key)?;
+        print_public_key(context, key.get_public_key())
+    }
+}
+
+fn print_public_key(context: &Context, public_key: PublicKey) -> Result<()> {
+    let public_key = const_hex::encode(public_key.0);
+    context.output.print_result(&json!({ "public_key": public_key }), &public_key)
 }
 
 /// A set of operators.

@@ -1,11 +1,12 @@
 //! `keymend proposal`.
 
+use std::fmt::Display;
 use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
-use keymend_api::{WriteMode, read_key_file};
+use keymend_api::WriteMode;
 use keymend_protocol::ChangeDigest;
 use keymend_protocol::cluster::{Change, SignedChange};
 
@@ -15,6 +16,7 @@ use crate::approval::{
 };
 use crate::context::Context;
 use crate::failure::Failure;
+use crate::private_key::PrivateKey;
 
 #[derive(Debug, Subcommand)]
 pub enum Command {
@@ -82,8 +84,8 @@ impl Command {
             }
             Self::Submit { files, operator_key, offline, hosts, omissions } => {
                 let signed = merge_copies(&files)?;
-                let keys: Result<Vec<_>, _> = operator_key.iter().map(read_key_file).collect();
-                let keys = keys.context("--operator-key")?;
+                let keys = operator_key.iter().map(PrivateKey::load_operator_key);
+                let keys = keys.collect::<Result<Vec<_>>>()?;
                 let records = match signed.parse_body()? {
                     Change::Records { records, .. } => records,
                     _ => Vec::new(),
@@ -130,7 +132,11 @@ fn approve_proposal(
                 report.digest
             ))
         ),
-        None => ask_for_confirmation(&report)?,
+        None => ask_for_confirmation(
+            &report,
+            "change",
+            "read `keymend proposal show` and pass its digest as --digest",
+        )?,
     }
     let key = add_approval(&mut signed, &state, key_path)?;
     if let Some((adoptions, path)) = adoptions.zip(omissions.adoptions.as_deref()) {
@@ -140,16 +146,19 @@ fn approve_proposal(
     context.output.print_report(&ChangeReport::new(&signed, &state)?.add_adoptions(adoption_count))
 }
 
-fn ask_for_confirmation(report: &ChangeReport) -> Result<()> {
-    ensure!(
-        io::stdin().is_terminal(),
-        "standard input is not a terminal; read `keymend proposal show` and pass its digest as --digest"
-    );
-    eprint!("{report}Type \"yes\" to approve this change: ");
+/// Shows `description`, and fails unless the user approves the `subject`. `alternative` says how to
+/// approve without a terminal.
+pub fn ask_for_confirmation(
+    description: impl Display,
+    subject: &str,
+    alternative: &str,
+) -> Result<()> {
+    ensure!(io::stdin().is_terminal(), "standard input is not a terminal; {alternative}");
+    eprint!("{description}Type \"yes\" to approve this {subject}: ");
     let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
     ensure!(
         answer.trim().eq_ignore_ascii_case("yes"),
-        Failure::Refused("the change was not approved".into())
+        Failure::Refused(format!("the {subject} was not approved"))
     );
     Ok(())
 }

@@ -3,15 +3,20 @@
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context as _, Result, ensure};
 use clap::Args;
-use futures_util::{StreamExt, stream};
-use keymend_api::{Hex, SignatureBody, parse_derivation_path, parse_hex, parse_tweak};
+use futures_util::{Stream, StreamExt, stream};
+use keymend_api::{
+    Hex, SignatureBody, parse_cosignatures, parse_derivation_path, parse_hex, parse_tweak,
+};
+use keymend_client::Client;
 use keymend_protocol::KeyId;
-use keymend_protocol::api::SignArguments;
+use keymend_protocol::api::{SignArguments, SignatureOutput};
 use keymend_protocol::encoding::parse_hex_array;
 use serde_json::json;
+use tokio::task::JoinError;
 
+use super::cosigner::read_prepared_batch;
 use super::payload::{DerivationArguments, PayloadArguments, parse_tweak_name, select_payload};
 use crate::context::Context;
 use crate::failure::Failure;
@@ -25,10 +30,12 @@ const BATCH_SCHEMA: Schema = Schema {
 const BATCH_SIZE: usize = 64;
 const CONCURRENCY: usize = 4;
 
+type ChunkResults = Vec<keymend_client::Result<SignatureOutput>>;
+
 #[derive(Debug, Args)]
 pub struct Arguments {
     /// The key
-    #[arg(required_unless_present = "batch", requires = "payload")]
+    #[arg(required_unless_present_any = ["batch", "prepared"], requires = "payload")]
     key_id: Option<KeyId>,
     #[command(flatten)]
     payload: PayloadArguments,
@@ -38,32 +45,79 @@ pub struct Arguments {
     /// and merkle_root; prints one line per row, in order
     #[arg(long, value_name = "FILE", conflicts_with_all = ["key_id", "payload", "derivation"])]
     batch: Option<PathBuf>,
+    /// Sign nothing, and print the batch that co-signers must approve
+    #[arg(long)]
+    prepare: bool,
+    /// Sign the batch that --prepare printed to this file in the last 4 minutes
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["key_id", "payload", "derivation", "batch", "prepare"])]
+    prepared: Option<PathBuf>,
+    /// A co-signer's approval of --prepared; repeat for each co-signer
+    #[arg(long, value_name = "COSIGNER.SIGNATURE", conflicts_with_all = ["key_id", "batch"])]
+    cosignature: Vec<String>,
 }
 
 impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let Some(key_id) = self.key_id else {
-            return sign_batch_file(context, &self.batch.expect("clap requires key_id or --batch"))
-                .await;
+        if let Some(path) = &self.prepared {
+            return sign_prepared_file(context, path, &self.cosignature).await;
+        }
+        // The whole file is parsed before anything is signed.
+        let mut rows = match (&self.batch, self.key_id) {
+            (Some(path), _) => read_table(path, &BATCH_SCHEMA, parse_row)?,
+            (None, key_id) => {
+                let key_id = key_id.expect("clap requires key_id, --batch or --prepared");
+                let (derivation_path, tweak) = self.derivation.parse_derivation()?;
+                let payload = self.payload.read_payload()?;
+                vec![SignArguments { key_id, payload, derivation_path, tweak }]
+            }
         };
-        let (derivation_path, tweak) = self.derivation.parse_derivation()?;
-        let arguments =
-            SignArguments { key_id, payload: self.payload.read_payload()?, derivation_path, tweak };
-        let output = context.create_client()?.sign(arguments.clone()).await?;
-        let body = SignatureBody::new(&arguments, &output)?;
-        context.output.print_result(&body, &body.signature)
+        let client = context.create_client()?;
+        if self.prepare {
+            let batch = client.prepare_batch(rows)?;
+            return context.output.print_result(&batch, serde_json::to_string_pretty(&batch)?);
+        }
+        if self.batch.is_some() {
+            return sign_rows(context, &client, &rows).await;
+        }
+        let arguments = rows.swap_remove(0);
+        print_signature(context, &arguments, &client.sign(arguments.clone()).await?)
     }
 }
 
-/// Parses the whole file before it signs anything.
-async fn sign_batch_file(context: &Context, path: &Path) -> Result<()> {
-    let rows = read_table(path, &BATCH_SCHEMA, parse_row)?;
-    let client = context.create_client()?;
+async fn sign_prepared_file(context: &Context, path: &Path, cosignatures: &[String]) -> Result<()> {
+    let batch = read_prepared_batch(path)?;
+    let cosignatures = parse_cosignatures(&cosignatures.join(",")).context("--cosignature")?;
+    let mut results = context.create_client()?.sign_prepared(&batch, &cosignatures).await?;
+    match batch.list_arguments().cloned().collect::<Vec<_>>().as_slice() {
+        [arguments] => print_signature(context, arguments, &results.swap_remove(0)?),
+        rows => print_results(context, rows, stream::iter([Ok(results)])).await,
+    }
+}
+
+async fn sign_rows(context: &Context, client: &Client, rows: &[SignArguments]) -> Result<()> {
     let sign_chunk = |chunk: &[SignArguments]| {
         let (client, chunk) = (client.clone(), chunk.to_vec());
         tokio::spawn(async move { client.sign_batch(chunk).await })
     };
-    let mut results = stream::iter(rows.chunks(BATCH_SIZE)).map(sign_chunk).buffered(CONCURRENCY);
+    let results = stream::iter(rows.chunks(BATCH_SIZE)).map(sign_chunk).buffered(CONCURRENCY);
+    print_results(context, rows, results).await
+}
+
+fn print_signature(
+    context: &Context,
+    arguments: &SignArguments,
+    output: &SignatureOutput,
+) -> Result<()> {
+    let body = SignatureBody::new(arguments, output)?;
+    context.output.print_result(&body, &body.signature)
+}
+
+/// Prints one line for each of `rows`, as the chunks of `results` arrive.
+async fn print_results(
+    context: &Context,
+    rows: &[SignArguments],
+    mut results: impl Stream<Item = Result<ChunkResults, JoinError>> + Unpin,
+) -> Result<()> {
     let progress = context.output.start_progress("signing", rows.len());
     let (mut stdout, mut remaining_rows, mut failed_count) =
         (BufWriter::new(io::stdout()), rows.iter(), 0);

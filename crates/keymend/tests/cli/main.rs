@@ -18,6 +18,7 @@ mod keys;
 mod layout;
 mod local;
 mod operations;
+mod private_keys;
 mod process;
 mod proposals;
 mod replacement;

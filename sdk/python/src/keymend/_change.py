@@ -7,7 +7,7 @@ from typing import TypeAlias
 
 from keymend._encoding import Json, hash_parts, is_valid_ed25519, label_parts, parse_hex
 
-VERSION = "0.2.0-alpha.1"
+VERSION = "0.2.0-alpha.2"
 
 _MAX_APPROVAL_COUNT = 64
 _VersionKey: TypeAlias = tuple[list[int], bool, list[tuple[bool, int | str]]]

@@ -1,0 +1,178 @@
+//! The key of an operator or a co-signer: a plain file, an encrypted file, or a signing command.
+
+use std::io::{Seek, Write};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::{env, fs};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use ed25519::pkcs8::KeypairBytes;
+use keymend_api::{KEY_FILE_HEADER, WriteMode, parse_key_file, write_file};
+use keymend_crypto::identity::{PublicKey, Signature, SigningKey};
+use keymend_protocol::cluster::{Approval, SignedChange, SubmissionSignature};
+use keymend_protocol::encoding::{hex_array, parse_hex_array};
+use pkcs8::pkcs5::{pbes2, scrypt};
+use pkcs8::{DecodePrivateKey, EncodePrivateKey, LineEnding, PrivateKeyInfoRef};
+use serde::Deserialize;
+use zeroize::Zeroizing;
+
+/// Names a file whose first line replaces the passphrase prompt.
+const PASSPHRASE_VARIABLE: &str = "KEYMEND_PASSPHRASE_FILE";
+const ENCRYPTED_LABEL: &str = "ENCRYPTED PRIVATE KEY";
+/// `log2(N)`, `r` and `p`. OpenSSL refuses a key that needs 32 MiB, so `p` supplies the cost.
+const SCRYPT_COST: (u8, u32, u32) = (14, 8, 16);
+
+/// Signs with an Ed25519 key.
+pub enum PrivateKey {
+    /// The key is in this process.
+    Local(SigningKey),
+    /// Another program has the key.
+    External(SigningCommand),
+}
+
+/// The content of a JSON key file.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SigningCommand {
+    #[serde(with = "hex_array")]
+    public_key: PublicKey,
+    /// The program and its arguments.
+    command: Vec<String>,
+    /// The directory of the key file.
+    #[serde(skip)]
+    working_directory: PathBuf,
+}
+
+impl PrivateKey {
+    /// Reads the key file of `--operator-key`.
+    pub fn load_operator_key(path: impl AsRef<Path>) -> Result<Self> {
+        Self::load_file(path.as_ref()).context("--operator-key")
+    }
+
+    /// Reads a key file of any format, and asks for the passphrase of an encrypted one.
+    pub fn load_file(path: &Path) -> Result<Self> {
+        let text = fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
+        let text = Zeroizing::new(text);
+        let text = text.trim_start_matches('\u{feff}').trim();
+        if text.starts_with('{') {
+            return SigningCommand::parse_file(path, text).map(Self::External);
+        }
+        Ok(Self::Local(match text.find("-----BEGIN ") {
+            Some(start) => decode_pem(path, &text[start..])?,
+            None => parse_key_file(path, text)?,
+        }))
+    }
+
+    /// Returns the public key.
+    pub fn get_public_key(&self) -> PublicKey {
+        match self {
+            Self::Local(key) => key.get_public_key(),
+            Self::External(command) => command.public_key,
+        }
+    }
+
+    /// Adds this operator's approval to `signed`.
+    pub fn approve_change(&self, signed: &mut SignedChange) -> Result<()> {
+        let signature = self.sign_message(&signed.get_signed_message())?;
+        signed.insert_approval(Approval { operator: self.get_public_key(), signature });
+        Ok(())
+    }
+
+    /// T10: adds the signature with which this operator submits `signed`.
+    pub fn sign_submission(&self, signed: &mut SignedChange, submitted_at_ms: u64) -> Result<()> {
+        let operator = self.get_public_key();
+        let signature = self.sign_message(&signed.get_submission_message(submitted_at_ms))?;
+        signed.submission = Some(SubmissionSignature { operator, submitted_at_ms, signature });
+        Ok(())
+    }
+
+    /// Returns a valid signature of `message`.
+    pub fn sign_message(&self, message: &[u8]) -> Result<Signature> {
+        match self {
+            Self::Local(key) => Ok(key.sign_message(message)),
+            Self::External(signer) => (signer.request_signature(message))
+                .with_context(|| format!("the signing command {:?} failed", signer.command)),
+        }
+    }
+}
+
+impl SigningCommand {
+    fn parse_file(path: &Path, text: &str) -> Result<Self> {
+        let signer: Self = serde_json::from_str(text)
+            .with_context(|| format!("{path:?} does not describe a signing command"))?;
+        ensure!(!signer.command.is_empty(), "the command in {path:?} is empty");
+        Ok(Self { working_directory: std::path::absolute(path)?.with_file_name(""), ..signer })
+    }
+
+    fn request_signature(&self, message: &[u8]) -> Result<Signature> {
+        // `openssl pkeyutl` needs the length of its input, which a pipe does not have.
+        let mut input = tempfile::tempfile()?;
+        input.write_all(message)?;
+        input.rewind()?;
+        let output = Command::new(&self.command[0])
+            .args(&self.command[1..])
+            .current_dir(&self.working_directory)
+            .stdin(input)
+            .stderr(Stdio::inherit())
+            .output()?;
+        ensure!(output.status.success(), "{}", output.status);
+        let bytes = <[u8; 64]>::try_from(output.stdout.as_slice())
+            .or_else(|_| parse_hex_array(&String::from_utf8_lossy(&output.stdout)));
+        // The error omits the output, which may be a secret.
+        let signature = Signature(bytes.map_err(|_| {
+            anyhow!("it printed {} bytes; expected 64, or 128 hex digits", output.stdout.len())
+        })?);
+        ensure!(
+            self.public_key.verify_signature(message, &signature).is_ok(),
+            "its output is not an Ed25519 signature of its input under public_key {}",
+            const_hex::encode(self.public_key.0)
+        );
+        Ok(signature)
+    }
+}
+
+fn decode_pem(path: &Path, text: &str) -> Result<SigningKey> {
+    let pair = if text.contains(ENCRYPTED_LABEL) {
+        let passphrase = read_passphrase(&format!("Passphrase of {path:?}: "))?;
+        KeypairBytes::from_pkcs8_encrypted_pem(text, passphrase).map_err(|_| {
+            anyhow!("the passphrase is wrong, or {path:?} is not an encrypted Ed25519 key")
+        })
+    } else {
+        KeypairBytes::from_pkcs8_pem(text)
+            .map_err(|_| anyhow!("{path:?} is not an Ed25519 private key in PKCS #8 format"))
+    };
+    Ok(SigningKey::from_seed(&pair?.secret_key))
+}
+
+/// Asks for a passphrase, and writes `key` to a new file as encrypted PKCS #8 (RFC 5958, RFC 7914).
+pub fn write_encrypted_key(path: &Path, key: &SigningKey) -> Result<()> {
+    ensure!(!path.exists(), "{path:?} already exists");
+    let passphrase = read_passphrase(&format!("New passphrase of {path:?}: "))?;
+    ensure!(!passphrase.is_empty(), "the passphrase is empty");
+    if env::var_os(PASSPHRASE_VARIABLE).is_none() {
+        ensure!(read_passphrase("Repeat it: ")? == passphrase, "the passphrases differ");
+    }
+    let cost = scrypt::Params::new(SCRYPT_COST.0, SCRYPT_COST.1, SCRYPT_COST.2)?;
+    let (salt, initialization_vector): ([u8; 16], _) = rand::random();
+    let scheme = pbes2::Parameters::generate_scrypt_aes256cbc(cost, &salt, initialization_vector)?;
+    let document =
+        KeypairBytes { secret_key: *key.expose_seed(), public_key: None }.to_pkcs8_der()?;
+    let pem = PrivateKeyInfoRef::try_from(document.as_bytes())?
+        .encrypt_with_params(scheme, passphrase)?
+        .to_pem(ENCRYPTED_LABEL, LineEnding::LF)?;
+    let public_key = const_hex::encode(key.get_public_key().0);
+    let comment = format!("{KEY_FILE_HEADER}, encrypted; its public key is {public_key}\n");
+    Ok(write_file(path, &[comment.as_bytes(), pem.as_bytes()], WriteMode::CreatePrivate)?)
+}
+
+fn read_passphrase(prompt: &str) -> Result<Zeroizing<String>> {
+    let Some(path) = env::var_os(PASSPHRASE_VARIABLE) else {
+        return rpassword::prompt_password(prompt).map(Zeroizing::new).with_context(|| {
+            format!("cannot read a passphrase from the terminal; set {PASSPHRASE_VARIABLE}")
+        });
+    };
+    let text = fs::read_to_string(&path).map(Zeroizing::new);
+    let text = text.with_context(|| format!("{PASSPHRASE_VARIABLE}: cannot read {path:?}"))?;
+    let first_line = text.trim_start_matches('\u{feff}').lines().next().unwrap_or_default();
+    Ok(Zeroizing::new(first_line.into()))
+}
