@@ -91,3 +91,21 @@ the path's nearest existing ancestor with that of its locked directory.
 **The length as a counter cost up to 1 MiB per start with damage.** It now costs one page. No counter inside the file survives a
 start that can read nothing, and a second file can be missing from a backup, so I found no variant without growth.
 [A later review](review-of-fixes-second.md) did.
+
+## Zeros
+
+A record that read as zeros at the start and again at its reuse was overwritten. We had rejected a pattern for free space, because it
+wastes the zeros of existing files. That costs a file's size once, which is less than a share.
+
+| Option | Verdict |
+|---|---|
+| Read the space again before its reuse | Removed. It misses a lasting misread, and cost a read per allocation |
+| A checksum of all current records in block 0, which proves the zeros free | Not built. It adds a write to each batch, and any power loss breaks it for good |
+| Punch holes, and ask the file system | Not built. Each batch would change the file's metadata |
+| Free blocks have a pattern, and zeros are never reused | Chosen. The counts of written bytes are unchanged |
+
+No pattern helps against a read that returns a block's earlier content. The file then equals one in which that write never happened, in
+which a store of bounded size must reuse the block.
+
+A start that cannot use block 0 still adds one page, because the length is the only counter that it can read. That page is free space for
+later records, so we left it.

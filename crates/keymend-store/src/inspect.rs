@@ -98,7 +98,9 @@ impl DirectoryReader {
                         let sealed = header.get_sealed_message(scanner.read_blocks(extent)?);
                         (header, self.cipher.decrypt_unauthenticated(sealed), false)
                     }
-                    ExtentContent::Damaged(None) | ExtentContent::Empty => return Ok(()),
+                    ExtentContent::Damaged(None) | ExtentContent::Zeros | ExtentContent::Free => {
+                        return Ok(());
+                    }
                 };
                 if !header.is_tombstone() {
                     values.push(UnsealedValue { key: header.key, value, is_authentic });

@@ -33,6 +33,6 @@ pub use error::StoreError;
 pub use header::{DIRECTORY_FORMAT_VERSION, FORMAT_VERSION};
 pub use sealing_key::{SealingKey, SealingKeyError};
 pub use shares::{
-    DamageReport, MAX_VALUE_LENGTH, OpenReport, RecordKey, SHARE_FILE_NAME, ScrubReport,
-    ShareStore, WriteOperation,
+    DamageReport, FREE_BLOCK, MAX_VALUE_LENGTH, OpenReport, RecordKey, SHARE_FILE_NAME,
+    ScrubReport, ShareStore, WriteOperation,
 };

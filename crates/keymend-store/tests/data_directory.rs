@@ -135,11 +135,11 @@ fn damaged_or_newer_identity_is_refused() {
         modify_file(&identity_path, |bytes| bytes[offset] ^= 1);
     }
     modify_file(&identity_path, |bytes| {
-        bytes[8] = 3;
+        bytes[8] = 4;
         let checksum = blake3::hash(&bytes[..48]);
         bytes[48..64].copy_from_slice(&checksum.as_bytes()[..16]);
     });
-    assert!(matches!(open_directory(&path), Err(StoreError::UnsupportedFormat { version: 3, .. })));
+    assert!(matches!(open_directory(&path), Err(StoreError::UnsupportedFormat { version: 4, .. })));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use keymend_store::SHARE_FILE_NAME;
+use keymend_store::{FREE_BLOCK, SHARE_FILE_NAME};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
@@ -42,7 +42,7 @@ pub fn corrupt_shares(directory: &Path, seed: u64) -> Result<()> {
     let sectors: Vec<_> = bytes
         .chunks_mut(SECTOR_BYTES)
         .skip(1)
-        .filter(|sector| sector.iter().any(|byte| *byte != 0))
+        .filter(|sector| **sector != FREE_BLOCK && sector.iter().any(|byte| *byte != 0))
         .collect();
     let count = sectors.len().div_ceil(SECTORS_PER_CORRUPTION);
     for sector in sectors.into_iter().sample(&mut rng, count) {

@@ -125,6 +125,7 @@ impl ShareStore {
 
     /// Erases everything that is retained. This can lose a key, so only an operator decides it.
     pub fn erase_all_damage(&mut self) -> Result<(), StoreError> {
+        self.slot_file.release_zeros();
         self.erase_evidence(|_| true)
     }
 
@@ -223,8 +224,8 @@ fn identify_blocks(
                 damaged_record_end = extent.first_block + header.count_blocks();
                 items.push((extent, Some(Content::Record(header.key))));
             }
-            ExtentContent::Damaged(None) | ExtentContent::Empty => {
-                let is_empty = matches!(content, ExtentContent::Empty);
+            ExtentContent::Damaged(None) | ExtentContent::Zeros | ExtentContent::Free => {
+                let is_empty = !matches!(content, ExtentContent::Damaged(_));
                 let content = (!is_empty).then_some(Content::Unidentified);
                 let is_continuation = is_empty || extent.first_block < damaged_record_end;
                 match items.last_mut() {

@@ -8,6 +8,9 @@ pub(crate) const BLOCK_SIZE: usize = 512;
 /// A page of 4 KiB is the unit in which the kernel writes, and the physical sector of most devices.
 pub(super) const PAGE_BLOCK_COUNT: u32 = 8;
 
+/// D1: the content of a free block. It is not zeros, which a failing device can return for a record.
+pub const FREE_BLOCK: [u8; BLOCK_SIZE] = [b'F'; BLOCK_SIZE];
+
 /// A range of consecutive blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Extent {
@@ -59,7 +62,7 @@ pub(super) fn append_extent(extents: &mut Vec<Extent>, extent: Extent) {
 }
 
 /// A best-fit allocator that merges adjacent free extents, and allocates only in wholly free pages.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(super) struct FreeSpace {
     /// Maps the first block to the block count.
     by_position: BTreeMap<u32, u32>,
@@ -108,6 +111,11 @@ impl FreeSpace {
     pub(super) fn find_extent(&self, block: u32) -> Option<Extent> {
         let (&first_block, &block_count) = self.by_position.range(..=block).next_back()?;
         (block < first_block + block_count).then_some(Extent { first_block, block_count })
+    }
+
+    pub(super) fn list_extents(&self) -> impl Iterator<Item = Extent> {
+        (self.by_position.iter())
+            .map(|(&first_block, &block_count)| Extent { first_block, block_count })
     }
 
     fn insert_extent(&mut self, first_block: u32, block_count: u32) {

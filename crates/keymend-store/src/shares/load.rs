@@ -23,12 +23,16 @@ impl SlotFile {
             damage_counter.observe_content(&content);
             let header = match content {
                 ExtentContent::Record(header, _) => header,
-                // The last block of a damaged record can hold a few bytes that are all zero.
-                ExtentContent::Empty if !follows_damage => {
+                ExtentContent::Free => {
                     self.free_space.release_extent(extent);
                     continue;
                 }
-                ExtentContent::Damaged(_) | ExtentContent::Empty => {
+                // The last block of a damaged record can hold a few bytes that are all zero.
+                ExtentContent::Zeros if !follows_damage => {
+                    self.zeroed_space.release_extent(extent);
+                    continue;
+                }
+                ExtentContent::Damaged(_) | ExtentContent::Zeros => {
                     damaged_extents.push(extent);
                     continue;
                 }
@@ -48,7 +52,6 @@ impl SlotFile {
             }
         }
         self.block_count = scanner.get_position();
-        self.unconfirmed_space = self.free_space.clone();
         if self.block_count > FIRST_RECORD_BLOCK {
             self.sequence_limit = 0;
         }

@@ -1,59 +1,54 @@
-//! D1: a record that the start read as zeros looks like free space, so that space is read again.
+//! D1: a block of zeros can be a record that the device misreads, so it is never reused.
 
-use std::io;
+use std::{io, mem};
 
 use super::extent::{Extent, append_extent};
 use super::scanner::{ExtentContent, Scanner};
 use super::slot_file::SlotFile;
 
 impl SlotFile {
-    /// Quarantines the records that begin in the unconfirmed blocks of `range`, and returns whether
-    /// there are any.
-    pub(super) fn quarantine_misread_records(&mut self, range: Extent) -> io::Result<bool> {
+    /// Reads the blocks of `range` that have read as zeros again.
+    pub(super) fn reread_zeros(&mut self, range: Extent) -> io::Result<()> {
         let mut runs = Vec::new();
-        for first_block in range.get_blocks().filter(|block| self.is_unconfirmed(*block)) {
+        for first_block in range.get_blocks().filter(|block| self.is_zeroed(*block)) {
             append_extent(&mut runs, Extent { first_block, block_count: 1 });
         }
-        let mut records = Vec::new();
+        let mut extents = Vec::new();
         for run in runs {
             self.file.evict_cache(run.align_outward().get_byte_range());
             let mut scanner = Scanner::new(&*self.file, &self.cipher, run.get_blocks());
             while let Some((extent, content)) = scanner.read_next_extent()? {
-                records.extend(self.find_misread_record(extent, &content));
+                extents.extend(find_misread_extent(extent, &content));
             }
         }
-        records.iter().for_each(|extent| self.quarantine_misread_record(*extent));
-        Ok(!records.is_empty())
+        extents.into_iter().for_each(|extent| self.quarantine_zeros(extent));
+        Ok(())
     }
 
-    /// Returns the blocks of the record, intact or not, that begins in an unconfirmed `extent`.
-    pub(super) fn find_misread_record(
-        &self,
-        extent: Extent,
-        content: &ExtentContent,
-    ) -> Option<Extent> {
-        let (ExtentContent::Record(header, _) | ExtentContent::Damaged(Some(header))) = content
-        else {
-            return None;
-        };
-        self.is_unconfirmed(extent.first_block)
-            .then(|| Extent { block_count: header.count_blocks(), ..extent })
-    }
-
-    pub(super) fn quarantine_misread_record(&mut self, extent: Extent) {
-        for block in self.take_unconfirmed_blocks(extent) {
-            self.free_space.reserve_extent(block);
-            self.quarantine.insert(block.first_block);
-        }
-    }
-
-    /// Removes the blocks of `extent` from the unconfirmed ones, and returns those that were.
-    pub(super) fn take_unconfirmed_blocks(&mut self, extent: Extent) -> Vec<Extent> {
+    /// Quarantines the blocks of `extent` that have read as zeros.
+    pub(super) fn quarantine_zeros(&mut self, extent: Extent) {
         let blocks = extent.get_blocks().map(|first_block| Extent { first_block, block_count: 1 });
-        blocks.filter_map(|block| self.unconfirmed_space.reserve_extent(block)).collect()
+        let zeroed_blocks = blocks.filter_map(|block| self.zeroed_space.reserve_extent(block));
+        self.quarantine.extend(zeroed_blocks.map(|block| block.first_block));
     }
 
-    fn is_unconfirmed(&self, block: u32) -> bool {
-        self.unconfirmed_space.find_extent(block).is_some()
+    /// Schedules the conversion of all zeros to free space.
+    pub(super) fn release_zeros(&mut self) {
+        self.obsolete_extents.extend(mem::take(&mut self.zeroed_space).list_extents());
+    }
+
+    pub(super) fn is_zeroed(&self, block: u32) -> bool {
+        self.zeroed_space.find_extent(block).is_some()
+    }
+}
+
+/// Returns the blocks that `content` occupies or claims, if it can be part of a record.
+pub(super) fn find_misread_extent(extent: Extent, content: &ExtentContent) -> Option<Extent> {
+    match content {
+        ExtentContent::Record(header, _) | ExtentContent::Damaged(Some(header)) => {
+            Some(Extent { block_count: header.count_blocks(), ..extent })
+        }
+        ExtentContent::Damaged(None) => Some(extent),
+        ExtentContent::Zeros | ExtentContent::Free => None,
     }
 }

@@ -22,6 +22,7 @@ use std::sync::Arc;
 
 pub use self::evidence::DamageReport;
 use self::evidence::Evidence;
+pub use self::extent::FREE_BLOCK;
 pub use self::scrub::ScrubReport;
 use self::set_aside::{REWRITTEN_FILE_NAME, set_file_aside};
 use self::slot_file::SlotFile;
@@ -117,7 +118,7 @@ impl ShareStore {
     /// values and accepts further batches, but a crash before the next successful one may apply
     /// any of the failed operations.
     ///
-    /// Replaced and deleted values are overwritten with zeros before this returns. The zeros become
+    /// Replaced and deleted values are overwritten before this returns. That erasure becomes
     /// durable with the next batch or [`ShareStore::sync_erasures`]. A value that shares a page with
     /// damage is erased with that damage.
     pub fn write_batch(&mut self, operations: &[WriteOperation<'_>]) -> Result<(), StoreError> {
@@ -202,14 +203,21 @@ fn open_slot_file(directory: &DataDirectory, path: &Path) -> Result<SlotFile, St
     let (file, stamp) = match fs::metadata(path) {
         Ok(metadata) => (open_writable(path)?, FileStamp::from_metadata(&metadata)),
         // The kernel can release a closed descriptor late, which would look like another writer.
-        Err(error) if error.kind() == ErrorKind::NotFound => create_atomically(
-            path,
-            &[directory.header.encode(), sequence::encode_reservation(0)].concat(),
-        )?,
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            create_atomically(path, &encode_first_page(&directory.header.encode()))?
+        }
         Err(error) => return Err(error).add_context("open", path),
     };
     let file = WatchedFile::new(lock_file(file, path)?, path, Some(stamp)).watch_writers();
     Ok(SlotFile::new(Box::new(file), directory.share_cipher.clone()))
+}
+
+/// Returns a share file without records.
+fn encode_first_page(header: &[u8]) -> Vec<u8> {
+    let mut bytes = [header, &sequence::encode_reservation(0)].concat();
+    bytes.resize(extent::BLOCK_SIZE, 0);
+    bytes.extend(FREE_BLOCK.repeat(extent::PAGE_BLOCK_COUNT as usize - 1));
+    bytes
 }
 
 /// Durably writes a share file with `records`.
@@ -245,10 +253,6 @@ fn load_slot_file(
     let damaged_record_count = slot_file.load_index().add_context("read", path)?;
     // D1: only an intact record, or the absence of damaged ones, shows whose file this is.
     let is_own_file = !slot_file.index.is_empty() || damaged_record_count == 0;
-    if header.is_none() && slot_file.index.is_empty() {
-        // D1: nothing shows that reads work, so the zeros of this file are not taken as free space.
-        slot_file.free_space = extent::FreeSpace::default();
-    }
     // A torn write could destroy the records that release 0.1.0 stored in the first page.
     let mut first_blocks = (slot_file.index.values().map(|entry| &entry.extent.first_block))
         .chain(&slot_file.quarantine);

@@ -6,7 +6,7 @@ use std::ops::Range;
 use rustix::io::Errno;
 use zeroize::Zeroizing;
 
-use super::extent::{BLOCK_SIZE, Extent, get_block_offset};
+use super::extent::{BLOCK_SIZE, Extent, FREE_BLOCK, get_block_offset};
 use super::record::RecordHeader;
 use crate::cipher::Cipher;
 use crate::file::StorageFile;
@@ -19,8 +19,10 @@ const READ_AHEAD_BLOCK_COUNT: u32 = 512;
 pub(crate) enum ExtentContent {
     /// An authenticated record and its value, which is empty for a tombstone.
     Record(RecordHeader, Zeroizing<Vec<u8>>),
+    /// One [`FREE_BLOCK`].
+    Free,
     /// One block of zeros.
-    Empty,
+    Zeros,
     /// One other block, with the unauthenticated record header that it starts with, if any.
     Damaged(Option<RecordHeader>),
 }
@@ -64,7 +66,8 @@ impl<'a> Scanner<'a> {
         let mut extent = Extent { first_block, block_count: 1 };
         let block = self.read_blocks(extent)?;
         let content = match RecordHeader::decode(block) {
-            None if block == [0; BLOCK_SIZE] => ExtentContent::Empty,
+            None if block == FREE_BLOCK => ExtentContent::Free,
+            None if block == [0; BLOCK_SIZE] => ExtentContent::Zeros,
             None => ExtentContent::Damaged(None),
             Some(header) => {
                 let record_extent = Extent { first_block, block_count: header.count_blocks() };

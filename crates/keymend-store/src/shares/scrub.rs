@@ -5,6 +5,7 @@ use std::io;
 
 use super::RecordKey;
 use super::extent::{BLOCK_SIZE, Extent, get_block_offset};
+use super::misread::find_misread_extent;
 use super::scanner::{ExtentContent, FIRST_RECORD_BLOCK, Scanner};
 use super::slot_file::SlotFile;
 
@@ -29,7 +30,7 @@ impl SlotFile {
         self.file.evict_cache(get_block_offset(first_block)..get_block_offset(end_block));
 
         let mut unverified_blocks = BTreeSet::new();
-        let (mut nonzero_free_blocks, mut misread_records) = (Vec::new(), Vec::new());
+        let (mut unerased_blocks, mut misread_extents) = (Vec::new(), Vec::new());
         let mut scanner = Scanner::new(&*self.file, &self.cipher, first_block..end_block);
         while let Some((extent, content)) = scanner.read_next_extent()? {
             if let ExtentContent::Record(header, _) = &content
@@ -37,12 +38,17 @@ impl SlotFile {
             {
                 continue;
             }
-            misread_records.extend(self.find_misread_record(extent, &content));
+            if self.is_zeroed(extent.first_block) {
+                match find_misread_extent(extent, &content) {
+                    Some(extent) => misread_extents.push(extent),
+                    None => continue,
+                }
+            }
             for block in extent.first_block..extent.get_end_block() {
                 if self.free_space.find_extent(block).is_none() {
                     unverified_blocks.insert(block);
-                } else if !matches!(content, ExtentContent::Empty) {
-                    nonzero_free_blocks.push(block);
+                } else if !matches!(content, ExtentContent::Free | ExtentContent::Zeros) {
+                    unerased_blocks.push(block);
                 }
             }
         }
@@ -50,12 +56,11 @@ impl SlotFile {
         self.scrub_position =
             if is_pass_complete { FIRST_RECORD_BLOCK } else { scanner.get_position() };
 
-        misread_records.into_iter().for_each(|extent| self.quarantine_misread_record(extent));
+        misread_extents.into_iter().for_each(|extent| self.quarantine_zeros(extent));
         // V5: repeat an erasure that the device acknowledged and lost. The next batch first moves
         // the current records out of its page (R7).
-        for first_block in nonzero_free_blocks {
+        for first_block in unerased_blocks {
             let extent = Extent { first_block, block_count: 1 };
-            self.take_unconfirmed_blocks(extent);
             self.obsolete_extents.extend(self.free_space.reserve_extent(extent));
         }
         let mut report = ScrubReport { damaged_keys: Vec::new(), is_pass_complete };

@@ -29,13 +29,14 @@ impl SlotFile {
         if count == 0 || self.next_sequence + count <= self.sequence_limit {
             return Ok(());
         }
-        self.quarantine_misread_records(Extent {
+        let first_page = Extent {
             first_block: FIRST_RECORD_BLOCK,
             block_count: PAGE_BLOCK_COUNT - FIRST_RECORD_BLOCK,
-        })?;
+        };
+        self.reread_zeros(first_page)?;
         // A torn write could destroy the records that release 0.1.0 stored in the first page.
-        let is_writable = (self.free_space.find_extent(FIRST_RECORD_BLOCK))
-            .is_some_and(|extent| extent.get_end_block() >= PAGE_BLOCK_COUNT);
+        let is_writable = (first_page.get_blocks())
+            .all(|block| self.is_zeroed(block) || self.free_space.find_extent(block).is_some());
         if is_writable && let Some(reserved_end) = self.read_reservation() {
             let base = self.get_sequence_base();
             let start = self.next_sequence.max(reserved_end).max(base + RESERVED_RANGE.start);

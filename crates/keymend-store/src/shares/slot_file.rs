@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, mem};
 
-use super::extent::{Extent, FreeSpace, PAGE_BLOCK_COUNT, append_extent, get_block_offset};
+use super::extent::{
+    Extent, FREE_BLOCK, FreeSpace, PAGE_BLOCK_COUNT, append_extent, get_block_offset,
+};
 use super::record::RecordHeader;
 use super::scanner::FIRST_RECORD_BLOCK;
 use super::{RecordKey, WriteOperation};
@@ -15,7 +17,7 @@ const MIN_GROWTH_BLOCK_COUNT: u32 = 256;
 const MAX_GROWTH_BLOCK_COUNT: u32 = 2048;
 /// The device writes one chunk of a large batch while the next one is sealed.
 const CHUNK_LENGTH: usize = 256 * 1024;
-static ZEROS: [u8; 64 * 1024] = [0; 64 * 1024];
+static FREE_BLOCKS: [u8; 64 * 1024] = [FREE_BLOCK[0]; 64 * 1024];
 
 /// Locates one record.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,8 +37,8 @@ pub(super) struct SlotFile {
     /// Extents that the next batch frees, after it has moved the records that share their pages.
     pub(super) obsolete_extents: Vec<Extent>,
     pub(super) free_space: FreeSpace,
-    /// D1: the part of `free_space` that read as zeros at the start, and is unwritten since.
-    pub(super) unconfirmed_space: FreeSpace,
+    /// D1: the blocks that have read as zeros since the start. They are not part of `free_space`.
+    pub(super) zeroed_space: FreeSpace,
     pub(super) block_count: u32,
     pub(super) next_sequence: u64,
     /// Tombstones that must outlive the pending erasures and the quarantine, or a deleted value
@@ -49,9 +51,9 @@ pub(super) struct SlotFile {
     /// The end of the sequence numbers that this process may use.
     pub(super) sequence_limit: u64,
     pub(super) scrub_position: u32,
-    /// Free extents that are not yet durably zero.
+    /// Free extents that are not yet durably erased.
     pending_erasures: Vec<Extent>,
-    /// Whether zeros have been written to all of `pending_erasures` since the last failure.
+    /// Whether all of `pending_erasures` have been overwritten since the last failure.
     are_erasures_written: bool,
 }
 
@@ -65,7 +67,7 @@ impl SlotFile {
             current_extents: BTreeSet::new(),
             obsolete_extents: Vec::new(),
             free_space: FreeSpace::default(),
-            unconfirmed_space: FreeSpace::default(),
+            zeroed_space: FreeSpace::default(),
             block_count: FIRST_RECORD_BLOCK,
             next_sequence: 0,
             tombstones: BTreeMap::new(),
@@ -79,7 +81,7 @@ impl SlotFile {
     }
 
     pub(super) fn write_batch(&mut self, operations: &[WriteOperation<'_>]) -> io::Result<()> {
-        // The zeros go first, because this batch may reuse their extents.
+        // The erasures go first, because this batch may reuse their extents.
         self.write_erasures()?;
         if self.has_obsolete_tombstones() {
             self.obsolete_extents.extend(mem::take(&mut self.tombstones).into_keys());
@@ -90,7 +92,7 @@ impl SlotFile {
         if result.is_ok() {
             self.commit_records(new_records);
         } else {
-            // A failed sync may have discarded the earlier zeros too, so all are written again.
+            // A failed sync may have discarded the earlier erasures too, so all are written again.
             self.are_erasures_written = false;
             new_records.into_iter().for_each(|(_, extent)| self.discard_extent(extent));
         }
@@ -176,7 +178,7 @@ impl SlotFile {
         buffer.clear();
         for ((header, value), extent) in records.iter().zip(extents) {
             let offset = get_block_offset(extent.first_block);
-            buffer.resize((offset - chunk_offset) as usize, 0);
+            buffer.resize((offset - chunk_offset) as usize, FREE_BLOCK[0]);
             if buffer.len() >= CHUNK_LENGTH && extent.first_block.is_multiple_of(PAGE_BLOCK_COUNT) {
                 self.file.write_bytes(chunk_offset, buffer)?;
                 self.file.start_writeback(chunk_offset..offset);
@@ -184,6 +186,11 @@ impl SlotFile {
                 buffer.clear();
             }
             header.append_record(&self.cipher, value, buffer);
+        }
+        // The growth for a long run has not written the rest of its last page.
+        let end_block = extents[extents.len() - 1].align_outward().get_end_block();
+        if end_block == self.block_count {
+            buffer.resize((get_block_offset(end_block) - chunk_offset) as usize, FREE_BLOCK[0]);
         }
         self.file.write_bytes(chunk_offset, buffer)
     }
@@ -238,14 +245,6 @@ impl SlotFile {
                 continue;
             };
             let run = self.free_space.allocate_extent(run_length).expect("the largest extent fits");
-            if self.quarantine_misread_records(run.align_outward())? {
-                for first_block in run.get_blocks().filter(|block| !self.quarantine.contains(block))
-                {
-                    self.free_space.release_extent(Extent { first_block, block_count: 1 });
-                }
-                continue;
-            }
-            self.take_unconfirmed_blocks(run.align_outward());
             extents.iter_mut().for_each(|extent| extent.first_block += run.first_block);
             for pair in extents.windows(2) {
                 let first_block = pair[0].get_end_block();
@@ -258,7 +257,7 @@ impl SlotFile {
         }
     }
 
-    /// A long run fills what it adds, so each block is written once. Short runs share written zeros,
+    /// A long run fills what it adds, so each block is written once. Short runs share written blocks,
     /// which leave no extent conversion for their syncs to record in the file's metadata.
     fn grow_for_run(&mut self, run_length: u32) -> io::Result<()> {
         if run_length >= MIN_GROWTH_BLOCK_COUNT {
@@ -269,13 +268,13 @@ impl SlotFile {
     }
 
     /// Appends at least `growth` free blocks.
-    pub(super) fn grow_file(&mut self, growth: u32, writes_zeros: bool) -> io::Result<()> {
-        // The rest of a partial last page reads as zeros without a write.
+    pub(super) fn grow_file(&mut self, growth: u32, writes_blocks: bool) -> io::Result<()> {
+        // A write to a partial last page could tear its records.
         let first_block = self.block_count.next_multiple_of(PAGE_BLOCK_COUNT);
         let pages = Extent { first_block, block_count: growth }.align_outward();
-        // Allocating first also spares each chunk of zeros the check of an extending write (D2).
-        if self.file.allocate_range(pages.get_byte_range()).is_err() || writes_zeros {
-            self.write_zeros(pages)?;
+        // Allocating first also spares each chunk the check of an extending write (D2).
+        if self.file.allocate_range(pages.get_byte_range()).is_err() || writes_blocks {
+            self.write_free_blocks(pages)?;
         }
         let first_block = mem::replace(&mut self.block_count, pages.get_end_block());
         self.free_space
@@ -289,19 +288,19 @@ impl SlotFile {
             for extent in mem::take(&mut self.pending_erasures) {
                 append_extent(&mut self.pending_erasures, extent);
             }
-            self.pending_erasures.iter().try_for_each(|extent| self.write_zeros(*extent))?;
+            self.pending_erasures.iter().try_for_each(|extent| self.write_free_blocks(*extent))?;
             self.are_erasures_written = true;
         }
         Ok(())
     }
 
-    fn write_zeros(&self, extent: Extent) -> io::Result<()> {
+    fn write_free_blocks(&self, extent: Extent) -> io::Result<()> {
         let mut offset = get_block_offset(extent.first_block);
         let end_offset = get_block_offset(extent.get_end_block());
         while offset < end_offset {
             // Aligned chunks replace whole pages, so the kernel does not read a bad sector first.
-            let chunk_end = (offset + 1).next_multiple_of(ZEROS.len() as u64).min(end_offset);
-            self.file.write_bytes(offset, &ZEROS[..(chunk_end - offset) as usize])?;
+            let chunk_end = (offset + 1).next_multiple_of(FREE_BLOCKS.len() as u64).min(end_offset);
+            self.file.write_bytes(offset, &FREE_BLOCKS[..(chunk_end - offset) as usize])?;
             offset = chunk_end;
         }
         Ok(())

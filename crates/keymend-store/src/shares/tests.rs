@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use zeroize::Zeroizing;
 
 use super::evidence::{Content, Evidence};
-use super::extent::{BLOCK_SIZE, get_block_offset};
+use super::extent::{BLOCK_SIZE, FREE_BLOCK, get_block_offset};
 use super::record::RecordHeader;
 use super::sequence::RESERVATION_LENGTH;
 use super::slot_file::SlotFile;
@@ -58,6 +58,7 @@ fn erase_superseded_damage(store: &mut SlotFile) -> Vec<Content> {
 fn release_all_damage(store: &mut SlotFile) {
     let evidence = store.examine_quarantine().unwrap();
     store.release_evidence(evidence);
+    store.release_zeros();
 }
 
 fn erase_all_damage(store: &mut SlotFile) {
@@ -103,7 +104,7 @@ fn generate_batch(rng: &mut StdRng) -> Batch {
 
 /// Returns a store whose records span 1 to 3 blocks, and their values.
 fn create_populated_store() -> (FaultyFile, SlotFile, Values) {
-    let file = FaultyFile::default();
+    let file = FaultyFile::from_bytes(super::encode_first_page(&[0; HEADER_LENGTH]));
     let (mut store, mut values, _) = open_store(&file);
     let lengths = (0..).zip([416, 928, 1440, 416]);
     let batch = lengths.map(|(index, length)| ([index; 40], Some(vec![index; length]))).collect();
@@ -144,7 +145,9 @@ fn assert_erased(file: &FaultyFile, store: &SlotFile) {
             [entry.extent.first_block, entry.extent.get_end_block()].map(get_block_offset);
         bytes[start as usize..end as usize].fill(0);
     }
-    let block = bytes.chunks(BLOCK_SIZE).position(|block| block != &[0; BLOCK_SIZE][..block.len()]);
+    let block = bytes
+        .chunks(BLOCK_SIZE)
+        .position(|block| block != FREE_BLOCK && block != &[0; BLOCK_SIZE][..block.len()]);
     assert_eq!(block, None, "obsolete bytes remain; deferred: {:?}", store.deferred_erasures);
 }
 
@@ -173,7 +176,8 @@ fn run_fault_positions(
         for first_failure in 1.. {
             let mut rng = StdRng::seed_from_u64(seed);
             // A small preallocated file keeps the test quick and still has to grow for some seeds.
-            let file = FaultyFile::from_bytes(vec![0; 16 * BLOCK_SIZE]);
+            let file =
+                FaultyFile::from_bytes([vec![0; BLOCK_SIZE], FREE_BLOCK.repeat(15)].concat());
             let (mut store, mut values, _) = open_store(&file);
             file.lock_state().failing_operations = first_failure..first_failure + failure_length;
             file.lock_state().is_failure_fatal = is_failure_fatal;

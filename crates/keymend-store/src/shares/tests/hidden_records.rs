@@ -39,6 +39,57 @@ fn record_that_the_start_read_as_zeros_is_not_overwritten_and_undoes_no_write() 
 }
 
 #[test]
+fn record_that_reads_as_zeros_through_starts_and_writes_returns_afterwards() {
+    for key_bytes in [&[2][..], &[0, 1, 2, 3]] {
+        let (file, store, mut expected) = create_populated_store();
+        file.lock_state().zeroed_sectors =
+            key_bytes.iter().flat_map(|key_byte| list_record_sectors(&store, *key_byte)).collect();
+        let length = file.get_length().unwrap();
+        for index in 0..50 {
+            let mut store = open_store(&file).0;
+            for key_byte in [0, 9, 9] {
+                let batch = vec![([key_byte; 40], Some(vec![index; 3000]))];
+                write_batch(&mut store, &batch).unwrap();
+                apply_batch(&mut expected, &batch);
+            }
+            scrub_file(&mut store, 64 * 1024);
+            erase_superseded_damage(&mut store);
+        }
+        file.lock_state().zeroed_sectors.clear();
+        assert!(open_store(&file).1 == expected, "key_bytes {key_bytes:?}");
+        assert!(file.get_length().unwrap() <= length + 4096);
+    }
+}
+
+/// Releases up to 0.2.0-alpha.1 left zeros in their free space.
+#[test]
+fn zeros_become_free_space_only_on_command() {
+    let batch = vec![([1; 40], Some(vec![1; 8000]))];
+    for (erases_damage, expected_block) in [(false, 64), (true, 8)] {
+        let file = FaultyFile::from_bytes(vec![0; 64 * BLOCK_SIZE]);
+        if erases_damage {
+            erase_all_damage(&mut open_store(&file).0);
+        }
+        let mut store = open_store(&file).0;
+        write_batch(&mut store, &batch).unwrap();
+        assert_eq!(store.index[&[1; 40]].extent.first_block, expected_block);
+    }
+}
+
+/// The length is the only counter that such a start can read. Its pages are ordinary free space.
+#[test]
+fn start_that_cannot_read_the_first_block_adds_one_free_page() {
+    let (file, store, _) = create_populated_store();
+    for start_count in 1..=12 {
+        file.lock_state().bad_sectors.insert(0);
+        write_batch(&mut open_store(&file).0, &vec![([9; 40], Some(vec![1; 700]))]).unwrap();
+        let free_extent = open_store(&file).0.free_space.find_extent(store.block_count).unwrap();
+        assert_eq!(free_extent.get_end_block(), store.block_count + 8 * start_count);
+        assert_eq!(free_extent.get_byte_range().end, file.get_length().unwrap());
+    }
+}
+
+#[test]
 fn starts_with_a_damaged_record_add_at_most_one_page_in_all() {
     let (file, store, _) = create_populated_store();
     file.lock_state().bad_sectors = list_record_sectors(&store, 1);
