@@ -121,7 +121,10 @@ struct Simulation {
 impl Simulation {
     fn new(seed: u64, level: TraceLevel) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let profile = profile::Profile::generate(&mut rng);
+        Self::from_profile(profile::Profile::generate(&mut rng), rng, level)
+    }
+
+    fn from_profile(profile: profile::Profile, mut rng: ChaCha8Rng, level: TraceLevel) -> Self {
         let mut cluster = Cluster::start(profile.options.clone());
         let byzantine_nodes =
             byzantine::ByzantineNodes::new(NodeSet::default(), ChaCha8Rng::from_rng(&mut rng));

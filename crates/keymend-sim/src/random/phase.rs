@@ -248,3 +248,42 @@ impl Simulation {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use keymend_protocol::api::Operation;
+    use keymend_protocol::message::Message;
+    use keymend_protocol::reconcile::ReconcileMessage;
+    use keymend_protocol::settle::{SettleMessage, Step};
+
+    use super::*;
+    use crate::{ClusterOptions, TraceLevel, Verdict};
+
+    /// V7: one holder commits 4 versions in turn, of which no other holder keeps a share.
+    #[test]
+    fn healed_cluster_drains_a_holder_at_the_version_limit() {
+        let mut rng = rand::SeedableRng::seed_from_u64(0);
+        let mut profile = super::super::profile::Profile::generate(&mut rng);
+        let limits = Limits { committed_versions_per_key: 4, ..Limits::default() };
+        profile.options = ClusterOptions { node_count: 7, limits, ..ClusterOptions::default() };
+        profile.initial_key_count = 1;
+        let mut simulation = Simulation::from_profile(profile, rng, TraceLevel::Off);
+        simulation.create_initial_keys().unwrap();
+        let key_id = simulation.list_confirmed_keys()[0];
+        let holder = simulation.cluster.get_holders(key_id)[0];
+        // Only `holder` receives each certificate, and the others drop their prepared shares.
+        simulation.cluster.set_frame_hook(move |sender, _, frame| match &frame.message {
+            Message::Settle(SettleMessage { step: Step::Store(_) | Step::Prepare, .. }) => {
+                Verdict::Drop
+            }
+            Message::Reconcile(ReconcileMessage::View(_)) if sender == holder => Verdict::Drop,
+            _ => Verdict::Deliver,
+        });
+        let request = simulation.cluster.create_request(Operation::RefreshKey(key_id));
+        simulation.send_request([holder].into_iter().collect(), request);
+        simulation.run_for(Duration::from_secs(400)).unwrap();
+        simulation.cluster.clear_frame_hook();
+        simulation.check_healed_cluster().unwrap();
+        assert_eq!(simulation.checker.coverage.get_count(RareState::VersionLimitDrained), 1);
+    }
+}

@@ -271,6 +271,15 @@ fn inventories_of_holders_that_were_blank_in_turn_do_not_count_as_heard() {
     });
 }
 
+/// R6: the inventories equal the waiting holder's own, so it opens no task and asks nobody.
+#[test]
+fn inventories_of_holders_that_were_restored_in_turn_do_not_count_as_heard() {
+    let (adversary, _) = Adversary::start();
+    adversary.hear_lost_holders_in_turn(Adversary::restore_backup, |message| {
+        !matches!(message, ReconcileMessage::View(_))
+    });
+}
+
 /// R6: the backups have an unsettled version, so the restored holder keeps asking the others.
 #[test]
 fn answers_of_holders_that_were_restored_in_turn_do_not_count_as_heard() {
