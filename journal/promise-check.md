@@ -43,23 +43,24 @@ With the 2 overload runs below, these 15 runs verified 183,983 signatures and 68
 on disk, and 1,242 surviving keys. One of them failed the writes of 5 rebuilds, beside refreshes. 4 harness runs with new seeds passed, with 23,116 signatures,
 23,370 recovered shares and no late request that had a quorum. The earlier passes had not found that bug, and this one was not run without its fix.
 
-| Open finding | Frequency | Cause |
+| Finding | Frequency | Cause |
 |---|---|---|
-| **Sessions stayed open for 90 s after 3 disks were lost (P6)** | Seed 3303, in which some nodes had `ecdsa_mode = "baseline"` | A former holder, restored from a backup, had obsolete shares of 2 keys that then became unrecoverable. It started their move again every 2 s, and the blank holders accepted each plan. Why it had not erased those shares earlier is unknown. That history has no final phase; its 31,276 signatures and 24,621 stored shares are valid. |
+| **Sessions stayed open for 90 s after 3 disks were lost (P6)** | Seed 3303, in which some nodes had `ecdsa_mode = "baseline"` | A former holder, restored from a backup, had obsolete shares of 2 keys that then became unrecoverable. It started their move again every 2 s, and the blank holders accepted each plan. Why it had not erased those shares earlier is unknown. That history has no final phase; its 31,276 signatures and 24,621 stored shares are valid. Fixed: a holder that knows a higher settled version starts no move. |
 | **10 of 11,669 requests of a client were late, by up to 87 ms**, while another offered 8,000/s on one ECDSA key and got 2,200/s (S6) | 2 of 2 runs, 10 nodes on 6 cores | Not isolated. All began within 280 ms after a holder of that key was destroyed or replaced. None failed. |
 | **Under CPU starvation, requests with a quorum fail.** With the cluster and the harness on one shared core, 2,216 of 5,659 did | 1 of 1 run | That load needs about 2 cores, and retries add to it: 2.4 attempts per signature. |
-| `node approve` asked for `--accept-key-loss` with only 2 disks lost (T8) | Twice, on earlier commits | For up to 4 s after all nodes start during a move, they do not yet report `has_settled_shares`. The command does not wait for that. |
+| `node approve` asked for `--accept-key-loss` with only 2 disks lost (T8) | Twice, on earlier commits | For up to 4 s after all nodes start during a move, they do not yet report `has_settled_shares`. Fixed: the command waits for that. |
 
 A first pass at `6c44efa`, at load averages of 100 to 340, had no violation in 4 histories with 84,196 signatures; one of them had no
 blocked key to observe. Its 3 harness runs failed from CPU starvation, with 4 to 11 attempts per signature, as did 2 of 6 on an earlier build. Another of those
 6 missed a trigger. None had a wrong signature or share.
 
-Two expectations of the checker were outdated:
+That pass changed the checker in three ways. Another model later found that each had lost strictness:
 
-| Expectation | Why the product was right | Replacement |
+| Change | What it missed | Now |
 |---|---|---|
-| No store keeps a replaced share; one kept 14 | They shared pages with unidentified damage, which D1 retains and reports | The recorder runs `node erase-damage` where a node reports damage. The check is unchanged |
-| A serving node without a disk fault never justifies a refused approval | It can still be starting; see the last finding | It counts as starting until it has its settled shares, for at most 10 s |
+| A store kept 14 replaced shares in pages with damage, as D1 requires. So the recorder ran `node erase-damage` where a node reports damage | Any other unerased share on that node | It first checks that each replaced record shares a page with damage |
+| A node counted as starting for up to 10 s, which excused a refused approval | The last finding | Removed |
+| The overloading client was exempt from the check of P4 | `unavailable` without a deadline, and a client that gets no signature at all | Only its items with a deadline are exempt, and it must get a signature |
 
 Not checked here: the brief's 48 nodes at 4,000 signatures/s, separate machines, several cells, corrupt nodes, and the bound of 1 s for
 `overloaded`. No leak scan knows the VOLEs.

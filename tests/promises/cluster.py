@@ -19,8 +19,6 @@ from store_reader import record_store
 FIRST_PORT = 17400
 COMMAND_TIMEOUT_S = 240
 FENCED_EXIT_CODE = 5
-# A starting node waits 2.5 s for silent peers, and then examines the dealings that it interrupted.
-MAX_START_MS = 10_000
 # Exit code 4 means that some node, such as a stopped one, has not stored a change yet.
 CHANGE_EXIT_CODES = (0, 4)
 ALL_PERMISSIONS = ("--allow=create,read,sign,refresh,inspect", "--all-namespaces")
@@ -180,13 +178,11 @@ class Cluster(Endpoints):
             self.approve_change(*command, "--accept-key-loss", exit_codes=CHANGE_EXIT_CODES)
 
     def _is_impaired(self, node_id: int) -> bool:
-        """Return whether a faulty node is stopped, starting, or recovering from a disk fault."""
+        """Return whether a faulty node does not serve, or is still recovering from a disk fault."""
         status = self.get_status(node_id)
-        if status.get("state") != "serving":
-            return True
-        recovery = status["recovery"]
-        is_starting = recovery["uptime_ms"] < MAX_START_MS and not recovery["has_settled_shares"]
-        return is_starting or (node_id in self._damaged_node_ids and not recovery["is_complete"])
+        return status.get("state") != "serving" or (
+            node_id in self._damaged_node_ids and not status["recovery"]["is_complete"]
+        )
 
     def wait_until_ready(self) -> None:
         """Wait until each node has reported that it is ready and can sign with every peer."""

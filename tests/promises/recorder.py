@@ -102,6 +102,7 @@ class Recorder:
         self.endpoints.history.write_event(
             operation,
             start=start,
+            hint=hint,
             node_id=node_id,
             client=self.public_key,
             items=items,

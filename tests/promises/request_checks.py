@@ -150,11 +150,10 @@ def list_operations_with_quorum(history: History) -> Iterator[Operation]:
     """Yield the signatures and lookups that had a healthy entry node and 3 healthy holders."""
     state, faults = ClusterState(history), history.get_events("fault")
     select_holders, losses = cache(state.select_holders), history.get_events("quorum_loss")
-    bulk_clients = {event["client"] for event in history.get_events("overload")}
     for operation in get_authorized_operations(history, "sign", "get"):
         event, key_id = operation.event, operation.item["key_id"]
-        if event["client"] in bulk_clients:
-            continue  # Its deadlines are too short; see check_bulk_requests.
+        if "remaining_ms" in event.get("hint", ""):
+            continue  # The client has set a short deadline; see check_bulk_requests.
         faulty_nodes = get_faulty_nodes(faults, event) | get_starved_nodes(history, event)
         holder_sets = [set(select_holders(key_id, n)) for n in sorted(state.layouts)]
         has_quorum = not has_lost_quorum(losses, holder_sets[-1], event) and all(
@@ -173,7 +172,10 @@ def check_availability(history: History) -> Iterator[Finding]:
 
 def check_overload(history: History) -> Iterator[Finding]:
     """P4, S6: few items with a quorum get `overloaded`, in the whole run and during each fault."""
-    operations = list(list_operations_with_quorum(history))
+    bulk_clients = {event["client"] for event in history.get_events("overload")}
+    operations = [
+        o for o in list_operations_with_quorum(history) if o.event["client"] not in bulk_clients
+    ]
     periods = [("the run", operations, MAX_OVERLOADED_FRACTION)] if operations else []
     for fault in history.get_events("fault"):
         during = [o for o in operations if fault["start"] <= o.event["start"] <= fault["end"]]

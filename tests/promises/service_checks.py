@@ -32,8 +32,11 @@ def check_shutdowns(history: History) -> Iterator[Finding]:
 
 
 def check_bulk_requests(history: History) -> Iterator[Finding]:
-    """S6: each item of an overloading client gets a signature or a retryable error."""
+    """S6: each item of an overloading client gets a signature, as some must, or a retry."""
     clients = {event["client"] for event in history.get_events("overload")}
+    served_clients = {operation.event["client"] for operation in history.get_successes("sign")}
+    for client in clients:
+        yield Finding(client in served_clients, ("no signature", client))
     for event, item, _, error_code in history.get_operations("sign"):
         if event["client"] in clients:
             yield Finding(error_code in (None, "overloaded", "unavailable"), (error_code, item))
@@ -61,9 +64,9 @@ def check_retained_damage(history: History) -> Iterator[Finding]:
     for event in history.get_events("damage"):
         is_retained = event["is_retained"] and event["exit_code"] == 1
         yield Finding(is_retained and event["key_id"] in signing_key_ids, event)
-    # `node erase-damage` changes no current share.
+    # `node erase-damage` changes no current share, and erases none that V5 had required before.
     for event in history.get_events("damage_erasure"):
-        yield Finding(event["is_unchanged"], event)
+        yield Finding(event["is_unchanged"] and not event["unerased_key_ids"], event)
 
 
 def read_audit_events(history: History, name: str) -> Iterator[tuple[int, Json]]:

@@ -12,7 +12,7 @@ from cluster import CHANGE_EXIT_CODES, Cluster
 from faults import SLOW_REPAIR
 from history import Json
 from recorder import Recorder, wait_until
-from store_reader import list_sealed_records, read_store
+from store_reader import list_sealed_records, list_unerased_keys, read_store
 from workload import Workload, create_sign_item
 
 OVERLOAD_BATCH_SIZE = 500
@@ -44,11 +44,16 @@ def erase_damage(cluster: Cluster, node_id: int) -> None:
     """D1: reported damage, and the replaced shares in its pages, are erased only on command."""
     directory = cluster.get_node_directory(node_id)
     paths = (directory / "data/shares", directory / "sealing.key")
-    store = read_store(*paths)
+    store, unerased_key_ids = read_store(*paths), list_unerased_keys(*paths)
     command = ("node", "erase-damage", "--config", directory / "node.toml")
     cluster.run_command(*command, "--accept-key-loss")
     is_unchanged = read_store(*paths) == store
-    cluster.history.write_event("damage_erasure", node_id=node_id, is_unchanged=is_unchanged)
+    cluster.history.write_event(
+        "damage_erasure",
+        node_id=node_id,
+        is_unchanged=is_unchanged,
+        unerased_key_ids=unerased_key_ids,
+    )
 
 
 class ServiceFaultInjector:

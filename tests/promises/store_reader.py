@@ -13,6 +13,8 @@ from encoding import SHARE_SALT, compute_record_digest, hash_with_label, summari
 from history import HistoryWriter, Json
 
 BLOCK_SIZE = 512
+PAGE_BLOCK_COUNT = 8
+FREE_BLOCK = b"F" * BLOCK_SIZE
 TOMBSTONE_LENGTH = 0xFFFFFFFF
 
 
@@ -75,8 +77,10 @@ def list_sealed_records(data: bytes) -> Iterator[bytes]:
                 yield data[offset : offset + 96 + length]
 
 
-def read_records(shares_path: Path, sealing_key_path: Path) -> list[tuple[str, bytes]]:
-    """Return the key ID and the unsealed value of every intact record, oldest first."""
+def unseal_records(
+    shares_path: Path, sealing_key_path: Path
+) -> list[tuple[int, str, bytes, bytes]]:
+    """Return the sequence number, key ID, value and stored bytes of every intact record."""
     data = shares_path.read_bytes()
     sealing_key = bytes.fromhex(sealing_key_path.read_text())
     # The cluster ID and the node ID. A node keeps using a share file whose own header is damaged.
@@ -90,8 +94,39 @@ def read_records(shares_path: Path, sealing_key_path: Path) -> list[tuple[str, b
             value = cipher.decrypt(bytes(12), sealed[24:], header)
         except InvalidTag:
             continue
-        records.append((int.from_bytes(header[8:16], "little"), header[16:].hex(), value))
-    return [(key_id, value) for _, key_id, value in sorted(records)]
+        records.append((int.from_bytes(header[8:16], "little"), header[16:].hex(), value, record))
+    return sorted(records)
+
+
+def read_records(shares_path: Path, sealing_key_path: Path) -> list[tuple[str, bytes]]:
+    """Return the key ID and the unsealed value of every intact record, oldest first."""
+    return [record[1:3] for record in unseal_records(shares_path, sealing_key_path)]
+
+
+def list_unerased_keys(shares_path: Path, sealing_key_path: Path) -> list[str]:
+    """V5, D1: return the key IDs of the replaced records that share no page with damage."""
+    data, records = shares_path.read_bytes(), unseal_records(shares_path, sealing_key_path)
+    blocks = {
+        index: data[index * BLOCK_SIZE : (index + 1) * BLOCK_SIZE]
+        for index in range(1, len(data) // BLOCK_SIZE)
+    }
+    indexes = {block[:80]: index for index, block in blocks.items()}
+    sequences = {key_id: sequence for sequence, key_id, _, _ in records}
+    replaced = []
+    for sequence, key_id, value, record in records:
+        first_index = indexes[record[:80]]
+        extent = [
+            first_index + offset // BLOCK_SIZE for offset in range(0, len(record), BLOCK_SIZE)
+        ]
+        blocks.update(dict.fromkeys(extent, FREE_BLOCK))
+        if value and sequence < sequences[key_id]:
+            replaced.append((key_id, {index // PAGE_BLOCK_COUNT for index in extent}))
+    damaged_pages = {
+        index // PAGE_BLOCK_COUNT
+        for index, block in blocks.items()
+        if block not in (FREE_BLOCK, bytes(BLOCK_SIZE))
+    }
+    return [key_id for key_id, pages in replaced if not pages & damaged_pages]
 
 
 def read_store(shares_path: Path, sealing_key_path: Path) -> dict[str, list[Json]]:

@@ -1,6 +1,7 @@
 """Records one seeded history. Every check must accept it, and must reject a falsified copy."""
 
 import os
+import shutil
 from pathlib import Path
 
 import check
@@ -11,6 +12,7 @@ from history import read_history
 from node_checks import list_final_keys
 from record import record_history
 from request_checks import list_operations_with_quorum
+from store_reader import list_unerased_keys, unseal_records
 
 KEYMEND_BINARY = Path(os.environ["KEYMEND_BINARY"])
 FALSIFIERS = []
@@ -277,6 +279,29 @@ def report_overload_as_final(history, patch):
 def apply_abandoned_proposal(history, patch):
     [idle] = history.get_events("idle")
     patch.setitem(idle, "changes", idle["changes"] + history.get_events("proposal"))
+
+
+@register_falsifier("check_bulk_requests")
+def refuse_every_bulk_item(history, patch):
+    [overload] = history.get_events("overload")
+    for event in history.get_events("sign"):
+        if event["client"] == overload["client"]:
+            patch.setitem(
+                event, "outcomes", [{"error": {"code": "overloaded"}}] * len(event["items"])
+            )
+
+
+def test_finds_a_replaced_record_unless_its_page_has_damage(history, tmp_path):
+    directory = max(history.directory.glob("node-1-*"))
+    sealing_key = directory / "sealing.key"
+    records = unseal_records(directory / "archive/shares", sealing_key)
+    newest = {record[1]: record for record in records}
+    _, key_id, _, replaced = next(r for r in records if r[2] and r[0] < newest[r[1]][0])
+    shutil.copy(directory / "data/identity", tmp_path)
+    for neighbor, expected in ((b"F", [key_id]), (b"x", [])):
+        pages = [b"", neighbor * 512 + replaced, newest[key_id][3]]
+        (tmp_path / "shares").write_bytes(b"".join(page.ljust(65536, b"\0") for page in pages))
+        assert list_unerased_keys(tmp_path / "shares", sealing_key) == expected
 
 
 @register_falsifier("check_retained_damage")
