@@ -31,8 +31,7 @@ Each has a test that failed first.
 | After a rotation omitted a destruction, the token created a second key | An omitted status reserves the seed |
 | With an outdated file and one outdated node, the CLI submitted changes that could outrank narrowed permissions | That needs the answers of a majority. Enrollments and revocations do not |
 
-**Zeros.** A nonzero pattern for free space would also cover a misread that lasts. We did not build it: the zeros of every existing file
-would be unusable for good, and a stale read could return the pattern. So a part of a file that still reads as zeros at its reuse is lost.
+**Zeros.** A misread that lasted until the reuse still lost the record. [A nonzero pattern for free space](store-damage.md#zeros) later closed that.
 
 **Sequence numbers.** [The store's journal](store-damage.md) found no counter that survives a start that reads nothing. It need not: the file's
 length remains the fallback, and the two use disjoint ranges. A second file could be missing from a backup. Every process now reserves,
@@ -47,7 +46,6 @@ since a record that reads as zeros leaves no damage to notice. That costs one mo
 | A later layout with the original 5 holders lets a hidden creation settle | [Fixed later](stranded-creations.md) |
 | The random simulation does not notice an ignored omitted cancellation | A directed test does |
 | If every download of the nodes' state fails after their statuses arrived, the CLI rechecks undelivered changes against the genesis alone | Read, not run. Those changes passed their checks when they were submitted |
-| A node list whose header begins with `#` is refused as having no header | A refusal, not a misreading |
 | A token whose key was erased and then enabled gets a retryable error for good | A holder cannot tell that from a key that is on its way |
 
 ## Tests changed since 04cd142

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use keymend_client::Client;
@@ -19,6 +19,10 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Bounds the wait for an address that a status query has just found silent.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The error for a cluster file without an address from which to fetch later changes.
+pub const NO_NODES_MESSAGE: &str = "the cluster file lists no nodes, like the one that `cluster \
+    init` writes; use a copy from after `layout add-nodes`";
 
 /// The status of every node that is not removed.
 pub struct ClusterStatus {
@@ -115,13 +119,18 @@ pub fn get_live_nodes(state: &ClusterState) -> impl Iterator<Item = &NodeRecord>
     state.get_nodes().values().filter(|node| !node.removed)
 }
 
+/// Returns the record of `node_id`, which may be removed.
+pub fn get_node(state: &ClusterState, node_id: NodeId) -> Result<&NodeRecord> {
+    ensure!(!state.get_nodes().is_empty(), NO_NODES_MESSAGE);
+    (state.get_nodes().get(&node_id))
+        .with_context(|| format!("node_id {node_id} is not in the cluster"))
+}
+
 /// Returns the record of `node_id`, unless the node is unknown or removed.
 pub fn get_live_node(state: &ClusterState, node_id: NodeId) -> Result<&NodeRecord> {
-    match state.get_nodes().get(&node_id) {
-        Some(node) if node.removed => bail!("node_id {node_id} was removed from the cluster"),
-        Some(node) => Ok(node),
-        None => bail!("node_id {node_id} is not in the cluster"),
-    }
+    let node = get_node(state, node_id)?;
+    ensure!(!node.removed, "node_id {node_id} was removed from the cluster");
+    Ok(node)
 }
 
 /// Returns the nodes that share a cell with any of `node_ids` in an active layout, and those nodes.

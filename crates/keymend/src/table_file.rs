@@ -7,6 +7,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::{ReaderBuilder, StringRecord};
 use keymend_api::quote_value;
 
+const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
+
 /// The columns of a kind of file.
 pub struct Schema {
     /// The columns that must exist. The first one identifies the header row.
@@ -64,7 +66,7 @@ fn parse_table<T>(
     parse_row: impl Fn(&Row) -> Result<T>,
 ) -> Result<Vec<T>> {
     // The CSV reader ends a comment only at a line feed.
-    let text = text.replace('\r', "\n");
+    let text = uncomment_header(&text.trim_start_matches('\u{feff}').replace('\r', "\n"), schema);
     // Skipping such a row as a comment would pair each later result with the wrong row.
     let is_error_value = |line: &&str| matches!(line.as_bytes(), [b'#', b'A'..=b'Z', ..]);
     if let Some(line) = text.lines().find(is_error_value) {
@@ -87,8 +89,7 @@ fn parse_table<T>(
             titles.push(record);
         }
     };
-    let Some((delimiter, titles, columns, records)) =
-        [b',', b';', b'\t'].into_iter().find_map(find_header)
+    let Some((delimiter, titles, columns, records)) = DELIMITERS.into_iter().find_map(find_header)
     else {
         bail!("expected a header row with the columns {}", schema.required.join(","));
     };
@@ -129,6 +130,27 @@ fn parse_table<T>(
     }
     ensure!(!values.is_empty(), "no row follows the header");
     Ok(values)
+}
+
+/// Makes a header of a line that starts with `#`, if no other line names the required columns.
+fn uncomment_header(text: &str, schema: &Schema) -> String {
+    let is_header = |line: &&str| {
+        let names = line.trim_start_matches('#').split(DELIMITERS.map(char::from));
+        let names: Vec<_> = names.map(|name| normalize_name(&name.replace('"', ""))).collect();
+        schema.required.iter().all(|required| names.iter().any(|name| name == required))
+    };
+    let mut lines: Vec<_> = text.lines().collect();
+    let mut headers: Vec<_> = lines.iter_mut().filter(|line| is_header(line)).collect();
+    let replacement;
+    if let [header] = &mut headers[..]
+        && let Some(rest) = header.strip_prefix('#')
+    {
+        // Spreadsheets name a column of row numbers `#`.
+        let is_column = rest.starts_with(DELIMITERS.map(char::from));
+        replacement = if is_column { format!("\"#\"{rest}") } else { rest.to_owned() };
+        **header = &replacement;
+    }
+    lines.join("\n")
 }
 
 fn normalize_name(name: &str) -> String {

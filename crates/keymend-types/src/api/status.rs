@@ -243,8 +243,8 @@ impl fmt::Display for StartupStatus {
         let node_ids: Vec<_> = cell.unmerged_nodes.iter().map(NodeId::to_string).collect();
         write!(
             formatter,
-            "waits for {} of the nodes {} (a majority of cell {} in layout {}), or for `keymend node \
-             confirm`",
+            "waits for {} of the nodes {} (a majority of cell {} in layout {}); start them \
+             with this node's release or, if that is impossible, run `keymend node confirm`",
             cell.missing_count,
             node_ids.join(", "),
             cell.cell_id,

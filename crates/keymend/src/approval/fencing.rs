@@ -4,9 +4,11 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use anyhow::Result;
 use keymend_protocol::NodeId;
+use keymend_protocol::api::NodeStatus;
 use keymend_protocol::cluster::{Change, ClusterState, KeyRisk, Record};
 
 use super::Session;
@@ -103,6 +105,25 @@ impl Session<'_> {
             Ok(risk) => vec![Record::AcceptKeyRisk(risk.summary)],
             Err(_) => records.iter().filter_map(accept_any_loss).collect(),
         }
+    }
+
+    /// If `records` seem to endanger keys, returns the nodes that started less than `timeout` ago
+    /// and cannot yet tell whether they lack a share.
+    pub(super) async fn list_awaited_nodes(
+        &self,
+        records: &[Record],
+        timeout: Duration,
+    ) -> Vec<NodeId> {
+        let is_starting = |NodeStatus { recovery, .. }: &&NodeStatus| {
+            !recovery.has_settled_shares && Duration::from_millis(recovery.uptime_ms) < timeout
+        };
+        let statuses = self.cluster_status.iter().flat_map(|status| status.statuses.values());
+        let node_ids: Vec<_> = statuses.filter(is_starting).map(|status| status.node_id).collect();
+        let fenced = list_fenced_nodes(records, &self.get_state());
+        let needs_no_wait = node_ids.is_empty()
+            || fenced.is_empty()
+            || self.assess_fencing(&fenced).await.is_ok_and(|risk| risk.summary.is_empty());
+        if needs_no_wait { Vec::new() } else { node_ids }
     }
 
     async fn assess_fencing(&self, node_ids: &BTreeSet<NodeId>) -> Result<ShareRisk, String> {

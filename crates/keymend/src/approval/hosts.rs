@@ -15,8 +15,11 @@ use super::Session;
 use crate::cluster_status::{WaitingHost, find_waiting_hosts};
 use crate::context::Context;
 use crate::failure::Failure;
+use crate::output::format_list;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A starting node waits 2.5 s for silent peers, and then examines the dealings that it interrupted.
+const MIN_START_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The options that permit the replacement of a node for which no blank host waits.
 #[derive(Debug, Args)]
@@ -39,23 +42,37 @@ struct Replacement<'a> {
 impl HostArguments {
     /// Opens a session, and checks the replacements among the result of `build_records`.
     ///
-    /// A host has `--timeout` to start. Each attempt has a new session, since T8 needs a recent status query.
+    /// Hosts and nodes have `--timeout` to start. Each attempt has a new session, since T8 needs a recent status query.
     pub async fn open_checked_session<'a>(
         &self,
         context: &'a Context,
         is_offline: bool,
         build_records: impl Fn(&ClusterState) -> Result<Vec<Record>>,
     ) -> Result<(Session<'a>, Vec<Record>)> {
-        let deadline = Instant::now() + context.get_client_options().timeout;
+        let (start, timeout) = (Instant::now(), context.get_client_options().timeout);
+        let start_timeout = timeout.max(MIN_START_TIMEOUT);
+        let mut has_printed_note = false;
         loop {
-            let is_last_attempt = Instant::now() >= deadline;
+            let is_last_attempt = start.elapsed() >= timeout;
             let session = Session::open(context, is_offline).await?;
             let records = build_records(&session.get_state())?;
             match self.find_absent_host(&session, &records).await? {
-                None => return Ok((session, records)),
+                None => {
+                    let node_ids = session.list_awaited_nodes(&records, start_timeout).await;
+                    if node_ids.is_empty() || start.elapsed() >= start_timeout {
+                        return Ok((session, records));
+                    }
+                    if !std::mem::replace(&mut has_printed_note, true) {
+                        let node_ids = format_list(node_ids);
+                        context
+                            .output
+                            .print_note(format_args!("Waiting for the starting nodes {node_ids}."));
+                    }
+                }
                 Some(message) if is_last_attempt => bail!(Failure::Refused(message)),
-                Some(_) => tokio::time::sleep(POLL_INTERVAL).await,
+                Some(_) => {}
             }
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 
@@ -108,17 +125,19 @@ impl Replacement<'_> {
     /// Fails unless each host with this address or this key has both this key and this node ID.
     fn check_conflicts(&self, hosts: &BTreeMap<&str, WaitingHost>) -> Result<()> {
         for (address, host) in hosts {
-            let is_conflict = if host.public_key == self.public_key {
-                host.node_id != self.node_id
+            // The message shows no digit of the host's key, which only its console authenticates.
+            let (is_conflict, determiner) = if host.public_key == self.public_key {
+                (host.node_id != self.node_id, "this")
             } else {
-                *address == self.api_address
+                (*address == self.api_address, "another")
             };
             ensure!(
                 !is_conflict,
                 Failure::Refused(format!(
-                    "the approval of node_id {} contradicts the host at {address:?}, which {host}; \
-                     read the node ID and the key on the host's console, or pass --skip-host-check",
-                    self.node_id
+                    "the approval of node_id {} contradicts the host at {address:?}, which waits \
+                     as node_id {} with {determiner} public key; read the node ID and the key on \
+                     the host's console again",
+                    self.node_id, host.node_id
                 ))
             );
         }

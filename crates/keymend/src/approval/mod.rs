@@ -30,7 +30,7 @@ pub use self::adoptions::Adoptions;
 pub use self::delivery::check_delivery;
 pub use self::description::{describe_grants, format_timestamp};
 pub use self::hosts::HostArguments;
-pub use self::preconditions::{check_against_state, check_expiry, get_unix_time_ms};
+pub use self::preconditions::{UPDATE_HINT, check_against_state, check_expiry, get_unix_time_ms};
 pub use self::proposal::{ChangeReport, add_approval, read_proposal, write_proposal};
 pub use self::rotation::check_omissions;
 pub use self::session::Session;

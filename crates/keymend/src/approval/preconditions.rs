@@ -67,10 +67,16 @@ pub(super) fn check_against_nodes(
 ) -> Result<()> {
     let Change::Records { records, .. } = change else { return Ok(()) };
     for record in records {
-        if let Some(problem) = find_removal_problem(record, records, state) {
+        if let Some(problem) = find_removal_problem(record, records, state)
+            .or_else(|| find_confirmation_problem(record, cluster_status?))
+        {
             return Err(Failure::Refused(problem).into());
         }
         let Record::RetireLayout(layout_id) = record else { continue };
+        // The nodes of a retired layout may be removed, and so cannot confirm that they are empty.
+        if state.get_retired_layouts().any(|layout| layout.get_id() == *layout_id) {
+            continue;
+        }
         let blockers = match cluster_status {
             Some(cluster_status) => {
                 state.list_retirement_blockers(*layout_id, &cluster_status.statuses)
@@ -203,6 +209,16 @@ fn find_problem(record: &Record, records: &[Record], state: &ClusterState) -> Op
     }
 }
 
+/// T3: a confirmation has no effect on a later process of its node.
+fn find_confirmation_problem(record: &Record, cluster_status: &ClusterStatus) -> Option<String> {
+    let Record::ConfirmState(confirmation) = record else { return None };
+    let node_id = confirmation.node_id;
+    let startup = cluster_status.statuses.get(&node_id)?.startup.as_ref()?;
+    (startup.boot_id != confirmation.boot_id).then(|| {
+        format!("node {node_id} has restarted since the proposal; run `keymend node confirm` again")
+    })
+}
+
 fn find_removal_problem(
     record: &Record,
     records: &[Record],
@@ -253,10 +269,14 @@ fn find_status_problem(
     }
 }
 
+/// Unlike `cluster sync`, that command succeeds while a node is down.
+pub const UPDATE_HINT: &str =
+    "update the cluster file with `keymend cluster status`, or copy a newer one";
+
 fn describe_staleness(subject: &str) -> String {
     format!(
-        "the proposal and the cluster file disagree on the history of {subject}; update the cluster \
-         file with `keymend cluster sync` and, if that does not help, propose the change again"
+        "the proposal and the cluster file disagree on the history of {subject}; {UPDATE_HINT}. \
+         If that does not help, propose the change again"
     )
 }
 

@@ -52,8 +52,8 @@ pub(super) fn find_rotation_problem<'a>(
     let mut digests = carried.into_iter().chain([previous]);
     let unknown = digests.find(|digest| !state.get_changes().contains_key(digest))?;
     Some(format!(
-        "the rotation names the change {unknown}, which the cluster file lacks; update the cluster \
-         file with `keymend cluster sync`"
+        "the rotation names the change {unknown}, which the cluster file lacks; {}",
+        super::UPDATE_HINT
     ))
 }
 

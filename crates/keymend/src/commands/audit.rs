@@ -32,11 +32,18 @@ impl Command {
         let incarnations =
             state.get_incarnations().values().filter(|incarnation| incarnation.node_id == node);
         let trusted_keys: Vec<_> = incarnations.map(|incarnation| incarnation.public_key).collect();
+        let has_unknown_key = std::cell::Cell::new(false);
         let verify_signature = |key: &[u8; 32], message: &[u8], signature: &[u8; 64]| {
+            has_unknown_key.set(!trusted_keys.contains(&PublicKey(*key)));
             trusted_keys.contains(&PublicKey(*key))
                 && PublicKey(*key).verify_signature(message, &Signature(*signature)).is_ok()
         };
         let report = match verify_log(&directory, verify_signature) {
+            Err(error) if has_unknown_key.get() => {
+                let message =
+                    format!("{error}; check --node, and {}", crate::approval::UPDATE_HINT);
+                return Err(Failure::Refused(message).into());
+            }
             Err(error @ VerifyError::Broken { .. }) => {
                 return Err(Failure::Refused(error.to_string()).into());
             }

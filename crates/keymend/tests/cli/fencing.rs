@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
@@ -10,7 +11,7 @@ use keymend_protocol::{KeyId, NodeId};
 use keymend_store::{DataDirectory, ShareStore, WriteOperation};
 use keymend_testbed::LocalCluster;
 
-use crate::support::{APPROVAL, Workspace, wait_until};
+use crate::support::{APPROVAL, Workspace, check_output, wait_until};
 
 const KEY_COUNT: usize = 20;
 const REFUSAL: &str = "leaves 20 keys with fewer than 3 shares";
@@ -326,4 +327,30 @@ async fn salvage_skips_and_reports_records_that_do_not_verify() {
         "node salvage old-1/data --config node-1/node.toml --source-sealing-key old-1/sealing.key";
     workspace.expect_error(4, salvage, "3 keys of the source do not verify");
     assert_eq!(read_entries(&cluster, 1).1.len(), KEY_COUNT - 3);
+}
+
+/// A node that has just started cannot yet tell whether it lacks a share.
+#[tokio::test(flavor = "multi_thread")]
+async fn approval_waits_for_starting_nodes() {
+    let workspace = Workspace::new();
+    let (cluster, _) = start_populated_cluster(&workspace).await;
+    let approve = prepare_replacement(&workspace, &cluster, 1).await;
+    cluster.kill_all_nodes();
+    for node_id in [3, 4] {
+        restart_node(&workspace, &cluster, node_id).await;
+    }
+    let approve = format!("{approve} {APPROVAL} --client-key absent --timeout 5m");
+    let mut process = workspace.build_command(&approve).spawn().unwrap();
+    let mut note = String::new();
+    BufReader::new(process.stderr.as_mut().unwrap()).read_line(&mut note).unwrap();
+    cluster.restart_node(NodeId(5)).await.unwrap();
+    check_output(process.wait_with_output().unwrap(), 0, &note);
+    assert_eq!(note, "Waiting for the starting nodes 3, 4.\n");
+}
+
+/// Returns once the node answers.
+pub async fn restart_node(workspace: &Workspace, cluster: &LocalCluster, node_id: u32) {
+    cluster.restart_node(NodeId(node_id)).await.unwrap();
+    let mut status = workspace.build_command(&format!("node status {node_id}"));
+    wait_until("the node answers", || status.output().unwrap().status.success());
 }

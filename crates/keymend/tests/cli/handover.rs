@@ -1,5 +1,8 @@
 //! T1: a replacement by two operators, each with one command and a cluster file of their own.
 
+use std::fs;
+use std::io::{BufRead, BufReader};
+
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{Change, SignedChange};
 use keymend_testbed::LocalCluster;
@@ -7,7 +10,7 @@ use serde_json::json;
 
 use crate::fencing::start_populated_cluster;
 use crate::proposals::start_blank_node;
-use crate::support::{APPROVAL, TIMEOUT, Workspace, wait_until};
+use crate::support::{APPROVAL, TIMEOUT, Workspace, check_output, wait_until};
 
 const PROPOSE: &str = "--operator-key operator-1.key --propose a.json";
 const COMPLETE: &str = "--operator-key operator-2.key --from-proposal a.json";
@@ -75,7 +78,7 @@ async fn second_operator_approves_nothing_beyond_the_arguments() {
     let approve = format!("node approve 5 --public-key {public_key}");
     let complete = format!("{approve} {COMPLETE}");
     let write_proposal = |command: &str| {
-        let _ = std::fs::remove_file(workspace.get_path("a.json"));
+        let _ = fs::remove_file(workspace.get_path("a.json"));
         workspace.run_command(&format!("{command} {PROPOSE} --skip-host-check"));
     };
     let other_key = workspace.run_command("client keygen other.key");
@@ -121,4 +124,31 @@ async fn submission_checks_the_host_again() {
     workspace.expect_error(1, submit, "contradicts the host");
     let report = workspace.run_command(&format!("{submit} --skip-host-check"));
     assert!(report.contains("have not stored it: 5"), "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn service_initializes_only_the_empty_root_of_a_volume() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    workspace.run_command("cluster status --wait 5m --check");
+    cluster.kill_node(NodeId(5)).await.unwrap();
+    workspace.expect_error(1, "cluster status --check", "not healthy");
+    let data_directory = workspace.get_path("node-5/data");
+    fs::remove_dir_all(&data_directory).unwrap();
+    fs::create_dir(&data_directory).unwrap();
+    let run = "node run --init-blank-volume --config node-5/node.toml";
+    workspace.expect_error(2, run, "is not initialized");
+
+    // Like a mount point, the link has another device than its parent directory.
+    let volume = tempfile::tempdir_in("/dev/shm").unwrap();
+    fs::remove_dir(&data_directory).unwrap();
+    std::os::unix::fs::symlink(volume.path(), &data_directory).unwrap();
+    let mut process = workspace.build_command(run).spawn().unwrap();
+    let mut public_key = String::new();
+    BufReader::new(process.stdout.as_mut().unwrap()).read_line(&mut public_key).unwrap();
+    let approve = format!("node approve 5 --public-key {public_key} {APPROVAL} --watch");
+    let output = workspace.build_command(&approve).output().unwrap();
+    process.kill().unwrap();
+    process.wait().unwrap();
+    check_output(output, 0, &approve);
 }

@@ -48,6 +48,10 @@ fn variants_of_a_node_list_give_the_same_change() {
     let changes = [
         clean.clone(),
         format!("\u{feff}{}", clean.replace('\n', "\r\n\r\n")),
+        format!("# exported\n# {clean}"),
+        format!("\u{feff}#{}", clean.to_uppercase()),
+        format!("#,{header}\n7,{}", rows.trim_end().replace('\n', "\n7,")),
+        format!("# {header}\n{clean}"),
         clean.to_uppercase().replace(":2,", ":2,0x").replace(',', " ; "),
         format!(
             "Nodes\n{header},notes\n{}",
@@ -68,6 +72,7 @@ fn rejects_a_node_list_with_the_cause() {
     create_cluster(&workspace);
     let public_keys: Vec<_> = clean.lines().map(|line| line.rsplit(',').next().unwrap()).collect();
     for (old, new, expected) in [
+        ("5,zone-2", "5,zone 2", "the zones \"zone-2\" and \"zone 2\" differ only in"),
         ("6,zone", "5,zone", "repeats node_id 5"),
         (public_keys[2], public_keys[1], "node_id 2 repeats the public_key"),
         (
@@ -145,7 +150,7 @@ fn init_never_replaces_the_sealing_key_of_a_directory_with_data() {
         .unwrap();
     let (report, _) = workspace.run_with_code(1, "node preflight --config node.toml");
     assert!(
-        report.contains("has mode 644") && report.contains("node_id 1 is not in the cluster"),
+        report.contains("has mode 644") && report.contains("the cluster file lists no nodes"),
         "{report}"
     );
 
@@ -180,4 +185,15 @@ fn error_without_a_cluster_names_the_option_that_selects_one() {
     let workspace = Workspace::new();
     workspace.expect_error(2, "key list", "--cluster or KEYMEND_CLUSTER: cannot read");
     workspace.expect_error(2, "local destroy-node 3", "does not exist; run `keymend local up`");
+}
+
+#[test]
+fn cluster_file_without_nodes_is_named_as_the_cause() {
+    let workspace = Workspace::new();
+    create_cluster(&workspace);
+    let public_key = workspace.run_command("client keygen host.key");
+    let approve = format!("node approve 3 --public-key {public_key} --dry-run");
+    for (code, command) in [(2, &*approve), (2, "node status 3"), (3, "cluster status")] {
+        workspace.expect_error(code, command, "the cluster file lists no nodes");
+    }
 }

@@ -145,11 +145,11 @@ async fn approval_matches_the_waiting_host_and_names_the_incarnation_that_it_fen
     }
     let public_key = start_blank_node(&workspace, &cluster, 4).await;
     let other_key = workspace.run_command("client keygen other.key");
-    for (node_id, key) in [(5, &public_key), (4, &other_key)] {
+    for (node_id, key, expected) in [(5, &public_key, "this"), (4, &other_key, "another")] {
         let approval = format!("node approve {node_id} --public-key {key} {APPROVAL}");
         let (_, message) = workspace.run_with_code(1, &approval);
-        let expected = format!("as node_id 4 with the public key {}...", &public_key[..8]);
-        assert!(message.contains(&expected), "{message}");
+        assert!(message.contains(&format!("as node_id 4 with {expected} public key")), "{message}");
+        assert!(!message.contains(&public_key[..8]) && !message.contains("--skip"), "{message}");
         workspace.run_command(&format!("{approval} --skip-host-check --dry-run"));
     }
     workspace.run_command(&format!("node approve 4 --public-key {public_key} {APPROVAL}"));

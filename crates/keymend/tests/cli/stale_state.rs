@@ -76,6 +76,14 @@ async fn operators_confirm_a_minority_and_see_what_the_others_can_still_sign() {
     workspace.run_command("proposal submit --operator-key operator-1.key confirmation.json");
     assert_eq!(workspace.run_json("node status 1")["state"], "serving");
 
+    crate::fencing::restart_node(&workspace, &cluster, 2).await;
+    workspace.run_command(&format!("node confirm 2 --propose late.json {APPROVAL}"));
+    cluster.kill_node(NodeId(2)).await.unwrap();
+    crate::fencing::restart_node(&workspace, &cluster, 2).await;
+    let submit = "proposal submit --operator-key operator-1.key late.json";
+    workspace.expect_error(1, submit, "node 2 has restarted");
+    cluster.kill_node(NodeId(2)).await.unwrap();
+
     let (output, _) = workspace.run_with_code(4, &format!("client revoke testbed {APPROVAL}"));
     assert!(output.contains("3 holders among the nodes 2, 3, 4, 5 (about 100.00%"), "{output}");
     let record = cluster

@@ -15,7 +15,7 @@ use keymend_protocol::cluster::ClusterState;
 use keymend_protocol::{ClusterId, NodeId};
 use serde::Serialize;
 
-use crate::cluster_status::{ClusterStatus, find_waiting_hosts};
+use crate::cluster_status::{ClusterStatus, NO_NODES_MESSAGE, find_waiting_hosts};
 use crate::commands::node::describe_block_reason;
 use crate::context::Context;
 use crate::failure::Failure;
@@ -41,6 +41,9 @@ pub struct Arguments {
     /// verified holders
     #[arg(long, value_parser = parse_duration, value_name = "DURATION", conflicts_with = "watch")]
     wait: Option<Duration>,
+    /// Exit with 1 unless the cluster is healthy
+    #[arg(long, conflicts_with = "watch")]
+    check: bool,
 }
 
 #[derive(Serialize)]
@@ -92,6 +95,7 @@ impl Arguments {
             }
             context.output.print_report(&report)?;
             if !self.watch {
+                ensure!(report.node_count > 0, Failure::Unavailable(NO_NODES_MESSAGE.into()));
                 ensure!(
                     !cluster_status.statuses.is_empty(),
                     Failure::Unavailable("no node is reachable".into())
@@ -99,6 +103,10 @@ impl Arguments {
                 ensure!(
                     report.has_converged || deadline.is_none(),
                     Failure::Unavailable("the cluster is not healthy after --wait".into())
+                );
+                ensure!(
+                    report.is_healthy || !self.check,
+                    Failure::Refused("the cluster is not healthy".into())
                 );
                 return Ok(());
             }

@@ -1,9 +1,9 @@
 //! The CSV file that lists nodes.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::cluster::{ClusterState, NodeRecord, Record};
 
@@ -104,7 +104,25 @@ impl NodeList {
                 );
             }
         }
+        check_zone_spellings(state, &added)?;
         records.push(state.propose_layout(&added, &[])?);
         Ok(records)
     }
+}
+
+/// Two spellings of one zone would let 4 holders of a key fail together.
+fn check_zone_spellings(state: &ClusterState, added: &[NodeRecord]) -> Result<()> {
+    let normalize_zone =
+        |zone: &str| zone.replace(|character: char| !character.is_alphanumeric(), "");
+    let mut zones: BTreeSet<_> = get_live_nodes(state).map(|node| &node.zone).collect();
+    for NodeRecord { node_id, zone, .. } in added {
+        if !zones.contains(zone)
+            && let Some(other) =
+                zones.iter().find(|other| normalize_zone(other) == normalize_zone(zone))
+        {
+            bail!("node_id {node_id}: the zones {other:?} and {zone:?} differ only in punctuation");
+        }
+        zones.insert(zone);
+    }
+    Ok(())
 }

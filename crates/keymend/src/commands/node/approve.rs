@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::NodeId;
@@ -13,6 +13,7 @@ use super::{AddressArguments, watch_recovery};
 use crate::approval::{
     ApprovalArguments, ChangeReport, HostArguments, Session, get_unix_time_ms, read_proposal,
 };
+use crate::cluster_status::get_node;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::parsers::{parse_node_id, parse_public_key};
@@ -48,8 +49,7 @@ impl Arguments {
         let build_records = |state: &ClusterState| {
             let mut records = Vec::new();
             for (&node_id, &public_key) in &public_keys {
-                let node = (state.get_nodes().get(&node_id))
-                    .with_context(|| format!("node_id {node_id} is not in the cluster"))?;
+                let node = get_node(state, node_id)?;
                 records.extend(self.addresses.propose_update(state, node));
                 records.push(state.propose_incarnation(node_id, public_key, get_unix_time_ms()));
             }

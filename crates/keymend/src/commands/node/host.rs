@@ -29,11 +29,9 @@ const MAX_FSYNC_LATENCY: Duration = Duration::from_millis(50);
 /// Creates the incarnation key and, on a blank host, a missing sealing key file.
 pub fn initialize_host(context: &Context, config: &Config) -> Result<()> {
     // A directory with data needs its original key, whose volume may merely be unmounted.
-    let has_data = fs::read_dir(&config.data_directory)
-        .is_ok_and(|entries| entries.flatten().any(|entry| entry.file_name() != "lost+found"));
     if let SealingKeySource::File(path) = &config.sealing_key
         && !path.exists()
-        && !has_data
+        && !has_data(&config.data_directory)
     {
         let key = SealingKey::generate().encode_hex();
         write_file(path, &[key.as_bytes()], WriteMode::CreatePrivate)
@@ -45,6 +43,22 @@ pub fn initialize_host(context: &Context, config: &Config) -> Result<()> {
     context
         .output
         .print_result(&json!({ "node_id": config.node_id, "public_key": public_key }), &public_key)
+}
+
+fn has_data(directory: &Path) -> bool {
+    fs::read_dir(directory)
+        .is_ok_and(|entries| entries.flatten().any(|entry| entry.file_name() != "lost+found"))
+}
+
+fn get_device(path: &Path) -> Option<u64> {
+    fs::metadata(path).ok().map(|metadata| metadata.dev())
+}
+
+/// Returns whether `directory` is empty and on another device than its parent. Without its volume, a
+/// mount point is empty too, but on its parent's device.
+pub fn is_blank_volume(directory: &Path) -> bool {
+    let devices = get_device(directory).zip(directory.parent().and_then(get_device));
+    devices.is_some_and(|(device, parent_device)| device != parent_device) && !has_data(directory)
 }
 
 /// Makes the kernel kill this process when its parent `parent_pid` exits.
@@ -153,7 +167,6 @@ fn find_key_file_on_data_volume(config: &Config) -> Option<&Path> {
         SealingKeySource::Credential(_) => Path::new(CREDENTIAL_SECRET_PATH),
         SealingKeySource::Command(_) => return None,
     };
-    let get_device = |path: &Path| fs::metadata(path).ok().map(|metadata| metadata.dev());
     (get_device(path)? == get_device(&config.data_directory)?).then_some(path)
 }
 

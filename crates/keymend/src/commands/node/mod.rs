@@ -32,6 +32,9 @@ pub enum Command {
         /// Run `node init` first; in a service, this would hide an unmounted volume
         #[arg(long)]
         init: bool,
+        /// Like --init, but only if data_directory is the empty root of a mounted volume
+        #[arg(long, conflicts_with = "init")]
+        init_blank_volume: bool,
         /// Exit when this process, which must be the parent, exits
         #[arg(long, hide = true)]
         parent_pid: Option<i32>,
@@ -85,10 +88,10 @@ impl Command {
             Self::Init(arguments) => {
                 host::initialize_host(context, &Config::load_file(arguments.config)?)
             }
-            Self::Run { config, init, parent_pid } => {
+            Self::Run { config, init, init_blank_volume, parent_pid } => {
                 parent_pid.map(host::exit_with_parent).transpose()?;
                 let config = Config::load_file(config.config)?;
-                if init {
+                if init || (init_blank_volume && host::is_blank_volume(&config.data_directory)) {
                     host::initialize_host(context, &config)?;
                 }
                 Ok(keymend_node::run_node(config)?)
