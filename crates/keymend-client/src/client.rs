@@ -167,11 +167,26 @@ impl Client {
     ///
     /// The timeout applies to each chunk of 256 items.
     pub async fn sign_batch(&self, batch: Vec<SignArguments>) -> Vec<Result<SignatureOutput>> {
+        let add_id = |arguments| (RequestId(rand::random()), arguments);
+        self.sign_batch_with_ids(batch.into_iter().map(add_id).collect()).await
+    }
+
+    /// Like [`Self::sign_batch`], with the caller's request IDs.
+    pub async fn sign_batch_with_ids(
+        &self,
+        batch: Vec<(RequestId, SignArguments)>,
+    ) -> Vec<Result<SignatureOutput>> {
         // A node refuses a whole request for one malformed item, so such items are never sent.
-        let checks: Vec<_> = batch.iter().map(validate_sign_arguments).collect();
+        let checks: Vec<_> =
+            batch.iter().map(|(_, arguments)| validate_sign_arguments(arguments)).collect();
         let valid = batch.into_iter().zip(&checks).filter(|(_, check)| check.is_ok());
-        let operations = valid.map(|(arguments, _)| Operation::Sign(arguments)).collect();
-        let mut results = self.execute_operations(operations).await.into_iter();
+        let build_sign_item = |((request_id, arguments), _)| Item {
+            request_id,
+            operation: Operation::Sign(arguments),
+        };
+        let execute_chunk = |items| self.execute_items(items, self.compute_deadline());
+        let items: Vec<_> = valid.map(build_sign_item).collect();
+        let mut results = map_chunks(items, execute_chunk).await.into_iter();
         let take_result = |check: Result<(), _>| {
             check?;
             extract_signature(results.next().expect("every valid item has a result"))
@@ -217,11 +232,6 @@ impl Client {
     async fn execute_item(&self, item: Item) -> Result<Response> {
         let requests = self.sign_items(vec![item])?;
         self.dispatch_request(&requests[0], None, self.compute_deadline()).await
-    }
-
-    async fn execute_operations(&self, operations: Vec<Operation>) -> Vec<Result<Response>> {
-        let items: Vec<Item> = operations.into_iter().map(build_item).collect();
-        map_chunks(items, |items| self.execute_items(items, self.compute_deadline())).await
     }
 
     /// T4: signs `items` as one batch.

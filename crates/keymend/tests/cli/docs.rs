@@ -42,7 +42,7 @@ fn run_script(script: &str) -> (bool, String) {
 
 #[test]
 fn documented_commands_deploy_and_recover_a_cluster() {
-    let documents = read_document("deployment.md") + &read_document("runbook.md");
+    let documents = ["deployment.md", "governance.md", "runbook.md"].map(read_document).concat();
     let prefix = select_loopback_prefix();
     let script = extract_blocks(&documents).concat().replace("127.0.1.", &prefix);
     // A reader who pastes a block must get the default waiting period.
