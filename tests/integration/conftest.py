@@ -8,6 +8,8 @@ from processes import NAMESPACE, Cluster, Gateway, start_anvil, wait_until
 
 from keymend import Client, Key, KeymendError
 
+# ECDSA uses five holders in the first two, then the base-16 VOLE, then the binary VOLE.
+STAGES = ["before_recovery", "after_recovery", "recovered_quorum", "baseline_mode"]
 RECOVERED_NODE_ID = 1
 STOPPED_NODE_IDS = (2, 3)
 # The chance that they lack one of 4 equally likely pairs of parities is below 10^-11.
@@ -69,7 +71,7 @@ def new_wallet(tmp_path_factory):
         )
 
 
-@pytest.fixture(scope="session", params=["before_recovery", "after_recovery", "recovered_quorum"])
+@pytest.fixture(scope="session", params=STAGES)
 def wallet(request, new_wallet):
     cluster = new_wallet.cluster
     if request.param == "before_recovery":
@@ -92,6 +94,13 @@ def wallet(request, new_wallet):
             pytest.raises(KeymendError),
         ):
             client.sign(new_wallet.ed25519_key.key_id, message=b"control")
+    elif request.param == "baseline_mode":
+        cluster.restart_with_setting('ecdsa_mode = "baseline"')
+        new_wallet.running_node_ids |= set(STOPPED_NODE_IDS)
+        assert new_wallet.count_five_holder_attempts(200) == 0
+        # The binary VOLE takes 357 KB per signature, and the base-16 VOLE a third of that.
+        series = "keymend_peer_received_bytes"
+        assert cluster.sum_metric(new_wallet.running_node_ids, series) > 200 * 357_000
     else:
         # These stages test the five-holder protocol, whose seeds arrive within a few seconds.
         wait_until(lambda: new_wallet.count_five_holder_attempts(20) >= 19)

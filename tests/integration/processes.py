@@ -79,6 +79,15 @@ class Cluster(LocalCluster):
                 lines += response.read().decode().splitlines()
         return sum(float(line.split()[-1]) for line in lines if line.startswith(prefix))
 
+    def restart_with_setting(self, line: str) -> None:
+        """Restart all nodes, the stopped ones too, with `line` in their `node.toml`."""
+        self.run_command("down")
+        for path in self.directory.glob("node-*/node.toml"):
+            name = line.split()[0]
+            others = [old for old in path.read_text().splitlines() if not old.startswith(name)]
+            path.write_text("\n".join([line, *others]))
+        self.run_command("up")
+
     def kill_node(self, node_id):
         process_id = self.read_process_id(node_id)
         descriptor = os.pidfd_open(process_id)

@@ -99,7 +99,9 @@ fn survives_power_loss_without_a_leak_or_an_alarm() {
     assert!(report["recoveries"][0]["share_count"].as_u64() > Some(0), "{output}");
     let scan = &report["scan"];
     assert_eq!(scan["scanned_bytes_by_kind"].as_object().unwrap().len(), 8, "{scan}");
-    for name in ["own_share_count", "own_link_secret_count", "own_seed_count"] {
+    for name in
+        ["own_share_count", "own_link_secret_count", "own_seed_count", "own_vole_secret_count"]
+    {
         assert!(scan[name].as_u64() > Some(0), "{scan}");
     }
     // Each kind of source has 9 or 12 shares, a sub-share and both kinds of contribution.

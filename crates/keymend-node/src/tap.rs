@@ -1,6 +1,6 @@
 //! Copies plaintext to files, for the leak scan. Exists only with the feature `plaintext-tap`.
 //!
-//! If `KEYMEND_TAP_DIRECTORY` names a directory, the process appends to four files in it, named
+//! If `KEYMEND_TAP_DIRECTORY` names a directory, the process appends to five files in it, named
 //! `node-ID-PID.EXTENSION`. Each record is a 32-bit little-endian length and that many bytes.
 
 use std::fs::File;
@@ -12,7 +12,7 @@ use axum::body::{Body, to_bytes};
 use axum::response::Response;
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::message::Frame;
-use keymend_protocol::{LinkId, NodeId};
+use keymend_protocol::{Completion, LinkId, NodeId};
 use keymend_store::RecordKey;
 use zeroize::Zeroizing;
 
@@ -29,6 +29,8 @@ struct Tap {
     responses: File,
     /// Extension `shares`: the key ID and the encoded entry of every write to the share store.
     shares: File,
+    /// Extension `voles`: each secret of every VOLE half that a job has computed.
+    voles: File,
 }
 
 /// Starts recording, if the environment requests it.
@@ -42,7 +44,8 @@ pub(crate) fn open_tap(node_id: NodeId) -> Result<(), NodeError> {
     };
     let (links, frames) = (open_file("links")?, open_file("frames")?);
     let (responses, shares) = (open_file("http")?, open_file("shares")?);
-    TAP.get_or_init(|| Tap { links, frames, responses, shares });
+    let voles = open_file("voles")?;
+    TAP.get_or_init(|| Tap { links, frames, responses, shares, voles });
     tracing::warn!(?directory, "the plaintext tap writes shares to disk; use it only in tests");
     Ok(())
 }
@@ -63,6 +66,12 @@ pub(crate) fn record_sent_frame(link_id: LinkId, frame: &Frame) {
 
 pub(crate) fn record_stored_value(key: &RecordKey, value: &[u8]) {
     append_record(|tap| &tap.shares, key, value);
+}
+
+pub(crate) fn record_vole_secrets(completion: &Completion) {
+    for secret in completion.expose_vole_secrets() {
+        append_record(|tap| &tap.voles, &[], secret.expose_bytes());
+    }
 }
 
 pub(crate) async fn record_response(response: Response) -> Response {

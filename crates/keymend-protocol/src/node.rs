@@ -309,12 +309,14 @@ impl Node {
     fn handle_event(&mut self, event: Event) {
         let Self { context, reconciler, .. } = self;
         match event {
-            Event::Tick => match context.state {
-                NodeState::Serving => self.handle_tick(),
+            Event::Tick if context.state == NodeState::Serving => self.handle_tick(),
+            Event::Tick => {
+                self.signing.expire_secrets(context);
                 // T3: its own repair does not wait.
-                NodeState::Merging => reconciler.exchange_inventories(context),
-                _ => {}
-            },
+                if context.state == NodeState::Merging {
+                    reconciler.exchange_inventories(context);
+                }
+            }
             Event::PeerConnected { peer, boot_id } => self.handle_peer_connected(peer, boot_id),
             Event::PeerDisconnected(peer) => self.handle_peer_disconnected(peer),
             Event::PeerConditionChanged => self.health.review_holder_counts(context),

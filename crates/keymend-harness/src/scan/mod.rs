@@ -26,7 +26,7 @@ pub use tap_build::build_tap_binary;
 
 use self::secrets::{Canaries, LinkSecretKind, Secret, WrittenShares};
 use self::sources::{Owner, Source, SourceKind, decompress_file, dump_memory, unseal_directory};
-use self::tap::{LinkSecrets, read_written_shares};
+use self::tap::{LinkSecrets, read_vole_secrets, read_written_shares};
 use crate::check::{Rule, RunRecord, Violations};
 use crate::events::EventKind;
 use crate::history::Outcome;
@@ -208,10 +208,11 @@ impl Scan {
     ) -> Result<ScanSummary> {
         let mut sources = std::mem::take(&mut *lock_mutex(&self.memory_images));
         let (mut written, mut link_secrets) = (WrittenShares::default(), LinkSecrets::default());
-        let state = context.cluster.get_cluster_state();
+        let (state, mut vole_secrets) = (context.cluster.get_cluster_state(), Vec::new());
         for path in list_files(&self.work_directory.join("tap"))? {
             match path.extension().and_then(OsStr::to_str) {
                 Some("shares") => read_written_shares(&path, &mut written)?,
+                Some("voles") => vole_secrets.extend(read_vole_secrets(&path)?),
                 Some("http") => {
                     sources.push(Source { kind: SourceKind::ApiResponses, path, owner: None })
                 }
@@ -239,6 +240,10 @@ impl Scan {
         sources.extend(self.unseal_stores(context, run)?);
 
         check_tap(run, &written, &link_secrets, violations);
+        if link_secrets.has_vole_response && vole_secrets.is_empty() {
+            let message = format_args!("the tap has VOLE responses, and no VOLE secret");
+            violations.add_violation(Rule::ScanIncomplete, message);
+        }
         let mut canaries = std::mem::take(&mut *lock_mutex(&self.canaries));
         for (kind, value) in &canaries.link_values {
             if link_secrets.has_kind(*kind) {
@@ -249,6 +254,7 @@ impl Scan {
         }
         let secrets: Vec<Secret> = (written.list_secrets().into_iter())
             .chain(link_secrets.list_secrets())
+            .chain(vole_secrets)
             .chain(canaries.shares)
             .collect();
         search::search_sources(&secrets, &canaries.source_kinds, &sources, violations)

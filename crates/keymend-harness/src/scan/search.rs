@@ -17,7 +17,7 @@ use crate::check::{Rule, Violations};
 pub struct ScanSummary {
     pub scanned_bytes: u64,
     pub scanned_bytes_by_kind: BTreeMap<String, u64>,
-    /// The full keys, shares, sub-shares and contributions, without their derived forms.
+    /// The secrets of every kind, without their derived forms.
     pub secret_count: usize,
     /// The pairs of a secret and a source that must not contain it.
     pub leak_count: usize,
@@ -27,6 +27,8 @@ pub struct ScanSummary {
     pub own_link_secret_count: usize,
     /// Triple seeds found on their links and in the memory of their members.
     pub own_seed_count: usize,
+    /// Secrets of VOLE halves found in the memory of their own node.
+    pub own_vole_secret_count: usize,
     pub planted_count: usize,
     pub planted_found_count: usize,
 }
@@ -67,9 +69,12 @@ pub fn search_sources(
         let source = &sources[index];
         let Secret { identity, value, .. } = &secrets[secret];
         match (identity.is_allowed_in(source), canary_kinds.get(value)) {
-            (true, _) if matches!(identity, Identity::Share { .. }) => summary.own_share_count += 1,
-            (true, _) if matches!(identity, Identity::TripleSeed(_)) => summary.own_seed_count += 1,
-            (true, _) => summary.own_link_secret_count += 1,
+            (true, _) => match identity {
+                Identity::Key(_) | Identity::Share { .. } => summary.own_share_count += 1,
+                Identity::LinkSecret { .. } => summary.own_link_secret_count += 1,
+                Identity::TripleSeed(_) => summary.own_seed_count += 1,
+                Identity::VoleSecret(_) => summary.own_vole_secret_count += 1,
+            },
             (false, Some(kind)) => found_canaries.extend((*kind == source.kind).then_some(value)),
             (false, None) => {
                 summary.leak_count += 1;
@@ -188,6 +193,13 @@ mod tests {
             let secret = Secret { identity, curve: None, index: 0, value: [0xf5; 32] };
             assert_eq!(list_allowed_sources(secret, &[0xf5; 32]), expected);
         }
+    }
+
+    #[test]
+    fn allows_a_vole_secret_only_in_the_memory_of_its_node() {
+        let (identity, curve) = (Identity::VoleSecret(NodeId(7)), Some(Curve::Secp256k1));
+        let secret = Secret { identity, curve, index: 0, value: [6; 32] };
+        assert_eq!(list_allowed_sources(secret, &[6; 32]), [0]);
     }
 
     #[test]

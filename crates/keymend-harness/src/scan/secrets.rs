@@ -41,6 +41,8 @@ pub enum Identity {
     },
     /// Its owner is the first member.
     TripleSeed([NodeId; 3]),
+    /// A scalar of this node's half of a VOLE.
+    VoleSecret(NodeId),
 }
 
 /// The secrets that travel on one link. Three of one kind yield a share (R4).
@@ -62,7 +64,7 @@ pub struct Canaries {
 }
 
 impl Identity {
-    /// P3, R4 and S8: returns whether `source` may contain this secret.
+    /// P3, R4, S8 and S10: returns whether `source` may contain this secret.
     pub fn is_allowed_in(self, source: &Source) -> bool {
         match (self, source.owner) {
             (Self::Share { holder, .. }, Some(Owner::Node(node))) => holder == node,
@@ -75,6 +77,9 @@ impl Identity {
             }
             (Self::TripleSeed(members), Some(Owner::Node(node))) => {
                 source.kind == SourceKind::Memory && members.contains(&node)
+            }
+            (Self::VoleSecret(owner), Some(Owner::Node(node))) => {
+                source.kind == SourceKind::Memory && owner == node
             }
             _ => false,
         }
@@ -202,6 +207,7 @@ impl fmt::Display for Identity {
         match self {
             Self::Key(key_id) => write!(formatter, "the full key {key_id}"),
             Self::TripleSeed(members) => write!(formatter, "the seed of the triple {members:?}"),
+            Self::VoleSecret(owner) => write!(formatter, "a VOLE secret of node {owner}"),
             Self::Share { key_id, number, holder } => {
                 write!(formatter, "the share of node {holder} in version {number} of key {key_id}")
             }

@@ -13,8 +13,8 @@ use keymend_protocol::deal::DealMessage;
 use keymend_protocol::key::StoredEntry;
 use keymend_protocol::message::{Frame, Message};
 use keymend_protocol::repair::RepairMessage;
-use keymend_protocol::sign::SignMessage;
 use keymend_protocol::sign::five_holder::{DeliveredSeed, FiveHolderMessage};
+use keymend_protocol::sign::{SignMessage, VoleMessage};
 
 use super::secrets::{Identity, LinkSecretKind, Secret, WrittenShares};
 use super::sources::{Link, Owner, Source, SourceKind};
@@ -29,6 +29,8 @@ pub struct LinkSecrets {
     /// Each value with the first link that carried it.
     values: BTreeMap<ScalarBytes, (LinkSecretKind, Link)>,
     triple_seeds: BTreeMap<ScalarBytes, [NodeId; 3]>,
+    /// Whether a frame has answered the request for a VOLE.
+    pub has_vole_response: bool,
     /// One frame of each kind, with its secret.
     samples: BTreeMap<LinkSecretKind, (Vec<u8>, ScalarBytes)>,
 }
@@ -42,7 +44,7 @@ impl LinkSecrets {
         directory: &Path,
     ) -> Result<Vec<Source>> {
         let name = path.file_stem().context("the tap file has no name")?.to_string_lossy();
-        let node = NodeId(name.split('-').nth(1).context("expected node-ID-PID")?.parse()?);
+        let node = parse_node_id(path)?;
         let find_peer = |public_key: &[u8]| {
             let mut incarnations = state.get_incarnations().values();
             let peer = incarnations.find(|incarnation| incarnation.public_key.0 == public_key);
@@ -84,6 +86,8 @@ impl LinkSecrets {
                 self.triple_seeds.entry(*seed.expose_bytes()).or_insert([link[0], *first, *second]);
             }
         }
+        self.has_vole_response |=
+            matches!(message, Message::Sign(SignMessage::Vole(VoleMessage::Response { .. })));
         for (kind, value) in list_link_secrets(message) {
             self.values.entry(value).or_insert((kind, link));
             self.samples.entry(kind).or_insert_with(|| (frame.to_vec(), value));
@@ -147,6 +151,19 @@ pub fn read_written_shares(path: &Path, written: &mut WrittenShares) -> Result<(
         }
     }
     Ok(())
+}
+
+/// Returns the secrets in the tap file `path` of VOLE halves.
+pub fn read_vole_secrets(path: &Path) -> Result<Vec<Secret>> {
+    let (identity, curve) = (Identity::VoleSecret(parse_node_id(path)?), Some(Curve::Secp256k1));
+    list_records(&fs::read(path)?)
+        .map(|record| Ok(Secret { identity, curve, index: 0, value: record.try_into()? }))
+        .collect()
+}
+
+fn parse_node_id(path: &Path) -> Result<NodeId> {
+    let name = path.file_stem().unwrap_or_default().to_string_lossy();
+    Ok(NodeId(name.split('-').nth(1).context("expected node-ID-PID")?.parse()?))
 }
 
 /// Returns the records of a tap file, except a last one that SIGKILL has truncated.

@@ -37,7 +37,7 @@ impl Driver {
         let end = start + self.pacer.get_slice_duration();
         loop {
             if let Some(completion) = self.background.completions.pop_front() {
-                self.node.handle_completion(completion);
+                self.handle_completion(completion);
             }
             if let Some((write_id, is_durable)) = self.background.write_outcomes.pop_front() {
                 self.node.handle_write_finished(write_id, is_durable);

@@ -191,7 +191,7 @@ impl Driver {
             Event::DialFailed(node_id) => self.node.handle_dial_failed(node_id),
             Event::JobsFinished(Priority::Signing, completions) => {
                 for completion in completions {
-                    self.node.handle_completion(completion);
+                    self.handle_completion(completion);
                 }
             }
             Event::JobsFinished(Priority::Background, completions) => {
@@ -244,6 +244,12 @@ impl Driver {
         }
         self.links.drop_link(link_id);
         self.node.handle_link_closed(link_id);
+    }
+
+    fn handle_completion(&mut self, completion: Completion) {
+        #[cfg(feature = "plaintext-tap")]
+        crate::tap::record_vole_secrets(&completion);
+        self.node.handle_completion(completion);
     }
 
     fn execute_actions(&mut self) {
@@ -303,7 +309,7 @@ impl Driver {
             let completion = job.run();
             let job_start = std::mem::replace(&mut now, self.update_time());
             self.scheduler.record_duration(now - job_start);
-            self.node.handle_completion(completion);
+            self.handle_completion(completion);
             self.execute_actions();
         }
         now

@@ -66,23 +66,28 @@ impl Checker {
 
     /// P3: no frame of the whole run contains a share or a full key, in either byte order.
     /// S8: none contains a triple seed, outside the fields that deliver it.
+    /// S10: none contains one of the `vole_secrets`.
     ///
     /// This runs last, because a frame can precede the write that shows the secret to the checks.
-    pub(crate) fn check_transcript(&self, transcript: &[u8]) -> CheckResult {
+    pub(crate) fn check_transcript(
+        &self,
+        transcript: &[u8],
+        vole_secrets: &[SecretScalar],
+    ) -> CheckResult {
         let mut secrets: BTreeSet<_> = self.five_holder.seeds.keys().copied().collect();
-        for history in self.keys.values().flat_map(|key| key.versions.values()) {
-            let shares = history.shares.iter().flatten().map(|share| *share.expose_bytes());
-            for mut secret in shares.chain(reconstruct_key(history)) {
-                secrets.insert(secret);
-                secret.reverse();
-                secrets.insert(secret);
-            }
+        let versions = self.keys.values().flat_map(|key| key.versions.values());
+        let shares = versions.clone().flat_map(|history| history.shares.iter().flatten());
+        let scalars = shares.chain(vole_secrets).map(|scalar| *scalar.expose_bytes());
+        for mut secret in scalars.chain(versions.filter_map(reconstruct_key)) {
+            secrets.insert(secret);
+            secret.reverse();
+            secrets.insert(secret);
         }
         let offset = find_secret(transcript, &secrets);
         require!(
             offset.is_none(),
             "P3",
-            "the frames contain a share, a key or a triple seed at offset {offset:?}"
+            "the frames contain a share, a key, a triple seed or a VOLE secret at offset {offset:?}"
         );
         Ok(())
     }
@@ -124,13 +129,15 @@ fn reconstruct_key(history: &VersionHistory) -> Option<[u8; 32]> {
 #[cfg(test)]
 mod tests {
     use std::sync::mpsc;
+    use std::time::Duration;
 
     use keymend_crypto::Scheme;
     use keymend_protocol::repair::RepairMessage;
-    use keymend_protocol::{KeyId, RequestHandle};
+    use keymend_protocol::{EcdsaMode, KeyId, RequestHandle};
 
     use super::*;
-    use crate::Verdict;
+    use crate::cluster::Observation;
+    use crate::{ClusterOptions, Verdict};
 
     fn start_with_checked_key(scheme: Scheme) -> (Cluster, Checker, KeyId) {
         let (mut cluster, mut checker) = (Cluster::with_node_count(5), Checker::default());
@@ -169,10 +176,45 @@ mod tests {
                 checker.check_frame(&cluster, cluster.get_machine_id(sender), recipient, &frame),
                 Ok(())
             );
-            assert_eq!(checker.check_transcript(&bytes), Ok(()));
+            assert_eq!(checker.check_transcript(&bytes, &[]), Ok(()));
             contribution_count += list_contribution_targets(&frame.message).len();
         }
         assert_eq!(contribution_count, 3);
+    }
+
+    /// S8, S10
+    #[test]
+    fn frames_of_ecdsa_contain_no_seed_and_no_vole_secret() {
+        for (ecdsa_mode, seed_count) in [(EcdsaMode::Compact, 10), (EcdsaMode::Baseline, 0)] {
+            let options = ClusterOptions { node_count: 5, ecdsa_mode, ..Default::default() };
+            let (mut cluster, mut checker) = (Cluster::start(options), Checker::default());
+            cluster.start_recording();
+            let key = cluster.create_key(Scheme::EcdsaSecp256k1);
+            cluster.run_for(Duration::from_secs(5));
+            cluster.sign_with_key(NodeId(1), &key).unwrap();
+            cluster.crash_node(NodeId(5));
+            cluster.sign_with_key(NodeId(1), &key).unwrap();
+
+            let mut observations = Vec::new();
+            cluster.swap_observations(&mut observations);
+            for (machine_id, observation) in observations {
+                if let Observation::FrameSent { recipient, recipient_machine, frame } = observation
+                {
+                    let sender = cluster.get_machine_node_id(machine_id);
+                    checker
+                        .check_five_holder_frame(sender, (recipient, recipient_machine), &frame)
+                        .unwrap();
+                }
+            }
+            assert_eq!(checker.five_holder.seeds.len(), seed_count);
+            let (transcript, secrets) = (cluster.get_transcript(), cluster.get_vole_secrets());
+            assert_eq!(checker.check_transcript(transcript, secrets), Ok(()));
+            // Each of the 20 directions has a VOLE, whose halves have at least 5 secrets.
+            assert!(secrets.len() >= 100, "{}", secrets.len());
+            for secret in &secrets[..20] {
+                assert!(checker.check_transcript(secret.expose_bytes(), secrets).is_err());
+            }
+        }
     }
 
     #[test]
@@ -182,11 +224,11 @@ mod tests {
             let history = checker.keys[&key_id].versions.values().next().unwrap();
             let key = reconstruct_key(history).unwrap();
             let share = *history.shares[4].as_ref().unwrap().expose_bytes();
-            assert_eq!(checker.check_transcript(&[7; 100]), Ok(()));
+            assert_eq!(checker.check_transcript(&[7; 100], &[]), Ok(()));
             checker.five_holder.seeds.entry([8; 32]).or_default();
             for secret in [key, share, [8; 32]] {
                 let transcript = [&[7; 9][..], &secret].concat();
-                assert_eq!(checker.check_transcript(&transcript).unwrap_err().rule, "P3");
+                assert_eq!(checker.check_transcript(&transcript, &[]).unwrap_err().rule, "P3");
             }
         }
     }

@@ -184,7 +184,11 @@ impl Cluster {
             Event::DiskStep => self.advance_writes(process_id),
             Event::JobFinished(job) => {
                 process.busy_worker_count -= 1;
-                self.drive_process(process_id, |node| node.handle_completion(job.run()));
+                let completion = job.run();
+                if let Some(recording) = &mut self.recording {
+                    recording.vole_secrets.extend(completion.expose_vole_secrets());
+                }
+                self.drive_process(process_id, |node| node.handle_completion(completion));
             }
             Event::Request(handle, request, hint) => {
                 self.drive_process(process_id, |node| node.handle_request(handle, *request, hint));

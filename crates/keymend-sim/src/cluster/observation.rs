@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use keymend_crypto::SecretScalar;
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::key::KeyEntry;
 use keymend_protocol::message::Frame;
@@ -39,6 +40,8 @@ pub(crate) enum Observation {
 pub(super) struct Recording {
     observations: Vec<(MachineId, Observation)>,
     transcript: Vec<u8>,
+    /// The secrets of every VOLE half that a job has computed.
+    pub(super) vole_secrets: Vec<SecretScalar>,
 }
 
 impl Recording {
@@ -71,6 +74,10 @@ impl Cluster {
     /// Returns the concatenated bytes of every recorded frame.
     pub(crate) fn get_transcript(&self) -> &[u8] {
         self.recording.as_ref().map_or(&[], |recording| &recording.transcript)
+    }
+
+    pub(crate) fn get_vole_secrets(&self) -> &[SecretScalar] {
+        self.recording.as_ref().map_or(&[], |recording| &recording.vole_secrets)
     }
 
     pub(crate) fn get_machine_node_id(&self, machine_id: MachineId) -> NodeId {

@@ -25,7 +25,8 @@ impl Simulation {
         self.run_faults()?;
         self.check_degraded_cluster()?;
         self.check_healed_cluster()?;
-        self.checker.check_transcript(self.cluster.get_transcript())
+        self.checker
+            .check_transcript(self.cluster.get_transcript(), self.cluster.get_vole_secrets())
     }
 
     /// Sends the creations at once. Only a tiny limit may refuse one, which must then succeed alone.

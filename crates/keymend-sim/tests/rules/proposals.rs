@@ -2,12 +2,12 @@
 
 use keymend_crypto::Scheme;
 use keymend_crypto::identity::SigningKey;
-use keymend_protocol::NodeId;
 use keymend_protocol::api::{ErrorCode, NodeState};
 use keymend_protocol::cluster::SignedChange;
 use keymend_protocol::link::LinkMessage;
 use keymend_protocol::message::Message;
-use keymend_sim::{Cluster, Disk, Verdict};
+use keymend_protocol::{Limits, NodeId};
+use keymend_sim::{Cluster, ClusterOptions, Disk, Verdict};
 
 use crate::support::*;
 
@@ -121,10 +121,7 @@ fn key_with_three_removed_holders_is_unrecoverable() {
 fn node_stores_and_spreads_a_change_of_a_later_release_and_stops_serving() {
     let (mut cluster, key, ..) = start_with_key(5);
     let rotation = cluster.propose_rotation();
-    let body = cluster.approve_records(Vec::new()).body;
-    let body = body.replace(r#""node":"0."#, r#""node":"99."#).replace("[]", r#"["fence_all"]"#);
-    let mut later = SignedChange::from_body(body.into());
-    cluster.get_operator_keys().iter().for_each(|operator| later.add_approval(operator));
+    let mut later = approve_change_of_later_release(&mut cluster);
     cluster.submit_changes(NodeId(1), std::slice::from_ref(&later));
     cluster.sign_with_key(NodeId(1), &key).expect("a change without a submission has no effect");
 
@@ -152,4 +149,52 @@ fn node_stores_and_spreads_a_change_of_a_later_release_and_stops_serving() {
     cluster.sign_with_key(NodeId(1), &key).unwrap();
     let ecdsa_key = cluster.create_key(Scheme::EcdsaSecp256k1);
     cluster.sign_with_key(NodeId(5), &ecdsa_key).unwrap();
+}
+
+/// S8, S9
+#[test]
+fn node_that_needs_an_upgrade_keeps_no_seed_or_setup_past_its_lifetime() {
+    let lifetime = 60 * SECOND;
+    let limits = Limits {
+        triple_seed_lifetime: lifetime,
+        ecdsa_setup_lifetime: lifetime,
+        ..Default::default()
+    };
+    let mut cluster =
+        Cluster::start(ClusterOptions { node_count: 5, limits, ..Default::default() });
+    let key = cluster.create_key(Scheme::EcdsaSecp256k1);
+    let list_secret_counts = |cluster: &Cluster| {
+        let nodes = cluster.list_nodes().into_iter().map(|node_id| cluster.get_node(node_id));
+        let counts = nodes.map(|node| {
+            (
+                node.count_triple_seeds(),
+                node.get_status().peers.iter().filter(|peer| peer.can_sign).count(),
+            )
+        });
+        counts.collect::<Vec<_>>()
+    };
+    cluster.run_for(5 * SECOND);
+    assert_eq!(list_secret_counts(&cluster), [(6, 4); 5]);
+
+    let rotation = cluster.propose_rotation();
+    let mut later = approve_change_of_later_release(&mut cluster);
+    later.add_submission(&cluster.get_operator_keys()[0], 0);
+    cluster.submit_changes(NodeId(1), &[later]);
+    cluster.run_for(lifetime);
+    assert_eq!(list_secret_counts(&cluster), [(0, 0); 5]);
+
+    cluster.sync_operators();
+    cluster.publish_rotation(rotation);
+    cluster.lift_omitted_changes();
+    cluster.run_for(10 * SECOND);
+    assert_eq!(list_secret_counts(&cluster), [(6, 4); 5]);
+    cluster.sign_with_key(NodeId(1), &key).unwrap();
+}
+
+fn approve_change_of_later_release(cluster: &mut Cluster) -> SignedChange {
+    let body = cluster.approve_records(Vec::new()).body;
+    let body = body.replace(r#""node":"0."#, r#""node":"99."#).replace("[]", r#"["fence_all"]"#);
+    let mut later = SignedChange::from_body(body.into());
+    cluster.get_operator_keys().iter().for_each(|operator| later.add_approval(operator));
+    later
 }

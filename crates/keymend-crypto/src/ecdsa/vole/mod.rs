@@ -29,6 +29,7 @@ use super::{
     hash::{Digest, decode_scalar, hash_parts, sample_bytes, sample_scalar},
     parameters::{INPUT_COUNT, PAD_WIDTH},
 };
+use crate::SecretScalar;
 
 /// One scalar per VOLE input.
 pub(super) type ScalarPair = Zeroizing<[Scalar; INPUT_COUNT]>;
@@ -186,6 +187,12 @@ impl ReceiverVole {
         self.number
     }
 
+    /// Returns copies of `χ` and `d'`, for the leak checks.
+    pub fn expose_secrets(&self) -> Vec<SecretScalar> {
+        let ReceiverSecrets { factor, outputs, .. } = &*self.secrets;
+        outputs.iter().chain([factor]).map(SecretScalar::from_scalar).collect()
+    }
+
     /// Returns `d = d' + δ·χ`, or `None` if one of the `input_offsets` is not less than `q`.
     pub(super) fn derandomize(
         &self,
@@ -208,6 +215,13 @@ impl SenderVole {
     /// Returns [`VoleResponse::number`].
     pub const fn get_number(&self) -> u64 {
         self.number
+    }
+
+    /// Returns copies of `a'`, and of the binary VOLE's `c`, for the leak checks.
+    pub fn expose_secrets(&self) -> Vec<SecretScalar> {
+        let SenderSecrets { inputs, outputs, rows } = &*self.secrets;
+        let outputs = outputs.iter().filter(|_| rows.is_none());
+        inputs.iter().chain(outputs).map(SecretScalar::from_scalar).collect()
     }
 
     /// Replaces the random inputs with `inputs`.

@@ -175,6 +175,12 @@ impl Planner {
         self.handle_reports(context);
     }
 
+    /// S8, S9: replaces [`Self::handle_tick`] while the node does not serve.
+    pub(crate) fn expire_secrets(&mut self, context: &mut Context) {
+        self.schemes.handle_tick(context, false);
+        self.handle_reports(context);
+    }
+
     /// Called each second while serving, when serving starts, and when a scheme's first key arrives.
     pub(crate) fn handle_tick(&mut self, context: &mut Context, is_recovered: bool) {
         self.schemes.handle_tick(context, is_recovered);

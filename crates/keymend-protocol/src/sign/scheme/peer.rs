@@ -76,7 +76,7 @@ impl Schemes {
         self.peers.get(&peer_id).is_some_and(|peer| peer.process.boot_id.is_some())
     }
 
-    /// Called each second while serving, when serving starts, and when a scheme's first key arrives.
+    /// Called each second, when serving starts, and when a scheme's first key arrives.
     pub(crate) fn handle_tick(&mut self, context: &mut Context, is_recovered: bool) {
         self.five_holder.handle_tick(context, is_recovered);
         self.pacer.is_recovered = is_recovered;

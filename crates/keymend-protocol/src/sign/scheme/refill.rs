@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chacha20::ChaCha12Rng;
+use keymend_crypto::SecretScalar;
 use keymend_crypto::ecdsa::{
     PendingVole, ReceiverVole, SenderVole, SetupId, VoleError, VoleKind, VoleResponse,
     answer_vole_request, request_vole,
@@ -18,8 +19,10 @@ use super::{SchemeResult, Schemes};
 use crate::encoding::hash_parts;
 use crate::entropy::Purpose;
 use crate::key::KeyRecord;
+use crate::schedule::JobResult;
+use crate::sign::input::SigningResult;
 use crate::sign::{RefillRequest, SignMessage, Urgency, VoleMessage};
-use crate::{Context, Counter, NodeId};
+use crate::{Completion, Context, Counter, NodeId};
 
 /// The estimated CPU time of one VOLE in any of its jobs.
 const VOLE_COST: Duration = Duration::from_micros(50);
@@ -48,6 +51,29 @@ enum RefillOutput {
     Requested(SetupId, Vec<(PendingVole, Bytes)>),
     Answered(Vec<(SenderVole, VoleResponse)>),
     Checked(Vec<ReceiverVole>),
+}
+
+impl Completion {
+    /// Returns copies of the secrets of the VOLE halves that the job has computed. No frame carries
+    /// them, so the leak checks learn them here. A production driver never calls this.
+    pub fn expose_vole_secrets(&self) -> Vec<SecretScalar> {
+        let JobResult::Signing(_, SigningResult::Scheme(result)) = &*self.result else {
+            return Vec::new();
+        };
+        let result = if let SchemeResult::Paced(_, inner) = result { inner } else { result };
+        match result {
+            SchemeResult::Refill(RefillResult { output: Ok(output), .. }) => match output {
+                RefillOutput::Requested(..) => Vec::new(),
+                RefillOutput::Answered(answers) => {
+                    answers.iter().flat_map(|(half, _)| half.expose_secrets()).collect()
+                }
+                RefillOutput::Checked(halves) => {
+                    halves.iter().flat_map(ReceiverVole::expose_secrets).collect()
+                }
+            },
+            _ => Vec::new(),
+        }
+    }
 }
 
 impl Schemes {

@@ -68,6 +68,10 @@ impl Seeds {
     /// Erases what has expired, and repeats the questions that have no answer.
     pub(super) fn handle_tick(&mut self, context: &mut Context, is_recovered: bool) {
         self.table.erase_expired_seeds(context.get_now());
+        // The seeds that await an acknowledgement end only with their replacement.
+        if context.state != NodeState::Serving && std::mem::take(&mut self.is_active) {
+            self.erase_all();
+        }
         self.is_active |= is_recovered
             && context.ecdsa_mode == EcdsaMode::Compact
             && context.state == NodeState::Serving
