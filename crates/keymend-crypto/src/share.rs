@@ -1,10 +1,5 @@
 //! Shares that have passed the commitment check.
 
-use std::fmt;
-use std::sync::Arc;
-
-use zeroize::Zeroize;
-
 use crate::{
     Commitments, Curve, Error, Result, SecretScalar, ShareIndex,
     group::{Group, Scalar, dispatch},
@@ -48,78 +43,6 @@ impl VerifiedShare {
     /// Returns the secret value.
     pub const fn expose_secret(&self) -> &SecretScalar {
         &self.secret
-    }
-}
-
-/// A share's secret, curve and index.
-const PACKED_SHARE_BYTES: usize = 34;
-const COUNT_BYTES: usize = size_of::<u32>();
-
-/// Verified shares and their owner's public bytes in one allocation, which clones share.
-///
-/// R7: it accepts only verified shares and cannot be changed, so it yields only verified shares.
-#[derive(Clone)]
-pub struct PackedShares(
-    /// The number of shares as a `u32`, the shares, and the public bytes.
-    Arc<[u8]>,
-);
-
-impl PackedShares {
-    /// Copies `public_bytes` and `shares`.
-    pub fn new<'a>(
-        public_bytes: &[u8],
-        shares: impl ExactSizeIterator<Item = &'a VerifiedShare>,
-    ) -> Self {
-        let public_offset = COUNT_BYTES + shares.len() * PACKED_SHARE_BYTES;
-        let mut allocation: Arc<[u8]> =
-            std::iter::repeat_n(0, public_offset + public_bytes.len()).collect();
-        let bytes = Arc::get_mut(&mut allocation).expect("the allocation is new");
-        bytes[..COUNT_BYTES].copy_from_slice(&(shares.len() as u32).to_ne_bytes());
-        bytes[public_offset..].copy_from_slice(public_bytes);
-        let chunks = bytes[COUNT_BYTES..].as_chunks_mut::<PACKED_SHARE_BYTES>().0;
-        for ([secret @ .., curve, index], share) in chunks.iter_mut().zip(shares) {
-            secret.copy_from_slice(share.secret.expose_bytes());
-            *curve = u8::from(share.curve != Curve::ALL[0]);
-            *index = share.index.to_offset() as u8;
-        }
-        Self(allocation)
-    }
-
-    /// Returns the `public_bytes` of [`Self::new`].
-    pub fn get_public_bytes(&self) -> &[u8] {
-        &self.0[self.get_public_offset()..]
-    }
-
-    /// Returns copies of the shares, in their original order.
-    pub fn list_shares(&self) -> impl Iterator<Item = VerifiedShare> {
-        let chunks =
-            self.0[COUNT_BYTES..self.get_public_offset()].as_chunks::<PACKED_SHARE_BYTES>().0;
-        chunks.iter().map(|[secret @ .., curve, index]| VerifiedShare {
-            curve: Curve::ALL[usize::from(*curve)],
-            index: ShareIndex::ALL[usize::from(*index)],
-            secret: SecretScalar::from_bytes(*secret),
-        })
-    }
-
-    fn get_public_offset(&self) -> usize {
-        let count = self.0.first_chunk().expect("the bytes begin with the count");
-        COUNT_BYTES + u32::from_ne_bytes(*count) as usize * PACKED_SHARE_BYTES
-    }
-}
-
-impl Drop for PackedShares {
-    /// If two threads drop the last two clones at once, only the node's allocator zeroes the shares.
-    fn drop(&mut self) {
-        let public_offset = self.get_public_offset();
-        if let Some(bytes) = Arc::get_mut(&mut self.0) {
-            bytes[..public_offset].zeroize();
-        }
-    }
-}
-
-impl fmt::Debug for PackedShares {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "PackedShares(<{} bytes>)", self.0.len())
     }
 }
 

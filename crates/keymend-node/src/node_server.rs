@@ -68,6 +68,8 @@ impl NodeServer {
         let acceptor = create_acceptor(config, &key)?;
         let thread_count = config.get_worker_thread_count();
         let (store, entries) = load_entries(&directory, thread_count)?;
+        let entries: Vec<_> =
+            entries.into_iter().map(|(key_id, entry)| (key_id, Arc::new(entry))).collect();
         let (cluster_store, cluster) = ClusterStore::load_state(&directory, file_state)?;
 
         let (events, receiver) = EventSender::create_channel();

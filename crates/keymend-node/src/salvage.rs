@@ -50,8 +50,7 @@ pub fn salvage_shares(
     let cluster = ClusterStore::load_state(&directory, file_state)?.1;
     let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
 
-    let mut entries: BTreeMap<_, _> =
-        entries.into_iter().map(|entry| (entry.get_key_id(), entry.unpack())).collect();
+    let mut entries: BTreeMap<_, _> = entries.into_iter().collect();
     let (mut source_keys, mut salvaged_keys) = (BTreeSet::new(), BTreeSet::new());
     let mut report = SalvageReport::default();
     for file in source_files {

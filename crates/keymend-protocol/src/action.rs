@@ -1,6 +1,7 @@
 //! What a node asks its driver to do.
 
 use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use keymend_crypto::identity::PublicKey;
@@ -9,7 +10,7 @@ use serde::Serialize;
 use crate::api::{ErrorCode, RequestError, Response};
 use crate::cluster::SignedChange;
 use crate::encoding::hex_array;
-use crate::key::PackedEntry;
+use crate::key::KeyEntry;
 use crate::message::Frame;
 use crate::schedule::JobResult;
 use crate::{ChangeDigest, KeyId, NodeId, RecordDigest, RequestId};
@@ -55,7 +56,7 @@ pub enum Action {
         /// The key.
         key_id: KeyId,
         /// Replaces the stored entry; `None` deletes it.
-        entry: Option<PackedEntry>,
+        entry: Option<Arc<KeyEntry>>,
     },
     /// Replace the stored cluster state, fsync, then call [`crate::Node::handle_write_finished`].
     PersistCluster {

@@ -62,8 +62,7 @@ impl MoveBacklog {
         if !self.is_complete {
             return Ok(());
         }
-        let awaiting =
-            entries.range(..).filter(|(_, entry)| self.is_awaiting_move(&entry.unpack()));
+        let awaiting = entries.range(..).filter(|(_, entry)| self.is_awaiting_move(entry));
         let expected = awaiting.map(|(key_id, _)| *key_id).collect();
         require_equal("the move backlog", &self.key_ids, &expected)
     }

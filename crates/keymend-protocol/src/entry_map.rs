@@ -6,7 +6,7 @@ use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use crate::cluster::Holders;
-use crate::key::{KeyEntry, PackedEntry};
+use crate::key::KeyEntry;
 use crate::{KeyId, NodeId};
 
 /// A clone shares each bucket with the original until one of them changes it.
@@ -20,7 +20,7 @@ pub(crate) struct EntryMap {
 #[derive(Clone)]
 pub(crate) struct Slot {
     pub(crate) key_id: KeyId,
-    pub(crate) entry: PackedEntry,
+    pub(crate) entry: Arc<KeyEntry>,
     settled: Option<SettledHolders>,
 }
 
@@ -49,23 +49,22 @@ impl Slot {
 }
 
 impl EntryMap {
-    pub(crate) fn get(&self, key_id: &KeyId) -> Option<&PackedEntry> {
+    pub(crate) fn get(&self, key_id: &KeyId) -> Option<&Arc<KeyEntry>> {
         let slots = self.buckets.get(&key_id.0[0])?;
         Some(&slots[slots.binary_search_by(|slot| slot.key_id.cmp(key_id)).ok()?].entry)
     }
 
-    /// Stores `packed`, the packed form of `entry`, or removes an empty one. Returns the previous entry.
+    /// Stores `entry`, or removes the key if it is empty. Returns the previous entry.
     pub(crate) fn replace_entry(
         &mut self,
         key_id: KeyId,
-        entry: &KeyEntry,
-        packed: PackedEntry,
-    ) -> Option<PackedEntry> {
+        entry: Arc<KeyEntry>,
+    ) -> Option<Arc<KeyEntry>> {
         let is_sole = entry.get_committed().count() == 1;
         let settled = entry
             .get_settled()
             .map(|version| SettledHolders { holders: version.record.holders, is_sole });
-        let (is_empty, slot) = (entry.is_empty(), Slot { key_id, entry: packed, settled });
+        let (is_empty, slot) = (entry.is_empty(), Slot { key_id, entry, settled });
         let slots = Arc::make_mut(self.buckets.entry(key_id.0[0]).or_default());
         match slots.binary_search_by(|slot| slot.key_id.cmp(&key_id)) {
             Ok(index) if is_empty => return Some(slots.remove(index).entry),
@@ -74,7 +73,7 @@ impl EntryMap {
             Err(index) => {
                 // Doubling would leave a third of the memory unused.
                 if slots.len() == slots.capacity() {
-                    slots.reserve_exact(slots.len() / 8 + 4);
+                    slots.reserve_exact(slots.len() / 4 + 1);
                 }
                 slots.insert(index, slot);
             }
@@ -86,7 +85,7 @@ impl EntryMap {
     pub(crate) fn range(
         &self,
         range: impl RangeBounds<KeyId>,
-    ) -> impl Iterator<Item = (&KeyId, &PackedEntry)> {
+    ) -> impl Iterator<Item = (&KeyId, &Arc<KeyEntry>)> {
         self.list_slots(range).map(|slot| (&slot.key_id, &slot.entry))
     }
 

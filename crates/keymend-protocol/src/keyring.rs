@@ -3,11 +3,9 @@
 //! Signing, helping and reporting read only durable entries (R7). A change starts from the latest
 //! entry, which includes the writes that are still in flight.
 
-use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use elsa::FrozenBTreeMap;
 use keymend_crypto::Scheme;
 
 use crate::api::{ErrorCode, RequestError};
@@ -15,13 +13,10 @@ use crate::audit_budget::Cause;
 use crate::entry_map::EntryMap;
 use crate::event::Event;
 use crate::health::ProbeWrite;
-use crate::key::{KeyEntry, PackedEntry};
+use crate::key::KeyEntry;
 use crate::lifecycle::LifecycleWrite;
 use crate::reconcile::RecoveryWrite;
 use crate::{Action, AuditEvent, Context, Instant, KeyId, Seed, StateDigest, WriteId};
-
-/// The unpacked entries that outlast an input. They take 1.1 KB each.
-const MAX_CACHED_ENTRY_COUNT: usize = 256;
 
 /// Who learns whether a write is durable, after the events of the write have been dispatched (R7).
 pub(crate) enum WriteOwner {
@@ -47,30 +42,16 @@ pub(crate) enum WriteContent {
 
 pub(crate) struct EntryWrite {
     key_id: KeyId,
-    packed: PackedEntry,
+    entry: Arc<KeyEntry>,
     /// The owner's change was not applied.
     is_destroyed: bool,
-}
-
-struct StagedEntry {
-    write_id: WriteId,
-    packed: PackedEntry,
-    unpacked: OnceCell<Box<KeyEntry>>,
-}
-
-impl StagedEntry {
-    fn get_entry(&self) -> &KeyEntry {
-        self.unpacked.get_or_init(|| self.packed.unpack().into())
-    }
 }
 
 #[derive(Default)]
 pub(crate) struct Keyring {
     durable: EntryMap,
-    /// The durable entries that were read lately. A read inserts through a shared reference.
-    cache: FrozenBTreeMap<KeyId, Arc<KeyEntry>>,
     /// The entry of each key's newest unfinished write.
-    staged: BTreeMap<KeyId, StagedEntry>,
+    staged: BTreeMap<KeyId, (WriteId, Arc<KeyEntry>)>,
     writes: BTreeMap<WriteId, PendingWrite>,
     write_count: u64,
     held_count: usize,
@@ -86,32 +67,17 @@ impl Keyring {
 
     /// Returns the durable entry of `key_id`.
     pub(crate) fn get_entry(&self, key_id: &KeyId) -> Option<&KeyEntry> {
-        self.cache.get(key_id).or_else(|| {
-            Some(self.cache.insert(*key_id, Arc::new(self.durable.get(key_id)?.unpack())))
-        })
-    }
-
-    /// Like [`Self::get_entry`], but the result does not borrow the keyring.
-    pub(crate) fn clone_entry(&self, key_id: &KeyId) -> Option<Arc<KeyEntry>> {
-        self.get_entry(key_id)?;
-        self.cache.map_get(key_id, Arc::clone)
-    }
-
-    /// Empties the cache of [`Self::get_entry`] if it exceeds its limit. Called between inputs.
-    pub(crate) fn trim_cache(&mut self) {
-        if self.cache.len() > MAX_CACHED_ENTRY_COUNT {
-            self.cache.as_mut().clear();
-        }
+        self.durable.get(key_id).map(AsRef::as_ref)
     }
 
     /// Returns the entry of `key_id` as it will be once the pending writes have finished.
     pub(crate) fn get_latest(&self, key_id: &KeyId) -> Option<&KeyEntry> {
-        self.staged.get(key_id).map(StagedEntry::get_entry).or_else(|| self.get_entry(key_id))
+        self.staged.get(key_id).map(|(_, entry)| entry.as_ref()).or_else(|| self.get_entry(key_id))
     }
 
     /// Returns the latest entry of each key that has a write in flight.
     pub(crate) fn list_staged(&self) -> impl Iterator<Item = (&KeyId, &KeyEntry)> {
-        self.staged.iter().map(|(key_id, staged)| (key_id, staged.get_entry()))
+        self.staged.iter().map(|(key_id, (_, entry))| (key_id, entry.as_ref()))
     }
 
     /// Returns whether a write of `key_id` is in flight.
@@ -131,14 +97,12 @@ impl Keyring {
     /// Returns a key with `seed` that is durable or being written, preferring a certified one.
     pub(crate) fn find_by_seed(&self, seed: Seed) -> Option<KeyId> {
         let range = KeyId::new(seed, [0; 24])..=KeyId::new(seed, [0xff; 24]);
-        let staged =
-            self.staged.range(range.clone()).map(|(key_id, staged)| (key_id, staged.get_entry()));
+        let staged = self.staged.range(range.clone()).map(|(key_id, (_, entry))| (key_id, entry));
         let rank = |entry: &KeyEntry| {
             (entry.get_floor().is_some(), entry.get_committed().next().is_some())
         };
         self.durable
             .range(range)
-            .filter_map(|(key_id, _)| Some((key_id, self.get_entry(key_id)?)))
             .chain(staged)
             .max_by_key(|(_, entry)| rank(entry))
             .map(|(key_id, _)| *key_id)
@@ -170,26 +134,15 @@ impl Context {
         } else if self.has_agreeing_majority() {
             entry = KeyEntry::default();
         }
-        let write = EntryWrite { key_id, packed: PackedEntry::new(key_id, &entry), is_destroyed };
-        self.start_entry_write(write, entry.is_empty(), owner.into());
-    }
-
-    /// Like [`Self::write_entry`], for an entry that a job has packed. It must not be empty, and its
-    /// key must have no entry and must not be destroyed.
-    pub(crate) fn write_new_entry(&mut self, packed: PackedEntry, owner: WriteOwner) {
-        let key_id = packed.get_key_id();
-        debug_assert!(self.keys.get_latest(&key_id).is_none() && !self.is_key_destroyed(&key_id));
-        self.start_entry_write(EntryWrite { key_id, packed, is_destroyed: false }, false, owner);
-    }
-
-    fn start_entry_write(&mut self, write: EntryWrite, is_deletion: bool, owner: WriteOwner) {
-        let (key_id, packed) = (write.key_id, write.packed.clone());
-        let entry = (!is_deletion).then(|| packed.clone());
-        let write_id = self.register_write(WriteContent::Entry(write), owner);
-        self.keys
-            .staged
-            .insert(key_id, StagedEntry { write_id, packed, unpacked: OnceCell::new() });
-        self.actions.push_back(Action::PersistKey { write_id, key_id, entry });
+        let entry = Arc::new(entry);
+        let written = EntryWrite { key_id, entry: entry.clone(), is_destroyed };
+        let write_id = self.register_write(WriteContent::Entry(written), owner.into());
+        self.keys.staged.insert(key_id, (write_id, entry.clone()));
+        self.actions.push_back(Action::PersistKey {
+            write_id,
+            key_id,
+            entry: (!entry.is_empty()).then_some(entry),
+        });
     }
 
     /// Writes the cluster state once, and tells `owner` whether it is durable.
@@ -217,7 +170,7 @@ impl Context {
         content: WriteContent,
         is_durable: bool,
     ) -> bool {
-        let EntryWrite { key_id, packed, is_destroyed } = match content {
+        let EntryWrite { key_id, entry, is_destroyed } = match content {
             WriteContent::Entry(write) => write,
             WriteContent::ClusterState(digest) => {
                 if is_durable {
@@ -226,13 +179,12 @@ impl Context {
                 return is_durable;
             }
         };
-        if self.keys.staged.get(&key_id).is_some_and(|newest| newest.write_id == write_id) {
+        if self.keys.staged.get(&key_id).is_some_and(|(newest, _)| *newest == write_id) {
             self.keys.staged.remove(&key_id);
         }
         if is_durable {
-            let entry = Arc::new(packed.unpack());
             self.record_entry_change(key_id, &entry);
-            self.set_durable_entry(key_id, entry, packed);
+            self.set_durable_entry(key_id, entry);
         }
         is_durable && !is_destroyed
     }
@@ -242,16 +194,9 @@ impl Context {
         self.write_entry(key_id, |_| {}, WriteOwner::None);
     }
 
-    pub(crate) fn set_durable_entry(
-        &mut self,
-        key_id: KeyId,
-        entry: Arc<KeyEntry>,
-        packed: PackedEntry,
-    ) {
+    pub(crate) fn set_durable_entry(&mut self, key_id: KeyId, entry: Arc<KeyEntry>) {
         let scheme = entry.versions.first().map(|version| version.record.descriptor.scheme);
-        let cached = self.keys.cache.as_mut().remove(&key_id);
-        let previous = self.keys.durable.replace_entry(key_id, &entry, packed);
-        let previous = cached.or_else(|| Some(Arc::new(previous?.unpack())));
+        let previous = self.keys.durable.replace_entry(key_id, entry.clone());
         if scheme.is_some_and(|scheme| self.keys.schemes.insert(scheme)) {
             self.emit_event(Event::SchemeAdded);
         }
@@ -271,7 +216,7 @@ impl Context {
 
     /// Writes to the audit log what the replacement of the durable entry by `new` means.
     fn record_entry_change(&mut self, key_id: KeyId, new: &KeyEntry) {
-        let Some(old) = self.keys.clone_entry(&key_id) else { return };
+        let Some(old) = self.keys.durable.get(&key_id).cloned() else { return };
         if let Some(settled) = new.get_settled().filter(|settled| {
             old.get_floor() < Some(settled.id) && old.find_version(&settled.id.digest).is_some()
         }) {

@@ -16,7 +16,7 @@ use crate::cluster::{ClusterState, MergeOutcome, OperatorChain, SignedChange};
 use crate::entropy::EntropySource;
 use crate::event::Event;
 use crate::health::{self, Health};
-use crate::key::PackedEntry;
+use crate::key::KeyEntry;
 use crate::keyring::WriteOwner;
 use crate::lifecycle::Lifecycle;
 use crate::list::Listings;
@@ -69,7 +69,7 @@ impl Node {
         config: NodeConfig,
         identity: SigningKey,
         cluster: ClusterState,
-        entries: impl IntoIterator<Item = PackedEntry>,
+        entries: impl IntoIterator<Item = (KeyId, impl Into<Arc<KeyEntry>>)>,
         entropy: EntropySource,
         time: Time,
     ) -> Self {
@@ -85,12 +85,12 @@ impl Node {
             context,
         };
         // The map appends in constant time.
-        let mut entries: Vec<_> = entries.into_iter().collect();
-        entries.sort_by_cached_key(PackedEntry::get_key_id);
-        for packed in entries {
-            let (key_id, entry) = (packed.get_key_id(), Arc::new(packed.unpack()));
+        let mut entries: Vec<(_, Arc<KeyEntry>)> =
+            entries.into_iter().map(|(key_id, entry)| (key_id, entry.into())).collect();
+        entries.sort_by_key(|(key_id, _)| *key_id);
+        for (key_id, entry) in entries {
             node.reconciler.clear_blank();
-            node.context.set_durable_entry(key_id, entry, packed);
+            node.context.set_durable_entry(key_id, entry);
             node.dispatch_events();
         }
         node.reconciler.plan_range_pass(&node.context);
@@ -191,7 +191,6 @@ impl Node {
 
     /// Returns the next output.
     pub fn poll_action(&mut self) -> Option<Action> {
-        self.context.keys.trim_cache();
         self.dispatch_events();
         while self.context.actions.is_empty() {
             let message = self.context.loopback.pop_front()?;

@@ -11,7 +11,7 @@ use keymend_crypto::verify_share;
 use crate::backlog::{MoveBacklog, is_misplaced};
 use crate::cluster::LayoutId;
 use crate::event::{Event, Move};
-use crate::key::{HeldVersion, KeyEntry, KeyRecord, PackedEntry};
+use crate::key::{HeldVersion, KeyEntry, KeyRecord};
 use crate::keyring::WriteOwner;
 use crate::lifecycle::Lifecycle;
 use crate::reconcile::Reconciler;
@@ -168,9 +168,7 @@ impl Sweep {
         pass: &mut Pass,
         key_id: KeyId,
     ) {
-        let Some(entry) = &context.keys.get_entries().get(&key_id).map(PackedEntry::unpack) else {
-            return;
-        };
+        let Some(entry) = &context.keys.get_entries().get(&key_id).cloned() else { return };
         self.backlog.update_key(key_id, entry);
         let Some(settled) = entry.get_settled() else {
             return self.drop_stale_forwarding_record(context, key_id, entry);
@@ -280,8 +278,7 @@ impl Sweep {
             return;
         }
         context.start_job(Priority::Background, move || {
-            let corrupt =
-                entries.iter().filter(|(_, entry)| !entry.unpack().versions.iter().all(is_intact));
+            let corrupt = entries.iter().filter(|(_, entry)| !entry.versions.iter().all(is_intact));
             JobResult::CorruptKeys(corrupt.map(|(key_id, _)| *key_id).collect())
         });
     }
@@ -322,8 +319,7 @@ pub(crate) fn drop_corrupt_shares(context: &mut Context, key_ids: Vec<KeyId>) {
     for key_id in key_ids {
         let mut entry = context.keys.get_entry(&key_id).cloned().unwrap_or_default();
         entry.versions.retain(is_intact);
-        let packed = PackedEntry::new(key_id, &entry);
-        context.set_durable_entry(key_id, Arc::new(entry), packed);
+        context.set_durable_entry(key_id, Arc::new(entry));
         context.raise_alarm(Alarm::ShareCorrupted { key_id });
         context.emit_event(Event::ShareCorrupted(key_id));
     }

@@ -1,14 +1,13 @@
 //! The files that a restart needs, and the copy in memory from which they are written again.
 
-use std::borrow::Borrow;
-use std::collections::{BTreeMap, HashSet};
-use std::hash::{Hash, Hasher};
+use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use keymend_protocol::KeyId;
 use keymend_protocol::cluster::SignedChange;
-use keymend_protocol::key::{KeyEntry, PackedEntry};
-use keymend_store::{DataDirectory, RecordKey, ShareStore, StoreError, WriteOperation};
+use keymend_protocol::key::KeyEntry;
+use keymend_store::{DataDirectory, ShareStore, StoreError, WriteOperation};
 use zeroize::Zeroizing;
 
 use super::ClusterStore;
@@ -18,49 +17,27 @@ pub(crate) struct StoredData {
     directory: DataDirectory,
     pub(super) store: ShareStore,
     cluster_store: ClusterStore,
-    /// The durable entries. The node refers to the same allocations. There is one set for each first
-    /// byte of a key ID, so that a rehash delays no commit noticeably.
-    entries: Vec<HashSet<KeyedEntry>>,
+    /// The durable entries. The node refers to the same allocations.
+    entries: BTreeMap<KeyId, Arc<KeyEntry>>,
     changes: Vec<SignedChange>,
 }
-
-/// Compares by the key ID in the entry. A map would store those 40 bytes again.
-struct KeyedEntry(PackedEntry);
-
-impl Borrow<RecordKey> for KeyedEntry {
-    fn borrow(&self) -> &RecordKey {
-        self.0.get_key_bytes()
-    }
-}
-
-impl Hash for KeyedEntry {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        self.0.get_key_bytes().hash(hasher);
-    }
-}
-
-impl PartialEq for KeyedEntry {
-    fn eq(&self, other: &Self) -> bool {
-        self.0.get_key_bytes() == other.0.get_key_bytes()
-    }
-}
-
-impl Eq for KeyedEntry {}
 
 impl StoredData {
     /// `entries` and `changes` are what was loaded from `store` and `cluster_store`.
     pub fn new(
         directory: DataDirectory,
         store: ShareStore,
-        entries: &[PackedEntry],
+        entries: &[(KeyId, Arc<KeyEntry>)],
         cluster_store: ClusterStore,
         changes: Vec<SignedChange>,
     ) -> Self {
-        let mut sets: Vec<_> = (0..=u8::MAX).map(|_| HashSet::new()).collect();
-        for entry in entries {
-            sets[usize::from(entry.get_key_bytes()[0])].insert(KeyedEntry(entry.clone()));
+        Self {
+            directory,
+            store,
+            cluster_store,
+            entries: entries.iter().cloned().collect(),
+            changes,
         }
-        Self { directory, store, cluster_store, entries: sets, changes }
     }
 
     /// Durably replaces the cluster state.
@@ -73,21 +50,19 @@ impl StoredData {
     /// Durably replaces or deletes `entries`.
     pub(super) fn write_entries(
         &mut self,
-        entries: BTreeMap<KeyId, Option<PackedEntry>>,
+        entries: BTreeMap<KeyId, Option<Arc<KeyEntry>>>,
     ) -> Result<(), StoreError> {
         // Zeroing a buffer of the maximum length for each entry would cost more than sealing it.
-        let mut buffer = Zeroizing::new(Vec::new());
-        let mut encode_entry = |packed: &PackedEntry| {
-            let entry = packed.unpack();
-            if buffer.len() < entry.get_max_encoded_length() {
-                buffer = Zeroizing::new(vec![0; entry.get_max_encoded_length()]);
-            }
+        let max_length =
+            entries.values().flatten().map(|entry| entry.get_max_encoded_length()).max();
+        let mut buffer = Zeroizing::new(vec![0; max_length.unwrap_or(0)]);
+        let mut encode_entry = |entry: &KeyEntry| {
             let length = entry.encode_into(&mut buffer);
             Zeroizing::new(Box::<[u8]>::from(&buffer[..length]))
         };
         let values: Vec<_> = entries
             .iter()
-            .map(|(key_id, entry)| (key_id.0, entry.as_ref().map(&mut encode_entry)))
+            .map(|(key_id, entry)| (key_id.0, entry.as_deref().map(&mut encode_entry)))
             .collect();
         let operations: Vec<_> = values
             .iter()
@@ -102,10 +77,9 @@ impl StoredData {
             .collect();
         self.store.write_batch(&operations)?;
         for (key_id, entry) in entries {
-            let set = &mut self.entries[usize::from(key_id.0[0])];
             match entry {
-                Some(entry) => set.replace(KeyedEntry(entry)),
-                None => set.take(&key_id.0),
+                Some(entry) => self.entries.insert(key_id, entry),
+                None => self.entries.remove(&key_id),
             };
         }
         Ok(())
@@ -114,10 +88,9 @@ impl StoredData {
     /// Writes the records of `key_ids` again from memory.
     pub(super) fn rewrite_entries(&mut self, key_ids: &[KeyId]) -> Result<(), StoreError> {
         // D1: a record that is unreadable for the moment is better than an invalid share.
+        let is_valid = |entry: &&Arc<KeyEntry>| KeyEntry::decode(&entry.encode()).is_ok();
         let entries = key_ids.iter().filter_map(|key_id| {
-            let KeyedEntry(entry) = self.entries[usize::from(key_id.0[0])].get(&key_id.0)?;
-            KeyEntry::decode(&entry.unpack().encode()).ok()?;
-            Some((*key_id, Some(entry.clone())))
+            Some((*key_id, Some(Arc::clone(self.entries.get(key_id).filter(is_valid)?))))
         });
         self.write_entries(entries.collect())
     }
@@ -135,8 +108,7 @@ impl StoredData {
             self.cluster_store.rewrite_state(&self.directory, &self.changes)?;
         }
         if self.store.find_changed_file().is_some() {
-            let records = (self.entries.iter().flatten())
-                .map(|KeyedEntry(entry)| (*entry.get_key_bytes(), entry.unpack().encode()));
+            let records = self.entries.iter().map(|(key_id, entry)| (key_id.0, entry.encode()));
             self.store.rewrite_file(&self.directory, records)?;
         }
         Ok(())

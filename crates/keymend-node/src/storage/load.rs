@@ -5,7 +5,7 @@ use std::sync::mpsc;
 use std::thread;
 
 use keymend_protocol::KeyId;
-use keymend_protocol::key::{EntryError, KeyEntry, PackedEntry};
+use keymend_protocol::key::{EntryError, KeyEntry};
 use keymend_store::{DataDirectory, ShareStore};
 use zeroize::Zeroizing;
 
@@ -15,7 +15,7 @@ use crate::NodeError;
 const CHUNK_LENGTH: usize = 512;
 
 type Chunk = Vec<(KeyId, Zeroizing<Vec<u8>>)>;
-type DecodedEntry = Result<PackedEntry, Box<NodeError>>;
+type DecodedEntry = (KeyId, Result<KeyEntry, EntryError>);
 
 /// Opens the share store, and verifies every share against its commitments (R7).
 ///
@@ -24,7 +24,7 @@ type DecodedEntry = Result<PackedEntry, Box<NodeError>>;
 pub(crate) fn load_entries(
     directory: &DataDirectory,
     max_thread_count: NonZeroUsize,
-) -> Result<(ShareStore, Vec<PackedEntry>), NodeError> {
+) -> Result<(ShareStore, Vec<(KeyId, KeyEntry)>), NodeError> {
     let (result, decoded_entries) = thread::scope(|scope| {
         let (mut senders, mut threads) = (Vec::new(), Vec::new());
         let mut chunk_count = 0;
@@ -53,7 +53,14 @@ pub(crate) fn load_entries(
         (result, entries)
     });
     let (mut store, report) = result?;
-    let entries = decoded_entries.into_iter().collect::<Result<_, _>>().map_err(|error| *error)?;
+    let check_entry = |(key_id, result)| match result {
+        Ok(entry) => Ok((key_id, entry)),
+        Err(EntryError::UnsupportedFormat(version)) => {
+            Err(NodeError::UnsupportedEntryFormat(version))
+        }
+        Err(cause) => Err(NodeError::InvalidEntry { key_id, cause }),
+    };
+    let entries = decoded_entries.into_iter().map(check_entry).collect::<Result<_, _>>()?;
     if store.has_damaged_records() {
         tracing::warn!(?report, "each damaged record is kept until its key is recovered");
     }
@@ -64,12 +71,5 @@ pub(crate) fn load_entries(
 }
 
 fn decode_entries(records: impl Iterator<Item = (KeyId, Zeroizing<Vec<u8>>)>) -> Vec<DecodedEntry> {
-    let decode_entry = |(key_id, value): (_, Zeroizing<Vec<u8>>)| match KeyEntry::decode(&value) {
-        Ok(entry) => Ok(PackedEntry::new(key_id, &entry)),
-        Err(EntryError::UnsupportedFormat(version)) => {
-            Err(NodeError::UnsupportedEntryFormat(version).into())
-        }
-        Err(cause) => Err(NodeError::InvalidEntry { key_id, cause }.into()),
-    };
-    records.map(decode_entry).collect()
+    records.map(|(key_id, value)| (key_id, KeyEntry::decode(&value))).collect()
 }

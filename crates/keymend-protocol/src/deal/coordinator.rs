@@ -126,7 +126,7 @@ impl Lifecycle {
             return self.start_dealing(context, Purpose::Create(request.into()), Some(requester));
         };
         let entries = context.keys.get_entries().range(get_key_range(seed));
-        if entries.filter(|(_, entry)| entry.unpack().get_floor().is_some()).count() > 1 {
+        if entries.filter(|(_, entry)| entry.get_floor().is_some()).count() > 1 {
             let message =
                 format!("request_id {} has created several keys", request.item.request_id);
             return Err(RequestError::new(ErrorCode::CreationConflict, message));

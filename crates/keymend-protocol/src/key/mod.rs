@@ -3,8 +3,6 @@
 mod entry;
 #[cfg(test)]
 pub(crate) mod fixture;
-mod packed;
 
 pub use entry::{EntryError, HeldVersion, KeyEntry, StoredEntry, StoredVersion};
 pub use keymend_types::key::*;
-pub use packed::PackedEntry;

@@ -23,7 +23,7 @@ use self::candidates::{Candidate, Candidates};
 use crate::api::{ErrorCode, Operation, Request, RequestError, Response, WaitList, WaitReason};
 use crate::cluster::{ClusterState, LayoutId, count_placeable};
 use crate::conclusion::Conclusion;
-use crate::key::{CertifiedRecord, KeyDetails};
+use crate::key::{CertifiedRecord, HeldVersion, KeyDetails, KeyEntry};
 use crate::reconcile::Reconciler;
 use crate::route::Requester;
 use crate::schedule::{JobResult, Timer, TimerId};
@@ -383,6 +383,12 @@ impl Listings {
     }
 }
 
+/// V2: an unsettled key is never shown. A key that moved away is, because its new holders may have
+/// been scanned before it arrived.
+fn find_settled_record(entry: &KeyEntry) -> Option<CertifiedRecord> {
+    entry.get_settled().and_then(HeldVersion::to_certified).or_else(|| entry.successor.clone())
+}
+
 /// T4 and T5: returns the namespace, the cursor and the limit of an authorized listing.
 fn authorize_listing(
     context: &mut Context,
@@ -414,9 +420,7 @@ fn scan_keys(
     let mut keys = Vec::new();
     let entries = context.keys.get_entries().range((start, Bound::Unbounded));
     for (scanned_count, (&key_id, entry)) in (1..).zip(entries) {
-        // V2: an unsettled key is never shown. A key that moved away is, because its new holders may
-        // have been scanned before it arrived.
-        let key = entry.unpack_settled_record().filter(|key| filter.is_match(&key.record));
+        let key = find_settled_record(entry).filter(|key| filter.is_match(&key.record));
         keys.extend(key.map(|key| health::describe_key(context, reconciler, key)));
         if keys.len() >= max_key_count.min(context.limits.listing_keys_per_scan)
             || scanned_count == context.limits.listing_scanned_keys

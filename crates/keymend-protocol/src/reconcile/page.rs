@@ -80,9 +80,8 @@ impl InventoryPage {
                 break;
             }
             if slot.may_have_holder(peer) {
-                let entry = slot.entry.unpack();
                 let common =
-                    entry.get_committed().filter(|held| held.record.holders.contains(&peer));
+                    slot.entry.get_committed().filter(|held| held.record.holders.contains(&peer));
                 let versions: VersionList =
                     common.map(|held| (held.id, held.get_stage())).collect();
                 keys.extend((!versions.is_empty()).then_some((slot.key_id, versions)));
@@ -96,7 +95,7 @@ impl InventoryPage {
         let is_missing = |slot: &&Slot| {
             let index = self.keys.binary_search_by_key(&slot.key_id, |(listed, _)| *listed);
             let is_current = |&(version, stage): &(VersionId, Stage)| {
-                let own = slot.entry.unpack().get_settled().map(|own| own.id);
+                let own = slot.entry.get_settled().map(|own| own.id);
                 Some(version) == own || (Some(version) > own && stage == Stage::Settled)
             };
             !index.is_ok_and(|index| self.keys[index].1.iter().any(is_current))

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::hint::black_box;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -127,11 +128,26 @@ impl RangeHelper {
     }
 
     fn create_items(&self, selected: &[(&Slot, Quorum)]) -> Vec<(RepairTarget, Contribution)> {
-        selected.iter().for_each(|(slot, _)| slot.entry.prefetch());
-        let create_item = |(slot, helpers): &(&Slot, _)| {
-            self.create_item(slot.entry.unpack().get_settled()?, *helpers)
-        };
-        selected.iter().filter_map(create_item).collect()
+        // Each key is 5 cold allocations. In loops this short, the processor overlaps their cache misses.
+        let versions: Vec<_> = selected
+            .iter()
+            .filter_map(|(slot, helpers)| Some((slot.entry.get_settled()?, *helpers)))
+            .collect();
+        for (HeldVersion { record, certificate, share, .. }, _) in &versions {
+            let signatures = certificate
+                .as_ref()
+                .map(|settled| settled.endorsements.each_ref().map(|signed| signed.signature.0[0]));
+            black_box((
+                record.key_id.0[0],
+                record.holders[0],
+                signatures,
+                share.expose_secret().expose_bytes().as_ptr(),
+            ));
+        }
+        versions
+            .into_iter()
+            .filter_map(|(version, helpers)| self.create_item(version, helpers))
+            .collect()
     }
 
     fn create_item(

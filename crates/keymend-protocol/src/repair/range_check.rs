@@ -8,7 +8,7 @@ use super::verify::{Answers, verify_shares};
 use crate::api::BlockReason;
 use crate::authorize::Verifiers;
 use crate::cluster::ClusterState;
-use crate::key::{KeyEntry, PackedEntry, Stage};
+use crate::key::{HeldVersion, Stage};
 use crate::{Context, KeyId, NodeId};
 
 /// What the jobs of all ranges share.
@@ -21,8 +21,8 @@ pub(crate) struct RangeChecker {
 /// The keys of a range that 3 helpers have answered for.
 #[derive(Default)]
 pub(crate) struct CheckedRange {
-    /// Each has one settled version. They are in ascending order of key ID.
-    pub(crate) entries: Vec<PackedEntry>,
+    /// Settled versions, in ascending order of key ID.
+    pub(crate) versions: Vec<HeldVersion>,
     /// R5: the keys that failed a check, with their helpers.
     pub(crate) failures: Vec<(KeyId, [NodeId; THRESHOLD])>,
 }
@@ -56,10 +56,7 @@ impl RangeChecker {
             match version {
                 // R6: any other version needs the holders' views.
                 Some(version) if version.get_stage() != Stage::Settled => {}
-                Some(version) => {
-                    let entry = KeyEntry { versions: vec![version], ..KeyEntry::default() };
-                    checked.entries.push(PackedEntry::new(origin.0, &entry));
-                }
+                Some(version) => checked.versions.push(version),
                 None => checked.failures.push(origin),
             }
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use keymend_crypto::identity::SigningKey;
 use keymend_protocol::cluster::{ClusterState, SignedChange};
-use keymend_protocol::key::{KeyEntry, PackedEntry};
+use keymend_protocol::key::KeyEntry;
 use keymend_protocol::{ClusterId, KeyId, WriteId};
 use rand::RngExt;
 
@@ -30,11 +30,10 @@ impl Disk {
     }
 
     /// Passes each entry through its encoding, and skips one that fails to decode.
-    pub(super) fn load_entries(&self) -> impl Iterator<Item = PackedEntry> {
+    pub(super) fn load_entries(&self) -> impl Iterator<Item = (KeyId, KeyEntry)> {
         let entries = self.entries.iter();
-        entries.filter_map(|(key_id, entry)| {
-            Some(PackedEntry::new(*key_id, &KeyEntry::decode(&entry.encode()).ok()?))
-        })
+        entries
+            .filter_map(|(key_id, entry)| Some((*key_id, KeyEntry::decode(&entry.encode()).ok()?)))
     }
 }
 

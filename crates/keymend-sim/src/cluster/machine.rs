@@ -216,7 +216,6 @@ impl Cluster {
                 Action::Close(link_id) => self.close_link(link_id),
                 Action::Send { link_id, frame } => self.send_frame(link_id, frame),
                 Action::PersistKey { write_id, key_id, entry } => {
-                    let entry = entry.map(|packed| packed.unpack().into());
                     process.writes.push(write_id, Write::Key(key_id, entry));
                 }
                 Action::PersistCluster { write_id, changes } => {

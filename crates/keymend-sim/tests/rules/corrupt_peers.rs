@@ -370,7 +370,7 @@ fn open_unapproved_link(cluster: &Cluster) -> Node {
         config,
         identity,
         state,
-        [],
+        std::iter::empty::<(_, keymend_protocol::key::KeyEntry)>(),
         EntropySource::from_test_seed([1; 32]),
         Time::default(),
     );

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keymend_crypto::ecdsa::{Fragment, Round2Message, VoleResponse};
 use keymend_crypto::{PointBytes, Scheme};
-use keymend_protocol::key::{HeldVersion, KeyEntry, PackedEntry};
+use keymend_protocol::key::{HeldVersion, KeyEntry};
 use keymend_protocol::sign::{Refusal, SignMessage, VoleMessage};
 use keymend_protocol::{EcdsaMode, EntropySource, Limits, Node, NodeConfig, NodeId, Time};
 use keymend_sim::ClusterOptions;
@@ -263,7 +263,7 @@ fn substitute_share(fixture: &mut Fixture, node_id: NodeId, other: HeldVersion) 
         },
         cluster.get_incarnation_key(node_id).clone(),
         cluster.get_cluster_state().clone(),
-        [PackedEntry::new(key_id, &entry)],
+        [(key_id, entry)],
         EntropySource::from_test_seed([node_id.0 as u8; 32]),
         Time { unix_ms: cluster.get_unix_ms(), ..Time::default() },
     );

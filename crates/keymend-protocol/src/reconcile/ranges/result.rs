@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use super::RangePass;
-use crate::key::PackedEntry;
 use crate::keyring::WriteOwner;
 use crate::reconcile::{Reconciler, RecoveryResult, RecoveryWrite};
 use crate::repair::{CheckedRange, RangeChecker};
@@ -30,11 +29,11 @@ impl Reconciler {
         range_id: u64,
         checked: CheckedRange,
     ) {
-        let CheckedRange { mut entries, failures } = checked;
+        let CheckedRange { mut versions, failures } = checked;
         if let Some(pass) = &mut self.range_pass
             && let Some(range) = pass.open.get(&range_id)
         {
-            pass.plan.record_density(&range.keys, entries.len());
+            pass.plan.record_density(&range.keys, versions.len());
         }
         // R5: the key's own repair tries the other helper sets, and raises the alarm.
         for (key_id, helpers) in failures {
@@ -42,20 +41,28 @@ impl Reconciler {
             self.update_task(key_id, |task| task.failed_helpers = Some(helpers));
         }
         // R6: a task decides what to store of a key about which this node knows anything else.
-        entries.dedup_by_key(|entry| entry.get_key_id());
-        entries.retain(|entry| {
-            let key_id = &entry.get_key_id();
+        versions.dedup_by_key(|version| version.record.key_id);
+        versions.retain(|version| {
+            let key_id = &version.record.key_id;
             context.keys.get_latest(key_id).is_none()
                 && !self.has_task(key_id)
                 && !context.is_key_destroyed(key_id)
         });
-        let key_ids: Vec<_> = entries.iter().map(PackedEntry::get_key_id).collect();
+        let key_ids: Vec<_> = versions.iter().map(|version| version.record.key_id).collect();
         // Writes finish in order, so the last one stands for the range.
-        let Some(last) = entries.pop() else {
+        let Some(last) = versions.pop() else {
             return self.handle_stored_range(context, range_id, key_ids);
         };
-        entries.into_iter().for_each(|entry| context.write_new_entry(entry, WriteOwner::None));
-        context.write_new_entry(last, RecoveryWrite::Range(range_id, key_ids).into());
+        let last = (last, RecoveryWrite::Range(range_id, key_ids).into());
+        for (version, owner) in
+            versions.into_iter().map(|version| (version, WriteOwner::None)).chain([last])
+        {
+            context.write_entry(
+                version.record.key_id,
+                |entry| entry.insert_version(version),
+                owner,
+            );
+        }
     }
 
     pub(in crate::reconcile) fn handle_stored_range(
@@ -64,7 +71,7 @@ impl Reconciler {
         range_id: u64,
         mut key_ids: Vec<KeyId>,
     ) {
-        key_ids.retain(|key_id| context.keys.get_entries().get(key_id).is_some());
+        key_ids.retain(|key_id| context.keys.get_entry(key_id).is_some());
         if !key_ids.is_empty() {
             context.record_event(AuditEvent::RepairedRange { key_ids: key_ids.clone() });
             self.unreported_ranges.push(key_ids);
