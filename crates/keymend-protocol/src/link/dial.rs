@@ -139,9 +139,11 @@ pub(super) fn start_scheduled_dial(context: &mut Context, node_id: NodeId) {
 }
 
 fn needs_link(context: &Context, node_id: NodeId) -> bool {
+    let links = &context.links;
+    let may_work = context.is_responsive(node_id)
+        || (links.range_senders.contains(&node_id) && links.find_link(node_id).is_some());
     context.state != NodeState::Fenced
-        && (is_renewal_due(context, node_id)
-            || (context.links.is_permanent(node_id) && !context.is_responsive(node_id)))
+        && (is_renewal_due(context, node_id) || (links.is_permanent(node_id) && !may_work))
 }
 
 /// T3: keeps an on-demand link into the cell of each gossip peer that cannot be dialed.

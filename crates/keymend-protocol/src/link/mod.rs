@@ -121,6 +121,9 @@ pub(crate) struct Links {
     gossip_peers: BTreeSet<NodeId>,
     /// The peers whose link should have been replaced by now (S9).
     overdue_peers: BTreeSet<NodeId>,
+    /// R11: the peers that owe a range, as of the last tick. Their heartbeats can wait behind it, and a
+    /// new link would discard it, so their silence causes no dial before their link expires.
+    pub(crate) range_senders: BTreeSet<NodeId>,
     /// The held messages that the current input has released.
     released: VecDeque<(LinkId, Message)>,
 }

@@ -12,6 +12,7 @@ use keymend_crypto::THRESHOLD;
 
 use super::RecoveryTimer;
 use super::pull::Pull;
+use super::ranges::RangePass;
 use super::{ReconcileMessage, Reconciler};
 use crate::api::KeyState;
 use crate::cluster::Holders;
@@ -146,6 +147,8 @@ impl Reconciler {
             self.is_blank = false;
         }
         self.report_ranges(context, true);
+        context.links.range_senders =
+            self.range_pass.iter().flat_map(RangePass::list_awaited_helpers).collect();
         let may_lack_keys = self.may_lack_keys(context);
         let peers: Vec<_> = context
             .links

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use keymend_crypto::Scheme;
-use keymend_protocol::NodeId;
 use keymend_protocol::api::Operation;
 use keymend_protocol::key::CertifiedRecord;
-use keymend_sim::Cluster;
+use keymend_protocol::{AuditEvent, NodeId};
+use keymend_sim::{Cluster, Verdict};
 
 use crate::support::*;
 
@@ -106,9 +106,7 @@ fn link_that_becomes_slow_causes_few_repeated_requests() {
     // At 2 Mbit/s, per-key repairs that time out too early repeat too few bytes to exceed the bound.
     for (lose_shares, mbit_s) in [(by_range, 2), (by_key, 2), (by_key, 1)] {
         let (mut cluster, keys) = start_with_shares(5, 3000);
-        for helper in cluster.list_nodes() {
-            cluster.set_link_delay(SLOW_NODE, helper, SECOND / 100);
-        }
+        set_link_delays(&mut cluster, SECOND / 100);
         let lost_keys = lose_shares(&mut cluster, &keys);
         let fast = measure_repair(&mut cluster, &lost_keys);
 
@@ -125,6 +123,64 @@ fn link_that_becomes_slow_causes_few_repeated_requests() {
             "{mbit_s} Mbit/s: {slow:?}, against {fast:?}"
         );
     }
+}
+
+/// Rebuilds [`SLOW_NODE`], and calls `inject_fault` at two points of the pass.
+fn assert_pass_outlasts(inject_fault: impl Fn(&mut Cluster)) {
+    let (mut cluster, keys) = start_with_shares(5, 3000);
+    let restore_link = |cluster: &mut Cluster| {
+        cluster.set_bandwidth(SLOW_NODE, None);
+        set_link_delays(cluster, SECOND / 100);
+        cluster.run_for(SECOND);
+    };
+    restore_link(&mut cluster);
+    cluster.replace_node(SLOW_NODE);
+    let fast = measure_repair(&mut cluster, &keys);
+    for percent in [20, 50] {
+        restore_link(&mut cluster);
+        let start_bytes = cluster.count_received_bytes(SLOW_NODE);
+        let count_bytes = |cluster: &Cluster| cluster.count_received_bytes(SLOW_NODE) - start_bytes;
+        cluster.replace_node(SLOW_NODE);
+        cluster.wait_until("the pass has advanced", |cluster| {
+            100 * count_bytes(cluster) > percent * fast.byte_count
+        });
+        inject_fault(&mut cluster);
+        measure_repair(&mut cluster, &keys);
+        let events = cluster.get_audit_events(SLOW_NODE).iter();
+        let single_count =
+            events.filter(|event| matches!(event, AuditEvent::Repaired { .. })).count();
+        let byte_count = count_bytes(&cluster);
+        // The signing requests have their one key repaired first.
+        assert!(
+            single_count <= 1 && 4 * byte_count < 5 * fast.byte_count,
+            "{percent}%: {single_count} single repairs, {byte_count} bytes, against {fast:?}"
+        );
+    }
+}
+
+fn set_link_delays(cluster: &mut Cluster, delay: Duration) {
+    for helper in cluster.list_nodes() {
+        cluster.set_link_delay(SLOW_NODE, helper, delay);
+    }
+}
+
+/// Heartbeats wait behind the ranges in flight, so the helpers look silent for seconds.
+#[test]
+fn pass_continues_after_its_link_drops_to_1_mbit_s() {
+    assert_pass_outlasts(|cluster| cluster.set_bandwidth(SLOW_NODE, Some(1)));
+}
+
+/// TCP connections share a link, so at 1 Mbit/s all responses to a full range arrive after 5 s.
+#[test]
+fn pass_keeps_its_requests_while_no_frame_arrives() {
+    assert_pass_outlasts(|cluster| {
+        cluster.set_frame_hook(|_, recipient, _| {
+            if recipient == SLOW_NODE { Verdict::Hold } else { Verdict::Deliver }
+        });
+        cluster.run_for(5 * SECOND);
+        cluster.set_frame_hook(|_, _, _| Verdict::Deliver);
+        cluster.release_held_frames();
+    });
 }
 
 /// Each key sends about 3.5 KB to each of its holders, so the link needs 7 s for 500 of them.

@@ -62,6 +62,10 @@ impl RangePass {
         self.helpers.joined_at.is_some()
     }
 
+    pub(super) fn list_awaited_helpers(&self) -> impl Iterator<Item = NodeId> {
+        self.open.values().flat_map(|range| range.awaited.iter().copied())
+    }
+
     pub(super) fn collect_waits(&self, waits: &mut WaitList) {
         for range in self.open.values() {
             waits.add_waiters(WaitReason::Contributions, 1, range.awaited.iter().copied());

@@ -124,7 +124,12 @@ impl Reconciler {
     /// Stops waiting for the helpers that are silent, or much slower than the others. The second
     /// consecutive timeout without a majority ends the pass, since the pulls wait for it (P6).
     pub(in crate::reconcile) fn expire_range_requests(&mut self, context: &mut Context) {
-        let Some(pass) = &self.range_pass else { return };
+        let Some(pass) = &mut self.range_pass else { return };
+        // R11: if no helper is heard at all, this node's link is the cause, and a retry would join the
+        // same queue. The timeout of the links bounds this wait.
+        if !pass.open.is_empty() && pass.helpers.list_ready(context).is_empty() {
+            pass.progressed_at = context.get_now();
+        }
         let (mut overdue, mut is_stalled) = (BTreeSet::new(), false);
         let unanswered = pass
             .open

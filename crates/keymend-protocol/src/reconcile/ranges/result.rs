@@ -96,7 +96,12 @@ impl Reconciler {
             if !is_tick && unheard.iter().filter(|peer| context.is_responsive(**peer)).count() > 1 {
                 continue;
             }
+            // R11: if no page at all has arrived, the queries of tasks would only follow the pages.
+            let is_link_behind =
+                context.links.get_cell_peers().iter().all(|peer| unheard.contains(peer))
+                    && unheard.iter().any(|peer| context.is_responsive(*peer));
             let is_awaited = self.range_pass.is_some()
+                || is_link_behind
                 || unheard.iter().any(|peer| self.is_listing_expected(context, *peer, &last));
             key_ids.retain(|key_id| {
                 let has_task = self.has_task(key_id);
