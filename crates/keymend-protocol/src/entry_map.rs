@@ -1,8 +1,8 @@
 //! An ordered map of key entries, of which a job can take a snapshot without copying them (R9).
 
-use std::collections::{BTreeMap, btree_map};
+use std::collections::BTreeMap;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
-use std::ops::RangeBounds;
+use std::ops::{RangeBounds, RangeInclusive};
 use std::sync::Arc;
 
 use crate::cluster::Holders;
@@ -91,7 +91,12 @@ impl EntryMap {
 
     /// Returns the slots in `range`, in ascending order. Counting them does not visit them.
     pub(crate) fn list_slots(&self, range: impl RangeBounds<KeyId>) -> impl Iterator<Item = &Slot> {
-        self.list_buckets(&range).flat_map(move |(_, slots)| {
+        let (first, last) = get_bucket_range(&range).into_inner();
+        self.buckets.range(first..=last).flat_map(move |(bucket, slots)| {
+            // A search of each bucket would cost a dozen cache misses.
+            if ![first, last].contains(bucket) {
+                return &slots[..];
+            }
             let is_below = |slot: &Slot| !(range.start_bound(), Unbounded).contains(&slot.key_id);
             let slots = &slots[slots.partition_point(is_below)..];
             &slots[..slots.partition_point(|slot| range.contains(&slot.key_id))]
@@ -102,21 +107,19 @@ impl EntryMap {
     pub(crate) fn take_snapshot(&self, range: impl RangeBounds<KeyId>) -> Self {
         Self {
             buckets: self
-                .list_buckets(&range)
+                .buckets
+                .range(get_bucket_range(&range))
                 .map(|(bucket, slots)| (*bucket, slots.clone()))
                 .collect(),
         }
     }
+}
 
-    fn list_buckets(
-        &self,
-        range: &impl RangeBounds<KeyId>,
-    ) -> btree_map::Range<'_, u8, Arc<Vec<Slot>>> {
-        let get_bucket = |bound: Bound<&KeyId>, default| match bound {
-            Included(key_id) | Excluded(key_id) => key_id.0[0],
-            Unbounded => default,
-        };
-        let first = get_bucket(range.start_bound(), u8::MIN);
-        self.buckets.range(first..=get_bucket(range.end_bound(), u8::MAX).max(first))
-    }
+fn get_bucket_range(range: &impl RangeBounds<KeyId>) -> RangeInclusive<u8> {
+    let get_bucket = |bound: Bound<&KeyId>, default| match bound {
+        Included(key_id) | Excluded(key_id) => key_id.0[0],
+        Unbounded => default,
+    };
+    let first = get_bucket(range.start_bound(), u8::MIN);
+    first..=get_bucket(range.end_bound(), u8::MAX).max(first)
 }

@@ -65,11 +65,11 @@ impl Helpers {
     }
 
     /// Returns the peers that can help now.
-    pub(super) fn list_ready(&self, context: &Context) -> Vec<NodeId> {
+    pub(super) fn list_ready(&self, context: &Context) -> impl Iterator<Item = NodeId> {
         let is_ready = |peer: &NodeId| {
             self.find_answer(*peer).flatten().is_some() && context.is_responsive(*peer)
         };
-        context.links.get_cell_peers().iter().copied().filter(is_ready).collect()
+        context.links.get_cell_peers().iter().copied().filter(is_ready)
     }
 
     pub(super) fn have_all_answered(&self, context: &Context) -> bool {

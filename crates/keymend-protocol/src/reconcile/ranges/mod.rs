@@ -150,7 +150,7 @@ impl Reconciler {
     pub(super) fn advance_range_pass(&mut self, context: &mut Context) {
         let Some(pass) = &self.range_pass else { return };
         let Some(joined_at) = pass.helpers.joined_at else { return };
-        let (now, ready) = (context.get_now(), pass.helpers.list_ready(context));
+        let (now, ready) = (context.get_now(), Vec::from_iter(pass.helpers.list_ready(context)));
         let has_helpers = are_enough(context, ready.len());
         let can_gain_helpers = !pass.helpers.have_all_answered(context)
             && now - joined_at.max(pass.progressed_at) < ANSWER_TIMEOUT;

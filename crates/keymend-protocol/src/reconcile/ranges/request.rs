@@ -127,7 +127,7 @@ impl Reconciler {
         let Some(pass) = &mut self.range_pass else { return };
         // R11: if no helper is heard at all, this node's link is the cause, and a retry would join the
         // same queue. The timeout of the links bounds this wait.
-        if !pass.open.is_empty() && pass.helpers.list_ready(context).is_empty() {
+        if !pass.open.is_empty() && pass.helpers.list_ready(context).next().is_none() {
             pass.progressed_at = context.get_now();
         }
         let (mut overdue, mut is_stalled) = (BTreeSet::new(), false);
@@ -138,6 +138,9 @@ impl Reconciler {
         let majority_delay = unanswered
             .map_or(Duration::ZERO, |range| context.get_now() - range.stamp.sent_at)
             .max(pass.majority_delay);
+        let cell_peers = context.links.get_cell_peers().iter();
+        let linked: Vec<_> =
+            cell_peers.filter(|peer| context.links.get_boot_id(**peer).is_some()).collect();
         for range in pass.open.values() {
             // Without a majority, this node's own link is the likeliest cause.
             let stalled_at = pass.progressed_at.max(range.stamp.sent_at) + MAX_REPAIR_TIMEOUT;
@@ -147,7 +150,7 @@ impl Reconciler {
             let is_overdue = |helper: &&NodeId| {
                 let deadline =
                     if range.keys.required == Some(**helper) { stalled_at } else { late_at };
-                context.get_now() > deadline || context.links.get_boot_id(**helper).is_none()
+                context.get_now() > deadline || linked.binary_search(helper).is_err()
             };
             overdue.extend(range.awaited.iter().filter(is_overdue));
             is_stalled |= range.answered_at.is_none()
