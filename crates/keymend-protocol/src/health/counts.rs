@@ -44,8 +44,9 @@ pub(crate) struct HolderHistogram {
 impl HolderHistogram {
     /// Adds `change` to the total of `key_id`, if this node is the one of `holders` that counts it.
     fn count_key(&mut self, key_id: &KeyId, holders: Holders, change: isize) {
+        let states = holders.map(|holder| self.states.get(&holder));
         let list_states = |requirement| {
-            let states = holders.iter().filter_map(|holder| self.states.get(holder));
+            let states = states.into_iter().flatten();
             states.filter(move |(state, _)| state.meets_requirement(key_id, requirement))
         };
         // The holders agree on announced conditions, but not on the progress of a recovery.
