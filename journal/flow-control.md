@@ -38,8 +38,21 @@ request is lost, and the window barely changes.
 The target was 50 ms at first. A loaded node holds back background frames, and at one window size a random delay cannot be told
 from a slow link. By calculation the window would then have stayed at its minimum, so the target is 100 ms.
 
+## A link that drops to 1 Mbit/s during a pass
+
+The ranges in flight then take up to 20 s. With 3,000 shares, 1,150 to 2,260 keys fell back to single repairs, at 1.7 to 2.4 times the
+bytes, and one rebuild on 12 nodes had 558 keys blocked after 60 s. I blamed the end of the pass for lack of responsive helpers. A grace period
+there changed nothing. A trace showed three causes:
+
+| Cause | Fix | Effect |
+|---|---|---|
+| Heartbeats wait behind the ranges. After 2.5 s of silence the node dialed new links, and the helpers closed the old ones with the ranges in them | No dial while a peer owes a range, until its link expires after 15 s | 1 single repair, of the key that was signing, in all 10 cases |
+| If the connections share the link evenly, no response is complete for 5 s, and every helper was dismissed after 3 s | No range times out while no helper is heard | 1,650 to 2,900 single repairs became none |
+| After the pass, the inventory pages were more than 400 ms late, so the node queried every stored key: 755 KB | It waits while no page at all has arrived | Below 1.25 times the bytes, from 1.37 |
+
+On 12 nodes the first two fixes left 1.2 to 1.6 times the bytes of a fast link. That includes 15 to 40 s of signing and of the peers' pulls.
+
 ## Limits
 
-If a link drops from an unlimited rate to 1 or 2 Mbit/s during a pass, the ranges in flight take many seconds, and signing on that
-node waits behind them. In 10 such simulated cases the rebuild always finished; the two worst took 1.4 and 2.2 times the bytes.
-The follow-up of stalled versions (V3) has no such window: about 1,000 of them keep a link of 2 Mbit/s full.
+Signing on that node waits behind the ranges in flight. By calculation, links expire below 0.35 Mbit/s before a full range has arrived.
+The follow-up of stalled versions (V3) has no window: about 1,000 of them keep a link of 2 Mbit/s full.

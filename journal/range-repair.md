@@ -62,8 +62,31 @@ requests from the moment of the replacement, and rebuilds of up to 8 s. The part
 I had assumed that a pass cannot affect safety, because the pulls decide. But the pulls relied on a task that watches each repair's write, and
 a pass has no tasks. The first 200,000 seeds did not show that.
 
-## Memory
+## Where the time goes now
 
-A share still takes about 1.4 KB, and the target is 1 KB. By calculation its six allocations alone are 1,056 bytes, of which the
-certificate has 448 and the record 352. Three indexes add about 250. Reaching the target needs one packed allocation per key, or
-certificates that are read from the disk.
+The same 12 nodes on Zen 5, with `keymend local replace-node`. The machine's load average was 20 to 50.
+
+| | 04cd142, 2 runs | Ranges, 5 runs |
+|---|---|---|
+| Whole command, s | 5.4, 5.6 | 0.75 to 0.91 |
+| CPU per share, µs | 262, 264 | 55 to 60 |
+| Requester: jobs; event loop; store; audit log | 21; 50; 11; 4 | 16; 6; 6; 1 |
+| Helpers: jobs; event loops; audit logs | 1; 152; 23 | 17; 7; 3 |
+
+The event loop and the storage thread are serial, so each bounds the rebuild at 0.6 s. Curve arithmetic is a quarter of the
+requester's profile, and no other function of either side has more than 6%.
+
+A rebuild of 6,250 shares on 48 nodes is mostly fixed costs. From the node's audit log, in ms since its start:
+
+| | No load | `brief`, on a busy machine |
+|---|---|---|
+| Approval accepted | 54 | 36 |
+| First range durable: 47 handshakes, the merge, the counts | 85 | 90 |
+| The window admits full ranges | 134 | 162 |
+| Last range durable | 165 | 220 |
+| The harness has read the last report | | 337 |
+
+The transfer itself takes 30 to 60 ms, and its bound is 6,250 times 6 µs. **The target of 0.15 s is missed.** Skipping the window's
+growth would gain 50 to 70 ms, but a first window of even 32 keys makes requests late on slow links ([flow-control.md](flow-control.md)).
+
+[share-memory.md](share-memory.md) covers the memory per share.

@@ -29,13 +29,13 @@ and `tests/transcripts/generate.py --check`. There is no relayed variant of the 
 | 1 | **Blocking.** A round 1 message that precedes its proposal holds the sender's half of a VOLE outside the pool, and `erase_secrets` missed it. Two corrupt signers could keep such messages queued. After a *detected* restore of a memory snapshot, the victim would send a second `δ` for those halves, which reveals the key. Both VOLEs were affected | `erases_the_halves_of_early_messages_after_a_suspension` failed on the draft | Fixed in 20d5f76 |
 | 2 | The test of the anti-replay window waited only 10 s, and never changed the coordinator's boot ID | Reading | Tests and mutations added in db2391d |
 | 3 | The docs implied that stolen memory is harmless after 11 minutes. But it also has TLS keys, which open recorded deliveries of seeds for up to an hour | Reading | Corrected to 71 minutes in db2391d |
-| 4 | The leak scan of real nodes knew neither triple seeds nor VOLEs | Reading | Seeds added in db2391d. The scan cannot learn the secrets of a VOLE, because no frame contains them |
+| 4 | The leak scan of real nodes knew neither triple seeds nor VOLEs | Reading | Seeds added in db2391d. VOLEs added later: no frame contains their secrets, so both leak checks take them from the jobs' results |
 | 5 | With a pool, an *undetected* restore of a memory snapshot reveals ECDSA keys despite fresh entropy, in both modes. Before, that needed an open session | Reading | Outside the threat model; documented |
 | 6 | A signer removes its VOLEs before it verifies the client's signature, so each forged proposal costs an honest pair one VOLE | Simulated below | Documented, not bounded. A replayed valid request would cost the same |
 | 7 | The receiver states a refill's urgency, so any cell peer can keep 8 unpaced jobs running | Reading | Documented, without a rate limit |
 | 8 | Any cell peer can open new seed subscriptions, and each makes the owners update the whole cell | Reading | Bounded background work |
 | 9 | The base OT seeds serve both the setup's extension and the seed trees. That is sound with a random oracle, but it was not listed | Reading | Documented |
-| 10 | Seeds, setups and VOLEs expire in `handle_tick`, which runs only while the node serves. A node in `upgrade_required` keeps them past their lifetimes. It signs nothing then, and keeps its anti-replay windows too | Reading | Open at 9be6c3b |
+| 10 | Seeds, setups and VOLEs expire in `handle_tick`, which runs only while the node serves. A node in `upgrade_required` keeps them past their lifetimes. It signs nothing then, and keeps its anti-replay windows too | Reading | Confirmed and fixed later: they now expire in every state |
 
 For finding 6, one holder sent forged proposals for 2 s, while three honest holders signed 50 requests/s. The round trip was 60 ms and
 the bandwidth unlimited. Each row is one simulated run, and no request failed or was late.
