@@ -7,6 +7,7 @@ use std::io::{BufWriter, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use keymend_crypto::Curve;
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::ClusterState;
 use keymend_protocol::deal::DealMessage;
