@@ -41,7 +41,7 @@ pub(super) struct SigningCoordination {
     pub(super) request: Arc<Request>,
     pub(super) key_id: KeyId,
     pub(super) target: SigningTarget,
-    admitted_at: Instant,
+    pub(super) admitted_at: Instant,
     /// How long the request's first job took, with its wait for this node's other jobs.
     pub(super) own_delay: Duration,
     pub(super) deadline: Instant,

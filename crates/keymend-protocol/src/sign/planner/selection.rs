@@ -54,6 +54,8 @@ struct Rank {
 #[derive(Clone, Copy)]
 struct Candidate {
     node_id: NodeId,
+    /// Whether the holder can sign without a repair or an ECDSA setup.
+    is_ready: bool,
     /// Whether an attempt that needs every holder can count on this one.
     is_reliable: bool,
     penalty: u32,
@@ -97,7 +99,7 @@ impl Planner {
             let methods = self.schemes.list_methods(version, coordination.id);
             let method = *methods.last().expect("every scheme has a method for 3 signers");
             let (candidates, silent_count) =
-                self.list_candidates(context, version, method, history);
+                self.list_candidates(context, version, method, coordination);
             if silent_count > 0
                 && candidates.len() + silent_count >= THRESHOLD - 1
                 && matches!(fallback, Selection::Impossible)
@@ -164,10 +166,11 @@ impl Planner {
         context: &mut Context,
         version: &HeldVersion,
         method: Method,
-        history: &History,
+        SigningCoordination { history, admitted_at, .. }: &SigningCoordination,
     ) -> (Vec<Candidate>, usize) {
         let (now, scheme) = (context.get_now(), version.record.descriptor.scheme);
         let (mut candidates, mut silent_count) = (Vec::with_capacity(HOLDER_COUNT - 1), 0);
+        let (grace_period, mut ready_count) = (self.common_delay.get_grace_period(now), 0);
         for node_id in version.record.holders {
             let holder = history.find_holder(node_id);
             let versions = holder.and_then(|holder| holder.versions.as_ref());
@@ -177,12 +180,17 @@ impl Planner {
             {
                 continue;
             }
+            let is_prepared = self.schemes.is_prepared(context, method, scheme, node_id);
+            let is_responsive = context.is_responsive(node_id);
+            let health = context.get_health(node_id);
+            let is_ready = health.is_recovered && (is_prepared || method == Method::Frost);
+            ready_count +=
+                usize::from(is_ready && is_responsive && health.get_silence(now) < 2 * grace_period);
             if context.is_silent(node_id) {
                 silent_count += 1;
                 context.probe_peer(node_id);
                 continue;
             }
-            let is_prepared = self.schemes.is_prepared(context, method, scheme, node_id);
             let jitter = Duration::from_micros(context.rng.random_range(0..LATENCY_JITTER_US));
             let has_fault = context.has_announced_fault(node_id);
             let health = context.get_health(node_id);
@@ -196,6 +204,7 @@ impl Planner {
             let failure_score = holder.map_or(0, |holder| holder.failure_score);
             candidates.push(Candidate {
                 node_id,
+                is_ready,
                 is_reliable: failure_score == 0 && !has_fault && health.is_reliable(now),
                 penalty: failure_score * FAILURE_PENALTY
                     + health.get_penalty(now)
@@ -204,6 +213,11 @@ impl Planner {
                 delay,
                 preparation: preparation + jitter,
             });
+        }
+        // R9: a recovering holder needs repairs and setups first. Under congestion, those would delay
+        // the ready holders further, and more requests would then select recovering ones.
+        if ready_count >= THRESHOLD - 1 && now - *admitted_at < 8 * grace_period {
+            candidates.retain(|candidate| candidate.is_ready);
         }
         (candidates, silent_count)
     }
