@@ -24,7 +24,7 @@ use crate::driver::{Clock, Driver, Event, EventSender, Services};
 use crate::identity::open_directory;
 use crate::listener::bind_listener;
 use crate::metrics::Metrics;
-use crate::peer::Connector;
+use crate::peer::{Connector, HandshakeThread};
 use crate::server::{Drain, HttpServer, TimeBudget, create_acceptor, create_health_router};
 use crate::storage::{
     AuditWriter, ClusterStore, InventoryMarker, StoreWriter, StoredData, load_entries,
@@ -45,12 +45,11 @@ pub struct NodeServer {
     receiver: UnboundedReceiver<Event>,
     events: EventSender,
     handle: NodeHandle,
-    connector: Connector,
     acceptor: TlsAcceptor,
     metrics: Arc<Metrics>,
     anonymous_budget: Arc<TimeBudget>,
     pub(crate) drain: Arc<Drain>,
-    peer_listener: TcpListener,
+    peer_task: JoinSet<()>,
     api_listener: TcpListener,
     metrics_listener: Option<TcpListener>,
 }
@@ -81,7 +80,8 @@ impl NodeServer {
         let connector = Connector::new(&key, config.peer_listen.ip());
         let services = Services {
             clock,
-            connector: connector.clone(),
+            handshakes: HandshakeThread::start_thread(connector)
+                .map_err(|cause| NodeError::System { operation: "start a thread", cause })?,
             audit: AuditWriter::start_thread(
                 config,
                 key.clone(),
@@ -123,6 +123,11 @@ impl NodeServer {
         let api_listener = bind_listener("api_listen", config.api_listen)?;
         let bind_metrics = |address: SocketAddr| bind_listener("metrics_listen", address);
         let metrics_listener = config.metrics_listen.map(bind_metrics).transpose()?;
+        let (mut peer_task, sender) = (JoinSet::new(), events.clone());
+        let on_connection =
+            move |connection| sender.send_event(Event::Connected(Box::new(connection), None));
+        (services.handshakes.accept_peers(&mut peer_task, peer_listener, on_connection))
+            .map_err(|cause| NodeError::System { operation: "accept peers", cause })?;
         tracing::info!(
             %node_id,
             version = %*keymend_protocol::VERSION,
@@ -140,12 +145,11 @@ impl NodeServer {
             receiver,
             events,
             handle,
-            connector,
             acceptor,
             metrics,
             anonymous_budget,
             drain: Arc::default(),
-            peer_listener,
+            peer_task,
             api_listener,
             metrics_listener,
         })
@@ -160,12 +164,8 @@ impl NodeServer {
     ///
     /// Returns [`NodeError::Fenced`] if the node stops by itself (T2).
     pub async fn run_until(self, stop_signal: impl Future<Output = ()>) -> Result<(), NodeError> {
-        let (mut driver_task, mut peer_task) = (JoinSet::new(), JoinSet::new());
+        let (mut driver_task, mut peer_task) = (JoinSet::new(), self.peer_task);
         driver_task.spawn(unconstrained(self.driver.run_loop(self.receiver)));
-        let events = self.events.clone();
-        peer_task.spawn(self.connector.accept_peers(self.peer_listener, move |connection| {
-            events.send_event(Event::Connected(Box::new(connection), None));
-        }));
 
         let health_router =
             create_health_router(self.handle.clone(), self.metrics.clone(), self.drain.clone());

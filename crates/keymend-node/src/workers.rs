@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// S9: jobs leave copies of secrets on the stack, of which this much is zeroed after each batch.
 const ZEROED_STACK_BYTES: usize = 128 << 10;
+/// R9: on a busy core, a background thread gets a ninth of the time of a signing thread.
+pub(crate) const BACKGROUND_NICE_INCREMENT: i32 = 10;
 const POISONED: &str = "no thread panics while it holds the queue";
 
 /// Runs jobs of type `J` in order of submission, on as few threads as keep up with them.
@@ -169,7 +171,7 @@ impl<J: Send + 'static, R: 'static> Shared<J, R> {
 
 /// Sets the calling thread's nice value to that of the process plus `increment`. Only Linux has a
 /// nice value per thread.
-fn lower_thread_priority(increment: i32) {
+pub(crate) fn lower_thread_priority(increment: i32) {
     use rustix::process::{getpid, getpriority_process, setpriority_process};
     if cfg!(target_os = "linux")
         && let Err(error) = getpriority_process(Some(getpid()))

@@ -40,7 +40,7 @@ use self::scheduler::Scheduler;
 use self::status_log::StatusLog;
 use crate::handle::MergeReply;
 use crate::metrics::Metrics;
-use crate::peer::{Connection, Connector, LinkSet};
+use crate::peer::{Connection, HandshakeThread, LinkSet};
 use crate::server::TimeBudget;
 use crate::storage::{AuditWriter, InventoryMarker, StoreWriter, Write};
 
@@ -76,7 +76,7 @@ pub(crate) struct Driver {
 /// What the event loop uses but does not create.
 pub(crate) struct Services {
     pub clock: Clock,
-    pub connector: Connector,
+    pub handshakes: HandshakeThread,
     pub store: StoreWriter,
     pub audit: AuditWriter,
     pub inventory_marker: InventoryMarker,
@@ -287,14 +287,11 @@ impl Driver {
     }
 
     fn dial_peer(&self, node_id: NodeId, address: String) {
-        let (connector, events) = (self.services.connector.clone(), self.services.events.clone());
-        tokio::spawn(async move {
-            events.send_event(match connector.dial_peer(&address).await {
-                Ok(connection) => Event::Connected(Box::new(connection), Some(node_id)),
-                Err(error) => {
-                    tracing::debug!(%node_id, address, %error, "cannot connect to a peer");
-                    Event::DialFailed(node_id)
-                }
+        let events = self.services.events.clone();
+        self.services.handshakes.dial_peer(address, move |connection| {
+            events.send_event(match connection {
+                Some(connection) => Event::Connected(Box::new(connection), Some(node_id)),
+                None => Event::DialFailed(node_id),
             });
         });
     }

@@ -5,13 +5,11 @@ use std::time::Duration;
 
 use keymend_protocol::Priority;
 
-use crate::workers::{PoolOptions, WorkerPool};
+use crate::workers::{BACKGROUND_NICE_INCREMENT, PoolOptions, WorkerPool};
 
 /// The most time that one turn of the event loop spends on jobs. Without a limit, an overload would
 /// queue in the sockets, where the protocol can neither see nor refuse it (S6).
 const INLINE_BUDGET: Duration = Duration::from_micros(500);
-/// R9: on a busy core, a background thread gets a ninth of the time of a signing thread.
-const BACKGROUND_NICE_INCREMENT: i32 = 10;
 
 /// Runs signing jobs on the event loop while they fit into a turn, which saves two wake-ups each.
 /// The excess goes to a pool, so a hot key can use several cores. Background jobs never run on the

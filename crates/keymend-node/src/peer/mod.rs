@@ -2,10 +2,12 @@
 
 mod connect;
 mod framing;
+mod handshakes;
 mod link;
 mod link_set;
 mod tls;
 
+pub(crate) use self::handshakes::HandshakeThread;
 pub use connect::probe_peer_address;
 pub(crate) use connect::{Connection, Connector};
 pub(crate) use link_set::LinkSet;

@@ -184,8 +184,9 @@ impl Planner {
             let is_responsive = context.is_responsive(node_id);
             let health = context.get_health(node_id);
             let is_ready = health.is_recovered && (is_prepared || method == Method::Frost);
-            ready_count +=
-                usize::from(is_ready && is_responsive && health.get_silence(now) < 2 * grace_period);
+            ready_count += usize::from(
+                is_ready && is_responsive && health.get_silence(now) < 2 * grace_period,
+            );
             if context.is_silent(node_id) {
                 silent_count += 1;
                 context.probe_peer(node_id);

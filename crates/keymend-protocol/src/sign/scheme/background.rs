@@ -1,26 +1,26 @@
 //! Runs the jobs of ECDSA setups and refills, and paces those that no request has caused (R9).
 //!
-//! Such jobs run one at a time. Each is followed by a pause in proportion to its cost, so that they
-//! take a fixed part of one core, however many peers return at once.
+//! Such jobs run one at a time. Each is followed by a pause in proportion to its duration, which
+//! includes its wait for a core. So they yield to other work, however many peers return at once.
 
 use std::time::Duration;
 
 use super::{SchemeResult, Schemes};
 use crate::schedule::JobResult;
 use crate::sign::SigningTimer;
-use crate::{Context, NodeId, Priority};
+use crate::{Context, Instant, NodeId, Priority};
 
-/// The pause after a job, as a multiple of its cost: a fifth of a core.
+/// The pause after a job, as a multiple of its duration: at most a fifth of a core.
 const PAUSE_FACTOR: u32 = 4;
-/// The same while this node recovers or its signing jobs queue: a twentieth of a core.
-const YIELDING_PAUSE_FACTOR: u32 = 19;
-const MAX_UNDELAYED_BACKLOG: Duration = Duration::from_millis(2);
+/// Limits the effect of a process that was paused during a job.
+const MAX_PAUSE: Duration = Duration::from_secs(1);
 
 /// The slot of the paced jobs.
 #[derive(Default)]
 pub(super) struct Pacer {
     /// The peer whose job is running, or was the last before the current pause.
     occupant: Option<NodeId>,
+    started_at: Instant,
     /// Whether this node's recovery was complete at the last tick.
     pub(super) is_recovered: bool,
 }
@@ -43,20 +43,17 @@ impl Schemes {
         work: impl FnOnce() -> SchemeResult + Send + 'static,
     ) {
         if is_paced {
-            self.pacer.occupant = Some(peer_id);
-            context.start_job(Priority::Background, move || {
-                SchemeResult::Paced(cost, Box::new(work()))
-            });
+            (self.pacer.occupant, self.pacer.started_at) = (Some(peer_id), context.get_now());
+            context.start_job(Priority::Background, move || SchemeResult::Paced(Box::new(work())));
         } else {
             self.backlog += cost;
             context.start_pool_job(move || JobResult::Signing(cost, work().into()));
         }
     }
 
-    pub(super) fn start_pause(&mut self, context: &mut Context, cost: Duration) {
-        let is_yielding = !self.pacer.is_recovered || self.backlog > MAX_UNDELAYED_BACKLOG;
-        let factor = if is_yielding { YIELDING_PAUSE_FACTOR } else { PAUSE_FACTOR };
-        context.start_timer(cost * factor, SigningTimer::PairJobs);
+    pub(super) fn start_pause(&mut self, context: &mut Context) {
+        let duration = context.get_now() - self.pacer.started_at;
+        context.start_timer(MAX_PAUSE.min(PAUSE_FACTOR * duration), SigningTimer::PairJobs);
     }
 
     /// Ends the pause, and offers the slot to each peer in turn.

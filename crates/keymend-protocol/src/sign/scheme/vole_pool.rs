@@ -54,8 +54,9 @@ pub(super) struct VolePool {
     usage: EventRate,
     /// The receiver halves that refills have yielded.
     pub(super) throughput: EventRate,
-    /// The receiver halves that were used and have not been requested again.
-    consumed_count: usize,
+    /// The receiver halves that were used and have not been requested again. A batch can make it
+    /// negative. R9: so only paced refills enlarge the reserve, which grows under congestion.
+    consumed_count: isize,
     /// The smoothed duration of the refills that are not paced. It grows with the load.
     refill_time: Duration,
 }
@@ -166,7 +167,7 @@ impl VolePool {
         let (count, urgency) = match self.consumed_count {
             // Otherwise these would stay behind the awaited ones, and the pool would remain empty.
             _ if is_urgent => (batch_size, Urgency::Awaited),
-            0 => (window.min(MAX_BATCH_SIZE), Urgency::Reserve),
+            ..=0 => (window.min(MAX_BATCH_SIZE), Urgency::Reserve),
             _ => (batch_size, Urgency::Replacement),
         };
         (is_needed && spare_count < window + self.usage.estimate_count(now, covered_time))
@@ -184,7 +185,11 @@ impl VolePool {
     }
 
     pub(super) fn insert_refill(&mut self, refill_id: u64, refill: Refill) {
-        self.consumed_count = self.consumed_count.saturating_sub(refill.count);
+        let remainder = self.consumed_count - refill.count as isize;
+        self.consumed_count = match refill.urgency {
+            Urgency::Replacement => remainder,
+            Urgency::Awaited | Urgency::Reserve => remainder.max(self.consumed_count.min(0)),
+        };
         self.refills.insert(refill_id, refill);
     }
 
