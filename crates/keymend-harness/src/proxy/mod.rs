@@ -11,16 +11,18 @@ use std::future::poll_fn;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::{StreamExt, stream};
 use keymend_protocol::NodeId;
-use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWriteExt, Interest, ReadBuf};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{Mutex, Semaphore, mpsc, watch};
 use tokio::time::Instant;
 
 use self::link::LinkQueue;
@@ -29,12 +31,16 @@ use crate::scenario::ClusterSettings;
 /// The bytes in transit in one direction of one connection, like a TCP window.
 const WINDOW_BYTES: usize = 16 << 20;
 const READ_BYTES: usize = 256 << 10;
+const MAX_PACKETS_PER_WRITE: usize = 32;
+const ABANDONMENT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The simulated network of one cluster.
 #[derive(Clone)]
 pub struct Proxy {
     settings: Arc<ClusterSettings>,
     topology: watch::Sender<Topology>,
+    /// Connections resume one at a time after a partition, so that they delay no other connection.
+    resumption: Arc<Mutex<()>>,
     runtime: Handle,
 }
 
@@ -48,6 +54,13 @@ struct Topology {
     partition_count: usize,
     /// Whether the queues in `links` apply yet.
     is_rate_limited: bool,
+}
+
+impl Topology {
+    fn is_connected(&self, route: Route) -> bool {
+        route.source.and_then(|source| self.partitions.get(&source))
+            == self.partitions.get(&route.target)
+    }
 }
 
 /// The two ends of a connection.
@@ -64,7 +77,12 @@ type Queues = Option<[Arc<LinkQueue>; 2]>;
 impl Proxy {
     /// Creates a proxy whose tasks run on `runtime` and end with it.
     pub fn new(settings: ClusterSettings, runtime: Handle) -> Self {
-        Self { settings: Arc::new(settings), topology: watch::Sender::default(), runtime }
+        Self {
+            settings: Arc::new(settings),
+            topology: watch::Sender::default(),
+            resumption: Arc::default(),
+            runtime,
+        }
     }
 
     /// Opens a listener that forwards to `address` of `node`, and returns its address.
@@ -134,7 +152,15 @@ impl Proxy {
             source: self.topology.borrow().nodes_by_address.get(&source_ip).copied(),
             target,
         };
-        self.wait_until_connected(route).await;
+        // A partition drops the SYN, so a dial that was abandoned meanwhile never reaches the target.
+        while !self.topology.borrow().is_connected(route) {
+            let _ =
+                tokio::time::timeout(ABANDONMENT_POLL_INTERVAL, self.wait_until_connected(route))
+                    .await;
+            if inbound.ready(Interest::READABLE | Interest::WRITABLE).await?.is_read_closed() {
+                return Ok(());
+            }
+        }
         let mut outbound = TcpStream::connect(address).await?;
         inbound.set_nodelay(true)?;
         outbound.set_nodelay(true)?;
@@ -166,7 +192,7 @@ impl Proxy {
             queue.map_or(now, |queue| queue.enqueue_packet(now, packet.len()))
         };
         let (departures, mut in_transit) = mpsc::unbounded_channel();
-        let (arrivals, mut arrived) = mpsc::unbounded_channel();
+        let (arrivals, arrived) = mpsc::unbounded_channel();
         let read_packets = async {
             let packet_bytes = outgoing.map_or(READ_BYTES, LinkQueue::get_packet_bytes);
             let mut chunk = Bytes::new();
@@ -192,9 +218,16 @@ impl Proxy {
             Ok(())
         };
         let write_packets = async {
-            while let Some(packet) = self.receive_packet(route, &mut arrived).await {
-                writer.write_all(&packet).await?;
-                window.add_permits(packet.len());
+            let packets = stream::unfold(arrived, |mut arrived| async move {
+                Some((self.receive_packet(route, &mut arrived).await?, arrived))
+            });
+            // Packets that are due together share a write, as they would share a TCP segment.
+            let mut batches = pin!(packets.ready_chunks(MAX_PACKETS_PER_WRITE));
+            while let Some(batch) = batches.next().await {
+                let bytes =
+                    if let [packet] = &batch[..] { packet.clone() } else { batch.concat().into() };
+                writer.write_all(&bytes).await?;
+                window.add_permits(bytes.len());
             }
             writer.shutdown().await
         };
@@ -237,12 +270,11 @@ impl Proxy {
     }
 
     async fn wait_until_connected(&self, route: Route) {
-        let is_connected = |topology: &Topology| {
-            route.source.and_then(|source| topology.partitions.get(&source))
-                == topology.partitions.get(&route.target)
-        };
+        let is_connected = |topology: &Topology| topology.is_connected(route);
         if !is_connected(&self.topology.borrow()) {
             self.topology.subscribe().wait_for(is_connected).await.expect("self owns a sender");
+            let _turn = self.resumption.lock().await;
+            tokio::task::yield_now().await;
         }
     }
 }
@@ -296,9 +328,10 @@ mod tests {
         let socket = TcpSocket::new_v4().unwrap();
         socket.bind((source, 0).into()).unwrap();
         let (mut reader, mut writer) = socket.connect(address).await.unwrap().into_split();
-        let mut echoed = Vec::new();
-        let write_bytes = async move { writer.write_all(bytes).await };
-        tokio::try_join!(write_bytes, reader.read_to_end(&mut echoed)).unwrap();
+        let mut echoed = vec![0; bytes.len()];
+        tokio::try_join!(writer.write_all(bytes), reader.read_exact(&mut echoed)).unwrap();
+        drop(writer);
+        reader.read_to_end(&mut echoed).await.unwrap();
         echoed
     }
 
@@ -324,6 +357,22 @@ mod tests {
         assert!(started.elapsed() >= Duration::from_millis(498));
         let client_queues = proxy.find_queues(Route { source: None, target: NodeId(1) });
         assert!(client_queues.iter().all(Option::is_none));
+    }
+
+    #[tokio::test]
+    async fn drops_a_dial_that_was_abandoned_during_a_partition() {
+        let (proxy, _) = start_proxy(None).await;
+        let server = TcpListener::bind("127.0.9.3:0").await.unwrap();
+        let address = proxy.add_listener(NodeId(3), server.local_addr().unwrap()).unwrap();
+        proxy.partition_nodes(&[NodeId(3)]);
+        let mut abandoned = TcpStream::connect(address).await.unwrap();
+        abandoned.write_u8(1).await.unwrap();
+        abandoned.shutdown().await.unwrap();
+        assert!(abandoned.read_u8().await.is_err());
+        let mut pending = TcpStream::connect(address).await.unwrap();
+        pending.write_u8(2).await.unwrap();
+        proxy.heal_nodes(&[NodeId(3)]);
+        assert_eq!(server.accept().await.unwrap().0.read_u8().await.unwrap(), 2);
     }
 
     #[tokio::test]
