@@ -40,8 +40,8 @@ pub(crate) struct PeerHealth {
     /// Follows faster responses at once, and slower ones gradually.
     response_floor: Option<Duration>,
     delay: DelayEstimate,
-    /// By how much the latest first response exceeded the round trip, and when it arrived.
-    latest_delay: (Duration, Instant),
+    /// The arrivals of the first and the latest of the consecutive responses that were far behind.
+    backlog_period: Option<(Instant, Instant)>,
     /// The load in the latest frame, and when that arrived.
     load: (Duration, Instant),
     /// When the requests were sent that no signing message from the peer has followed, oldest first.
@@ -105,23 +105,34 @@ impl PeerHealth {
     }
 
     /// Notes that the first response of an attempt arrived after `elapsed`.
-    pub(crate) fn record_response(&mut self, now: Instant, elapsed: Duration) {
+    pub(crate) fn record_response(
+        &mut self,
+        now: Instant,
+        elapsed: Duration,
+        latency_target: Duration,
+    ) {
         let raised = self
             .response_floor
             .map(|floor| floor + elapsed.saturating_sub(floor).min(MAX_DELAY_SAMPLE) / 16);
         self.response_floor = Some(raised.map_or(elapsed, |floor| floor.min(elapsed)));
-        self.latest_delay = (elapsed.saturating_sub(self.get_round_trip()), now);
-        self.delay.record_sample(now, self.latest_delay.0);
+        let delay = elapsed.saturating_sub(self.get_round_trip());
+        self.delay.record_sample(now, delay);
+        let start = self.find_backlog_start(now, latency_target).unwrap_or(now);
+        self.backlog_period = (delay > latency_target / 3).then_some((start, now));
+    }
+
+    fn find_backlog_start(&self, now: Instant, latency_target: Duration) -> Option<Instant> {
+        let (start, end) = self.backlog_period?;
+        (now - end < latency_target).then_some(start)
     }
 
     /// S6: returns whether the peer works so far behind that a further attempt would be late.
     ///
     /// Each window has a minimum, so those of many coordinators cannot protect one slow signer.
+    /// Only a standing queue counts: after a short stall, a refusal would make a timely request late.
     pub(crate) fn is_saturated(&self, now: Instant, latency_target: Duration) -> bool {
-        let (delay, received_at) = self.latest_delay;
-        self.open_attempt_count > 0
-            && delay > latency_target / 3
-            && now - received_at < latency_target
+        let start = self.find_backlog_start(now, latency_target);
+        self.open_attempt_count > 0 && start.is_some_and(|start| now - start >= latency_target)
     }
 
     /// Returns whether a probe may be sent now, and if so assumes that it is.
@@ -297,9 +308,9 @@ mod tests {
         let (mut health, now) = (PeerHealth::default(), Instant(0));
         assert_eq!(health.get_hedge_margin(now), MIN_HEDGE_MARGIN);
         health.set_link_round_trip(Some(Duration::ZERO));
-        health.record_response(now, Duration::from_millis(20));
+        health.record_response(now, Duration::from_millis(20), Duration::MAX);
         assert_eq!(health.get_hedge_margin(now), Duration::from_millis(30));
-        (0..20).for_each(|_| health.record_response(now, Duration::from_secs(5)));
+        (0..20).for_each(|_| health.record_response(now, Duration::from_secs(5), Duration::MAX));
         assert_eq!(health.get_hedge_margin(now), MAX_HEDGE_MARGIN);
         assert_eq!(health.get_hedge_margin(now + Duration::from_secs(60)), MIN_HEDGE_MARGIN);
     }

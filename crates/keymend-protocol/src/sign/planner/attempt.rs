@@ -178,10 +178,11 @@ impl Planner {
             (Progress::Responded(sender), Phase::Proposed(since))
                 if attempt.unresponsive_peers.contains(&sender) =>
             {
+                let latency_target = context.limits.latency_target;
                 let health = context.get_health(sender);
                 let is_sample = attempt.refill_time.is_none();
                 if is_sample {
-                    health.record_response(now, now - since);
+                    health.record_response(now, now - since, latency_target);
                 }
                 if is_sample && attempt.unresponsive_peers.len() == attempt.peers.len() {
                     let delay = (now - since).saturating_sub(health.get_round_trip());

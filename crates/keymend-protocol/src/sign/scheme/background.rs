@@ -44,15 +44,17 @@ impl Schemes {
     ) {
         if is_paced {
             (self.pacer.occupant, self.pacer.started_at) = (Some(peer_id), context.get_now());
-            context.start_job(Priority::Background, move || SchemeResult::Paced(Box::new(work())));
+            context.start_job(Priority::Background, move || {
+                SchemeResult::Paced(cost, Box::new(work()))
+            });
         } else {
             self.backlog += cost;
             context.start_pool_job(move || JobResult::Signing(cost, work().into()));
         }
     }
 
-    pub(super) fn start_pause(&mut self, context: &mut Context) {
-        let duration = context.get_now() - self.pacer.started_at;
+    pub(super) fn start_pause(&mut self, context: &mut Context, cost: Duration) {
+        let duration = cost.max(context.get_now() - self.pacer.started_at);
         context.start_timer(MAX_PAUSE.min(PAUSE_FACTOR * duration), SigningTimer::PairJobs);
     }
 

@@ -57,8 +57,8 @@ pub(crate) enum SchemeResult {
     FrostShare(frost::ShareResult),
     Setup(setup::SetupResult),
     Refill(refill::RefillResult),
-    /// The result of a paced job.
-    Paced(Box<SchemeResult>),
+    /// The result of a paced job, with its cost.
+    Paced(Duration, Box<SchemeResult>),
     EcdsaRound(ecdsa_round::RoundResult),
     Aggregate(AttemptId, Box<Result<Aggregate, AggregateError>>),
 }
@@ -115,8 +115,8 @@ impl Schemes {
             SchemeResult::FrostShare(result) => self.release_frost_share(context, result),
             SchemeResult::Setup(result) => self.finish_setup_job(context, result),
             SchemeResult::Refill(result) => self.finish_refill_job(context, result),
-            SchemeResult::Paced(result) => {
-                self.start_pause(context);
+            SchemeResult::Paced(cost, result) => {
+                self.start_pause(context, cost);
                 self.handle_result(context, *result);
             }
             SchemeResult::EcdsaRound(result) => self.finish_round(context, result),
