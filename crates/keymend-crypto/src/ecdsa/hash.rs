@@ -19,6 +19,9 @@ const DOMAIN_KEY: [u8; 32] = {
 /// The size of the longest input of [`hash_parts`], rounded up.
 const MAX_INPUT_SIZE: usize = 256;
 
+/// The size of 4 BLAKE3 chunks.
+const GROUP_SIZE: usize = 4096;
+
 /// The size of the longest buffer that [`hash_buffer`] pads, with its padding.
 const MAX_PADDED_SIZE: usize = 16 * 1024;
 
@@ -26,8 +29,12 @@ const MAX_PADDED_SIZE: usize = 16 * 1024;
 ///
 /// Creating and zeroizing a `blake3::Hasher` would cost more than hashing so short an input.
 pub(super) fn hash_parts(label: &str, parts: &[&[u8]]) -> Digest {
+    hash_sequence(label, parts.iter().copied())
+}
+
+fn hash_sequence<'a>(label: &'a str, parts: impl Iterator<Item = &'a [u8]>) -> Digest {
     let (mut input, mut length) = (SecretArray::<[u8; MAX_INPUT_SIZE]>::ZERO, 0);
-    for part in [label.as_bytes()].iter().chain(parts) {
+    for part in [label.as_bytes()].into_iter().chain(parts) {
         input[length] = part.len() as u8;
         input[length + 1..][..part.len()].copy_from_slice(part);
         length += 1 + part.len();
@@ -46,14 +53,20 @@ pub(super) fn hash_to_seed(label: &str, parts: &[&[u8]]) -> [u8; 16] {
 /// groups of 4 or more, so zeros that complete the last group save time.
 pub(super) fn hash_buffer(label: &str, parts: &[&[u8]], buffer: &[u8]) -> Digest {
     let length = (buffer.len() as u32).to_le_bytes();
-    let key = hash_parts(label, &[parts, &[&length]].concat());
-    let padded_length = buffer.len().next_multiple_of(4096);
-    if padded_length == buffer.len() {
-        return blake3::keyed_hash(&key, buffer).into();
+    let key = hash_sequence(label, parts.iter().copied().chain([&length[..]]));
+    match buffer.len().next_multiple_of(GROUP_SIZE) {
+        padded_length if padded_length == buffer.len() => blake3::keyed_hash(&key, buffer).into(),
+        GROUP_SIZE => hash_padded::<GROUP_SIZE>(&key, buffer),
+        _ => hash_padded::<MAX_PADDED_SIZE>(&key, buffer),
     }
-    let mut padded = SecretArray::<[u8; MAX_PADDED_SIZE]>::ZERO;
+}
+
+/// It is never inlined, so that a short `buffer` does not cost the stack probes of a long one.
+#[inline(never)]
+fn hash_padded<const CAPACITY: usize>(key: &Digest, buffer: &[u8]) -> Digest {
+    let mut padded = SecretArray::<[u8; CAPACITY]>::ZERO;
     padded[..buffer.len()].copy_from_slice(buffer);
-    blake3::keyed_hash(&key, &padded[..padded_length]).into()
+    blake3::keyed_hash(key, &padded[..buffer.len().next_multiple_of(GROUP_SIZE)]).into()
 }
 
 /// Hashes `label` and `parts` to a scalar.

@@ -98,8 +98,7 @@ pub(super) fn compute_commitment(
 /// Returns the encoding of `scalar·G` for each of the secret `scalars`.
 pub(super) fn compute_points<const N: usize>(scalars: [Scalar; N]) -> [PointBytes; N] {
     let scalars = Zeroizing::new(scalars);
-    let points =
-        dispatch!(const Secp256k1, G => G::encode_points(&G::multiply_generator_batch(&*scalars)));
+    let points = dispatch!(const Secp256k1, G => G::encode_generator_multiples(&*scalars));
     std::array::from_fn(|index| points[index])
 }
 

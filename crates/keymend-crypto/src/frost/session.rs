@@ -54,7 +54,8 @@ pub(crate) struct GroupSession<G: Group> {
     target_point: G::Point,
     signers: Vec<ShareIndex>,
     commitments: Vec<NonceCommitment>,
-    nonce_points: Vec<[G::Point; 2]>,
+    /// `D_i` and then `E_i` of each signer.
+    nonce_points: Vec<G::Point>,
     binding: Binding<G>,
     encoded_group_commitment: PointBytes,
     challenge: G::Scalar,
@@ -74,10 +75,10 @@ impl<G: Group> GroupSession<G> {
         let encodings: Vec<_> = pairs.flatten().chain([transcript.target.get_point()]).collect();
         let mut points = G::decode_by_sender(&encodings, 2).map_err(reject)?;
         let target_point = points.pop().expect("the key is the last point of the batch");
-        let nonce_points = (points.chunks(2).enumerate())
-            .map(|(position, pair)| G::open_commitments(pair).ok_or_else(|| reject(position)))
-            .collect::<Result<Vec<_>>>()?;
-        let binding = Binding::<G>::new(transcript, &nonce_points);
+        for (position, pair) in points.as_chunks_mut::<2>().0.iter_mut().enumerate() {
+            *pair = G::open_commitments(pair).ok_or_else(|| reject(position))?;
+        }
+        let binding = Binding::<G>::new(transcript, points.as_chunks().0);
         let encoded_group_commitment = G::encode_point_vartime(&binding.group_commitment);
         let challenge = compute_challenge(
             &encoded_group_commitment.get_coordinate(Self::CURVE),
@@ -89,7 +90,7 @@ impl<G: Group> GroupSession<G> {
             target_point,
             signers: transcript.signers.to_vec(),
             commitments: commitments.to_vec(),
-            nonce_points,
+            nonce_points: points,
             binding,
             encoded_group_commitment,
             challenge,
@@ -176,7 +177,7 @@ impl<G: Group> Session for GroupSession<G> {
     ) -> Result<()> {
         let position = self.find_position(signer)?;
         let public_share = evaluate_commitments::<G>(&G::decode_points(commitments)?, signer);
-        let [hiding, binding] = self.nonce_points[position];
+        let [hiding, binding] = self.nonce_points.as_chunks().0[position];
         let nonce_point = hiding + G::combine_vartime(&[(self.binding.factors[position], binding)]);
         let factor = self.compute_share_factor(signer);
         let is_valid = G::Scalar::decode_bytes(&share.0).is_ok_and(|response| {

@@ -51,7 +51,13 @@ pub(crate) trait Group: Sized + 'static {
         scalars.iter().map(Self::multiply_generator).collect()
     }
 
+    /// Returns the encoding of `scalar·G` for each of `scalars`, in constant time.
+    fn encode_generator_multiples(scalars: &[Self::Scalar]) -> Vec<PointBytes> {
+        Self::encode_points(&Self::multiply_generator_batch(scalars))
+    }
+
     /// Returns `scalar·point` for each of `terms`, in a time that is independent of the scalars.
+    /// The points must be public.
     fn multiply_points(terms: &[(Self::Scalar, Self::Point)]) -> Vec<Self::Point>;
 
     /// Returns the sum of `scalar·point` over `terms`.

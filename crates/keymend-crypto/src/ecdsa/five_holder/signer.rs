@@ -7,7 +7,7 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 use super::{OWN_TRIPLE_COUNT, SigningRequest, TripleSeed, list_own_triples};
 use crate::{
     Curve, Error, HOLDER_COUNT, PointBytes, Quorum, ShareIndex, VerifiedShare,
-    ecdsa::{Fragment, hash::reduce_bytes},
+    ecdsa::{Fragment, hash::reduce_bytes, signer::compute_points},
     group::{Group, Scalar as _, dispatch},
 };
 
@@ -119,8 +119,7 @@ impl AwaitingPoints {
             shares.denominator_zero += select_term(scalars[2], scalars[3]);
             shares.numerator_zero += select_term(scalars[4], scalars[5]);
         }
-        let point =
-            dispatch!(const Secp256k1, G => G::encode_point(&G::multiply_generator(&shares.nonce)));
+        let [point] = compute_points([shares.nonce]);
         let message = NonceMessage { context, point };
         Self { index, message, digest: reduce_bytes(&request.digest), shares }
     }

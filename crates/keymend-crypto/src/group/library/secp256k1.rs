@@ -42,16 +42,27 @@ impl Group for Secp256k1 {
     }
 
     fn multiply_generator(scalar: &Scalar) -> ProjectivePoint {
-        multiply_secret(scalar, |secret| import_point(derive_public_key(secret)))
+        multiply_secret(scalar, ProjectivePoint::IDENTITY, |secret| {
+            import_point(derive_public_key(secret))
+        })
+    }
+
+    /// libsecp256k1 returns affine points, so this needs no further inversion.
+    fn encode_generator_multiples(scalars: &[Scalar]) -> Vec<PointBytes> {
+        let multiply = |secret: &SecretKey| derive_public_key(secret).serialize();
+        scalars
+            .iter()
+            .map(|scalar| PointBytes(multiply_secret(scalar, [0; 33], multiply)))
+            .collect()
     }
 
     fn multiply_points(terms: &[(Scalar, ProjectivePoint)]) -> Vec<ProjectivePoint> {
         let points: Vec<_> = terms.iter().map(|(_, point)| *point).collect();
-        let points = ProjectivePoint::batch_normalize(points.as_slice());
+        let points = ProjectivePoint::batch_normalize_vartime(points.as_slice());
         (terms.iter().zip(&points))
             .map(|((scalar, _), point)| {
                 export_point(point).map_or(ProjectivePoint::IDENTITY, |point| {
-                    multiply_secret(scalar, |secret| {
+                    multiply_secret(scalar, ProjectivePoint::IDENTITY, |secret| {
                         import_coordinates(&*Zeroizing::new(shared_secret_point(&point, secret)))
                     })
                 })
@@ -103,18 +114,19 @@ fn multiply_vartime(scalar: &Scalar, point: &ProjectivePoint) -> Option<PublicKe
     export_point(&point)?.mul_tweak(&factor.expect("a scalar is less than the group order")).ok()
 }
 
-/// Returns `multiply(scalar)`, or the identity if `scalar` is zero, without a branch on `scalar`.
-fn multiply_secret(
+/// Returns `multiply(scalar)`, or `identity` if `scalar` is zero, without a branch on `scalar`.
+fn multiply_secret<T: ConditionallySelectable>(
     scalar: &Scalar,
-    multiply: impl FnOnce(&SecretKey) -> ProjectivePoint,
-) -> ProjectivePoint {
+    identity: T,
+    multiply: impl FnOnce(&SecretKey) -> T,
+) -> T {
     let is_zero = scalar.is_zero();
     let nonzero = Zeroizing::new(Scalar::conditional_select(scalar, &Scalar::ONE, is_zero));
     let mut secret = SecretKey::from_secret_bytes(nonzero.to_bytes().into())
         .expect("the scalar is nonzero and less than the group order");
     let product = multiply(&secret);
     secret.non_secure_erase();
-    ProjectivePoint::conditional_select(&product, &ProjectivePoint::IDENTITY, is_zero)
+    T::conditional_select(&product, &identity, is_zero)
 }
 
 /// Returns `secret·G` in constant time.

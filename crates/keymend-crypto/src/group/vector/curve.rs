@@ -1,6 +1,7 @@
 //! What the vector back end needs from a curve.
 
 use k256::elliptic_curve::bigint::U256;
+use smallvec::SmallVec;
 
 use super::{
     field::{Modulus, Reduced, Unreduced},
@@ -19,6 +20,9 @@ pub(crate) type PointPair<C> = Unreduced<C>;
 
 /// Two points in the form that the second operand of an addition takes.
 pub(crate) type AddendPair<C> = Reduced<C>;
+
+/// Pairs of points with their digits. Those of a signature need no allocation.
+pub(crate) type RecodedTerms<C> = SmallVec<[([Digits; 2], PointPair<C>); 4]>;
 
 /// A curve over the field of its [`Modulus`]. The point formulas are complete and constant time.
 pub(crate) trait VectorCurve: Modulus {
@@ -50,13 +54,11 @@ pub(crate) trait VectorCurve: Modulus {
     fn recode_scalar(scalar: &Self::Scalar) -> Digits;
 
     /// Rewrites a sum of products as one over pairs. Each input pair holds one point twice.
-    fn recode_terms(
-        terms: &[(Self::Scalar, PointPair<Self>)],
-    ) -> Vec<([Digits; 2], PointPair<Self>)>;
+    fn recode_terms(terms: &[(Self::Scalar, PointPair<Self>)]) -> RecodedTerms<Self>;
 
     /// Returns `scalar·point` for each of `terms`, in a time that is independent of the scalars.
     fn multiply_terms(terms: &[(Self::Scalar, PointPair<Self>)]) -> Vec<PointPair<Self>> {
-        terms.chunks(1).map(|term| sum_products::<Self, true>(&[], term)).collect()
+        terms.chunks(1).map(|term| sum_products::<Self, true, 0>([], term)).collect()
     }
 
     /// Splits an encoding into its coordinate and the parity of the other coordinate.

@@ -10,7 +10,7 @@ use k256::elliptic_curve::bigint::U256;
 
 use super::{
     build_generator_table,
-    curve::{AddendPair, PointPair, SECOND_HALF, VectorCurve},
+    curve::{AddendPair, PointPair, RecodedTerms, SECOND_HALF, VectorCurve},
     field::{Limbs, Modulus, Reduced, Unreduced, keep_low_bits, map_limbs},
     lanes::Lanes,
     multiply::{Digits, Table, shift_windows},
@@ -120,8 +120,8 @@ impl VectorCurve for Edwards {
     }
 
     #[inline(always)]
-    fn recode_terms(terms: &[(Scalar, PointPair<Self>)]) -> Vec<([Digits; 2], PointPair<Self>)> {
-        let mut pairs = Vec::with_capacity(terms.len().div_ceil(2));
+    fn recode_terms(terms: &[(Scalar, PointPair<Self>)]) -> RecodedTerms<Self> {
+        let mut pairs = RecodedTerms::with_capacity(terms.len().div_ceil(2));
         let (couples, rest) = terms.as_chunks();
         for [(first_scalar, first), (second_scalar, second)] in couples {
             let digits = [first_scalar, second_scalar].map(Self::recode_scalar);

@@ -19,7 +19,7 @@ use zeroize::Zeroizing;
 
 use super::{
     build_generator_table,
-    curve::{AddendPair, PointPair, SECOND_HALF, VectorCurve},
+    curve::{AddendPair, PointPair, RecodedTerms, SECOND_HALF, VectorCurve},
     field::{Limbs, Modulus, Reduced, keep_low_bits, map_limbs, propagate_carries},
     koblitz_batch,
     lanes::Lanes,
@@ -156,9 +156,9 @@ impl VectorCurve for Koblitz {
 
     /// The method of Gallant, Lambert and Vanstone: `k·P = k_1·P + k_2·(LAMBDA·P)`.
     #[inline(always)]
-    fn recode_terms(terms: &[(Scalar, PointPair<Self>)]) -> Vec<([Digits; 2], PointPair<Self>)> {
+    fn recode_terms(terms: &[(Scalar, PointPair<Self>)]) -> RecodedTerms<Self> {
         let factors = const { Reduced::from_pattern([BETA, U256::ONE, U256::ONE, U256::ONE]) };
-        let mut pairs = Vec::with_capacity(terms.len());
+        let mut pairs = RecodedTerms::with_capacity(terms.len());
         for (scalar, point) in terms {
             let digits = split_scalar(scalar).each_ref().map(Self::recode_scalar);
             pairs.push((digits, point.blend_with(point.reduce_limbs() * factors, SECOND_HALF)));

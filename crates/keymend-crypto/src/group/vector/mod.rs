@@ -27,6 +27,7 @@ use std::{
 
 use k256::elliptic_curve::bigint::U256;
 pub(crate) use lanes::is_supported;
+use smallvec::SmallVec;
 use zeroize::Zeroize;
 
 use self::{
@@ -48,7 +49,10 @@ pub(crate) type Secp256k1 = Vectorized<koblitz::Koblitz>;
 pub(crate) struct Vectorized<C>(PhantomData<C>);
 
 /// A pair that holds the same point twice.
+///
+/// It has the alignment of `malloc`, because glibc has no fast path for a stricter one.
 #[derive(Clone, Copy)]
+#[repr(Rust, packed(16))]
 pub(crate) struct Point<C>(PointPair<C>);
 
 impl<C: VectorCurve> Group for Vectorized<C> {
@@ -71,6 +75,10 @@ impl<C: VectorCurve> Group for Vectorized<C> {
         points.chunks(LANE_COUNT).flat_map(encode_batch::<C, false>).collect()
     }
 
+    fn encode_point_vartime(point: &Point<C>) -> PointBytes {
+        encode_batch::<C, false>(&[*point]).next().expect("a point has an encoding")
+    }
+
     fn is_identity(point: &Point<C>) -> bool {
         run_vectorized(
             #[inline(always)]
@@ -79,20 +87,21 @@ impl<C: VectorCurve> Group for Vectorized<C> {
     }
 
     fn multiply_generator(scalar: &C::Scalar) -> Point<C> {
-        Point(sum_products::<C, true>(&[(scalar, C::get_generator_table())], &[]))
+        Point(sum_products::<C, true, _>([(scalar, C::get_generator_table())], &[]))
     }
 
     fn multiply_points(terms: &[(C::Scalar, Point<C>)]) -> Vec<Point<C>> {
         let pairs = terms.iter().map(|(scalar, point)| (*scalar, point.0));
-        let mut terms: Vec<_> = pairs.collect();
+        let mut terms: SmallVec<[_; 4]> = pairs.collect();
         let products = C::multiply_terms(&terms);
         terms.iter_mut().for_each(|(scalar, _)| scalar.zeroize());
         products.into_iter().map(Point).collect()
     }
 
     fn combine_vartime(terms: &[(C::Scalar, Point<C>)]) -> Point<C> {
-        let terms: Vec<_> = terms.iter().map(|(scalar, point)| (*scalar, point.0)).collect();
-        Point(sum_products::<C, false>(&[], &terms))
+        let terms: SmallVec<[_; 4]> =
+            terms.iter().map(|(scalar, point)| (*scalar, point.0)).collect();
+        Point(sum_products::<C, false, _>([], &terms))
     }
 
     fn combine_with_generator_vartime(
@@ -101,14 +110,14 @@ impl<C: VectorCurve> Group for Vectorized<C> {
         point: &Point<C>,
     ) -> Point<C> {
         let fixed = [(generator_scalar, C::get_generator_table())];
-        Point(sum_products::<C, false>(&fixed, &[(*scalar, point.0)]))
+        Point(sum_products::<C, false, _>(fixed, &[(*scalar, point.0)]))
     }
 
     fn prepare_combination(point: Point<C>) -> Combination<Self> {
         let table = Table::new(point.0);
         Box::new(move |generator_scalar, scalar| {
             let fixed = [(generator_scalar, C::get_generator_table()), (scalar, &table)];
-            Point(sum_products::<C, false>(&fixed, &[]))
+            Point(sum_products::<C, false, _>(fixed, &[]))
         })
     }
 }
@@ -175,10 +184,9 @@ fn encode_batch<C: VectorCurve, const IS_SECRET: bool>(
         #[inline(always)]
         || {
             let mut coordinates = [Reduced::<C>::ONE.to_unreduced(); 3];
-            for (lane, Point(point)) in points.iter().enumerate() {
+            for (lane, &Point(point)) in points.iter().enumerate() {
                 for (source, target) in (0..).zip(&mut coordinates) {
-                    *target =
-                        target.blend_with(point.permute_lanes(*point, [source; 8]), 1 << lane);
+                    *target = target.blend_with(point.permute_lanes(point, [source; 8]), 1 << lane);
                 }
             }
             let [x, y, z] = coordinates;

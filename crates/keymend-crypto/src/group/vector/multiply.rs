@@ -5,6 +5,7 @@
 
 use std::hint::black_box;
 
+use smallvec::SmallVec;
 use subtle::{Choice, ConditionallySelectable};
 use zeroize::ZeroizeOnDrop;
 
@@ -165,26 +166,32 @@ pub(super) fn shift_windows<C: VectorCurve>(
 /// Returns the sum of the products with the `fixed` and the `variable` points, in both halves.
 ///
 /// If `IS_SECRET`, it runs in constant time with respect to the scalars.
-pub(super) fn sum_products<C: VectorCurve, const IS_SECRET: bool>(
-    fixed: &[(&C::Scalar, &Table<C>)],
+pub(super) fn sum_products<C: VectorCurve, const IS_SECRET: bool, const N: usize>(
+    fixed: [(&C::Scalar, &Table<C>); N],
     variable: &[(C::Scalar, PointPair<C>)],
 ) -> PointPair<C> {
-    let fixed: Vec<_> =
-        fixed.iter().map(|(scalar, table)| (C::recode_scalar(scalar), *table)).collect();
-    let mut terms = Vec::with_capacity(fixed.len() * ROW_COUNT + variable.len());
-    fixed.iter().for_each(|(digits, table)| terms.extend(table.list_terms(digits)));
+    let fixed = fixed.map(|(scalar, table)| (C::recode_scalar(scalar), table));
+    sum_terms::<C, IS_SECRET>(&fixed, variable)
+}
+
+fn sum_terms<C: VectorCurve, const IS_SECRET: bool>(
+    fixed: &[(Digits, &Table<C>)],
+    variable: &[(C::Scalar, PointPair<C>)],
+) -> PointPair<C> {
     run_vectorized(
         #[inline(always)]
         || {
+            let pairs = C::recode_terms(variable);
+            let mut multiples = SmallVec::<[_; 2]>::new();
+            let mut terms = SmallVec::<[_; 2 * ROW_COUNT]>::new();
+            fixed.iter().for_each(|(digits, table)| terms.extend(table.list_terms(digits)));
             if !IS_SECRET {
                 terms.iter().for_each(Term::prefetch_entries_vartime);
             }
-            let pairs = C::recode_terms(variable);
-            let mut multiples = Vec::with_capacity(pairs.len());
+            multiples.reserve_exact(pairs.len());
             for (_, points) in &pairs {
                 multiples.push(Multiples::new(*points));
             }
-            let mut terms = terms;
             let fixed_count = terms.len();
             terms.extend(pairs.iter().zip(&multiples).map(|((digits, _), multiples)| Term {
                 multiples,
