@@ -61,7 +61,7 @@ impl fmt::Display for Operation {
 /// One row of the output.
 pub struct Measurement {
     pub operation: Operation,
-    pub implementation: &'static str,
+    pub implementation: String,
     pub median_us: f64,
     pub minimum_us: f64,
 }
@@ -78,7 +78,7 @@ pub fn measure_cases(mut cases: Vec<Case>, round_count: NonZeroUsize) -> Result<
         samples_us.sort_by(f64::total_cmp);
         Measurement {
             operation: case.operation,
-            implementation: case.implementation,
+            implementation: case.implementation.into(),
             median_us: samples_us[samples_us.len() / 2],
             minimum_us: samples_us[0],
         }

@@ -55,7 +55,7 @@ fn print_table(theirs: &[Measurement], ours: &[Measurement]) {
         let fastest_us = library_medians.fold(f64::INFINITY, f64::min);
         for row in theirs.iter().chain(ours).filter(is_selected) {
             println!(
-                "| {:<26} | {:<22} | {:>8.1} | {:>8.1} | {:>5.1} |",
+                "| {:<26} | {:<26} | {:>8.1} | {:>8.1} | {:>5.1} |",
                 operation.to_string(),
                 row.implementation,
                 row.median_us,

@@ -1,5 +1,6 @@
 //! The cases of keymend: the calls that its nodes make, without the nodes.
 
+mod five_holder;
 mod signing;
 
 use std::rc::Rc;
@@ -28,6 +29,7 @@ pub fn list_cases() -> Result<Vec<Case>> {
     for scheme in Scheme::ALL {
         cases.push(signing::build_case(scheme, create_key(scheme.get_curve(), &nodes)?)?);
     }
+    cases.push(five_holder::build_case(create_key(Curve::Secp256k1, &nodes)?)?);
     for curve in Curve::ALL {
         let (key, nodes) = (create_key(curve, &nodes)?, nodes.clone());
         let seeds = [(); 3].map(|()| MaskSeed::from_bytes(rand::random()));
