@@ -16,6 +16,7 @@ struct HintFields {
     failed_node: Option<u32>,
     second_failed_node: Option<u32>,
     speculative: Option<bool>,
+    combined: Option<bool>,
 }
 
 /// Returns the value of [`HINT_HEADER`].
@@ -27,6 +28,7 @@ pub fn format_hint(hint: &AttemptHint) -> String {
         failed_node,
         second_failed_node,
         speculative: hint.is_speculative.then_some(true),
+        combined: hint.is_combined.then_some(true),
     };
     serde_urlencoded::to_string(fields).expect("the fields are numbers and booleans")
 }
@@ -44,6 +46,7 @@ pub fn parse_hint(value: &str) -> Result<AttemptHint, RequestError> {
         remaining_ms: fields.remaining_ms,
         failed_nodes: [fields.failed_node, fields.second_failed_node].map(|id| id.map(NodeId)),
         is_speculative: fields.speculative.unwrap_or_default(),
+        is_combined: fields.combined.unwrap_or_default(),
     })
 }
 
@@ -53,7 +56,7 @@ mod tests {
 
     #[test]
     fn round_trips_and_names_an_invalid_field() {
-        let text = "age_ms=40&remaining_ms=260&failed_node=3&second_failed_node=9&speculative=true";
+        let text = "age_ms=40&remaining_ms=260&failed_node=3&second_failed_node=9&speculative=true&combined=true";
         assert_eq!(format_hint(&parse_hint(text).unwrap()), text);
         assert_eq!(parse_hint("later_field=1"), Ok(AttemptHint::default()));
         assert!(parse_hint("remaining_ms=soon").unwrap_err().message.contains("remaining_ms"));

@@ -7,10 +7,8 @@ use std::error::Error;
 use std::path::Path;
 use std::time::Instant;
 
-use bytes::Bytes;
 use futures_util::future::try_join_all;
 use keymend_client::{Client, KeyId, NodeId, Payload, Scheme, SignArguments, Tweak};
-use keymend_types::api::MAX_PAGE_SIZE;
 use rand::seq::IndexedRandom;
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
@@ -61,10 +59,9 @@ async fn create_keys(client: &Client, count: usize) -> Result<Vec<KeyId>> {
 }
 
 async fn count_keys(client: &Client) -> Result<usize> {
-    let (mut key_count, mut next_cursor) = (0, Some(Bytes::new()));
-    while let Some(cursor) = next_cursor {
-        let page = client.list_keys(Some("default".parse()?), cursor, MAX_PAGE_SIZE).await?;
-        (key_count, next_cursor) = (key_count + page.keys.len(), page.next_cursor);
+    let (mut key_count, mut scan) = (0, client.scan_keys(Some("default".parse()?))?);
+    while let Some(keys) = scan.fetch_page().await? {
+        key_count += keys.len();
     }
     Ok(key_count)
 }

@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::cluster::View;
-use crate::dispatch::{build_first_hint, get_placement_seed, select_endpoint};
+use crate::dispatch::{SentAttempt, build_first_hint, get_placement_seed, select_endpoint};
 use crate::endpoint::{Endpoint, Reservation};
 use crate::exchange::{decode_results, encode_requests};
 use crate::{Client, Error, Result};
@@ -110,15 +110,14 @@ impl Client {
             () = self.watch_attempt(&endpoint, &grouped[0], deadline) => {}
         }
         let (client, requests, node_id) = (&self, &requests, endpoint.node_id);
-        let dispatches =
-            members.into_iter().zip(receivers).map(|((index, reservation), receiver)| {
-                let result =
-                    receiver.map(move |sent| sent.unwrap_or(Err(Error::Unreachable(node_id))));
-                let attempt = Some((reservation, started, result.boxed()));
-                client
-                    .dispatch_request(&requests[index], attempt, deadline)
-                    .map(move |result| (index, result))
-            });
+        let dispatches = members.into_iter().zip(receivers).map(|((index, node), receiver)| {
+            let result = receiver.map(move |sent| sent.unwrap_or(Err(Error::Unreachable(node_id))));
+            let attempt =
+                Some(SentAttempt { node, started, result: result.boxed(), is_combined: false });
+            client
+                .dispatch_request(&requests[index], attempt, deadline)
+                .map(move |result| (index, result))
+        });
         let dispatches = join_all(dispatches.collect::<Vec<_>>());
         tokio::select! {
             biased;
@@ -143,7 +142,7 @@ fn build_groups(view: &View, requests: &[Request]) -> (Vec<Group>, Vec<usize>) {
                 && holders.is_some_and(|holders| holders.contains(&group.endpoint.node_id))
         };
         let group_index = groups.iter().position(can_join).or_else(|| {
-            let endpoint = select_endpoint(view, seed, &[], now)?;
+            let endpoint = select_endpoint(view, seed, &[], &[], now)?;
             groups.push(Group { endpoint, members: Vec::new(), payload_bytes: 0 });
             Some(groups.len() - 1)
         });

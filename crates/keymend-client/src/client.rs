@@ -16,10 +16,12 @@ use keymend_types::attempts::DEFAULT_LATENCY_TARGET;
 use keymend_types::cluster::ClusterState;
 use keymend_types::{ClusterId, KeyId, RequestId};
 use parking_lot::Mutex;
+use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::Instant;
 
 use crate::batch::map_chunks;
 use crate::cluster::Cluster;
+use crate::combining::WaitingCall;
 use crate::dealing_reports::DealingReports;
 use crate::pacing::Pacing;
 use crate::{Error, Key, Result};
@@ -48,6 +50,8 @@ pub(crate) struct Shared {
     pub(crate) dealing_reports: DealingReports,
     pub(crate) options: ClientOptions,
     pub(crate) pacing: Mutex<Pacing>,
+    /// Collects the calls that will be combined next.
+    pub(crate) call_queue: Mutex<Option<UnboundedSender<WaitingCall>>>,
     pub(crate) incarnation_keys: Mutex<BTreeMap<PublicKey, Arc<PreparedPublicKey>>>,
     signing_key: Option<SigningKey>,
 }
@@ -108,6 +112,7 @@ impl Client {
             dealing_reports: DealingReports::default(),
             options,
             pacing: Mutex::new(Pacing::new(Instant::now())),
+            call_queue: Mutex::default(),
             incarnation_keys: Mutex::default(),
             signing_key,
         };
@@ -227,11 +232,6 @@ impl Client {
 
     async fn execute_operation(&self, operation: Operation) -> Result<Response> {
         self.execute_item(build_item(operation)).await
-    }
-
-    async fn execute_item(&self, item: Item) -> Result<Response> {
-        let requests = self.sign_items(vec![item])?;
-        self.dispatch_request(&requests[0], None, self.compute_deadline()).await
     }
 
     /// T4: signs `items` as one batch.

@@ -14,7 +14,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep_until};
 
 use crate::cluster::View;
-use crate::endpoint::{Endpoint, Reachability, Reservation};
+use crate::endpoint::{Endpoint, PACKET_COST_US, Reachability, Reservation};
 use crate::exchange::{decode_results, encode_requests};
 use crate::{Client, Error, Result};
 
@@ -36,8 +36,14 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// A batch may take one more hedge delay for this many items.
 const ITEMS_PER_HEDGE_DELAY: u32 = 16;
 
-/// The first attempt of a batch item: its node, its start and its unverified result.
-pub(crate) type SentAttempt = (Reservation, Instant, BoxFuture<'static, Result<Response>>);
+/// The first attempt of a batch item or of a combined call.
+pub(crate) struct SentAttempt {
+    pub(crate) node: Reservation,
+    pub(crate) started: Instant,
+    /// It is not verified.
+    pub(crate) result: BoxFuture<'static, Result<Response>>,
+    pub(crate) is_combined: bool,
+}
 
 struct OpenAttempt {
     node: Reservation,
@@ -52,6 +58,7 @@ struct Dispatch<'a> {
     started: Instant,
     deadline: Instant,
     is_hedged: bool,
+    is_combined: bool,
     results: FuturesUnordered<BoxFuture<'a, (NodeId, Result<Response>)>>,
     in_flight: Vec<OpenAttempt>,
     /// The nodes that were silent at the latest hedge.
@@ -83,10 +90,11 @@ impl Client {
         first_attempt: Option<SentAttempt>,
         deadline: Instant,
     ) -> Result<Response> {
-        let started = first_attempt.as_ref().map_or_else(Instant::now, |(_, started, _)| *started);
-        let mut dispatch = Dispatch::new(self, request, started, deadline);
+        let started = first_attempt.as_ref().map_or_else(Instant::now, |attempt| attempt.started);
+        let is_combined = first_attempt.as_ref().is_some_and(|attempt| attempt.is_combined);
+        let mut dispatch = Dispatch::new(self, request, is_combined, started, deadline);
         match first_attempt {
-            Some((node, _, result)) => {
+            Some(SentAttempt { node, result, .. }) => {
                 dispatch.track_attempt(OpenAttempt { node, started, token: None }, result)
             }
             None => dispatch.start_retry(started)?,
@@ -106,12 +114,12 @@ impl Client {
         deadline: Instant,
     ) {
         let started = Instant::now();
-        let end = deadline.min(started + self.get_hedge_delay(request));
+        let end = deadline.min(started + self.get_hedge_delay(request, false));
         let mut next_check = started + CHECK_INTERVAL;
         while is_hedged(request) && next_check < end {
             sleep_until(next_check).await;
             let (now, interval) =
-                (Instant::now(), self.get_check_interval(request, started.elapsed()));
+                (Instant::now(), self.get_check_interval(request, false, started.elapsed()));
             if endpoint.check_reachability(interval) != Reachability::Responsive {
                 return;
             }
@@ -119,13 +127,14 @@ impl Client {
         }
     }
 
-    fn get_hedge_delay(&self, request: &Request) -> Duration {
-        self.shared.pacing.lock().get_hedge_delay(self.latency_target) * get_batch_factor(request)
+    fn get_hedge_delay(&self, request: &Request, is_combined: bool) -> Duration {
+        self.shared.pacing.lock().get_hedge_delay(self.latency_target)
+            * get_batch_factor(request, is_combined)
     }
 
-    fn get_check_interval(&self, request: &Request, age: Duration) -> Duration {
+    fn get_check_interval(&self, request: &Request, is_combined: bool, age: Duration) -> Duration {
         if is_hedged(request) && age <= self.latency_target {
-            SLOW_CHECK_INTERVAL.min(CHECK_INTERVAL * get_batch_factor(request))
+            SLOW_CHECK_INTERVAL.min(CHECK_INTERVAL * get_batch_factor(request, is_combined))
         } else {
             SLOW_CHECK_INTERVAL
         }
@@ -133,14 +142,21 @@ impl Client {
 }
 
 impl<'a> Dispatch<'a> {
-    fn new(client: &'a Client, request: &'a Request, now: Instant, deadline: Instant) -> Self {
+    fn new(
+        client: &'a Client,
+        request: &'a Request,
+        is_combined: bool,
+        now: Instant,
+        deadline: Instant,
+    ) -> Self {
         client.shared.pacing.lock().record_call(now);
-        let hedge_delay = client.get_hedge_delay(request);
+        let hedge_delay = client.get_hedge_delay(request, is_combined);
         Self {
             client,
             request,
             started: now,
             is_hedged: is_hedged(request),
+            is_combined,
             results: FuturesUnordered::new(),
             in_flight: Vec::new(),
             tried: Vec::new(),
@@ -161,7 +177,8 @@ impl<'a> Dispatch<'a> {
     }
 
     async fn run_attempts(&mut self) -> Result<Response> {
-        let mut interval = self.client.get_check_interval(self.request, Duration::ZERO);
+        let mut interval =
+            self.client.get_check_interval(self.request, self.is_combined, Duration::ZERO);
         // Most requests end before their first check, so it needs no look at the node.
         let mut next_check = Some(self.started + interval);
         loop {
@@ -184,7 +201,8 @@ impl<'a> Dispatch<'a> {
             if self.retry_at.take_if(|retry_at| *retry_at <= now).is_some() {
                 self.start_retry(now)?;
             }
-            interval = self.client.get_check_interval(self.request, now - self.started);
+            interval =
+                self.client.get_check_interval(self.request, self.is_combined, now - self.started);
             next_check = self
                 .in_flight
                 .iter()
@@ -264,7 +282,7 @@ impl<'a> Dispatch<'a> {
 
     fn select_untried_endpoint(&self, now: Instant) -> Option<Arc<Endpoint>> {
         let view = self.client.shared.cluster.get_view();
-        select_endpoint(&view, get_placement_seed(self.request), &self.tried, now)
+        select_endpoint(&view, get_placement_seed(self.request), &self.tried, &[], now)
     }
 
     fn is_late(&self, now: Instant) -> bool {
@@ -310,6 +328,7 @@ impl<'a> Dispatch<'a> {
             age_ms: (now - self.started).as_millis() as u32,
             failed_nodes: std::array::from_fn(|index| self.silent_nodes.get(index).copied()),
             is_speculative,
+            is_combined: self.is_combined,
             ..build_first_hint(now, self.deadline)
         };
         let (request, node) = (self.request, Reservation::new(endpoint.clone()));
@@ -325,7 +344,7 @@ impl<'a> Dispatch<'a> {
     fn log_result(&self, result: &Result<Response>) {
         let now = Instant::now();
         let is_notable = result.as_ref().map_or_else(Error::is_retryable, |_| {
-            self.is_late(now) && self.request.proof.is_empty()
+            self.is_late(now) && (self.is_combined || self.request.proof.is_empty())
         });
         if is_notable
             && matches!(self.request.item.operation, Operation::Sign(_))
@@ -392,7 +411,9 @@ impl<'a> Dispatch<'a> {
             Ok(response) => {
                 if self.is_hedged {
                     let mut pacing = self.client.shared.pacing.lock();
-                    pacing.record_latency((now - started) / get_batch_factor(self.request));
+                    pacing.record_latency(
+                        (now - started) / get_batch_factor(self.request, self.is_combined),
+                    );
                     token.into_iter().for_each(|token| pacing.budget.refund_token(token));
                 }
                 // A node that withholds its answers must not keep attracting requests.
@@ -446,8 +467,8 @@ fn is_hedged(request: &Request) -> bool {
 }
 
 /// Returns how many times longer than a single request the batch of `request` may take.
-fn get_batch_factor(request: &Request) -> u32 {
-    1 + (1 << request.proof.len()) / ITEMS_PER_HEDGE_DELAY
+fn get_batch_factor(request: &Request, is_combined: bool) -> u32 {
+    if is_combined { 1 } else { 1 + (1 << request.proof.len()) / ITEMS_PER_HEDGE_DELAY }
 }
 
 /// Leaves time for the response, which in a batch also has the items that were signed.
@@ -472,10 +493,13 @@ pub(crate) fn get_placement_seed(request: &Request) -> Option<Seed> {
 
 /// Returns the best node outside `tried`: a responsive holder, from the newest layout if possible;
 /// otherwise any responsive node, which forwards; otherwise a holder that may have returned.
+///
+/// Among holders with a similar load, it prefers `used_nodes`, for which a packet is being built.
 pub(crate) fn select_endpoint(
     view: &View,
     seed: Option<Seed>,
     tried: &[NodeId],
+    used_nodes: &[NodeId],
     now: Instant,
 ) -> Option<Arc<Endpoint>> {
     let mut unresponsive_holder = None;
@@ -484,7 +508,10 @@ pub(crate) fn select_endpoint(
         let best = (holders.iter().filter(|node_id| !tried.contains(node_id)))
             .filter_map(|node_id| view.endpoints.get(node_id))
             .map(|endpoint| (endpoint.compute_rank(now), endpoint))
-            .min_by_key(|(rank, _)| *rank);
+            .min_by_key(|((reachability, cost_us), endpoint)| {
+                let needs_packet = !used_nodes.contains(&endpoint.node_id);
+                (*reachability, cost_us + u64::from(needs_packet) * PACKET_COST_US)
+            });
         match best {
             Some(((Reachability::Responsive, _), endpoint)) => return Some(endpoint.clone()),
             _ => unresponsive_holder = unresponsive_holder.or(best.map(|(_, endpoint)| endpoint)),
@@ -519,7 +546,8 @@ mod tests {
         // After this time, a second hedge would miss the latency target.
         let hedge_at = now + client.latency_target * 3 / 4;
         let count_holders = |cause| {
-            let mut dispatch = Dispatch::new(&client, &requests[0], now, client.compute_deadline());
+            let mut dispatch =
+                Dispatch::new(&client, &requests[0], false, now, client.compute_deadline());
             dispatch.start_retry(now).unwrap();
             dispatch.start_planned_attempts(cause, hedge_at);
             holders.iter().filter(|holder| dispatch.tried.contains(holder)).count()
@@ -546,7 +574,7 @@ mod tests {
             let last_error = Some(Error::Refused(refusal));
             let mut dispatch = Dispatch {
                 last_error,
-                ..Dispatch::new(&client, &requests[0], started, client.compute_deadline())
+                ..Dispatch::new(&client, &requests[0], false, started, client.compute_deadline())
             };
             dispatch.start_retry(now).unwrap();
             (!dispatch.in_flight.is_empty()).then_some(dispatch)
@@ -567,7 +595,7 @@ mod tests {
         let (arguments, holders) = cluster.build_arguments(1, b"message");
         let requests = client.sign_items(vec![build_item(Operation::Sign(arguments))]).unwrap();
         let mut dispatch =
-            Dispatch::new(&client, &requests[0], Instant::now(), client.compute_deadline());
+            Dispatch::new(&client, &requests[0], false, Instant::now(), client.compute_deadline());
         let view = client.shared.cluster.get_view();
         dispatch
             .refusers

@@ -36,6 +36,8 @@ const PENALTY_DURATION: Duration = Duration::from_millis(250);
 const MIN_WARM_UP_DURATION: Duration = Duration::from_millis(1500);
 /// Routing treats one item in flight like this much round-trip time.
 const ITEM_COST_US: u64 = 1_000;
+/// What a further packet costs. It is less than [`DISTANCE_STEP_US`].
+pub(crate) const PACKET_COST_US: u64 = 8 * ITEM_COST_US;
 const PENALTY_COST_US: u64 = 200_000;
 /// Routing ignores differences in round-trip time below this.
 const DISTANCE_STEP_US: u64 = 10 * ITEM_COST_US;

@@ -36,6 +36,8 @@ struct PageRequest<'a> {
     responses: JoinSet<(Arc<Endpoint>, Result<KeyPage>)>,
     keys: BTreeMap<KeyId, Key>,
     frontier: Frontier,
+    /// Keys after this are dropped without a check.
+    end: Frontier,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -58,9 +60,20 @@ impl Client {
         cursor: Bytes,
         limit: u32,
     ) -> Result<KeyPage> {
+        let cursor = Cursor::decode(&self.get_cluster_state(), &cursor)?;
+        Ok(self.list_range(namespace, cursor, Frontier::End, limit).await?.0)
+    }
+
+    /// Returns a page that stops at `end` or earlier, and where it would have stopped without `end`.
+    pub(crate) async fn list_range(
+        &self,
+        namespace: Option<Namespace>,
+        cursor: Cursor,
+        end: Frontier,
+        limit: u32,
+    ) -> Result<(KeyPage, Frontier)> {
         let deadline = self.compute_deadline();
         let state = self.get_cluster_state();
-        let cursor = Cursor::decode(&state, &cursor)?;
         let filter = match Filter::new(&state, namespace, cursor) {
             Ok(filter) => filter,
             // The cursor may come from a client that knows a newer layout.
@@ -76,11 +89,14 @@ impl Client {
             responses: JoinSet::new(),
             keys: BTreeMap::new(),
             frontier: Frontier::End,
+            end,
         };
         page.collect_pages(deadline).await?;
         let state = self.get_cluster_state();
         let keys = page.keys.values().map(|key| key.resolve_status(&state));
-        Ok(page.filter.build_page(keys, page.frontier, limit as usize))
+        let result = page.filter.build_page(keys, page.frontier, limit as usize);
+        let frontier = page.filter.read_frontier(&state, &result);
+        Ok((result, frontier.expect("every merged key and frontier follows the cursor")))
     }
 }
 
@@ -169,6 +185,8 @@ impl PageRequest<'_> {
             .ok_or_else(|| Error::from_invalid_response("next_cursor does not follow cursor"))?;
         let is_selected = page.keys.iter().all(|key| self.filter.is_match(&key.record));
         require(is_selected, "a listed key does not match the namespace or the cursor")?;
+        let end = self.end.min(self.frontier);
+        page.keys.retain(|key| Frontier::Key(key.record.key_id) <= end);
         // A status is checked like a new key, and no later page can enable a key or clear `unrecoverable`.
         page.keys.retain(|key| {
             let known = self.keys.get(&key.record.key_id);

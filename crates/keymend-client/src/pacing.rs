@@ -46,6 +46,10 @@ impl Pacing {
         }
     }
 
+    pub(crate) fn get_smoothed_latency(&self) -> Duration {
+        self.smoothed_latency
+    }
+
     /// Returns the duration of a slower attempt that succeeds.
     pub(crate) fn estimate_attempt_duration(&self) -> Duration {
         self.smoothed_latency + self.latency_deviation

@@ -17,6 +17,11 @@ pub(crate) struct Call {
 }
 
 impl Call {
+    /// Returns whether `request` is one of several items of this call.
+    pub(crate) fn is_batch(&self, request: &Request) -> bool {
+        !request.proof.is_empty() && !self.hint.is_combined
+    }
+
     pub(crate) fn get_age(&self, now: Instant) -> Duration {
         Duration::from_millis(self.hint.age_ms.into()) + (now - self.received_at)
     }

@@ -111,15 +111,20 @@ impl Filter {
         let keys: Vec<_> = covered.by_ref().take(limit).collect();
         let last_returned =
             covered.next().and(keys.last()).map(|key| Frontier::Key(key.record.key_id));
+        let next_cursor = self.find_next_cursor(last_returned.unwrap_or(frontier));
+        KeyPage { keys, next_cursor: next_cursor.map(|cursor| cursor.encode()) }
+    }
+
+    /// Returns the cursor after `frontier`, or `None` at the end of the last cell.
+    pub fn find_next_cursor(&self, frontier: Frontier) -> Option<Cursor> {
         let cursor = self.cursor;
-        let next_cursor = match last_returned.unwrap_or(frontier) {
+        match frontier {
             Frontier::Key(key_id) => Some(Cursor { after: Some(key_id), ..cursor }),
             Frontier::End => {
                 Some(Cursor { cell_offset: cursor.cell_offset + 1, after: None, ..cursor })
                     .filter(|next| next.cell_offset < self.placement.get_layout().cells.len())
             }
-        };
-        KeyPage { keys, next_cursor: next_cursor.map(|cursor| cursor.encode()) }
+        }
     }
 
     /// Returns whether `frontier` is after the cursor.

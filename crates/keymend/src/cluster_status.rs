@@ -147,18 +147,10 @@ pub async fn list_keys(
     namespace: Option<Namespace>,
     mut handle_page: impl FnMut(Vec<KeyDetails>) -> Result<bool>,
 ) -> Result<()> {
-    let request_page = |cursor| {
-        let client = client.clone();
-        tokio::spawn(async move { client.list_keys(namespace, cursor, MAX_PAGE_SIZE).await })
-    };
-    let mut request = Some(request_page(Bytes::new()));
-    while let Some(response) = request {
-        let page = response.await??;
-        request = page.next_cursor.map(request_page);
-        if !handle_page(page.keys)? {
-            break;
-        }
-    }
+    let mut scan = client.scan_keys(namespace)?;
+    while let Some(keys) = scan.fetch_page().await?
+        && handle_page(keys)?
+    {}
     Ok(())
 }
 

@@ -1,9 +1,11 @@
 //! The checks on listed keys (P8).
 
 use bytes::Bytes;
-use keymend_types::api::{KeyPage, Response};
+use keymend_types::Seed;
+use keymend_types::api::{ErrorCode, KeyPage, Operation, Response};
 use keymend_types::cluster::ClusterState;
 use keymend_types::key::{Claim, KeyDescriptor, KeyRecord};
+use keymend_types::list::{Cursor, Filter, Frontier};
 
 use super::fixture::*;
 use super::mock::{MockCluster, Reply};
@@ -74,4 +76,37 @@ async fn two_nodes_cannot_omit_a_key_or_stall_a_listing() {
         let page = cluster.create_client().list_keys(None, Bytes::new(), KEY_COUNT).await.unwrap();
         assert_eq!((page.keys.len(), page.next_cursor), (KEY_COUNT as usize, None));
     }
+}
+
+/// The density of the key IDs and the length of the pages vary, so many predictions are wrong.
+#[tokio::test]
+async fn scan_returns_every_key_once_and_in_order_and_continues_after_an_error() {
+    let cluster = MockCluster::start().await;
+    let state = cluster.get_state();
+    let build_key = |seed: u128| {
+        let descriptor = build_descriptor(&state, &derive_key("group", 1));
+        let record = build_record(&state, descriptor, Seed(seed.to_be_bytes()));
+        certify_record(&state, record, Claim::Settle([0; 16]))
+    };
+    let list_seeds = |index| [index, (index + 1) << 100, (index + 1) << 122, u128::MAX - index];
+    let mut expected: Vec<Key> = (0..40).flat_map(list_seeds).map(build_key).collect();
+    expected.sort_by_key(|key| key.record.key_id);
+    let keys = expected.clone();
+    cluster.set_script(move |arrival_index, request, _| {
+        let Operation::ListKeys { cursor, .. } = &request.item.operation else { unreachable!() };
+        let filter = Filter::new(&state, None, Cursor::decode(&state, cursor).unwrap()).unwrap();
+        let keys = keys.iter().filter(|key| filter.is_match(&key.record)).cloned();
+        let page = filter.build_page(keys, Frontier::End, 3 + arrival_index % 11);
+        match arrival_index {
+            60..160 => super::signing::refuse(ErrorCode::PermissionDenied),
+            _ => Reply::Answer(Response::KeyPage(page)),
+        }
+    });
+    let mut scan = cluster.create_client().scan_keys(None).unwrap();
+    let (mut listed, mut error_count) = (Vec::new(), 0);
+    while let Some(result) = scan.fetch_page().await.transpose() {
+        error_count += usize::from(result.is_err());
+        listed.extend(result.unwrap_or_default());
+    }
+    assert!(listed == expected && error_count > 0, "{} keys, {error_count} errors", listed.len());
 }

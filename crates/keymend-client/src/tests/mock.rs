@@ -12,13 +12,14 @@ use axum::routing::{get, post};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::service::TowerToHyperService;
 use keymend_api::{
-    BatchBody, BatchResults, ClusterFile, CreateKeyBody, ErrorResponse, GetKeyQuery, ItemBody,
-    KeyBody, KeyPageBody, ListKeysQuery, RefreshKeyBody, ResponseBody, SignBody, SignatureBody,
-    decode_json, decode_query, parse_authorization,
+    BatchBody, BatchResults, ClusterFile, CreateKeyBody, ErrorResponse, GetKeyQuery, HINT_HEADER,
+    ItemBody, KeyBody, KeyPageBody, ListKeysQuery, RefreshKeyBody, ResponseBody, SignBody,
+    SignatureBody, decode_json, decode_query, parse_authorization, parse_hint,
 };
 use keymend_crypto::identity::SigningKey;
 use keymend_types::api::{
-    Authorization, Item, KeyPage, Operation, Request, RequestError, Response, SignatureOutput,
+    AttemptHint, Authorization, Item, KeyPage, Operation, Request, RequestError, Response,
+    SignatureOutput,
 };
 use keymend_types::cluster::{ClusterState, Holders};
 use keymend_types::key::{Claim, KeyRecord};
@@ -61,6 +62,8 @@ pub(super) struct Shared {
     pub(super) state: Mutex<ClusterState>,
     /// Every item that a node has received, in order of arrival.
     pub(super) log: Mutex<Vec<(NodeId, Request)>>,
+    /// The hint of every signing request.
+    pub(super) hints: Mutex<Vec<AttemptHint>>,
     /// Nodes that keep their connections open and answer nothing.
     pub(super) paused: watch::Sender<Vec<NodeId>>,
     script: Mutex<Script>,
@@ -82,6 +85,7 @@ impl MockCluster {
         let shared = Arc::new(Shared {
             state: Mutex::new(build_state(&addresses)),
             log: Mutex::default(),
+            hints: Mutex::default(),
             paused: watch::Sender::default(),
             script: Mutex::new(Box::new(|_, _, response| Reply::Answer(response))),
         });
@@ -243,6 +247,8 @@ async fn execute_batch<I: ItemBody + DeserializeOwned, T: ResponseBody + Seriali
     body: Bytes,
 ) -> Vec<u8> {
     let batch: BatchBody<I> = decode_json(&body).unwrap();
+    let hint = headers.get(HINT_HEADER).map(|value| parse_hint(value.to_str().unwrap()).unwrap());
+    shared.hints.lock().extend(hint);
     let mut results = Vec::new();
     for request in batch.into_requests(read_authorization(&headers)).unwrap() {
         results.push(shared.execute_request::<T>(node_id, request).await.into());

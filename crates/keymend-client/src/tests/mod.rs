@@ -1,6 +1,7 @@
 //! Tests against mock nodes that speak the real transport and can be silent, slow or dishonest.
 
 mod cluster_state;
+mod combining;
 mod creation;
 mod dialing;
 mod fixture;

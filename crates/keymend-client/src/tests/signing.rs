@@ -10,7 +10,7 @@ use super::fixture::*;
 use super::mock::{MockCluster, Reply, wait_until};
 use crate::{Error, ErrorCode, SignatureOutput};
 
-fn refuse(code: ErrorCode) -> Reply {
+pub(super) fn refuse(code: ErrorCode) -> Reply {
     Reply::Refuse(RequestError::new(code, "scripted"))
 }
 
@@ -25,7 +25,7 @@ async fn spreads_a_hot_key_over_its_holders_only() {
     let (arguments, holders) = cluster.build_arguments(1, b"hot");
     let view = client.shared.cluster.get_view();
     let (seed, now) = (Some(arguments.key_id.get_seed()), tokio::time::Instant::now());
-    let select = |_| crate::dispatch::select_endpoint(&view, seed, &[], now).unwrap().node_id;
+    let select = |_| crate::dispatch::select_endpoint(&view, seed, &[], &[], now).unwrap().node_id;
     assert_eq!((0..200).map(select).collect::<BTreeSet<_>>(), holders.into());
     assert_signs(&client.sign(arguments).await.unwrap(), b"hot");
 }

@@ -86,7 +86,7 @@ impl Route {
     }
 
     fn may_queue(&self) -> bool {
-        is_dealing(&self.request.item.operation) || !self.request.proof.is_empty()
+        is_dealing(&self.request.item.operation) || self.requester.call.is_batch(&self.request)
     }
 }
 

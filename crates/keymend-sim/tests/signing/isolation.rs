@@ -75,6 +75,30 @@ fn serves_single_requests_before_batches() {
     );
 }
 
+/// Batches overload the victim's key, and it shares its signature with 40 earlier calls for another.
+#[test]
+fn serves_a_combined_call_like_a_single_request() {
+    let mut cluster =
+        Cluster::start(ClusterOptions { node_count: 5, worker_count: 1, ..Default::default() });
+    let [hot_key, other_key] = [(); 2].map(|()| cluster.create_key(Scheme::EcdsaSecp256k1));
+    cluster.wait_until_ready();
+    cluster.run_for(Duration::from_secs(2));
+    hot_key.record.holders.iter().for_each(|holder| cluster.set_job_time(*holder, JOB_TIME));
+    let (client, coordinator) = (cluster.get_client_key().clone(), hot_key.record.holders[0]);
+    let hint = AttemptHint { is_combined: true, ..Default::default() };
+    check_victim(
+        &mut cluster,
+        |cluster| drop(send_batch(cluster, coordinator, &client, &other_key, 4)),
+        |cluster| {
+            let keys = std::iter::repeat_n(&hot_key, 40).chain([&other_key]);
+            let operations = keys.map(|key| Operation::Sign(create_sign_arguments(key, [2; 32])));
+            let requests = cluster.create_batch(&client, operations.collect()).into_iter();
+            let send_request = |request| cluster.send_hinted_request(coordinator, request, hint);
+            requests.map(send_request).collect::<Vec<_>>()[40]
+        },
+    );
+}
+
 /// The bottleneck of the hot key is the coordinator, or 3 of its other holders. A request with
 /// `age_ms` 300 arrives late, as after a failed attempt on another node.
 #[test]

@@ -16,4 +16,6 @@ pub struct AttemptHint {
     pub failed_nodes: [Option<NodeId>; HOLDER_COUNT - THRESHOLD],
     /// Whether a responsive node is still working on the call. Such an attempt is never queued.
     pub is_speculative: bool,
+    /// Whether the request is a call of its own, although other calls share its client signature.
+    pub is_combined: bool,
 }

@@ -451,7 +451,7 @@ impl Planner {
         match outcome {
             Outcome::Signed(output) => {
                 if call.get_age(context.get_now()) > context.limits.latency_target
-                    && request.proof.is_empty()
+                    && !call.is_batch(&request)
                 {
                     context.log_request(&request, call, || {
                         let (prior_ms, queue_ms) = (call.hint.age_ms, (admitted_at - call.received_at).as_millis());
@@ -508,5 +508,5 @@ fn get_delay_target(latency_target: Duration, coordination: &SigningCoordination
         Protocol::Frost => latency_target / 10,
         Protocol::Ecdsa => latency_target / 4,
     };
-    if coordination.request.proof.is_empty() { target } else { target / 2 }
+    if coordination.requester.call.is_batch(&coordination.request) { target / 2 } else { target }
 }

@@ -94,8 +94,10 @@ impl FairQueue {
         }
         client.served_slot_count = client.served_slot_count.max(self.virtual_time);
         let (key_id, age) = (queued.get_key_id(), queued.requester.call.get_age(now));
-        let turns = &mut client.turns[usize::from(!queued.request.proof.is_empty())];
-        turns.push_item(now, authorization.signature, key_id, age, queued);
+        let is_batch = queued.requester.call.is_batch(&queued.request);
+        let request_id = (!is_batch).then_some(queued.request.item.request_id);
+        let turns = &mut client.turns[usize::from(is_batch)];
+        turns.push_item(now, (authorization.signature, request_id), key_id, age, queued);
         None
     }
 

@@ -5,23 +5,26 @@ use std::time::Duration;
 
 use keymend_crypto::identity::Signature;
 
-use crate::{Instant, KeyId};
+use crate::{Instant, KeyId, RequestId};
+
+/// The client's signature and, unless the call is a batch, its request ID.
+type CallId = (Signature, Option<RequestId>);
 
 /// A key with fewer waiting calls than this keeps its turns for late calls too, unless as many keys
 /// wait. Otherwise the fresh calls of one hot key would starve them.
 const SHORT_LENGTH: usize = 16;
 
-/// Calls take turns, and each turn serves one item. The client's signature identifies a call.
+/// Calls take turns, and each turn serves one item.
 ///
 /// A *fresh* call can still meet the latency target. Fresh calls go first: round-robin over their
 /// keys, and oldest first for each key. The others are served youngest first, so under overload the
 /// capacity goes to requests that will be on time.
 pub(super) struct Turns<T> {
-    calls: BTreeMap<Signature, WaitingCall<T>>,
-    fresh_calls: BTreeMap<KeyId, VecDeque<Signature>>,
+    calls: BTreeMap<CallId, WaitingCall<T>>,
+    fresh_calls: BTreeMap<KeyId, VecDeque<CallId>>,
     /// The keys of `fresh_calls`, in serving order.
     key_order: VecDeque<KeyId>,
-    late_calls: BTreeSet<(i64, Signature)>,
+    late_calls: BTreeSet<(i64, CallId)>,
 }
 
 struct WaitingCall<T> {
@@ -57,7 +60,7 @@ impl<T> Turns<T> {
     pub(super) fn push_item(
         &mut self,
         now: Instant,
-        call_id: Signature,
+        call_id: CallId,
         key_id: KeyId,
         prior_age: Duration,
         item: T,
@@ -116,7 +119,7 @@ impl<T> Turns<T> {
         items
     }
 
-    fn append_turn(&mut self, key_id: KeyId, call_id: Signature) {
+    fn append_turn(&mut self, key_id: KeyId, call_id: CallId) {
         let turns = self.fresh_calls.entry(key_id).or_default();
         if turns.is_empty() {
             self.key_order.push_back(key_id);
@@ -125,7 +128,7 @@ impl<T> Turns<T> {
     }
 
     /// Moves the calls that it passes to `late_calls`.
-    fn pop_fresh_call(&mut self, now: Instant, max_fresh_age: Duration) -> Option<Signature> {
+    fn pop_fresh_call(&mut self, now: Instant, max_fresh_age: Duration) -> Option<CallId> {
         loop {
             let key_id = self.key_order.pop_front()?;
             let turns = self.fresh_calls.get_mut(&key_id).expect("each ordered key has a turn");
@@ -164,7 +167,7 @@ mod tests {
         let mut turns = Turns::default();
         for &(name, call, key, age_ms) in items {
             let (key_id, age) = (KeyId([key; 40]), Duration::from_millis(age_ms));
-            turns.push_item(Instant(0), Signature([call; 64]), key_id, age, (name, key_id));
+            turns.push_item(Instant(0), (Signature([call; 64]), None), key_id, age, (name, key_id));
         }
         turns
     }

@@ -1,0 +1,133 @@
+//! Lists all keys with concurrent page requests.
+//!
+//! Key IDs are uniformly distributed, so the width of one page predicts where the next ones start.
+//! A wrong prediction costs time, never a key: what a page does not cover is requested again.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use keymend_types::api::MAX_PAGE_SIZE;
+use keymend_types::list::{Cursor, Filter, Frontier};
+use keymend_types::{KeyId, Namespace};
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use crate::{Client, Error, Key, Result};
+
+const MAX_WINDOW: usize = 24;
+/// S6: a slower page halves the window, so that a slow link or cluster causes no timeout.
+const MAX_PAGE_DURATION: Duration = Duration::from_millis(400);
+
+/// A listing in progress. It yields the keys in the order of [`Client::list_keys`].
+pub struct KeyScan {
+    client: Client,
+    namespace: Option<Namespace>,
+    /// The ranges that have not been returned, in order.
+    ranges: VecDeque<KeyRange>,
+    /// The distance between the positions at which consecutive requests start.
+    step: u64,
+    /// The most ranges that have a request.
+    window: usize,
+}
+
+/// The keys of one cell after `cursor`, up to `end`.
+struct KeyRange {
+    cursor: Cursor,
+    end: Frontier,
+    /// Holds at most one task, and cancels it when it is dropped.
+    request: JoinSet<Result<RangePage>>,
+}
+
+struct RangePage {
+    keys: Vec<Key>,
+    /// How far the nodes' pages reached. It can exceed the end of the range.
+    frontier: Frontier,
+    duration: Duration,
+}
+
+impl Client {
+    /// Starts to list all keys of `namespace`, or of all namespaces, several pages at a time.
+    pub fn scan_keys(&self, namespace: Option<Namespace>) -> Result<KeyScan> {
+        let state = self.get_cluster_state();
+        let (mut ranges, mut next_cursor) = (VecDeque::new(), Some(Cursor::decode(&state, &[])?));
+        while let Some(cursor) = next_cursor {
+            ranges.push_back(KeyRange { cursor, end: Frontier::End, request: JoinSet::new() });
+            next_cursor = Filter::new(&state, namespace, cursor)?.find_next_cursor(Frontier::End);
+        }
+        Ok(KeyScan { client: self.clone(), namespace, ranges, step: u64::MAX, window: 1 })
+    }
+}
+
+impl KeyScan {
+    /// Returns the next verified keys, which can be none, or `None` at the end.
+    ///
+    /// After an error or a cancellation, the next call continues at the same position.
+    pub async fn fetch_page(&mut self) -> Result<Option<Vec<Key>>> {
+        self.start_requests();
+        let Some(range) = self.ranges.front_mut() else { return Ok(None) };
+        let joined = range.request.join_next().await.expect("the first range has a request");
+        let result = joined.map_err(Error::from_invalid_response)?;
+        let is_fast = result.as_ref().is_ok_and(|page| page.duration < MAX_PAGE_DURATION);
+        self.window = if is_fast { self.window + 2 } else { self.window / 2 }.min(MAX_WINDOW);
+        let RangePage { keys, frontier, .. } = result?;
+        if let Frontier::Key(key_id) = frontier {
+            let width = get_position(Some(key_id)) - get_position(range.cursor.after);
+            // The widths of pages vary by a few percent, and a gap costs a round trip.
+            self.step = (width - width / 7).max(1);
+        }
+        match frontier {
+            Frontier::Key(key_id) if frontier < range.end => range.cursor.after = Some(key_id),
+            _ => drop(self.ranges.pop_front()),
+        }
+        self.start_requests();
+        Ok(Some(keys))
+    }
+
+    /// Requests the first range, and further ones within the window. It splits each at `step`.
+    fn start_requests(&mut self) {
+        let mut request_count =
+            self.ranges.iter().filter(|range| !range.request.is_empty()).count();
+        let mut index = 0;
+        while let Some(range) = self.ranges.get_mut(index)
+            && (index == 0 || request_count < self.window)
+        {
+            index += 1;
+            if !range.request.is_empty() {
+                continue;
+            }
+            let (mut cursor, end) = (range.cursor, range.end);
+            let boundary =
+                (get_position(cursor.after).checked_add(self.step).map(build_last_key_id))
+                    .filter(|key_id| Frontier::Key(*key_id) < end);
+            range.end = boundary.map_or(end, Frontier::Key);
+            range.start_request(self.client.clone(), self.namespace);
+            request_count += 1;
+            if boundary.is_some() {
+                cursor.after = boundary;
+                self.ranges.insert(index, KeyRange { cursor, end, request: JoinSet::new() });
+            }
+        }
+    }
+}
+
+impl KeyRange {
+    fn start_request(&mut self, client: Client, namespace: Option<Namespace>) {
+        let (cursor, end, started) = (self.cursor, self.end, Instant::now());
+        self.request.spawn(async move {
+            let (page, frontier) = client.list_range(namespace, cursor, end, MAX_PAGE_SIZE).await?;
+            Ok(RangePage { keys: page.keys, frontier, duration: started.elapsed() })
+        });
+    }
+}
+
+/// Returns the first 8 bytes of `key_id`, or 0 for the start of a cell.
+fn get_position(key_id: Option<KeyId>) -> u64 {
+    key_id.map_or(0, |key_id| u64::from_be_bytes(key_id.0.as_chunks().0[0]))
+}
+
+/// Returns the highest key ID at `position`.
+fn build_last_key_id(position: u64) -> KeyId {
+    let mut key_id = KeyId([u8::MAX; _]);
+    key_id.0[..8].copy_from_slice(&position.to_be_bytes());
+    key_id
+}
