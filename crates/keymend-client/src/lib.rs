@@ -46,8 +46,8 @@ mod verify;
 
 pub use client::{Client, ClientOptions};
 pub use error::{Error, Result};
-pub use keymend_api::{PreparedBatch, format_cosignatures, parse_cosignatures};
 pub use key_scan::KeyScan;
+pub use keymend_api::{PreparedBatch, format_cosignatures, parse_cosignatures};
 pub use keymend_crypto::Scheme;
 pub use keymend_crypto::derivation::Tweak;
 pub use keymend_crypto::identity::SigningKey;

@@ -1,9 +1,9 @@
 //! The checks that every signer and dealer makes on a client's request (T4, T5).
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use keymend_crypto::identity::{PreparedPublicKey, PublicKey, Signature};
+use keymend_crypto::identity::{PreparedPublicKey, PublicKey};
 
 use crate::api::{
     Call, Cosignature, ErrorCode, MAX_BATCH_SIZE, MAX_COSIGNATURE_COUNT, MAX_EXPIRY_MS,
@@ -11,28 +11,19 @@ use crate::api::{
 };
 use crate::cluster::{KeyStatus, Permission};
 use crate::key::{CertificateCheck, CertifiedRecord, RecordError};
+use crate::signature_cache::{SignatureCache, SignedMessage};
 use crate::{AuditEvent, ClusterId, Context, Namespace};
 
 /// Exceeds the incarnations of two cells and the active clients.
 const MAX_PREPARED_KEYS: usize = 256;
-/// Exceeds the batches whose items arrive interleaved.
-const MAX_REMEMBERED_BATCHES: usize = 128;
 const MAX_DERIVATION_DEPTH: usize = 255;
 
 /// Caches that speed up signature checks.
 #[derive(Default)]
 pub(crate) struct Verifiers {
     prepared_keys: BTreeMap<PublicKey, Arc<PreparedPublicKey>>,
-    /// Recent batches, so that a batch costs one verification per node.
-    verified_batches: Arc<Mutex<VecDeque<VerifiedBatch>>>,
-}
-
-/// The signatures of a batch, and the message that its client signed.
-#[derive(PartialEq)]
-struct VerifiedBatch {
-    signature: Signature,
-    message: Vec<u8>,
-    cosignatures: Vec<Cosignature>,
+    /// With it, a batch costs one verification per node, and a node's own endorsement none.
+    pub(crate) signatures: Arc<SignatureCache>,
 }
 
 impl Verifiers {
@@ -56,7 +47,7 @@ pub(crate) struct SignatureCheck {
     client: Arc<PreparedPublicKey>,
     /// Only keys that a policy names are prepared, so that no client can fill the cache.
     cosigners: Vec<Arc<PreparedPublicKey>>,
-    verified_batches: Arc<Mutex<VecDeque<VerifiedBatch>>>,
+    signatures: Arc<SignatureCache>,
     is_verified: bool,
 }
 
@@ -69,43 +60,43 @@ impl SignatureCheck {
     /// T4, T9: verifies that the client and each listed co-signer signed `request`, with all its
     /// arguments, for this cluster.
     pub(crate) fn verify_request(&self, request: &Request) -> Result<(), RequestError> {
-        if self.is_verified && request.cosignatures.is_empty() {
-            return Ok(());
+        if !self.is_verified {
+            let message = request.get_signed_message(self.cluster_id);
+            let (client, signature) =
+                (self.client.get_public_key(), request.authorization.signature);
+            let signed = SignedMessage(client, &message, signature);
+            self.verify_signer(request, "client", signed, Some(&self.client))?;
         }
-        let message = request.get_signed_message(self.cluster_id);
-        let (signature, cosignatures) = (request.authorization.signature, &request.cosignatures);
-        let is_batch = !request.proof.is_empty();
-        let lock_batches = || self.verified_batches.lock().unwrap_or_else(PoisonError::into_inner);
-        let batch = VerifiedBatch { signature, message, cosignatures: cosignatures.clone() };
-        if is_batch && lock_batches().contains(&batch) {
-            return Ok(());
-        }
-        let reject = |role: &str, key: PublicKey| {
-            let (key, request_id) = (const_hex::encode(key.0), request.item.request_id);
-            let message =
-                format!("the signature of {role} {key} does not cover request_id {request_id}");
-            RequestError::new(ErrorCode::Unauthenticated, message)
-        };
-        if !self.is_verified && self.client.verify_signature(&batch.message, &signature).is_err() {
-            return Err(reject("client", request.authorization.client));
-        }
-        if !cosignatures.is_empty() {
+        if !request.cosignatures.is_empty() {
             let message = request.get_cosigned_message(self.cluster_id);
-            for Cosignature { cosigner, signature } in cosignatures {
-                let result =
-                    match self.cosigners.iter().find(|key| key.get_public_key() == *cosigner) {
-                        Some(prepared) => prepared.verify_signature(&message, signature),
-                        None => cosigner.verify_signature(&message, signature),
-                    };
-                result.map_err(|_| reject("co-signer", *cosigner))?;
+            for &Cosignature { cosigner, signature } in &request.cosignatures {
+                let prepared = self.cosigners.iter().find(|key| key.get_public_key() == cosigner);
+                let signed = SignedMessage(cosigner, &message, signature);
+                self.verify_signer(request, "co-signer", signed, prepared)?;
             }
         }
-        if is_batch {
-            let mut batches = lock_batches();
-            batches.truncate(MAX_REMEMBERED_BATCHES - 1);
-            batches.push_front(batch);
-        }
         Ok(())
+    }
+
+    fn verify_signer(
+        &self,
+        request: &Request,
+        role: &str,
+        signed: SignedMessage,
+        prepared_key: Option<&Arc<PreparedPublicKey>>,
+    ) -> Result<(), RequestError> {
+        let SignedMessage(key, message, signature) = signed;
+        let verify = || match prepared_key {
+            Some(prepared_key) => prepared_key.verify_signature(message, &signature),
+            None => key.verify_signature(message, &signature),
+        };
+        if self.signatures.check_signature(signed, !request.proof.is_empty(), verify) {
+            return Ok(());
+        }
+        let (key, request_id) = (const_hex::encode(key.0), request.item.request_id);
+        let message =
+            format!("the signature of {role} {key} does not cover request_id {request_id}");
+        Err(RequestError::new(ErrorCode::Unauthenticated, message))
     }
 }
 
@@ -153,7 +144,7 @@ impl Context {
             cluster_id: self.cluster.get_cluster_id(),
             client,
             cosigners: Vec::new(),
-            verified_batches: self.verifiers.verified_batches.clone(),
+            signatures: self.verifiers.signatures.clone(),
             is_verified: false,
         })
     }
@@ -236,7 +227,12 @@ impl Context {
         &mut self,
         certified: &CertifiedRecord,
     ) -> Result<CertificateCheck, RecordError> {
-        certified.prepare_check(&self.cluster, |key| self.verifiers.prepare_key(key))
+        let check =
+            certified.prepare_check(&self.cluster, |key| self.verifiers.prepare_key(key))?;
+        Ok(check.skip_signatures(|key, message, signature| {
+            key == self.identity.get_public_key()
+                && self.verifiers.signatures.has_signature(SignedMessage(key, message, signature))
+        }))
     }
 }
 

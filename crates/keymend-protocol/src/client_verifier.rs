@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::ops::Deref;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use keymend_crypto::identity::{PreparedPublicKey, PublicKey};
 
 use crate::api::{Authorization, ErrorCode, MAX_EXPIRY_MS, Request, RequestError};
 use crate::cluster::ClusterState;
+use crate::signature_cache::{SignatureCache, SignedMessage};
 use crate::{ClusterId, Context};
 
 /// The enrolled clients of one cluster state.
@@ -16,6 +17,7 @@ pub struct ClientVerifier {
     cluster_id: ClusterId,
     /// A key is prepared after its first valid signature, so forged requests allocate nothing.
     keys: BTreeMap<PublicKey, OnceLock<PreparedPublicKey>>,
+    pub(crate) signatures: Arc<SignatureCache>,
 }
 
 /// A request for [`crate::Node::handle_request`]. A coordinator does not repeat the signature check of a
@@ -43,7 +45,8 @@ impl Deref for ClientRequest {
 impl ClientVerifier {
     /// Accepts the signatures of `clients` for `cluster_id`.
     pub fn new(cluster_id: ClusterId, clients: impl IntoIterator<Item = PublicKey>) -> Self {
-        Self { cluster_id, keys: clients.into_iter().map(|key| (key, OnceLock::new())).collect() }
+        let keys = clients.into_iter().map(|key| (key, OnceLock::new())).collect();
+        Self { cluster_id, keys, signatures: Arc::default() }
     }
 
     /// Accepts the signatures of the clients that have a permission in `state`.
@@ -64,7 +67,11 @@ impl ClientVerifier {
             let signed = (request.authorization, request.get_signed_message(self.cluster_id));
             match &verified {
                 Some(verified) => signed != *verified,
-                None => !self.is_signature_valid(verified.insert(signed), unix_ms),
+                None => !self.is_signature_valid(
+                    verified.insert(signed),
+                    !request.proof.is_empty(),
+                    unix_ms,
+                ),
             }
         });
         if let Some(index) = invalid_index {
@@ -76,19 +83,27 @@ impl ClientVerifier {
             .collect())
     }
 
-    fn is_signature_valid(&self, signed: &(Authorization, Vec<u8>), unix_ms: u64) -> bool {
+    fn is_signature_valid(
+        &self,
+        signed: &(Authorization, Vec<u8>),
+        is_shared: bool,
+        unix_ms: u64,
+    ) -> bool {
         let (Authorization { client, expires_at_ms, signature }, message) = signed;
         let is_current =
             expires_at_ms.checked_sub(unix_ms).is_some_and(|left_ms| left_ms <= MAX_EXPIRY_MS);
         let Some(prepared_key) = self.keys.get(client).filter(|_| is_current) else { return false };
-        if let Some(key) = prepared_key.get() {
-            return key.verify_signature(message, signature).is_ok();
-        }
-        let result = client.verify_signature(message, signature);
-        result
-            .and_then(|()| PreparedPublicKey::new(client))
-            .map(|key| prepared_key.set(key))
-            .is_ok()
+        self.signatures.check_signature(
+            SignedMessage(*client, message, *signature),
+            is_shared,
+            || {
+                if let Some(key) = prepared_key.get() {
+                    return key.verify_signature(message, signature);
+                }
+                client.verify_signature(message, signature)?;
+                PreparedPublicKey::new(client).map(|key| drop(prepared_key.set(key)))
+            },
+        )
     }
 }
 

@@ -38,6 +38,7 @@ pub mod route;
 mod schedule;
 pub mod settle;
 pub mod sign;
+mod signature_cache;
 mod sweep;
 mod time;
 

@@ -547,6 +547,13 @@ impl Node {
         self.signing.is_warming_up()
     }
 
+    /// Returns a verifier for the present clients. It shares this node's cache of valid signatures.
+    pub fn create_client_verifier(&self) -> crate::ClientVerifier {
+        let mut verifier = crate::ClientVerifier::from_state(&self.context.cluster);
+        verifier.signatures = self.context.verifiers.signatures.clone();
+        verifier
+    }
+
     /// Counts the triple seeds that this node can sign with (S8), the replaced ones included.
     pub fn count_triple_seeds(&self) -> usize {
         self.signing.count_triple_seeds()

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keymend_protocol::ClientVerifier;
 use keymend_protocol::api::{ErrorCode, NodeStatus, RequestError};
 use keymend_protocol::cluster::{ClusterState, SignedChange};
 
@@ -29,7 +28,7 @@ impl Driver {
     pub(super) fn publish_clients(&mut self) {
         let state = self.node.get_cluster_state();
         if self.published_digest.replace(state.get_digest()) != Some(state.get_digest()) {
-            self.services.verifier.send_replace(ClientVerifier::from_state(state).into());
+            self.services.verifier.send_replace(self.node.create_client_verifier().into());
         }
     }
 

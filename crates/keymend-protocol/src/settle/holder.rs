@@ -16,6 +16,7 @@ use crate::key::{
     RecordError, Stage, VersionId,
 };
 use crate::lifecycle::{Lifecycle, LifecycleResult, LifecycleWrite};
+use crate::signature_cache::SignedMessage;
 use crate::{Context, KeyId, NodeId, RecordDigest};
 
 #[derive(Clone, Copy)]
@@ -230,9 +231,16 @@ impl Context {
         &self,
     ) -> Option<impl FnOnce(Claim, &RecordDigest) -> Endorsement + Send + use<>> {
         let (incarnation, identity) = (self.incarnation?, self.identity.clone());
-        Some(move |claim: Claim, digest: &RecordDigest| Endorsement {
-            incarnation,
-            signature: identity.sign_message(&claim.get_signed_message(digest)),
+        let signatures = self.verifiers.signatures.clone();
+        Some(move |claim: Claim, digest: &RecordDigest| {
+            let message = claim.get_signed_message(digest);
+            let signature = identity.sign_message(&message);
+            signatures.insert_signature(SignedMessage(
+                identity.get_public_key(),
+                &message,
+                signature,
+            ));
+            Endorsement { incarnation, signature }
         })
     }
 }

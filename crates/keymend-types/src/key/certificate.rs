@@ -176,7 +176,18 @@ pub struct CertificateCheck {
 }
 
 impl CertificateCheck {
-    /// Verifies all 5 signatures.
+    /// Omits the signatures for which `is_known_valid` holds, given the key and the message.
+    pub fn skip_signatures(
+        mut self,
+        is_known_valid: impl Fn(PublicKey, &[u8], Signature) -> bool,
+    ) -> Self {
+        (self.signatures).retain(|(_, key, signature)| {
+            !is_known_valid(key.get_public_key(), &self.message, *signature)
+        });
+        self
+    }
+
+    /// Verifies the signatures.
     pub fn verify_signatures(self) -> Result<(), RecordError> {
         self.signatures.iter().try_for_each(|(node_id, key, signature)| {
             key.verify_signature(&self.message, signature)
