@@ -200,7 +200,9 @@ impl PageRequest<'_> {
         page.keys.retain(|key| {
             let known = self.keys.get(&key.record.key_id);
             key.is_unrecoverable()
-                || known.is_none_or(|known| known.status != EffectiveStatus::Disabled)
+                || known.is_none_or(|known| {
+                    !matches!(known.status, EffectiveStatus::Disabled | EffectiveStatus::Frozen)
+                })
         });
         self.keys.extend(page.keys.into_iter().map(|key| (key.record.key_id, key)));
         self.frontier = self.frontier.min(frontier);

@@ -60,9 +60,12 @@ impl KmsError {
     pub(crate) fn from_client(error: keymend_client::Error, invalid_request: Exception) -> Self {
         let exception = match error.get_code() {
             Some(ErrorCode::InvalidRequest) => invalid_request,
-            Some(ErrorCode::Unauthenticated | ErrorCode::PermissionDenied) => {
-                Exception::AccessDenied
-            }
+            Some(
+                ErrorCode::Unauthenticated
+                | ErrorCode::PermissionDenied
+                | ErrorCode::Frozen
+                | ErrorCode::CosignatureRequired,
+            ) => Exception::AccessDenied,
             Some(ErrorCode::KeyNotFound) => Exception::NotFound,
             Some(ErrorCode::KeyDisabled) => Exception::Disabled,
             Some(ErrorCode::KeyUnrecoverable) => Exception::KmsInvalidState,

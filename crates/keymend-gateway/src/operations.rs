@@ -174,7 +174,7 @@ impl Call<'_> {
     ) -> Value {
         let state = match status {
             EffectiveStatus::Enabled => "Enabled",
-            EffectiveStatus::Disabled => "Disabled",
+            EffectiveStatus::Disabled | EffectiveStatus::Frozen => "Disabled",
             EffectiveStatus::PendingDestruction | EffectiveStatus::Destroyed => "PendingDeletion",
             EffectiveStatus::Unrecoverable | EffectiveStatus::Unknown => "Unavailable",
         };
@@ -205,6 +205,7 @@ fn require_enabled(key_id: KeyId, status: EffectiveStatus) -> Result<()> {
     let (exception, state) = match status {
         EffectiveStatus::Enabled => return Ok(()),
         EffectiveStatus::Disabled => (Exception::Disabled, "disabled"),
+        EffectiveStatus::Frozen => (Exception::Disabled, "frozen"),
         EffectiveStatus::PendingDestruction => (Exception::KmsInvalidState, "pending deletion"),
         EffectiveStatus::Destroyed => (Exception::NotFound, "destroyed"),
         EffectiveStatus::Unrecoverable => (Exception::KmsInvalidState, "unrecoverable"),

@@ -10,7 +10,8 @@ use crate::api::{
     MAX_MESSAGE_BYTES, MAX_PAGE_SIZE, NodeState, Operation, Request, RequestError,
 };
 use crate::cluster::{KeyStatus, Permission};
-use crate::key::{CertificateCheck, CertifiedRecord, RecordError};
+use crate::key::{CertificateCheck, CertifiedRecord, KeyRecord, RecordError};
+use crate::policy::{check_key_policies, find_active_client};
 use crate::signature_cache::{SignatureCache, SignedMessage};
 use crate::{AuditEvent, ClusterId, Context, Namespace};
 
@@ -130,15 +131,10 @@ impl Context {
             return Err(RequestError::new(code, message));
         }
         let key = &request.authorization.client;
-        let has_grants =
-            self.cluster.get_clients().get(key).map(|client| !client.grants.is_empty());
-        let prepared = (has_grants == Some(true)).then(|| self.verifiers.prepare_key(key));
-        let client = prepared.flatten().ok_or_else(|| {
-            let problem = if has_grants == Some(false) { "revoked" } else { "not enrolled" };
-            RequestError::new(
-                ErrorCode::Unauthenticated,
-                format!("client {} is {problem}", const_hex::encode(key.0)),
-            )
+        find_active_client(&self.cluster, key, now_ms)?;
+        let client = self.verifiers.prepare_key(key).ok_or_else(|| {
+            let message = format!("client {} is not an Ed25519 key", const_hex::encode(key.0));
+            RequestError::new(ErrorCode::Unauthenticated, message)
         })?;
         Ok(SignatureCheck {
             cluster_id: self.cluster.get_cluster_id(),
@@ -157,7 +153,7 @@ impl Context {
         request: &Request,
         namespace: Option<Namespace>,
     ) -> Result<SignatureCheck, RequestError> {
-        let check = self.admit_request(request)?;
+        let mut check = self.admit_request(request)?;
         let operation = &request.item.operation;
         let permission = match operation {
             Operation::CreateKey { .. } => Permission::Create,
@@ -184,6 +180,15 @@ impl Context {
             ));
         }
         self.check_key_status(operation)?;
+        if let (Operation::Sign(arguments), Some(namespace)) = (operation, namespace) {
+            check_key_policies(&self.cluster, request, arguments.key_id, namespace)?;
+            for Cosignature { cosigner, .. } in &request.cosignatures {
+                let mut policies = self.cluster.list_key_policies(arguments.key_id, namespace);
+                if policies.any(|policy| policy.cosigners.get_keys().contains(cosigner)) {
+                    check.cosigners.extend(self.verifiers.prepare_key(cosigner));
+                }
+            }
+        }
         if !self.is_audit_available && !matches!(permission, Permission::Read | Permission::Inspect)
         {
             return Err(RequestError::new(
@@ -192,6 +197,23 @@ impl Context {
             ));
         }
         Ok(check)
+    }
+
+    /// T9: repeats the checks of a signing request that a change or the clock can fail after its admission.
+    pub(crate) fn authorize_release(
+        &self,
+        request: &Request,
+        record: &KeyRecord,
+    ) -> Result<(), RequestError> {
+        self.check_key_status(&request.item.operation)?;
+        let (key_id, namespace) = (record.key_id, record.descriptor.namespace);
+        let client =
+            find_active_client(&self.cluster, &request.authorization.client, self.time.unix_ms)?;
+        if !client.has_permission(Permission::Sign, Some(namespace)) {
+            let message = format!("the client has lost the permission Sign for key_id {key_id}");
+            return Err(RequestError::new(ErrorCode::PermissionDenied, message));
+        }
+        check_key_policies(&self.cluster, request, key_id, namespace)
     }
 
     /// A disabled key cannot sign, and a destroyed key allows no operation.

@@ -8,6 +8,7 @@ use keymend_crypto::identity::{PreparedPublicKey, PublicKey};
 
 use crate::api::{Authorization, ErrorCode, MAX_EXPIRY_MS, Request, RequestError};
 use crate::cluster::ClusterState;
+use crate::policy::find_active_client;
 use crate::signature_cache::{SignatureCache, SignedMessage};
 use crate::{ClusterId, Context};
 
@@ -15,8 +16,9 @@ use crate::{ClusterId, Context};
 #[derive(Debug)]
 pub struct ClientVerifier {
     cluster_id: ClusterId,
-    /// A key is prepared after its first valid signature, so forged requests allocate nothing.
-    keys: BTreeMap<PublicKey, OnceLock<PreparedPublicKey>>,
+    /// Each client's expiry. Its key is prepared after its first valid signature, so forged requests
+    /// allocate nothing.
+    keys: BTreeMap<PublicKey, (u64, OnceLock<PreparedPublicKey>)>,
     pub(crate) signatures: Arc<SignatureCache>,
 }
 
@@ -45,14 +47,16 @@ impl Deref for ClientRequest {
 impl ClientVerifier {
     /// Accepts the signatures of `clients` for `cluster_id`.
     pub fn new(cluster_id: ClusterId, clients: impl IntoIterator<Item = PublicKey>) -> Self {
-        let keys = clients.into_iter().map(|key| (key, OnceLock::new())).collect();
+        let keys = clients.into_iter().map(|key| (key, (u64::MAX, OnceLock::new()))).collect();
         Self { cluster_id, keys, signatures: Arc::default() }
     }
 
-    /// Accepts the signatures of the clients that have a permission in `state`.
+    /// Accepts the signatures of the clients that have a permission in `state` and are not frozen.
     pub fn from_state(state: &ClusterState) -> Self {
-        let clients = state.get_clients().iter().filter(|(_, client)| !client.grants.is_empty());
-        Self::new(state.get_cluster_id(), clients.map(|(key, _)| *key))
+        let clients =
+            state.get_clients().iter().filter(|(key, _)| find_active_client(state, key, 0).is_ok());
+        let keys = clients.map(|(key, client)| (*key, (client.get_expiry_ms(), OnceLock::new())));
+        Self { keys: keys.collect(), ..Self::new(state.get_cluster_id(), []) }
     }
 
     /// Checks that one signature of an enrolled client covers all `requests`, and is valid at
@@ -92,7 +96,9 @@ impl ClientVerifier {
         let (Authorization { client, expires_at_ms, signature }, message) = signed;
         let is_current =
             expires_at_ms.checked_sub(unix_ms).is_some_and(|left_ms| left_ms <= MAX_EXPIRY_MS);
-        let Some(prepared_key) = self.keys.get(client).filter(|_| is_current) else { return false };
+        let entry =
+            self.keys.get(client).filter(|(expiry_ms, _)| is_current && unix_ms < *expiry_ms);
+        let Some((_, prepared_key)) = entry else { return false };
         self.signatures.check_signature(
             SignedMessage(*client, message, *signature),
             is_shared,

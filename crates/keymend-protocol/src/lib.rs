@@ -30,6 +30,7 @@ pub mod list;
 pub mod message;
 mod node;
 mod peer_health;
+mod policy;
 pub mod reconcile;
 pub mod recovery_report;
 pub mod repair;

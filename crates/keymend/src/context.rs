@@ -16,6 +16,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
+use crate::cluster_status::ClusterStatus;
 use crate::failure::Failure;
 use crate::output::Output;
 use crate::parsers::parse_duration;
@@ -76,6 +77,17 @@ impl Context {
     /// Returns a client without a key, which can read status and exchange cluster state.
     pub fn create_anonymous_client(&self) -> Result<Client> {
         Ok(self.create_client_with(self.load_state()?, None, self.get_client_options()))
+    }
+
+    /// Returns a client without a key that has merged the reachable nodes' state, and their status.
+    pub async fn create_synced_client(&self) -> Result<(Client, ClusterStatus)> {
+        let client = self.create_anonymous_client()?;
+        let cluster_status = ClusterStatus::fetch_status(&client).await;
+        if cluster_status.statuses.is_empty() {
+            self.output
+                .print_note("No node is reachable; this list comes from the cluster file alone.");
+        }
+        Ok((client, cluster_status))
     }
 
     /// Returns a client that keeps the cluster file current (T6).

@@ -39,6 +39,12 @@ pub fn parse_duration(text: &str) -> Result<Duration> {
     Ok(duration)
 }
 
+/// Parses a duration with a unit. A bare number could be meant as days, and would be read as seconds.
+pub fn parse_period(text: &str) -> Result<Duration> {
+    ensure!(text.trim().parse::<f64>().is_err(), "expected a unit, as in 30d");
+    parse_duration(text)
+}
+
 /// Parses a number of operations per second.
 pub fn parse_rate(text: &str) -> Result<f64> {
     let rate = text.parse()?;

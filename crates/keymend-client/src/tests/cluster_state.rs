@@ -149,7 +149,7 @@ async fn signs_after_a_change_of_a_later_release_unless_that_needs_a_newer_clien
 fn unknown_error_code_follows_retryable() {
     for retryable in [false, true] {
         let error =
-            serde_json::json!({ "code": "frozen", "retryable": retryable, "message": "text" });
+            serde_json::json!({ "code": "later_code", "retryable": retryable, "message": "text" });
         let body = serde_json::to_vec(&serde_json::json!({ "error": error })).unwrap();
         let response = http::Response::builder().status(409).body(body).unwrap();
         let error = crate::exchange::check_status(&response).unwrap_err();

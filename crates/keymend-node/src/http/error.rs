@@ -42,7 +42,10 @@ impl From<RequestError> for HttpError {
         let status = match error.code {
             ErrorCode::InvalidRequest => StatusCode::BAD_REQUEST,
             ErrorCode::Unauthenticated | ErrorCode::InvalidExpiry => StatusCode::UNAUTHORIZED,
-            ErrorCode::PermissionDenied | ErrorCode::KeyDisabled => StatusCode::FORBIDDEN,
+            ErrorCode::PermissionDenied
+            | ErrorCode::KeyDisabled
+            | ErrorCode::Frozen
+            | ErrorCode::CosignatureRequired => StatusCode::FORBIDDEN,
             ErrorCode::KeyNotFound => StatusCode::NOT_FOUND,
             ErrorCode::CreationConflict
             | ErrorCode::VersionConflict

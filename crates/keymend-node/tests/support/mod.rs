@@ -107,7 +107,13 @@ impl TestCluster {
         let public_key = cluster.client.get_public_key();
         cluster.apply_records(vec![
             Record::Layout(Layout { number: 1, cells }),
-            Record::Client(ClientRecord { public_key, sequence: 1, name: "test".into(), grants }),
+            Record::Client(ClientRecord {
+                public_key,
+                sequence: 1,
+                name: "test".into(),
+                grants,
+                expires_at_ms: None,
+            }),
         ]);
         for node_id in NODE_IDS {
             let records = cluster.prepare_incarnation(node_id, 1);

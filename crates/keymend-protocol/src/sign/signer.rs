@@ -133,13 +133,14 @@ impl Context {
 
     /// Records `event`, which must precede the release of a part of a signature.
     ///
-    /// The audit log can fail, and the key can be disabled, while a job computes the part.
+    /// The audit log can fail, and the cluster state can change, while a job computes the part.
     pub(super) fn record_release(
         &mut self,
         request: &Request,
+        record: &KeyRecord,
         event: AuditEvent,
     ) -> Result<(), RequestError> {
-        self.check_key_status(&request.item.operation)?;
+        self.authorize_release(request, record)?;
         if !self.is_audit_available {
             let message = format!("node_id {} cannot write its audit log", self.id);
             return Err(RequestError::new(ErrorCode::Unavailable, message));

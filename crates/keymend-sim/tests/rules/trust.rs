@@ -17,6 +17,7 @@ use crate::support::*;
 
 fn create_client_record(client: &SigningKey, sequence: u64, grants: Vec<Grant>) -> Record {
     Record::Client(ClientRecord {
+        expires_at_ms: None,
         public_key: client.get_public_key(),
         sequence,
         name: "test".into(),

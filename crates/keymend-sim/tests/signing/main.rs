@@ -9,6 +9,7 @@ mod fixture;
 mod hedging;
 mod isolation;
 mod overload;
+mod policy;
 mod renewal;
 mod requests;
 mod signer;

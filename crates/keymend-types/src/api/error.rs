@@ -28,7 +28,7 @@ impl RequestError {
 pub enum ErrorCode {
     /// A field is malformed, out of range, or does not fit the key's scheme.
     InvalidRequest,
-    /// The client is not enrolled, or its signature is invalid.
+    /// The client is not enrolled or has expired, or its signature is invalid.
     Unauthenticated,
     /// The expiry has passed or is too far in the future.
     InvalidExpiry,
@@ -48,6 +48,10 @@ pub enum ErrorCode {
     Unavailable,
     /// Three holders have lost their shares of the key and cannot repair them (S7).
     KeyUnrecoverable,
+    /// An operator has frozen the client, the key, its namespace or the cluster (T9).
+    Frozen,
+    /// The request lacks co-signatures that a policy of the key requires (T9).
+    CosignatureRequired,
     /// A final error that only a later release knows (C3).
     #[serde(other)]
     Unknown,

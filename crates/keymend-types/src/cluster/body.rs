@@ -9,6 +9,8 @@ use crate::{ChangeDigest, VERSION, Version};
 
 /// The first release that reads a header.
 const FIRST_HEADER_VERSION: &str = "0.2.0-alpha.1";
+/// The first release that knows policies, freezes, the expiry of clients and the names of operators.
+const POLICY_VERSION: &str = "0.2.0-alpha.2";
 
 /// What every release from 0.2.0-alpha.1 on can read of every change. Earlier changes have none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,10 +57,27 @@ impl MinVersions {
 
 impl Change {
     /// Returns the versions for the header. A later release raises them for each field or record
-    /// that it adds, but never for a fencing, revocation, disabling or rotation (C2).
+    /// that it adds, but never for a fencing, revocation, disabling, freeze or rotation (C2).
     pub fn get_min_versions(&self) -> MinVersions {
-        let version: Version = FIRST_HEADER_VERSION.parse().expect("the constant is a version");
-        MinVersions { node: version.clone(), client: version }
+        let parse_version = |text| Version::parse(text).expect("the constant is a version");
+        let records = match self {
+            Self::Records { records, .. } => records.as_slice(),
+            _ => &[],
+        };
+        let node = records.iter().filter_map(Record::get_min_node_version).map(parse_version).max();
+        let client = parse_version(FIRST_HEADER_VERSION);
+        MinVersions { node: node.unwrap_or_else(|| client.clone()), client }
+    }
+}
+
+impl Record {
+    /// Returns the first release that knows all of this record, unless every one with headers does.
+    fn get_min_node_version(&self) -> Option<&'static str> {
+        match self {
+            Self::Policy(_) | Self::Freeze(_) | Self::OperatorName(_) => Some(POLICY_VERSION),
+            Self::Client(client) if client.expires_at_ms.is_some() => Some(POLICY_VERSION),
+            _ => None,
+        }
     }
 }
 

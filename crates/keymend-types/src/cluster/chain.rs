@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use super::{Change, ChangeError, OperatorSet, SignedChange};
+use super::{Change, ChangeError, Freeze, OperatorSet, SignedChange};
 use crate::{ChangeDigest, ClusterId};
 
 /// The genesis and the rotations, oldest first. A clone shares their content.
@@ -32,7 +32,24 @@ impl OperatorLink {
         digest: &ChangeDigest,
         signed: &SignedChange,
     ) -> Result<(), ChangeError> {
-        if self.carried.contains(digest) { Ok(()) } else { self.verify_signatures(signed) }
+        if self.carried.contains(digest) {
+            return Ok(());
+        }
+        match signed.parse_freeze() {
+            Some(freeze) => self.verify_freeze(signed, &freeze),
+            None => self.verify_signatures(signed),
+        }
+    }
+
+    /// T9: `signed` names this link, and the operator of its `freeze` belongs to it and approved.
+    fn verify_freeze(&self, signed: &SignedChange, freeze: &Freeze) -> Result<(), ChangeError> {
+        if signed.parse_header()?.and_then(|header| header.operator_link) != Some(self.digest) {
+            return Err(ChangeError::OutdatedProposal { current: self.digest });
+        }
+        let is_approved = self.operators.list_approvers(signed).any(|key| key == freeze.operator);
+        is_approved
+            .then_some(())
+            .ok_or(ChangeError::TooFewApprovals { approval_count: 0, threshold: 1 })
     }
 
     /// T1, T10: the quorum of this link approved `signed`, and one of its operators submitted it.

@@ -8,7 +8,7 @@ use serde::ser::SerializeStruct;
 use serde::{Deserialize, Serialize, Serializer};
 use utoipa::ToSchema;
 
-use super::Record;
+use super::{MAX_FREEZES_PER_OPERATOR, Record};
 use crate::encoding::{hash_parts, hex_array, parse_hex_array};
 use crate::{ChangeDigest, ClusterId, NodeId};
 
@@ -304,6 +304,10 @@ pub enum ChangeError {
     OutdatedProposal { current: ChangeDigest },
     #[error("node_id {node_id} already has an incarnation {number} with another public key")]
     TiedIncarnation { node_id: NodeId, number: u64 },
+    #[error(
+        "the operator already has {MAX_FREEZES_PER_OPERATOR} freezes in force; another operator can freeze, or the quorum can lift some"
+    )]
+    TooManyFreezes,
     #[error("the cluster's genesis change is missing")]
     MissingGenesis,
     #[error(

@@ -3,10 +3,12 @@
 mod body;
 mod chain;
 mod change;
+mod freeze;
 mod key_risk;
 mod layout;
 mod paging;
 mod planner;
+mod policy;
 mod proposal;
 mod record;
 mod retirement;
@@ -18,6 +20,7 @@ mod view;
 pub use body::{ChangeHeader, MinVersions};
 pub use chain::OperatorChain;
 pub use change::{Approval, Change, ChangeError, OperatorSet, SignedChange, SubmissionSignature};
+pub use freeze::{Freeze, FreezeTarget, MAX_FREEZES_PER_OPERATOR};
 pub use key_risk::KeyRisk;
 pub use layout::{
     Cell, Holders, Layout, LayoutId, MAX_CELL_SIZE, MAX_HOLDERS_PER_ZONE, Member, Placement,
@@ -25,9 +28,10 @@ pub use layout::{
 };
 pub use paging::{ChangeCursor, ChangePage};
 pub use planner::{estimate_moved_fraction, plan_layout};
+pub use policy::{CosignerSet, Policy, PolicyRecord, PolicyScope};
 pub use proposal::DEFAULT_PROPOSAL_LIFETIME;
 pub use record::{
-    ClientRecord, Grant, Incarnation, KeyStatus, KeyStatusRecord, MoveRate, NodeRecord, Permission,
-    Record, StateConfirmation,
+    ClientRecord, Grant, Incarnation, KeyStatus, KeyStatusRecord, MoveRate, NodeRecord,
+    OperatorName, Permission, Record, StateConfirmation,
 };
 pub use state::{ClusterState, MergeOutcome};

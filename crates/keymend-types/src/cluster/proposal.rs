@@ -6,7 +6,8 @@ use keymend_crypto::identity::{PublicKey, SigningKey};
 
 use super::{
     Change, ChangeError, ChangeHeader, ClientRecord, ClusterState, Grant, Incarnation, KeyStatus,
-    KeyStatusRecord, Member, MoveRate, NodeRecord, OperatorSet, Record, SignedChange, plan_layout,
+    KeyStatusRecord, Member, MoveRate, NodeRecord, OperatorName, OperatorSet, Record, SignedChange,
+    plan_layout,
 };
 use crate::{ClusterId, KeyId, NodeId};
 
@@ -115,22 +116,41 @@ impl ClusterState {
             .map(Record::Layout)
     }
 
-    /// Returns the record that replaces the grants of the client `public_key`.
+    /// Returns the record that replaces the grants of the client `public_key`, and keeps its expiry.
     pub fn propose_client(
         &self,
         public_key: PublicKey,
         name: String,
         grants: Vec<Grant>,
     ) -> Record {
-        let previous = self.get_clients().get(&public_key);
-        let sequence = previous.map_or(0, |client| client.sequence);
-        let mut client = ClientRecord { public_key, sequence, name, grants };
+        let previous = self.get_clients().get(&public_key).filter(|_| !grants.is_empty());
+        let expires_at_ms = previous.and_then(|client| client.expires_at_ms);
+        self.propose_client_record(ClientRecord {
+            public_key,
+            sequence: 0,
+            name,
+            grants,
+            expires_at_ms,
+        })
+    }
+
+    /// Returns `client` with the next sequence number of its key.
+    pub fn propose_client_record(&self, mut client: ClientRecord) -> Record {
+        let previous = self.get_clients().get(&client.public_key);
+        client.sequence = previous.map_or(0, |client| client.sequence);
         client.sequence += match previous {
             _ if client.grants.is_empty() => RESTRICTION_STEP,
             Some(previous) if !client.has_all_permissions_of(previous) => NARROWING_STEP,
             _ => 1,
         };
         Record::Client(client)
+    }
+
+    /// Returns the record that gives `name` to the operator `public_key`.
+    pub fn propose_operator_name(&self, public_key: PublicKey, name: String) -> Record {
+        let previous = self.records.operator_names.values.get(&public_key);
+        let sequence = previous.map_or(0, |record| record.sequence) + 1;
+        Record::OperatorName(OperatorName { public_key, sequence, name })
     }
 
     /// Returns the record that sets the status of `key_id`.

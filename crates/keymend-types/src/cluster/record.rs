@@ -5,7 +5,7 @@ use std::sync::Arc;
 use keymend_crypto::identity::PublicKey;
 use serde::{Deserialize, Serialize};
 
-use super::{ChangeHeader, KeyRisk, Layout, LayoutId};
+use super::{ChangeHeader, Freeze, KeyRisk, Layout, LayoutId, PolicyRecord};
 use crate::encoding::{hash_parts, hex_array};
 use crate::{BootId, ChangeDigest, IncarnationDigest, KeyId, Namespace, NodeId, StateDigest};
 
@@ -36,10 +36,28 @@ pub enum Record {
     Adopt(ChangeDigest),
     /// Follows [`Self::Adopt`], so that approvers can compute its digest. It has no effect on the state.
     AdoptedHeader(ChangeHeader),
-    /// Ends the restrictions of the omitted change with this body, which approvers must see (T6).
+    /// Ends the freeze or the omitted change with this body, which approvers must see (T6, T9).
     Lift(Arc<str>),
     /// Like `AcceptKeyLoss`, but only up to these limits (T8).
     AcceptKeyRisk(KeyRisk),
+    /// Requires co-signers for a namespace or a key (T9).
+    Policy(PolicyRecord),
+    /// Stops a client or keys from signing (T9).
+    Freeze(Freeze),
+    /// Labels an operator's key.
+    OperatorName(OperatorName),
+}
+
+/// A label that authorizes nothing. The highest `sequence` per key wins.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct OperatorName {
+    /// The subject.
+    #[serde(with = "hex_array")]
+    pub public_key: PublicKey,
+    /// Orders the records of this subject.
+    pub sequence: u64,
+    /// The label.
+    pub name: String,
 }
 
 /// The operators' word that a process has the newest cluster state. It affects no other process.
@@ -120,9 +138,22 @@ pub struct ClientRecord {
     pub name: String,
     /// Empty for a revoked client.
     pub grants: Vec<Grant>,
+    /// T9: the Unix time from which the client has no permission. Absent in a revocation (C2).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expires_at_ms: Option<u64>,
 }
 
 impl ClientRecord {
+    /// Returns `expires_at_ms`, or the highest value for a client that does not expire.
+    pub fn get_expiry_ms(&self) -> u64 {
+        self.expires_at_ms.unwrap_or(u64::MAX)
+    }
+
+    /// Returns whether the client is neither revoked nor expired at `unix_ms`. It may be frozen.
+    pub fn is_active(&self, unix_ms: u64) -> bool {
+        !self.grants.is_empty() && unix_ms < self.get_expiry_ms()
+    }
+
     /// Returns whether the client has `permission` in `namespace`, or in all namespaces for `None`.
     pub fn has_permission(&self, permission: Permission, namespace: Option<Namespace>) -> bool {
         self.grants.iter().any(|grant| {
@@ -131,9 +162,13 @@ impl ClientRecord {
         })
     }
 
-    /// Returns whether this record grants everything that `other` does.
+    /// Returns whether this record grants everything that `other` does, for as long.
     pub fn has_all_permissions_of(&self, other: &Self) -> bool {
-        other.grants.iter().all(|grant| self.has_permission(grant.permission, grant.namespace))
+        self.get_expiry_ms() >= other.get_expiry_ms()
+            && other
+                .grants
+                .iter()
+                .all(|grant| self.has_permission(grant.permission, grant.namespace))
     }
 
     /// Restricts this record to what `other` also grants.

@@ -117,11 +117,13 @@ impl ClusterState {
         let initial_incarnations = self.records.newest_incarnations.clone();
         let submission = Submission { changes, initial_incarnations };
         let outcome = self.merge_batch(changes, Some(&submission));
-        let is_tied = |(_, error): &(_, _)| matches!(error, ChangeError::TiedIncarnation { .. });
-        if outcome.accepted.is_empty() || !outcome.refused.iter().any(is_tied) {
+        let depends_on_order = |(_, error): &(_, _)| {
+            matches!(error, ChangeError::TiedIncarnation { .. } | ChangeError::TooManyFreezes)
+        };
+        if outcome.accepted.is_empty() || !outcome.refused.iter().any(depends_on_order) {
             return outcome;
         }
-        // An accepted approval with a higher number makes a tie irrelevant.
+        // An accepted approval with a higher number makes a tie irrelevant, and a lift ends freezes.
         let retry = self.merge_batch(changes, Some(&submission));
         MergeOutcome { accepted: [outcome.accepted, retry.accepted].concat(), ..retry }
     }
@@ -173,6 +175,11 @@ impl ClusterState {
         let (digest, signed, change) = parsed;
         if let Some(submission) = submission {
             submission.check_change(&change, &self.records.newest_incarnations)?;
+            if let Some(freeze) = signed.parse_freeze()
+                && self.records.freezes.exceeds_limit(digest, freeze.operator)
+            {
+                return Err(ChangeError::TooManyFreezes);
+            }
         }
         match change {
             Change::Genesis { .. } => {}
@@ -285,6 +292,11 @@ impl ClusterState {
     /// Returns the current operators.
     pub fn get_operators(&self) -> &OperatorSet {
         &self.chain.get_newest_link().operators
+    }
+
+    /// Returns the name of a present or former operator, if the quorum has set one.
+    pub fn get_operator_name(&self, public_key: &PublicKey) -> Option<&str> {
+        self.records.operator_names.values.get(public_key).map(|record| record.name.as_str())
     }
 
     /// Returns the digest of the change that named the current operators.

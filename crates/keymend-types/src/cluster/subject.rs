@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use super::{ClientRecord, KeyStatus, KeyStatusRecord, MoveRate, NodeRecord};
+use super::{ClientRecord, KeyStatus, KeyStatusRecord, MoveRate, NodeRecord, OperatorName};
 
 /// A record that sets the value of one subject. In a tie, the fields that forbid nothing are those
 /// of the greatest record.
@@ -61,7 +61,17 @@ impl SubjectRecord for ClientRecord {
 
     fn restrict_to(&mut self, other: &Self) {
         self.intersect_grants(other);
+        self.expires_at_ms = self.expires_at_ms.into_iter().chain(other.expires_at_ms).min();
     }
+}
+
+impl SubjectRecord for OperatorName {
+    fn get_rank(&self) -> impl Ord + use<> {
+        self.sequence
+    }
+
+    /// A name forbids nothing.
+    fn restrict_to(&mut self, _: &Self) {}
 }
 
 impl SubjectRecord for KeyStatusRecord {

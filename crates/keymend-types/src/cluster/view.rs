@@ -8,10 +8,12 @@ use std::sync::Arc;
 
 use keymend_crypto::identity::PublicKey;
 
+use super::freeze::FreezeTable;
+use super::policy::PolicyTable;
 use super::subject::SubjectMap;
 use super::{
     Change, ChangeError, ClientRecord, Incarnation, KeyStatus, KeyStatusRecord, LayoutId, MoveRate,
-    NodeRecord, Placement, Record, SignedChange,
+    NodeRecord, OperatorName, Placement, Record, SignedChange,
 };
 use crate::{ChangeDigest, IncarnationDigest, KeyId, NodeId};
 
@@ -33,6 +35,9 @@ pub(super) struct RecordView {
     pub(super) key_statuses: SubjectMap<KeyId, KeyStatusRecord>,
     /// The latest `not_before_ms` that was scheduled under each key and sequence number.
     pub(super) waiting_periods: BTreeMap<(KeyId, u64), u64>,
+    pub(super) policies: PolicyTable,
+    pub(super) freezes: FreezeTable,
+    pub(super) operator_names: SubjectMap<PublicKey, OperatorName>,
     /// T6: the omitted changes that are neither adopted nor lifted.
     pub(super) omitted_changes: BTreeSet<ChangeDigest>,
     /// The newest approval of each node in those changes.
@@ -61,8 +66,13 @@ impl RecordView {
         }
         let (mut nodes, mut approvals) = (Vec::new(), BTreeMap::new());
         let mut retired_layouts = BTreeSet::new();
+        let original_digest = find_adopted_change(&records).unwrap_or(digest);
         for record in records {
             match record {
+                Record::Policy(policy) => {
+                    self.policies.insert_record(original_digest, policy, is_omitted)
+                }
+                Record::Freeze(freeze) => self.freezes.insert_freeze(digest, freeze),
                 Record::MoveRate(rate) => self.move_rate.insert_record((), rate, is_omitted),
                 Record::Client(client) => {
                     self.clients.insert_record(client.public_key, client, is_omitted);
@@ -82,6 +92,9 @@ impl RecordView {
                 }
                 // T6: a record that can forbid something belongs above this arm.
                 _ if is_omitted => {}
+                Record::OperatorName(name) => {
+                    self.operator_names.insert_record(name.public_key, name, false)
+                }
                 Record::RetireLayout(layout_id) => drop(retired_layouts.insert(layout_id)),
                 Record::Adopt(adopted) => drop(self.resolved_changes.insert(adopted)),
                 Record::Lift(body) => self.apply_lift(&SignedChange::from_body(body)),
@@ -117,6 +130,7 @@ impl RecordView {
     fn apply_lift(&mut self, lifted: &SignedChange) {
         self.resolved_changes.insert(lifted.compute_digest());
         if let Ok(Change::Records { records, .. }) = lifted.parse_body() {
+            self.freezes.lift_change(lifted.compute_digest(), &records);
             let placements = build_placements(&records).flatten();
             self.lifted_layouts.extend(placements.map(|placement| placement.get_id()));
         }
@@ -150,6 +164,14 @@ impl RecordView {
             omitted > incarnation && omitted.public_key != incarnation.public_key
         })
     }
+}
+
+/// Returns the change that first had the adopted `records`. An adoption can itself be adopted.
+fn find_adopted_change(records: &[Record]) -> Option<ChangeDigest> {
+    records.iter().rev().find_map(|record| match record {
+        Record::Adopt(digest) => Some(*digest),
+        _ => None,
+    })
 }
 
 fn build_placements(records: &[Record]) -> impl Iterator<Item = Result<Placement, ChangeError>> {

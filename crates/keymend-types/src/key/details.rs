@@ -23,6 +23,8 @@ pub enum EffectiveStatus {
     Destroyed,
     /// A holder reports that fewer than 3 shares remain.
     Unrecoverable,
+    /// An operator has frozen the key, its namespace or the cluster.
+    Frozen,
     /// A value that only a later release knows (C3).
     #[serde(other)]
     Unknown,
@@ -51,9 +53,13 @@ pub struct KeyDetails {
 impl KeyDetails {
     /// Combines the operators' status in `cluster` with a holder's report, `is_unrecoverable`.
     pub fn new(certified: CertifiedRecord, cluster: &ClusterState, is_unrecoverable: bool) -> Self {
-        let status = match cluster.get_key_status(&certified.record.key_id).into() {
+        let (key_id, namespace) = (&certified.record.key_id, certified.record.descriptor.namespace);
+        let status = match cluster.get_key_status(key_id).into() {
             EffectiveStatus::Destroyed => EffectiveStatus::Destroyed,
             _ if is_unrecoverable => EffectiveStatus::Unrecoverable,
+            EffectiveStatus::Enabled if cluster.find_key_freeze(key_id, namespace).is_some() => {
+                EffectiveStatus::Frozen
+            }
             status => status,
         };
         Self { certified, status }
@@ -66,12 +72,15 @@ impl KeyDetails {
 
     /// Takes the operators' status from `cluster`, which they signed, instead of from the sender.
     ///
-    /// T6: the sender's `disabled` stands, because an omitted change never reaches `cluster`.
+    /// T6: the sender's `disabled` or `frozen` stands: an omitted change never reaches `cluster`.
     /// C3: so does a status that this release does not know.
     pub fn resolve_status(&self, cluster: &ClusterState) -> Self {
         let mut key = Self::new(self.certified.clone(), cluster, self.is_unrecoverable());
         if key.status == EffectiveStatus::Enabled
-            && matches!(self.status, EffectiveStatus::Disabled | EffectiveStatus::Unknown)
+            && matches!(
+                self.status,
+                EffectiveStatus::Frozen | EffectiveStatus::Disabled | EffectiveStatus::Unknown
+            )
         {
             key.status = self.status;
         }

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a failed unwrap fails the test")]
 
 mod conformance;
+mod control;
 mod history;
 mod meaning;
 mod order;
@@ -83,6 +84,7 @@ fn create_client(sequence: u64, grants: &[(Option<&str>, Permission)]) -> Record
         permission: *permission,
     };
     Record::Client(ClientRecord {
+        expires_at_ms: None,
         public_key: PublicKey([9; 32]),
         sequence,
         name: "wallet".into(),

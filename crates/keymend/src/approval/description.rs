@@ -6,12 +6,12 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{
-    Change, ClusterState, Grant, KeyStatus, KeyStatusRecord, Layout, NodeRecord, OperatorSet,
-    Placement, Record, SignedChange, estimate_moved_fraction,
+    Change, ClusterState, KeyStatus, KeyStatusRecord, Layout, NodeRecord, OperatorSet, Placement,
+    Record, SignedChange, estimate_moved_fraction,
 };
 
+use super::control::{describe_client, describe_freeze, describe_operator, describe_policy};
 use super::rotation::list_omissions;
-use crate::output::format_variant;
 
 /// The last millisecond of the year 9999.
 const MAX_TIMESTAMP_MS: u64 = 253_402_300_799_999;
@@ -20,13 +20,15 @@ const MAX_TIMESTAMP_MS: u64 = 253_402_300_799_999;
 pub fn describe_change(change: &Change, state: &ClusterState) -> Vec<String> {
     match change {
         Change::Genesis { operators, .. } => {
-            describe_operators("Create a cluster with these operators", operators)
+            describe_operators("Create a cluster with these operators", operators, state)
         }
         Change::Rotation { operators, carried, .. } => {
-            let mut lines = describe_operators("Replace all operators with these", operators);
+            let mut lines =
+                describe_operators("Replace all operators with these", operators, state);
             let retired = state.get_operators().get_keys().difference(operators.get_keys());
             lines.extend(
-                retired.map(|key| format!("Retire the operator {}.", const_hex::encode(key.0))),
+                retired
+                    .map(|key| format!("Retire the operator {}.", describe_operator(key, state))),
             );
             lines.push(format!("Keep {} earlier changes valid.", carried.len()));
             for digest in list_omissions(change, state) {
@@ -55,24 +57,11 @@ fn quote_change(signed: &SignedChange, state: &ClusterState) -> Vec<String> {
     lines.iter().map(|line| format!("  {line}")).collect()
 }
 
-/// Lists the permissions in each namespace.
-pub fn describe_grants(grants: &[Grant]) -> String {
-    let mut permissions = BTreeMap::<_, Vec<_>>::new();
-    for grant in grants {
-        permissions.entry(grant.namespace).or_default().push(format_variant(grant.permission));
-    }
-    let parts = permissions.iter().map(|(namespace, permissions)| match namespace {
-        Some(namespace) => format!("{} in namespace {namespace}", permissions.join(", ")),
-        None => format!("{} in all namespaces", permissions.join(", ")),
-    });
-    parts.collect::<Vec<_>>().join("; ")
-}
-
-fn describe_operators(action: &str, operators: &OperatorSet) -> Vec<String> {
+fn describe_operators(action: &str, operators: &OperatorSet, state: &ClusterState) -> Vec<String> {
     let (threshold, keys) = (operators.get_threshold(), operators.get_keys());
     let title =
         format!("{action}, of which {threshold} of {} must approve each change:", keys.len());
-    let keys = keys.iter().map(|key| format!("  {}", const_hex::encode(key.0)));
+    let keys = keys.iter().map(|key| format!("  {}", describe_operator(key, state)));
     [title].into_iter().chain(keys).collect()
 }
 
@@ -81,15 +70,7 @@ fn describe_record(record: &Record, state: &ClusterState) -> Vec<String> {
         Record::Layout(layout) => return describe_layout(layout, state),
         Record::Adopt(digest) => format!("Adopt the omitted change {digest}, with these effects:"),
         Record::AdoptedHeader(_) => return Vec::new(),
-        Record::Lift(body) => {
-            let lifted = SignedChange::from_body(body.clone());
-            let title = format!(
-                "Lift the omitted change {}. What it forbids is PERMITTED again, and keys that \
-                 depend on its layouts, nodes or cancellations can be LOST. It said:",
-                lifted.compute_digest()
-            );
-            return [vec![title], quote_change(&lifted, state)].concat();
-        }
+        Record::Lift(body) => return describe_lift(&SignedChange::from_body(body.clone()), state),
         Record::Node(NodeRecord { node_id, removed: true, .. }) => {
             format!("Remove node {node_id} from the cluster.")
         }
@@ -143,21 +124,15 @@ fn describe_record(record: &Record, state: &ClusterState) -> Vec<String> {
         Record::MoveRate(rate) => {
             format!("Let each node start {} key moves per second.", rate.keys_per_second)
         }
-        Record::Client(client) => {
-            let subject = format!(
-                "the client {:?} with the public key {}",
-                client.name,
-                const_hex::encode(client.public_key.0)
-            );
-            match client.grants.as_slice() {
-                [] => format!("Revoke {subject}."),
-                grants => {
-                    let previous = state.get_clients().get(&client.public_key);
-                    let is_revoked = previous.is_some_and(|previous| previous.grants.is_empty());
-                    let warning = if is_revoked { " This UNDOES its revocation." } else { "" };
-                    format!("Allow {subject} exactly this: {}.{warning}", describe_grants(grants))
-                }
-            }
+        Record::Client(client) => describe_client(client, state),
+        Record::Policy(policy) => return describe_policy(policy),
+        Record::Freeze(freeze) => describe_freeze(freeze, state),
+        Record::OperatorName(record) => {
+            format!(
+                "Name the operator {} {:?}.",
+                describe_operator(&record.public_key, state),
+                record.name
+            )
         }
         Record::KeyStatus(KeyStatusRecord { key_id, status, .. }) => match status {
             KeyStatus::Enabled => format!("Enable key {key_id}."),
@@ -185,6 +160,23 @@ fn describe_record(record: &Record, state: &ClusterState) -> Vec<String> {
         },
     };
     vec![line]
+}
+
+fn describe_lift(lifted: &SignedChange, state: &ClusterState) -> Vec<String> {
+    let is_part_of_freeze = |record: &Record| {
+        matches!(record, Record::Freeze(_) | Record::Adopt(_) | Record::AdoptedHeader(_))
+    };
+    let digest = lifted.compute_digest();
+    let title = match lifted.parse_body() {
+        Ok(Change::Records { records, .. }) if records.iter().all(is_part_of_freeze) => {
+            format!("UNFREEZE what change {digest} froze. It said:")
+        }
+        _ => format!(
+            "Lift the omitted change {digest}. What it forbids is PERMITTED again, and keys that \
+             depend on its layouts, nodes or cancellations can be LOST. It said:"
+        ),
+    };
+    [vec![title], quote_change(lifted, state)].concat()
 }
 
 fn describe_layout(layout: &Layout, state: &ClusterState) -> Vec<String> {

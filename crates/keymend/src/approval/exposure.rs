@@ -5,7 +5,8 @@ use std::fmt;
 
 use keymend_crypto::THRESHOLD;
 use keymend_protocol::cluster::{
-    Change, ClusterState, KeyStatus, Member, Placement, Record, count_placeable,
+    Change, ClusterState, Freeze, FreezeTarget, KeyStatus, Member, Placement, PolicyRecord,
+    PolicyScope, Record, count_placeable,
 };
 use keymend_protocol::{KeyId, NodeId, Seed};
 use serde::Serialize;
@@ -20,7 +21,7 @@ const SAMPLE_COUNT: u128 = 20_000;
 pub struct Exposure {
     /// Those among the keys that the change disables or destroys.
     key_ids: Vec<KeyId>,
-    /// For a revocation or a fencing, which concerns every key: the nodes that hold such keys.
+    /// For a change that can concern any key: the nodes that hold such keys.
     node_ids: BTreeSet<NodeId>,
     /// The estimated fraction of all keys that have 3 holders among `node_ids`.
     key_fraction: f64,
@@ -45,6 +46,12 @@ impl Exposure {
                 Record::KeyStatus(key) if key.status != KeyStatus::Enabled => {
                     key_ids.push(key.key_id)
                 }
+                Record::Freeze(Freeze { target: FreezeTarget::Key(key_id), .. })
+                | Record::Policy(PolicyRecord {
+                    scope: PolicyScope::Key(key_id),
+                    cosigners: Some(_),
+                    ..
+                }) => key_ids.push(*key_id),
                 record => concerns_all_keys |= restricts_all_keys(record, previous),
             }
         }
@@ -87,6 +94,8 @@ fn restricts_all_keys(record: &Record, previous: &ClusterState) -> bool {
         }
         Record::Incarnation(incarnation) => incarnation.number > 1,
         Record::Node(node) => node.removed,
+        Record::Freeze(_) => true,
+        Record::Policy(policy) => policy.cosigners.is_some(),
         _ => false,
     }
 }

@@ -4,6 +4,7 @@
 //! approved at once with local keys, or written to a proposal file that collects approvals offline.
 
 mod adoptions;
+mod control;
 mod delivery;
 mod description;
 mod exposure;
@@ -27,8 +28,9 @@ use keymend_protocol::cluster::{
 };
 
 pub use self::adoptions::Adoptions;
+pub use self::control::{describe_grants, describe_operator, describe_scope, describe_target};
 pub use self::delivery::check_delivery;
-pub use self::description::{describe_grants, format_timestamp};
+pub use self::description::format_timestamp;
 pub use self::hosts::HostArguments;
 pub use self::preconditions::{UPDATE_HINT, check_against_state, check_expiry, get_unix_time_ms};
 pub use self::proposal::{ChangeReport, add_approval, read_proposal, write_proposal};
@@ -71,6 +73,12 @@ impl ApprovalArguments {
         let session = self.open_session(context).await?;
         let records = build_records(&session.get_state())?;
         self.apply_change(&session, session.build_change(records)).await
+    }
+
+    /// Lets the proposal expire after `max_lifetime` at the latest.
+    pub fn limit_lifetime(&mut self, max_lifetime: Duration) {
+        self.expires_in =
+            Some(self.expires_in.unwrap_or(DEFAULT_PROPOSAL_LIFETIME).min(max_lifetime));
     }
 
     /// Merges the state of the reachable nodes.

@@ -7,10 +7,12 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use keymend_protocol::cluster::{
-    Change, ClientRecord, ClusterState, Incarnation, KeyStatus, KeyStatusRecord, NodeRecord,
-    Record, SignedChange,
+    Change, ClusterState, Incarnation, KeyStatus, KeyStatusRecord, NodeRecord, Record, SignedChange,
 };
 
+use super::control::{
+    describe_scope, find_client_problem, find_operator_name_problem, find_policy_problem,
+};
 use super::description::format_timestamp;
 use super::rotation::{find_adoption_problem, find_rotation_problem};
 use crate::cluster_status::ClusterStatus;
@@ -22,11 +24,14 @@ pub fn get_unix_time_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
-/// T10: refuses a proposal whose expiry has passed.
+/// T10: refuses a proposal whose expiry has passed. A freeze has none.
 pub fn check_expiry(signed: &SignedChange) -> Result<()> {
     let expires_at_ms = signed.parse_header()?.map_or(u64::MAX, |header| header.expires_at_ms);
     let message = format!("the proposal expired at {}", format_timestamp(expires_at_ms));
-    ensure!(get_unix_time_ms() < expires_at_ms, Failure::Refused(message));
+    ensure!(
+        get_unix_time_ms() < expires_at_ms || signed.parse_freeze().is_some(),
+        Failure::Refused(message)
+    );
     Ok(())
 }
 
@@ -157,13 +162,20 @@ fn find_problem(record: &Record, records: &[Record], state: &ClusterState) -> Op
         Record::MoveRate(rate) => {
             (state.propose_move_rate(rate.keys_per_second), "the move rate".into())
         }
-        Record::Client(client) => (
-            state.propose_client(client.public_key, client.name.clone(), client.grants.clone()),
-            format!("client {:?}", client.name),
-        ),
+        Record::Client(client) => {
+            (state.propose_client_record(client.clone()), format!("client {:?}", client.name))
+        }
         Record::KeyStatus(key) => {
             (state.propose_key_status(key.key_id, key.status), format!("key {}", key.key_id))
         }
+        Record::Policy(policy) => (
+            state.propose_policy(policy.scope, policy.cosigners.clone()),
+            format!("the policy of {}", describe_scope(policy.scope)),
+        ),
+        Record::OperatorName(record) => (
+            state.propose_operator_name(record.public_key, record.name.clone()),
+            "an operator's name".into(),
+        ),
         Record::Layout(layout) => {
             let newest_number =
                 state.get_newest_layout().map_or(0, |layout| layout.get_id().number);
@@ -177,6 +189,7 @@ fn find_problem(record: &Record, records: &[Record], state: &ClusterState) -> Op
         | Record::AcceptKeyLoss(_)
         | Record::AcceptKeyRisk(_)
         | Record::AdoptedHeader(_)
+        | Record::Freeze(_)
         | Record::Lift(_) => return None,
     };
     if expected != *record {
@@ -204,7 +217,11 @@ fn find_problem(record: &Record, records: &[Record], state: &ClusterState) -> Op
             ))
         }
         Record::KeyStatus(record) => find_status_problem(record, state),
-        Record::Client(client) if !client.grants.is_empty() => find_name_problem(client, state),
+        Record::Client(client) if !client.grants.is_empty() => {
+            find_client_problem(client, records, state)
+        }
+        Record::Policy(policy) => find_policy_problem(policy, state),
+        Record::OperatorName(name) => find_operator_name_problem(name, records, state),
         _ => None,
     }
 }
@@ -230,20 +247,6 @@ fn find_removal_problem(
         .filter(|layout| !records.contains(&Record::RetireLayout(layout.get_id())));
     let layout = remaining.find(|layout| layout.find_cell(*node_id).is_some())?;
     Some(format!("node {node_id} is still in layout {}", layout.get_id().number))
-}
-
-/// A name selects at most one active client. Duplicates that exist can still change permissions.
-fn find_name_problem(client: &ClientRecord, state: &ClusterState) -> Option<String> {
-    let has_name = |other: &&ClientRecord| other.name == client.name && !other.grants.is_empty();
-    let clients = state.get_clients();
-    let is_known = clients.get(&client.public_key).filter(has_name).is_some();
-    let other = clients.values().find(has_name).filter(|_| !is_known)?;
-    Some(format!(
-        "the active client with the public key {} already has the name {:?}; to replace its key, \
-         enroll the new key under another name, switch the application to it, and revoke the old one",
-        const_hex::encode(other.public_key.0),
-        client.name
-    ))
 }
 
 fn find_status_problem(

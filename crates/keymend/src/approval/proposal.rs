@@ -9,9 +9,9 @@ use keymend_protocol::ChangeDigest;
 use keymend_protocol::cluster::{Change, ClusterState, OperatorSet, SignedChange};
 use serde::Serialize;
 
-use super::check_own_version;
 use super::delivery::Delivery;
 use super::description::{describe_change, format_timestamp};
+use super::{check_own_version, describe_operator};
 use crate::private_key::PrivateKey;
 
 /// A change in plain words, with its approvals.
@@ -20,7 +20,7 @@ pub struct ChangeReport {
     /// Identifies the change.
     pub digest: ChangeDigest,
     effects: Vec<String>,
-    /// T10: absent in a proposal of an earlier release.
+    /// T10: absent in a freeze, and in a proposal of an earlier release.
     expires_at_ms: Option<u64>,
     #[serde(flatten)]
     approvals: Approvals,
@@ -35,6 +35,9 @@ pub struct ChangeReport {
 #[derive(Debug, Serialize)]
 struct Approvals {
     approved_by: Vec<String>,
+    /// The same keys, with their names.
+    #[serde(skip)]
+    descriptions: Vec<String>,
     threshold: usize,
 }
 
@@ -47,7 +50,11 @@ impl ChangeReport {
                 .list_approvers(signed)
                 .map(|key| const_hex::encode(key.0))
                 .collect(),
-            threshold: operators.get_threshold(),
+            descriptions: operators
+                .list_approvers(signed)
+                .map(|key| describe_operator(&key, state))
+                .collect(),
+            threshold: if signed.parse_freeze().is_some() { 1 } else { operators.get_threshold() },
         };
         let mut effects = describe_change(&change, state);
         if let Some(version) = signed.get_min_versions().find_client_upgrade() {
@@ -56,7 +63,10 @@ impl ChangeReport {
         Ok(Self {
             digest: signed.compute_digest(),
             effects,
-            expires_at_ms: signed.parse_header()?.map(|header| header.expires_at_ms),
+            expires_at_ms: signed
+                .parse_header()?
+                .map(|header| header.expires_at_ms)
+                .filter(|time| *time > 0),
             approvals: list_approvals(state.get_operators()),
             new_operators: get_new_operators(&change).map(list_approvals),
             delivery: None,
@@ -90,7 +100,7 @@ impl fmt::Display for ChangeReport {
 impl fmt::Display for Approvals {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(formatter, "{} of the required {}", self.approved_by.len(), self.threshold)?;
-        self.approved_by.iter().try_for_each(|operator| writeln!(formatter, "  {operator}"))
+        self.descriptions.iter().try_for_each(|operator| writeln!(formatter, "  {operator}"))
     }
 }
 

@@ -180,13 +180,13 @@ impl<'a> Session<'a> {
     }
 }
 
-/// A proposal of an earlier release has no header, and takes no submission signature.
+/// A freeze takes no submission signature, and neither does a proposal without a header.
 fn sign_submission(
     signed: &mut SignedChange,
     state: &ClusterState,
     keys: &[PrivateKey],
 ) -> Result<()> {
-    if signed.parse_header()?.is_some() {
+    if signed.parse_header()?.is_some() && signed.parse_freeze().is_none() {
         let operators = state.get_operators().get_keys();
         let key = (keys.iter().find(|key| operators.contains(&key.get_public_key())))
             .context("the submission needs the --operator-key of one current operator")?;

@@ -24,7 +24,7 @@ pub fn check_own_version(signed: &SignedChange) -> Result<()> {
 /// Refuses `signed` if a reachable node is too old for it.
 ///
 /// A corrupt node can report any version, so only all nodes together hold back a fencing, a
-/// revocation, a disabling or a rotation.
+/// revocation, a disabling, a freeze, a first policy or a rotation.
 pub(super) fn check_node_versions(
     signed: &SignedChange,
     cluster_status: Option<&ClusterStatus>,
@@ -39,7 +39,10 @@ pub(super) fn check_node_versions(
         change @ Change::Records { records, .. } => {
             let is_fencing =
                 |record: &Record| matches!(record, Record::Incarnation(new) if new.number > 1);
-            is_restriction(change) || records.iter().any(is_fencing)
+            let is_first_policy = |record: &Record| matches!(record, Record::Policy(policy) if policy.replaces.is_empty());
+            is_restriction(change)
+                || records.iter().all(is_first_policy)
+                || records.iter().any(is_fencing)
         }
         _ => true,
     };

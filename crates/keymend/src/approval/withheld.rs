@@ -54,12 +54,13 @@ fn copy_genesis(state: &ClusterState) -> ClusterState {
     ClusterState::from_changes(state.get_cluster_id(), &[genesis]).expect("it was verified before")
 }
 
-/// Returns whether `change` only revokes clients and disables keys. Nothing holds those back.
+/// Returns whether `change` only revokes clients, disables keys and freezes. Nothing holds those back.
 pub(super) fn is_restriction(change: &Change) -> bool {
     let Change::Records { records, .. } = change else { return false };
     records.iter().all(|record| match record {
         Record::Client(client) => client.grants.is_empty(),
         Record::KeyStatus(key) => key.status == KeyStatus::Disabled,
+        Record::Freeze(_) => true,
         _ => false,
     })
 }

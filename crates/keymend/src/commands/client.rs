@@ -1,19 +1,22 @@
 //! `keymend client`.
 
+use std::time::Duration;
+
 use anyhow::{Result, bail};
 use clap::{Args, Subcommand};
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::Namespace;
-use keymend_protocol::cluster::{ClientRecord, ClusterState, Grant, Permission, Record};
+use keymend_protocol::cluster::{
+    ClientRecord, ClusterState, FreezeTarget, Grant, Permission, Record,
+};
 use serde_json::json;
 
 use super::operator::KeygenArguments;
-use crate::approval::{ApprovalArguments, describe_grants};
-use crate::cluster_status::ClusterStatus;
+use crate::approval::{ApprovalArguments, describe_grants, format_timestamp, get_unix_time_ms};
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::{format_list, format_titled_table, format_variant};
-use crate::parsers::{parse_label, parse_public_key};
+use crate::parsers::{parse_label, parse_period, parse_public_key};
 
 #[derive(Debug, Subcommand)]
 pub enum Command {
@@ -23,6 +26,13 @@ pub enum Command {
     Enroll {
         #[command(flatten)]
         enrollment: Enrollment,
+        #[command(flatten)]
+        approval: ApprovalArguments,
+    },
+    /// Give a client's name and permissions to a new key, and let the old key expire
+    Rotate {
+        #[command(flatten)]
+        rotation: Rotation,
         #[command(flatten)]
         approval: ApprovalArguments,
     },
@@ -54,6 +64,32 @@ pub struct Enrollment {
     /// Apply the permissions in all namespaces
     #[arg(long, conflicts_with = "namespace")]
     all_namespaces: bool,
+    #[command(flatten)]
+    expiry: ExpiryArguments,
+}
+
+#[derive(Debug, Args)]
+struct ExpiryArguments {
+    /// Let the key expire after this time, such as 90d [default: the client's present expiry, if any]
+    #[arg(long, value_parser = parse_period, value_name = "DURATION")]
+    valid_for: Option<Duration>,
+    /// Remove the client's expiry
+    #[arg(long, conflicts_with = "valid_for")]
+    no_expiry: bool,
+}
+
+#[derive(Debug, Args)]
+pub struct Rotation {
+    /// The client's name or public key
+    client: String,
+    /// The new public key
+    #[arg(long, value_parser = parse_public_key)]
+    public_key: PublicKey,
+    /// How long the old key stays valid, from now. A frozen key is revoked instead
+    #[arg(long, default_value = "7d", value_parser = parse_period, value_name = "DURATION")]
+    overlap: Duration,
+    #[command(flatten)]
+    expiry: ExpiryArguments,
 }
 
 impl Command {
@@ -62,12 +98,21 @@ impl Command {
             Self::Keygen(arguments) => arguments.run(context),
             Self::Enroll { enrollment, approval } => {
                 let grants = enrollment.list_grants()?;
-                let Enrollment { name, public_key, .. } = enrollment;
+                let Enrollment { name, public_key, expiry, .. } = enrollment;
                 approval
                     .apply_records(context, |state| {
-                        Ok(vec![state.propose_client(public_key, name, grants)])
+                        let expires_at_ms =
+                            expiry.compute_expiry(state.get_clients().get(&public_key));
+                        let client =
+                            ClientRecord { public_key, sequence: 0, name, grants, expires_at_ms };
+                        Ok(vec![state.propose_client_record(client)])
                     })
                     .await
+            }
+            Self::Rotate { rotation, mut approval } => {
+                // A later submission would leave too little time to deploy the new key.
+                approval.limit_lifetime(rotation.overlap / 2);
+                approval.apply_records(context, |state| rotation.propose_records(state)).await
             }
             Self::Revoke { client, approval } => {
                 approval.apply_records(context, |state| propose_revocation(state, &client)).await
@@ -103,55 +148,108 @@ fn parse_permission(text: &str) -> Result<Permission> {
     })
 }
 
-fn propose_revocation(state: &ClusterState, name_or_key: &str) -> Result<Vec<Record>> {
+/// Returns the active clients that have this name or public key, or else the revoked and expired ones.
+pub fn select_clients<'a>(
+    state: &'a ClusterState,
+    name_or_key: &str,
+) -> Result<Vec<&'a ClientRecord>> {
     let (public_key, name) = (parse_public_key(name_or_key).ok(), parse_label(name_or_key).ok());
     let clients = state.get_clients().values();
     let matches = clients.filter(|client| {
         Some(client.public_key) == public_key || Some(&client.name) == name.as_ref()
     });
-    let (active, revoked): (Vec<_>, Vec<_>) = matches.partition(|client| !client.grants.is_empty());
-    if active.len() > 1 {
-        let public_keys = active.iter().map(|client| const_hex::encode(client.public_key.0));
-        bail!(Failure::Refused(format!(
-            "{} active clients have the name {name_or_key:?}; pass one of their public keys: {}",
-            active.len(),
-            format_list(public_keys)
-        )));
-    }
-    // Revoking again is harmless, and defeats an enrollment that waits in a proposal file.
-    let selected = if active.is_empty() { revoked } else { active };
+    let (active, inactive): (Vec<_>, Vec<_>) =
+        matches.partition(|client| client.is_active(get_unix_time_ms()));
+    let selected = if active.is_empty() { inactive } else { active };
     if selected.is_empty() {
         bail!("no client has the name or public key {name_or_key:?}");
     }
+    Ok(selected)
+}
+
+fn describe_ambiguity(name: &str, clients: &[&ClientRecord], remedy: &str) -> Failure {
+    let public_keys =
+        format_list(clients.iter().map(|client| const_hex::encode(client.public_key.0)));
+    let client_count = clients.len();
+    Failure::Refused(format!(
+        "{client_count} active clients have the name {name:?}; {remedy}: {public_keys}"
+    ))
+}
+
+fn propose_revocation(state: &ClusterState, name_or_key: &str) -> Result<Vec<Record>> {
+    let clients = select_clients(state, name_or_key)?;
+    if clients.len() > 1 && clients[0].is_active(get_unix_time_ms()) {
+        bail!(describe_ambiguity(name_or_key, &clients, "pass one of their public keys"));
+    }
+    // Revoking again is harmless, and defeats an enrollment that waits in a proposal file.
     let propose_record = |client: &ClientRecord| {
         state.propose_client(client.public_key, client.name.clone(), Vec::new())
     };
-    Ok(selected.into_iter().map(propose_record).collect())
+    Ok(clients.into_iter().map(propose_record).collect())
+}
+
+impl ExpiryArguments {
+    /// Returns the new `expires_at_ms` of a client whose record was `previous`.
+    fn compute_expiry(&self, previous: Option<&ClientRecord>) -> Option<u64> {
+        match self.valid_for {
+            Some(lifetime) => Some(get_unix_time_ms() + lifetime.as_millis() as u64),
+            None => previous.filter(|_| !self.no_expiry)?.expires_at_ms,
+        }
+    }
+}
+
+impl Rotation {
+    fn propose_records(&self, state: &ClusterState) -> Result<Vec<Record>> {
+        let (public_key, now_ms) = (self.public_key, get_unix_time_ms());
+        let clients = select_clients(state, &self.client)?;
+        let old = match clients.as_slice() {
+            [client, ..] if !client.is_active(now_ms) => bail!(Failure::Refused(format!(
+                "the client {:?} is revoked or expired; use `keymend client enroll`",
+                client.name
+            ))),
+            [client] => *client,
+            _ => bail!(describe_ambiguity(&self.client, &clients, "first revoke all but one")),
+        };
+        if let Some(other) = state.get_clients().get(&public_key) {
+            bail!(Failure::Refused(format!(
+                "--public-key was already enrolled as the client {:?}",
+                other.name
+            )));
+        }
+        let expires_at_ms = self.expiry.compute_expiry(Some(old));
+        let new = ClientRecord { public_key, expires_at_ms, ..old.clone() };
+        // A frozen key may be stolen, so it must not sign again when the freeze is lifted.
+        let old = if state.find_freeze(FreezeTarget::Client(old.public_key)).is_some() {
+            ClientRecord { grants: Vec::new(), expires_at_ms: None, ..old.clone() }
+        } else {
+            let expiry_ms = old.get_expiry_ms().min(now_ms + self.overlap.as_millis() as u64);
+            ClientRecord { expires_at_ms: Some(expiry_ms), ..old.clone() }
+        };
+        Ok([new, old].map(|client| state.propose_client_record(client)).into())
+    }
 }
 
 async fn list_clients(context: &Context) -> Result<()> {
-    let client = context.create_anonymous_client()?;
-    if ClusterStatus::fetch_status(&client).await.statuses.is_empty() {
-        context
-            .output
-            .print_note("No node is reachable; this list comes from the cluster file alone.");
-    }
-    let state = client.get_cluster_state();
-    let clients: Vec<_> = state.get_clients().values().collect();
-    let rows = clients.iter().map(|client| {
-        let permissions = if client.grants.is_empty() {
-            "revoked".into()
-        } else {
-            describe_grants(&client.grants)
+    let state = context.create_synced_client().await?.0.get_cluster_state();
+    let (mut objects, mut rows) = (Vec::new(), Vec::new());
+    for client in state.get_clients().values() {
+        let status = match state.find_freeze(FreezeTarget::Client(client.public_key)) {
+            _ if client.grants.is_empty() => "revoked",
+            _ if !client.is_active(get_unix_time_ms()) => "expired",
+            Some(_) => "frozen",
+            None => "active",
         };
-        [
+        objects.push_mut(json!(client))["status"] = status.into();
+        rows.push([
             client.name.escape_debug().to_string(),
             const_hex::encode(client.public_key.0),
-            permissions,
-        ]
-    });
+            status.into(),
+            client.expires_at_ms.map_or("-".into(), format_timestamp),
+            describe_grants(&client.grants),
+        ]);
+    }
     context.output.print_result(
-        &json!({ "clients": clients }),
-        format_titled_table(["name", "public key", "permissions"], rows),
+        &json!({ "clients": objects }),
+        format_titled_table(["name", "public key", "status", "expiry", "permissions"], rows),
     )
 }

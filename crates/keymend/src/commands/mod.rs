@@ -7,6 +7,7 @@ mod client;
 mod cluster;
 mod cosigner;
 mod demo;
+mod freeze;
 mod gateway;
 mod key;
 mod layout;
@@ -15,6 +16,7 @@ mod node;
 mod omission;
 mod operator;
 mod payload;
+mod policy;
 mod proposal;
 mod report;
 mod sign;
@@ -55,12 +57,19 @@ pub enum Command {
     /// Add, drain and retire nodes
     #[command(subcommand)]
     Layout(layout::Command),
-    /// Generate and rotate operator keys
+    /// Generate, name and rotate operator keys
     #[command(subcommand)]
     Operator(operator::Command),
-    /// Enroll and revoke clients
+    /// Enroll, rotate and revoke clients
     #[command(subcommand)]
     Client(client::Command),
+    /// Stop a client, a key, a namespace or the cluster from signing, with one operator's key
+    Freeze(freeze::Arguments),
+    /// Lift freezes, with the operator quorum
+    Unfreeze(freeze::UnfreezeArguments),
+    /// Require co-signers for a namespace or a key
+    #[command(subcommand)]
+    Policy(policy::Command),
     /// Approve a client's signing requests as a co-signer
     #[command(subcommand)]
     Cosigner(cosigner::Command),
@@ -97,6 +106,9 @@ impl Command {
             Self::Layout(command) => context.run_until_interrupted(command.run(context)),
             Self::Operator(command) => context.run_until_interrupted(command.run(context)),
             Self::Client(command) => context.run_until_interrupted(command.run(context)),
+            Self::Freeze(arguments) => context.run_until_interrupted(arguments.run(context)),
+            Self::Unfreeze(arguments) => context.run_until_interrupted(arguments.run(context)),
+            Self::Policy(command) => context.run_until_interrupted(command.run(context)),
             Self::Cosigner(command) => command.run(context),
             Self::Proposal(command) => command.run(context),
             Self::Report(command) => command.run(context),

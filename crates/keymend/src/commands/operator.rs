@@ -6,7 +6,7 @@ use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
 use keymend_api::write_key_file;
 use keymend_crypto::identity::{PublicKey, SigningKey};
-use keymend_protocol::cluster::OperatorSet;
+use keymend_protocol::cluster::{ClusterState, OperatorSet};
 use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
 use serde_json::json;
@@ -14,7 +14,8 @@ use serde_json::json;
 use super::omission::OmissionArguments;
 use crate::approval::ApprovalArguments;
 use crate::context::Context;
-use crate::parsers::parse_public_key;
+use crate::output::format_titled_table;
+use crate::parsers::{parse_label, parse_public_key};
 use crate::private_key::{PrivateKey, write_encrypted_key};
 
 #[derive(Debug, Subcommand)]
@@ -33,6 +34,16 @@ pub enum Command {
     PublicKey {
         /// The key file
         file: PathBuf,
+    },
+    /// List the operators and their names
+    List,
+    /// Name operators, for approvals, freezes and the history
+    Name {
+        /// A name and the public key of a current operator
+        #[arg(required = true, value_parser = parse_named_key, value_name = "NAME=PUBLIC_KEY")]
+        operators: Vec<(String, PublicKey)>,
+        #[command(flatten)]
+        approval: ApprovalArguments,
     },
     /// Replace the operators; the present quorum and the new one approve
     Rotate {
@@ -64,6 +75,16 @@ impl Command {
                 key.sign_message(b"keymend/1/key-check\0")?;
                 print_public_key(context, key.get_public_key())
             }
+            Self::List => list_operators(context).await,
+            Self::Name { operators, approval } => {
+                let propose_names = |state: &ClusterState| {
+                    let records = operators
+                        .into_iter()
+                        .map(|(name, key)| state.propose_operator_name(key, name));
+                    Ok(records.collect())
+                };
+                approval.apply_records(context, propose_names).await
+            }
             Self::Adopt(arguments) => arguments.adopt_change(context).await,
             Self::Lift(arguments) => arguments.lift_change(context).await,
             Self::Rotate { operators, approval } => {
@@ -75,6 +96,25 @@ impl Command {
             }
         }
     }
+}
+
+fn parse_named_key(text: &str) -> Result<(String, PublicKey)> {
+    let Some((name, public_key)) = text.split_once('=') else { bail!("expected NAME=PUBLIC_KEY") };
+    Ok((parse_label(name)?, parse_public_key(public_key)?))
+}
+
+async fn list_operators(context: &Context) -> Result<()> {
+    let state = context.create_synced_client().await?.0.get_cluster_state();
+    let (threshold, keys) =
+        (state.get_operators().get_threshold(), state.get_operators().get_keys());
+    let operators = keys.iter().map(|key| (state.get_operator_name(key), const_hex::encode(key.0)));
+    let objects = operators.clone().map(|(name, key)| json!({ "name": name, "public_key": key }));
+    let rows = operators.map(|(name, key)| [name.unwrap_or("-").escape_debug().to_string(), key]);
+    let table = format_titled_table(["name", "public key"], rows);
+    context.output.print_result(
+        &json!({ "threshold": threshold, "operators": objects.collect::<Vec<_>>() }),
+        format_args!("{table}\n{threshold} of {} must approve each change.", keys.len()),
+    )
 }
 
 /// Generates the key of a client.

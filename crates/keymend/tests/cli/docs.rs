@@ -42,7 +42,9 @@ fn run_script(script: &str) -> (bool, String) {
 
 #[test]
 fn documented_commands_deploy_and_recover_a_cluster() {
-    let documents = ["deployment.md", "governance.md", "runbook.md"].map(read_document).concat();
+    let documents = ["deployment.md", "governance.md", "signing-control.md", "runbook.md"]
+        .map(read_document)
+        .concat();
     let prefix = select_loopback_prefix();
     let script = extract_blocks(&documents).concat().replace("127.0.1.", &prefix);
     // A reader who pastes a block must get the default waiting period.
@@ -60,6 +62,9 @@ fn documented_commands_deploy_and_recover_a_cluster() {
         "ethereum",
         "valid",
         "DESTROY key",
+        "Freeze client",
+        "UNFREEZE",
+        "refused without a co-signature",
         "Incarnation 1 is fenced.",
         "Approvals: 1 of the required 2",
         "Stored by all 7 nodes.",

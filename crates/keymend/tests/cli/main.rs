@@ -4,6 +4,7 @@
 
 mod approval;
 mod arithmetic;
+mod control;
 mod creation_faults;
 mod docs;
 mod entropy;

@@ -94,8 +94,9 @@ impl Planner {
         let outcome = match result {
             Ok(Aggregate { signature, recovery_id, unrecorded_part }) => {
                 self.record_success(context, &coordination, &mut attempt);
-                let recorded = unrecorded_part
-                    .map_or(Ok(()), |event| context.record_release(&coordination.request, event));
+                let recorded = unrecorded_part.map_or(Ok(()), |event| {
+                    context.record_release(&coordination.request, &attempt.record, event)
+                });
                 let output = SignatureOutput {
                     signature,
                     recovery_id,

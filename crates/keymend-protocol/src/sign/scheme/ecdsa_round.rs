@@ -263,7 +263,7 @@ impl Schemes {
             proposal.request.clone(),
             build_signed_event(&proposal.request, record, proposal.quorum),
         );
-        if let Err(error) = context.record_release(&request, event) {
+        if let Err(error) = context.record_release(&request, record, event) {
             self.abort_session(context, id, Refusal::Rejected(error));
             return None;
         }

@@ -14,6 +14,7 @@ use keymend_crypto::{Error, ShareIndex, THRESHOLD};
 use super::pool::NonceError;
 use super::{Method, SchemeResult, Schemes};
 use crate::api::Request;
+use crate::key::KeyRecord;
 use crate::sign::interface::{Aggregate, AggregateError, AttemptPlan, Progress, Start};
 use crate::sign::signer::{build_signed_event, estimate_job_cost, get_arguments, verify_request};
 use crate::sign::{AttemptId, FrostStart, Proposal, Refusal, SignMessage};
@@ -40,6 +41,7 @@ pub(crate) struct ShareResult {
     coordinator: NodeId,
     attempt_id: AttemptId,
     request: Arc<Request>,
+    record: Arc<KeyRecord>,
     result: Result<(SignatureShare, AuditEvent), Refusal>,
 }
 
@@ -183,6 +185,7 @@ impl Schemes {
         };
         let cost = estimate_job_cost(&request);
         self.get_or_insert_peer(coordinator).backlog += cost;
+        let record = Arc::clone(&version.record);
         let work = move || {
             let target = verify_request(&check, &proposal.request, &version.record.descriptor)
                 .map_err(Refusal::Rejected)?;
@@ -196,16 +199,20 @@ impl Schemes {
                 coordinator,
                 attempt_id,
                 request,
+                record,
                 result: work(),
             })
         });
     }
 
     pub(super) fn release_frost_share(&mut self, context: &mut Context, job: ShareResult) {
-        let ShareResult { coordinator, attempt_id, request, result } = job;
+        let ShareResult { coordinator, attempt_id, request, record, result } = job;
         self.get_or_insert_peer(coordinator).backlog -= estimate_job_cost(&request);
         let released = result.and_then(|(share, event)| {
-            context.record_release(&request, event).map(|()| share).map_err(Refusal::Rejected)
+            context
+                .record_release(&request, &record, event)
+                .map(|()| share)
+                .map_err(Refusal::Rejected)
         });
         match released {
             Ok(share) => {

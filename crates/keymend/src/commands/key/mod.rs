@@ -7,7 +7,7 @@ mod show;
 use std::io::{self, Write};
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use clap::{Args, Subcommand};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keymend_api::KeySummaryBody;
@@ -23,7 +23,7 @@ use crate::cluster_status::list_keys;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::{Output, format_variant};
-use crate::parsers::parse_duration;
+use crate::parsers::parse_period;
 
 /// The namespace of keys and permissions for which none is given.
 pub const DEFAULT_NAMESPACE: &str = "default";
@@ -59,7 +59,7 @@ pub enum Command {
     /// Disable keys, and start the waiting period that precedes their destruction
     ScheduleDestruction {
         /// The time until `key destroy` is accepted
-        #[arg(long, default_value = "30d", value_parser = parse_waiting_period, value_name = "DURATION")]
+        #[arg(long, default_value = "30d", value_parser = parse_period, value_name = "DURATION")]
         waiting_period: Duration,
         #[command(flatten)]
         keys: StatusArguments,
@@ -130,12 +130,6 @@ impl StatusArguments {
             _ => Ok(()),
         }
     }
-}
-
-/// Refuses a bare number, which could be meant as days and would be read as seconds.
-fn parse_waiting_period(text: &str) -> Result<Duration> {
-    ensure!(text.trim().parse::<f64>().is_err(), "expected a unit, as in 30d");
-    parse_duration(text)
 }
 
 fn parse_status(text: &str) -> Result<EffectiveStatus> {

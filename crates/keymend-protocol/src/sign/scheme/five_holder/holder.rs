@@ -229,7 +229,7 @@ impl Schemes {
         };
         let Some(Session { request, record, .. }) = state.find_job_session(handle) else { return };
         if let Err(error) =
-            context.record_release(request, build_signed_event(request, record, AllHolders))
+            context.record_release(request, record, build_signed_event(request, record, AllHolders))
         {
             return state.reject_request(context, handle, error);
         }

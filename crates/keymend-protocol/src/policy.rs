@@ -1,0 +1,61 @@
+//! T9: what a signer requires of a request, from its own cluster state.
+
+use keymend_crypto::identity::PublicKey;
+
+use crate::api::{ErrorCode, Request, RequestError};
+use crate::cluster::{ClientRecord, ClusterState, FreezeTarget, Policy};
+use crate::{ChangeDigest, KeyId, Namespace};
+
+/// Returns the record of `public_key`, unless that client is revoked, expired at `unix_ms` or frozen.
+pub(crate) fn find_active_client<'a>(
+    cluster: &'a ClusterState,
+    public_key: &PublicKey,
+    unix_ms: u64,
+) -> Result<&'a ClientRecord, RequestError> {
+    let describe_client = || format!("client {}", const_hex::encode(public_key.0));
+    let problem = match cluster.get_clients().get(public_key) {
+        None => "is not enrolled".into(),
+        Some(client) if client.grants.is_empty() => "is revoked".into(),
+        Some(client) if !client.is_active(unix_ms) => {
+            format!("has expired; its expires_at_ms is {}", client.get_expiry_ms())
+        }
+        Some(client) => {
+            let freeze = cluster.find_freeze(FreezeTarget::Client(*public_key));
+            return freeze
+                .map_or(Ok(client), |change| Err(describe_freeze(&describe_client(), change)));
+        }
+    };
+    Err(RequestError::new(ErrorCode::Unauthenticated, format!("{} {problem}", describe_client())))
+}
+
+/// Checks that `key_id` of `namespace` is not frozen, and that `request` lists the co-signers of each
+/// of its policies. [`crate::authorize::SignatureCheck`] verifies every listed co-signature.
+pub(crate) fn check_key_policies(
+    cluster: &ClusterState,
+    request: &Request,
+    key_id: KeyId,
+    namespace: Namespace,
+) -> Result<(), RequestError> {
+    if let Some(change) = cluster.find_key_freeze(&key_id, namespace) {
+        return Err(describe_freeze(&format!("key_id {key_id}"), change));
+    }
+    let has_cosigned = |key: &&PublicKey| {
+        **key != request.authorization.client
+            && request.cosignatures.iter().any(|cosignature| cosignature.cosigner == **key)
+    };
+    for Policy { change, cosigners, .. } in cluster.list_key_policies(key_id, namespace) {
+        let cosigner_count = cosigners.get_keys().iter().filter(has_cosigned).count();
+        let threshold = cosigners.get_threshold();
+        if cosigner_count < threshold {
+            let message = format!(
+                "key_id {key_id} needs {threshold} of the co-signers of policy {change}; the request has {cosigner_count}"
+            );
+            return Err(RequestError::new(ErrorCode::CosignatureRequired, message));
+        }
+    }
+    Ok(())
+}
+
+fn describe_freeze(subject: &str, change: ChangeDigest) -> RequestError {
+    RequestError::new(ErrorCode::Frozen, format!("{subject} is frozen by change {change}"))
+}

@@ -1,0 +1,167 @@
+//! T9: the descriptions and preconditions of clients, policies, freezes and operator names.
+
+use std::collections::BTreeMap;
+
+use keymend_crypto::identity::PublicKey;
+use keymend_protocol::cluster::{
+    ClientRecord, ClusterState, Freeze, FreezeTarget, Grant, OperatorName, PolicyRecord,
+    PolicyScope, Record,
+};
+
+use super::{format_timestamp, get_unix_time_ms};
+use crate::output::format_variant;
+
+/// Lists the permissions in each namespace.
+pub fn describe_grants(grants: &[Grant]) -> String {
+    let mut permissions = BTreeMap::<_, Vec<_>>::new();
+    for grant in grants {
+        permissions.entry(grant.namespace).or_default().push(format_variant(grant.permission));
+    }
+    let parts = permissions.iter().map(|(namespace, permissions)| match namespace {
+        Some(namespace) => format!("{} in namespace {namespace}", permissions.join(", ")),
+        None => format!("{} in all namespaces", permissions.join(", ")),
+    });
+    parts.collect::<Vec<_>>().join("; ")
+}
+
+/// Returns an operator's public key, followed by its name if it has one.
+pub fn describe_operator(public_key: &PublicKey, state: &ClusterState) -> String {
+    let name = state.get_operator_name(public_key).map(|name| format!(" ({name:?})"));
+    const_hex::encode(public_key.0) + &name.unwrap_or_default()
+}
+
+/// Names the keys of `scope`.
+pub fn describe_scope(scope: PolicyScope) -> String {
+    match scope {
+        PolicyScope::Namespace(namespace) => format!("namespace {namespace}"),
+        PolicyScope::Key(key_id) => format!("key {key_id}"),
+    }
+}
+
+/// Names what a freeze stops.
+pub fn describe_target(target: FreezeTarget, state: &ClusterState) -> String {
+    match target {
+        FreezeTarget::Cluster => "the cluster".into(),
+        FreezeTarget::Namespace(namespace) => format!("namespace {namespace}"),
+        FreezeTarget::Key(key_id) => format!("key {key_id}"),
+        FreezeTarget::Client(public_key) => {
+            let name =
+                state.get_clients().get(&public_key).map(|client| format!(" ({:?})", client.name));
+            format!("client {}{}", const_hex::encode(public_key.0), name.unwrap_or_default())
+        }
+    }
+}
+
+pub(super) fn describe_freeze(freeze: &Freeze, state: &ClusterState) -> String {
+    format!(
+        "Freeze {}, by operator {} at {}, for the reason {:?}.",
+        describe_target(freeze.target, state),
+        describe_operator(&freeze.operator, state),
+        format_timestamp(freeze.frozen_at_ms),
+        freeze.reason
+    )
+}
+
+pub(super) fn describe_client(client: &ClientRecord, state: &ClusterState) -> String {
+    let public_key = const_hex::encode(client.public_key.0);
+    let subject = format!("the client {:?} with the public key {public_key}", client.name);
+    if client.grants.is_empty() {
+        return format!("Revoke {subject}.");
+    }
+    let expiry = client.expires_at_ms.map(|time| format!(", until {}", format_timestamp(time)));
+    let warning = match state.get_clients().get(&client.public_key) {
+        Some(previous) if previous.grants.is_empty() => " This UNDOES its revocation.".into(),
+        Some(previous) if previous.get_expiry_ms() < client.get_expiry_ms() => {
+            format!(" This EXTENDS its expiry of {}.", format_timestamp(previous.get_expiry_ms()))
+        }
+        _ => String::new(),
+    };
+    let grants = describe_grants(&client.grants);
+    format!("Allow {subject} exactly this{}: {grants}.{warning}", expiry.unwrap_or_default())
+}
+
+pub(super) fn describe_policy(policy: &PolicyRecord) -> Vec<String> {
+    let (scope, mut lines) = (describe_scope(policy.scope), Vec::new());
+    for change in &policy.replaces {
+        lines.push(format!("REMOVE the policy of change {change} from {scope}."));
+    }
+    let Some(cosigners) = &policy.cosigners else {
+        lines.push(format!("Signing with {scope} then needs NO co-signer of its own."));
+        return lines;
+    };
+    let (threshold, keys) = (cosigners.get_threshold(), cosigners.get_keys());
+    lines.push(format!(
+        "Let {scope} sign only with {threshold} of these {} co-signers:",
+        keys.len()
+    ));
+    lines.extend(keys.iter().map(|key| format!("  {}", const_hex::encode(key.0))));
+    lines
+}
+
+/// Whoever steals a client's key must not thereby obtain a co-signer's.
+pub(super) fn find_policy_problem(policy: &PolicyRecord, state: &ClusterState) -> Option<String> {
+    let keys = policy.cosigners.as_ref()?.get_keys();
+    let client = keys.iter().find_map(|key| state.get_clients().get(key))?;
+    let public_key = const_hex::encode(client.public_key.0);
+    Some(format!("the co-signer {public_key} is the key of the client {:?}", client.name))
+}
+
+/// Checks `client`, which has grants and is one of `records`.
+pub(super) fn find_client_problem(
+    client: &ClientRecord,
+    records: &[Record],
+    state: &ClusterState,
+) -> Option<String> {
+    let (name, now_ms) = (&client.name, get_unix_time_ms());
+    if !client.is_active(now_ms) {
+        let expiry = format_timestamp(client.get_expiry_ms());
+        return Some(format!(
+            "the client {name:?} expired at {expiry}; pass --valid-for or --no-expiry"
+        ));
+    }
+    if state.list_policies().any(|policy| policy.cosigners.get_keys().contains(&client.public_key))
+    {
+        return Some(format!("the public key of the client {name:?} is that of a co-signer"));
+    }
+    // A name selects one active client, except during a rotation. Duplicates can still change permissions.
+    let has_name = |other: &&ClientRecord| other.name == *name && other.is_active(now_ms);
+    let is_replaced = |other: &ClientRecord| {
+        records.iter().any(|record| {
+            matches!(record, Record::Client(old) if old.public_key == other.public_key
+                && (old.grants.is_empty() || old.expires_at_ms.is_some()))
+        })
+    };
+    let clients = state.get_clients();
+    let is_known = clients.get(&client.public_key).filter(has_name).is_some();
+    let other = clients.values().filter(has_name).find(|other| !is_known && !is_replaced(other))?;
+    Some(format!(
+        "the active client with the public key {} already has the name {name:?}; to replace its key, \
+         use `keymend client rotate`",
+        const_hex::encode(other.public_key.0),
+    ))
+}
+
+pub(super) fn find_operator_name_problem(
+    record: &OperatorName,
+    records: &[Record],
+    state: &ClusterState,
+) -> Option<String> {
+    let operators = state.get_operators().get_keys();
+    if !operators.contains(&record.public_key) {
+        return Some(format!(
+            "{} is not a current operator",
+            const_hex::encode(record.public_key.0)
+        ));
+    }
+    let get_name = |key: &PublicKey| {
+        let new_name = records.iter().find_map(|other| match other {
+            Record::OperatorName(other) if other.public_key == *key => Some(other.name.as_str()),
+            _ => None,
+        });
+        new_name.or(state.get_operator_name(key))
+    };
+    let holders = operators.iter().filter(|key| get_name(key) == Some(&record.name));
+    (!holders.eq([&record.public_key])).then(|| {
+        format!("the name {:?} must belong to one operator, who has no other", record.name)
+    })
+}

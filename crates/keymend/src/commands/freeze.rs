@@ -1,0 +1,220 @@
+//! `keymend freeze` and `keymend unfreeze` (T9).
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::{Context as _, Result, ensure};
+use clap::{Args, Subcommand};
+use futures_util::future::join_all;
+use keymend_client::Client;
+use keymend_crypto::identity::PublicKey;
+use keymend_protocol::cluster::{ClusterState, Freeze, FreezeTarget, PolicyScope, SignedChange};
+use keymend_protocol::{ChangeDigest, KeyId, Namespace};
+use serde_json::json;
+
+use super::client::select_clients;
+use super::policy::check_scope_exists;
+use crate::approval::{
+    ApprovalArguments, Session, describe_operator, describe_target, format_timestamp,
+    get_unix_time_ms,
+};
+use crate::cluster_status::ClusterStatus;
+use crate::context::Context;
+use crate::failure::Failure;
+use crate::output::format_titled_table;
+use crate::parsers::parse_public_key;
+use crate::private_key::PrivateKey;
+
+const MAX_REASON_BYTES: usize = 200;
+/// A lift quotes its freeze, and this many of the longest fit in one change.
+const MAX_LIFT_COUNT: usize = 2048;
+
+#[derive(Debug, Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// The private key of one operator
+    #[arg(long, global = true, value_name = "FILE")]
+    operator_key: Option<PathBuf>,
+    /// Text for the other operators. Like all cluster state, it is public
+    #[arg(long, global = true, default_value = "", hide_default_value = true)]
+    reason: String,
+    /// Update only the cluster file, which nodes merge when they start
+    #[arg(long, global = true)]
+    offline: bool,
+}
+
+#[derive(Debug, Subcommand)]
+enum Command {
+    /// Refuse every request of a client
+    Client {
+        /// The client's public key, or its name for each active key with that name
+        client: String,
+    },
+    /// Stop signing with a key
+    Key { key_id: KeyId },
+    /// Stop signing with the keys of a namespace
+    Namespace { namespace: Namespace },
+    /// Stop signing with any key
+    Cluster,
+    /// List the freezes in force
+    List,
+}
+
+impl Arguments {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        if matches!(self.command, Command::List) {
+            return print_freezes(context).await;
+        }
+        ensure!(self.reason.len() <= MAX_REASON_BYTES, "--reason exceeds {MAX_REASON_BYTES} bytes");
+        let key_path = self.operator_key.as_ref().context("a freeze needs one --operator-key")?;
+        let (key, file_state) = (PrivateKey::load_operator_key(key_path)?, context.load_state()?);
+        let mut changes = Vec::new();
+        // Opening a session waits for silent nodes, so the freeze goes to the others meanwhile. If
+        // the cluster file is too old for that, only the session delivers one.
+        if !self.offline
+            && let Ok(targets) = self.list_targets(&file_state, &key)
+        {
+            for target in targets {
+                changes.push(self.sign_freeze(&file_state, &key, target)?);
+            }
+            let client = Client::new(file_state, None, context.get_client_options());
+            let changes = changes.clone();
+            tokio::spawn(async move { client.submit_changes(changes).await });
+        }
+        let session = Session::open(context, self.offline).await?;
+        let mut result = Ok(());
+        for target in self.list_targets(&session.get_state(), &key)? {
+            let state = session.get_state();
+            let is_reusable = |signed: &&SignedChange| {
+                let freeze = signed.parse_freeze().filter(|freeze| freeze.target == target);
+                freeze.is_some_and(|freeze| state.create_freeze(freeze).body == signed.body)
+            };
+            let signed = match changes.iter().find(is_reusable) {
+                Some(signed) => signed.clone(),
+                None => self.sign_freeze(&state, &key, target)?,
+            };
+            // A node that lacks one freeze must not hold back the next.
+            result = result.and(session.submit_change(signed, &[]).await);
+        }
+        let scope = match self.command {
+            Command::Key { key_id } => PolicyScope::Key(key_id),
+            Command::Namespace { namespace } => PolicyScope::Namespace(namespace),
+            _ => return result,
+        };
+        check_scope_exists(context, &session, scope).await.and(result)
+    }
+
+    fn list_targets(&self, state: &ClusterState, key: &PrivateKey) -> Result<Vec<FreezeTarget>> {
+        ensure!(
+            state.get_operators().get_keys().contains(&key.get_public_key()),
+            "--operator-key has the public key {}, which is not a current operator",
+            const_hex::encode(key.get_public_key().0)
+        );
+        Ok(match &self.command {
+            Command::Client { client } => (select_clients(state, client)?.iter())
+                .map(|client| FreezeTarget::Client(client.public_key))
+                .collect(),
+            Command::Key { key_id } => vec![FreezeTarget::Key(*key_id)],
+            Command::Namespace { namespace } => vec![FreezeTarget::Namespace(*namespace)],
+            Command::Cluster => vec![FreezeTarget::Cluster],
+            Command::List => Vec::new(),
+        })
+    }
+
+    fn sign_freeze(
+        &self,
+        state: &ClusterState,
+        key: &PrivateKey,
+        target: FreezeTarget,
+    ) -> Result<SignedChange> {
+        let (operator, reason) = (key.get_public_key(), self.reason.clone());
+        let mut signed = state.create_freeze(Freeze {
+            target,
+            operator,
+            frozen_at_ms: get_unix_time_ms(),
+            reason,
+        });
+        key.approve_change(&mut signed)?;
+        Ok(signed)
+    }
+}
+
+#[derive(Debug, Args)]
+pub struct UnfreezeArguments {
+    /// The freezes, as `keymend freeze list` prints them
+    #[arg(required_unless_present_any = ["all", "frozen_by"], conflicts_with_all = ["all", "frozen_by"])]
+    digests: Vec<ChangeDigest>,
+    /// Lift every freeze of the operator with this public key
+    #[arg(long, value_parser = parse_public_key, value_name = "PUBLIC_KEY")]
+    frozen_by: Option<PublicKey>,
+    /// Lift every freeze that is in force now
+    #[arg(long, conflicts_with = "frozen_by")]
+    all: bool,
+    #[command(flatten)]
+    approval: ApprovalArguments,
+}
+
+impl UnfreezeArguments {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let session = self.approval.open_session(context).await?;
+        let mut freezes = collect_freezes(&session.client, session.cluster_status.as_ref()).await;
+        for digest in &self.digests {
+            let message = format!("change {digest} is not a freeze that is in force");
+            ensure!(freezes.contains_key(digest), Failure::Refused(message));
+        }
+        freezes.retain(|digest, (freeze, _)| {
+            self.all || self.frozen_by == Some(freeze.operator) || self.digests.contains(digest)
+        });
+        ensure!(!freezes.is_empty(), Failure::Refused("no such freeze is in force".into()));
+        if freezes.len() > MAX_LIFT_COUNT {
+            let freeze_count = freezes.len();
+            context.output.print_note(format_args!(
+                "This lifts {MAX_LIFT_COUNT} of {freeze_count} freezes; repeat the command."
+            ));
+        }
+        let records = freezes
+            .values()
+            .take(MAX_LIFT_COUNT)
+            .map(|(_, signed)| signed.propose_lift())
+            .collect();
+        self.approval.apply_change(&session, session.build_change(records)).await
+    }
+}
+
+/// Returns the freezes of the client's state, and those that nodes keep after an omission (T6).
+async fn collect_freezes(
+    client: &Client,
+    cluster_status: Option<&ClusterStatus>,
+) -> BTreeMap<ChangeDigest, (Freeze, SignedChange)> {
+    let statuses = cluster_status.into_iter().flat_map(|cluster_status| &cluster_status.statuses);
+    let reporters = statuses.filter(|(_, status)| !status.omitted_changes.is_empty());
+    let answers =
+        join_all(reporters.map(|(node_id, _)| client.fetch_omitted_changes(*node_id))).await;
+    let omitted = (answers.into_iter().flatten().flatten())
+        .filter_map(|signed| Some((signed.compute_digest(), (signed.parse_freeze()?, signed))));
+    let state = client.get_cluster_state();
+    let valid = state.list_freezes().filter_map(|(digest, freeze)| {
+        Some((*digest, (freeze.clone(), state.get_changes().get(digest)?.clone())))
+    });
+    omitted.chain(valid).collect()
+}
+
+async fn print_freezes(context: &Context) -> Result<()> {
+    let (client, cluster_status) = context.create_synced_client().await?;
+    let (state, mut objects, mut rows) = (client.get_cluster_state(), Vec::new(), Vec::new());
+    for (digest, (freeze, _)) in collect_freezes(&client, Some(&cluster_status)).await {
+        objects.push_mut(json!(freeze))["digest"] = json!(digest);
+        rows.push([
+            digest.to_string(),
+            format_timestamp(freeze.frozen_at_ms),
+            describe_target(freeze.target, &state),
+            describe_operator(&freeze.operator, &state),
+            freeze.reason.escape_debug().to_string(),
+        ]);
+    }
+    context.output.print_result(
+        &json!({ "freezes": objects }),
+        format_titled_table(["digest", "time", "target", "operator", "reason"], rows),
+    )
+}
