@@ -23,6 +23,7 @@
 //! ```
 
 mod batch;
+mod bulk_creation;
 mod client;
 mod cluster;
 mod combining;

@@ -15,9 +15,7 @@ pub use cluster::{
     AdvertiseHook, ClusterOptions, EnvironmentHook, Listener, LocalCluster, ProcessUsage,
 };
 pub use error::TestbedError;
-pub use keys::{
-    CUSTODY_MIX, create_keys, get_creation_concurrency, split_by_fraction, try_create_keys,
-};
+pub use keys::{CUSTODY_MIX, create_keys, split_by_fraction};
 pub use node_files::{NodeFiles, NodeSettings, encode_config};
 pub use operators::{CLIENT_KEY_FILE_NAME, CLUSTER_FILE_NAME, Operators};
 pub use verifier::verify_independently;

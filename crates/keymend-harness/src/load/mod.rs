@@ -14,8 +14,8 @@ use keymend_crypto::derivation::Tweak;
 use keymend_protocol::api::{Payload, SignArguments};
 use keymend_protocol::key::KeyDetails;
 use keymend_protocol::{KeyId, Namespace};
+use keymend_testbed::create_keys;
 use keymend_testbed::load::run_arrivals;
-use keymend_testbed::{create_keys, get_creation_concurrency};
 use tokio::sync::mpsc;
 
 pub use self::clients::Clients;
@@ -65,7 +65,7 @@ pub async fn create_missing_keys(
     for (scheme, count) in &mut counts {
         *count = count.saturating_sub(keys.iter().filter(|key| key.scheme == *scheme).count());
     }
-    let concurrency = get_creation_concurrency(client).div_ceil(client_count.isqrt());
+    let concurrency = client.get_creation_concurrency().div_ceil(client_count.isqrt());
     let result = create_keys(client, get_namespace(), &counts, concurrency, |key| {
         keys.push(Key::from(&*key.record))
     })

@@ -12,7 +12,7 @@ use keymend_protocol::Namespace;
 use keymend_protocol::api::{MAX_BATCH_SIZE, MAX_MESSAGE_BYTES};
 use keymend_protocol::key::{CertifiedRecord, EffectiveStatus, KeyDetails};
 use keymend_testbed::load::{KeySampler, LoadKey, SignLoad, SignRecord, SignSummary};
-use keymend_testbed::{CUSTODY_MIX, create_keys, get_creation_concurrency, split_by_fraction};
+use keymend_testbed::{CUSTODY_MIX, create_keys, split_by_fraction};
 use serde::Serialize;
 use tokio::sync::mpsc;
 
@@ -159,7 +159,7 @@ pub async fn create_load_keys(
         keys.push(LoadKey::new(key.record.key_id, &key.record.descriptor));
         progress.inc(1);
     };
-    create_keys(client, namespace, counts, get_creation_concurrency(client), add_key).await?;
+    create_keys(client, namespace, counts, client.get_creation_concurrency(), add_key).await?;
     Ok(keys)
 }
 

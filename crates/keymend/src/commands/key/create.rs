@@ -7,8 +7,7 @@ use clap::Args;
 use keymend_api::KeySummaryBody;
 use keymend_crypto::Scheme;
 use keymend_protocol::Namespace;
-use keymend_protocol::key::{CertifiedRecord, KeyDetails};
-use keymend_testbed::{get_creation_concurrency, try_create_keys};
+use keymend_protocol::key::KeyDetails;
 
 use crate::cluster_status::list_keys;
 use crate::context::Context;
@@ -49,7 +48,7 @@ impl Arguments {
             progress.set_draw_target(indicatif::ProgressDrawTarget::hidden());
         }
         let (mut stdout, mut created_count) = (BufWriter::new(io::stdout()), 0);
-        let print_key = |key: CertifiedRecord| {
+        let print_key = |key: KeyDetails| {
             created_count += 1;
             progress.inc(1);
             context.output.write_result(
@@ -58,15 +57,10 @@ impl Arguments {
                 key.record.key_id,
             )
         };
-        let concurrency = get_creation_concurrency(&client);
-        let result = try_create_keys(
-            &client,
-            self.namespace,
-            &[(self.scheme, count)],
-            concurrency,
-            print_key,
-        )
-        .await;
+        let concurrency = client.get_creation_concurrency();
+        let result = client
+            .create_keys_in_bulk(self.namespace, &[(self.scheme, count)], concurrency, print_key)
+            .await;
         stdout.flush()?;
         match created_count {
             0 => result,

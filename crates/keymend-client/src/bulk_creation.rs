@@ -1,0 +1,215 @@
+//! Bulk key creation.
+
+use std::time::{Duration, Instant};
+
+use keymend_crypto::Scheme;
+use keymend_types::Namespace;
+use keymend_types::api::ErrorCode;
+use rand::seq::SliceRandom;
+use tokio::task::JoinSet;
+
+use crate::{Client, Error, Key};
+
+/// The keys in one call of `create_keys_with_ids`, which splits them among their holders.
+const BATCH_SIZE: usize = 512;
+/// The consecutive batches that go to one cell.
+const BATCHES_PER_CELL: usize = 16;
+const CONCURRENCY_PER_NODE: usize = 128;
+const MAX_CONCURRENCY: usize = 16_384;
+/// How often a key is requested with a new request ID.
+const MAX_REQUEST_ID_COUNT: usize = 4;
+/// How long a request ID is retried before its key is abandoned.
+const RETRY_PERIOD: Duration = Duration::from_secs(20);
+/// The same while its holders themselves report that they cannot create the key.
+const FAULT_RETRY_PERIOD: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// A slower batch shows a queue. Longer queues add no throughput, and make nodes look unreachable.
+const TARGET_BATCH_DURATION: Duration = Duration::from_millis(1500);
+
+/// The number of batches in flight. It follows their duration, so it finds the cluster's capacity.
+struct Window {
+    batch_count: usize,
+    max_batch_count: usize,
+    /// Shows how much of a duration is distance instead of queueing.
+    min_duration: Duration,
+}
+
+impl Window {
+    fn new(max_batch_count: usize) -> Self {
+        Self { batch_count: 1, max_batch_count, min_duration: Duration::MAX }
+    }
+
+    fn record_duration(&mut self, duration: Duration) {
+        self.min_duration = self.min_duration.min(duration);
+        let is_queued = duration > TARGET_BATCH_DURATION.max(self.min_duration * 3 / 2);
+        let batch_count = if is_queued { self.batch_count - 1 } else { self.batch_count + 1 };
+        self.batch_count = batch_count.clamp(1, self.max_batch_count);
+    }
+}
+
+impl Client {
+/// Returns a `concurrency` for [`Self::create_keys_in_bulk`] that keeps the cluster busy.
+pub fn get_creation_concurrency(&self) -> usize {
+    (self.get_cluster_state().get_nodes().len() * CONCURRENCY_PER_NODE).min(MAX_CONCURRENCY)
+}
+
+/// Creates `counts` keys, at most about `concurrency` at once, and passes each to `handle_key`.
+///
+/// Unlike [`Self::create_keys`], this adapts to the cluster's capacity, keeps no key in memory, and
+/// retries a request ID for 20 s whatever the timeout. After a key has failed, it finishes those in
+/// flight and returns that error. An error of `handle_key` ends it at once.
+///
+/// Batches run as tasks, so that the verification of certificates uses all threads of the runtime.
+pub async fn create_keys_in_bulk<E: From<Error>>(
+    &self,
+    namespace: Namespace,
+    counts: &[(Scheme, usize)],
+    concurrency: usize,
+    mut handle_key: impl FnMut(Key) -> Result<(), E>,
+) -> Result<(), E> {
+    let batch_size = concurrency.div_ceil(4).clamp(1, BATCH_SIZE);
+    let state = self.get_cluster_state();
+    let cells = state.get_newest_layout().into_iter().flat_map(|layout| &layout.get_layout().cells);
+    let mut cell_ids: Vec<_> = cells.map(|cell| cell.cell_id).collect();
+    // Concurrent clients work on different cells.
+    cell_ids.shuffle(&mut rand::rng());
+    let mut batches = Vec::new();
+    for (scheme, count) in counts {
+        let parts = plan_batches(*count, batch_size, &cell_ids);
+        batches.extend(parts.into_iter().map(|(count, cell_id)| (*scheme, count, cell_id)));
+    }
+    let (mut batches, mut tasks, mut first_error) = (batches.into_iter(), JoinSet::new(), None);
+    let mut window = Window::new(concurrency.max(1).div_ceil(batch_size));
+    loop {
+        // After an error, the batches in flight still finish, so that their keys are reported.
+        while first_error.is_none()
+            && tasks.len() < window.batch_count
+            && let Some((scheme, count, cell_id)) = batches.next()
+        {
+            let (batch, start) =
+                (create_batch(self.clone(), namespace, scheme, count, cell_id), Instant::now());
+            tasks.spawn(async move { (batch.await, start.elapsed()) });
+        }
+        let Some(result) = tasks.join_next().await else {
+            return first_error.map_or(Ok(()), |error| Err(E::from(error)));
+        };
+        let ((keys, error), duration) = result.expect("key creation does not panic");
+        window.record_duration(duration);
+        keys.into_iter().try_for_each(&mut handle_key)?;
+        first_error = first_error.or(error);
+    }
+}
+}
+
+/// Splits `count` keys into batches, each with its size and its cell.
+///
+/// Consecutive batches go to one cell, where they share frames and fsyncs, and every cell gets the
+/// same number of keys. Fewer keys than fill a batch per cell are placed freely.
+fn plan_batches(count: usize, batch_size: usize, cell_ids: &[u32]) -> Vec<(usize, Option<u32>)> {
+    let split_count = |count: usize, cell_id| {
+        (0..count).step_by(batch_size).map(move |start| (batch_size.min(count - start), cell_id))
+    };
+    let count_per_cell =
+        count.checked_div(cell_ids.len()).filter(|count| *count >= batch_size).unwrap_or(0);
+    let mut batches = Vec::new();
+    for start in (0..count_per_cell).step_by(batch_size * BATCHES_PER_CELL) {
+        let run_count = (batch_size * BATCHES_PER_CELL).min(count_per_cell - start);
+        batches.extend(cell_ids.iter().flat_map(|cell_id| split_count(run_count, Some(*cell_id))));
+    }
+    batches.extend(split_count(count - count_per_cell * cell_ids.len(), None));
+    batches
+}
+
+/// Returns the created keys and, if there are fewer than `count`, the last error.
+///
+/// An abandoned creation usually still settles, and bulk creation loads the holders until they look
+/// silent. So this retries the same request IDs before it takes new ones.
+async fn create_batch(
+    client: Client,
+    namespace: Namespace,
+    scheme: Scheme,
+    count: usize,
+    mut cell_id: Option<u32>,
+) -> (Vec<Key>, Option<Error>) {
+    let (mut keys, mut last_error) = (Vec::with_capacity(count), None);
+    for _ in 0..MAX_REQUEST_ID_COUNT {
+        let mut request_ids = match client.choose_request_ids(count - keys.len(), cell_id).await {
+            Ok(request_ids) => request_ids,
+            // That cell cannot hold a key at present, but others may.
+            Err(error) if cell_id.take().is_some() => {
+                last_error = Some(error);
+                continue;
+            }
+            Err(error) => return (keys, Some(error)),
+        };
+        let (started, mut is_refused) = (Instant::now(), false);
+        loop {
+            let results = client.create_keys_with_ids(namespace, scheme, &request_ids).await;
+            for (request_id, result) in std::mem::take(&mut request_ids).into_iter().zip(results) {
+                match result {
+                    Ok(key) => keys.push(key),
+                    Err(error) => {
+                        let retry_period = match error {
+                            Error::CannotDeal(_) | Error::LinkDown(..) => FAULT_RETRY_PERIOD,
+                            _ => RETRY_PERIOD,
+                        };
+                        let is_retried = error.is_retryable() && started.elapsed() < retry_period;
+                        request_ids.extend(is_retried.then_some(request_id));
+                        is_refused |= !error.is_retryable()
+                            && error.get_code() != Some(ErrorCode::CreationConflict);
+                        last_error = Some(error);
+                    }
+                }
+            }
+            if request_ids.is_empty() {
+                break;
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+        if keys.len() == count {
+            return (keys, None);
+        }
+        if is_refused {
+            break;
+        }
+    }
+    (keys, last_error)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn window_settles_where_batches_start_to_queue() {
+        // Each batch in flight adds 100 ms to the fixed delay.
+        for (delay_ms, expected) in [(0, 15..=16), (2000, 11..=12)] {
+            let mut window = Window::new(32);
+            for _ in 0..100 {
+                window.record_duration(Duration::from_millis(
+                    delay_ms + 100 * window.batch_count as u64,
+                ));
+            }
+            assert!(expected.contains(&window.batch_count), "{}", window.batch_count);
+        }
+    }
+
+    #[test]
+    fn plans_every_key_and_the_same_number_for_each_cell() {
+        for (count, expected_per_cell) in [(0, 0), (29, 0), (31, 10), (1000, 333)] {
+            let batches = plan_batches(count, 10, &[4, 7, 9]);
+            let count_keys = |cell_id| {
+                batches
+                    .iter()
+                    .filter(|batch| batch.1 == cell_id)
+                    .map(|batch| batch.0)
+                    .sum::<usize>()
+            };
+            assert_eq!([4, 7, 9].map(Some).map(count_keys), [expected_per_cell; 3]);
+            assert_eq!(count_keys(None), count - 3 * expected_per_cell);
+            assert!(batches.iter().all(|batch| (1..=10).contains(&batch.0)));
+        }
+    }
+
+}
