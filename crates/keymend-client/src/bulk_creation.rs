@@ -49,57 +49,58 @@ impl Window {
 }
 
 impl Client {
-/// Returns a `concurrency` for [`Self::create_keys_in_bulk`] that keeps the cluster busy.
-pub fn get_creation_concurrency(&self) -> usize {
-    (self.get_cluster_state().get_nodes().len() * CONCURRENCY_PER_NODE).min(MAX_CONCURRENCY)
-}
+    /// Returns a `concurrency` for [`Self::create_keys_in_bulk`] that keeps the cluster busy.
+    pub fn get_creation_concurrency(&self) -> usize {
+        (self.get_cluster_state().get_nodes().len() * CONCURRENCY_PER_NODE).min(MAX_CONCURRENCY)
+    }
 
-/// Creates `counts` keys, at most about `concurrency` at once, and passes each to `handle_key`.
-///
-/// Unlike [`Self::create_keys`], this adapts to the cluster's capacity, keeps no key in memory, and
-/// retries a request ID for 20 s whatever the timeout. After a key has failed, it finishes those in
-/// flight and returns that error. An error of `handle_key` ends it at once.
-///
-/// Batches run as tasks, so that the verification of certificates uses all threads of the runtime.
-pub async fn create_keys_in_bulk<E: From<Error>>(
-    &self,
-    namespace: Namespace,
-    counts: &[(Scheme, usize)],
-    concurrency: usize,
-    mut handle_key: impl FnMut(Key) -> Result<(), E>,
-) -> Result<(), E> {
-    let batch_size = concurrency.div_ceil(4).clamp(1, BATCH_SIZE);
-    let state = self.get_cluster_state();
-    let cells = state.get_newest_layout().into_iter().flat_map(|layout| &layout.get_layout().cells);
-    let mut cell_ids: Vec<_> = cells.map(|cell| cell.cell_id).collect();
-    // Concurrent clients work on different cells.
-    cell_ids.shuffle(&mut rand::rng());
-    let mut batches = Vec::new();
-    for (scheme, count) in counts {
-        let parts = plan_batches(*count, batch_size, &cell_ids);
-        batches.extend(parts.into_iter().map(|(count, cell_id)| (*scheme, count, cell_id)));
-    }
-    let (mut batches, mut tasks, mut first_error) = (batches.into_iter(), JoinSet::new(), None);
-    let mut window = Window::new(concurrency.max(1).div_ceil(batch_size));
-    loop {
-        // After an error, the batches in flight still finish, so that their keys are reported.
-        while first_error.is_none()
-            && tasks.len() < window.batch_count
-            && let Some((scheme, count, cell_id)) = batches.next()
-        {
-            let (batch, start) =
-                (create_batch(self.clone(), namespace, scheme, count, cell_id), Instant::now());
-            tasks.spawn(async move { (batch.await, start.elapsed()) });
+    /// Creates `counts` keys, at most about `concurrency` at once, and passes each to `handle_key`.
+    ///
+    /// Unlike [`Self::create_keys`], this adapts to the cluster's capacity, keeps no key in memory, and
+    /// retries a request ID for 20 s whatever the timeout. After a key has failed, it finishes those in
+    /// flight and returns that error. An error of `handle_key` ends it at once.
+    ///
+    /// Batches run as tasks, so that the verification of certificates uses all threads of the runtime.
+    pub async fn create_keys_in_bulk<E: From<Error>>(
+        &self,
+        namespace: Namespace,
+        counts: &[(Scheme, usize)],
+        concurrency: usize,
+        mut handle_key: impl FnMut(Key) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let batch_size = concurrency.div_ceil(4).clamp(1, BATCH_SIZE);
+        let state = self.get_cluster_state();
+        let cells =
+            state.get_newest_layout().into_iter().flat_map(|layout| &layout.get_layout().cells);
+        let mut cell_ids: Vec<_> = cells.map(|cell| cell.cell_id).collect();
+        // Concurrent clients work on different cells.
+        cell_ids.shuffle(&mut rand::rng());
+        let mut batches = Vec::new();
+        for (scheme, count) in counts {
+            let parts = plan_batches(*count, batch_size, &cell_ids);
+            batches.extend(parts.into_iter().map(|(count, cell_id)| (*scheme, count, cell_id)));
         }
-        let Some(result) = tasks.join_next().await else {
-            return first_error.map_or(Ok(()), |error| Err(E::from(error)));
-        };
-        let ((keys, error), duration) = result.expect("key creation does not panic");
-        window.record_duration(duration);
-        keys.into_iter().try_for_each(&mut handle_key)?;
-        first_error = first_error.or(error);
+        let (mut batches, mut tasks, mut first_error) = (batches.into_iter(), JoinSet::new(), None);
+        let mut window = Window::new(concurrency.max(1).div_ceil(batch_size));
+        loop {
+            // After an error, the batches in flight still finish, so that their keys are reported.
+            while first_error.is_none()
+                && tasks.len() < window.batch_count
+                && let Some((scheme, count, cell_id)) = batches.next()
+            {
+                let (batch, start) =
+                    (create_batch(self.clone(), namespace, scheme, count, cell_id), Instant::now());
+                tasks.spawn(async move { (batch.await, start.elapsed()) });
+            }
+            let Some(result) = tasks.join_next().await else {
+                return first_error.map_or(Ok(()), |error| Err(E::from(error)));
+            };
+            let ((keys, error), duration) = result.expect("key creation does not panic");
+            window.record_duration(duration);
+            keys.into_iter().try_for_each(&mut handle_key)?;
+            first_error = first_error.or(error);
+        }
     }
-}
 }
 
 /// Splits `count` keys into batches, each with its size and its cell.
@@ -211,5 +212,4 @@ mod tests {
             assert!(batches.iter().all(|batch| (1..=10).contains(&batch.0)));
         }
     }
-
 }

@@ -9,6 +9,7 @@ use futures_util::{FutureExt, StreamExt};
 use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
 use keymend_types::api::{AttemptHint, ErrorCode, Operation, Request, Response};
 use keymend_types::attempts::{Cause, Situation, Token, plan_attempts};
+use keymend_types::cluster::has_quorum;
 use keymend_types::{NodeId, Seed};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep_until};
@@ -394,7 +395,7 @@ impl<'a> Dispatch<'a> {
         };
         self.client.shared.cluster.get_state().get_active_layouts().any(|placement| {
             let holders = placement.select_holders(seed);
-            holders.iter().filter(|holder| self.refusers.contains(holder)).count() >= THRESHOLD
+            has_quorum(&holders, |holder| self.refusers.contains(holder))
         })
     }
 

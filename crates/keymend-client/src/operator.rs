@@ -12,9 +12,9 @@ use keymend_api::ClusterFile;
 use keymend_crypto::THRESHOLD;
 use keymend_crypto::identity::PublicKey;
 use keymend_types::api::{
-    InspectFilter, InspectionPage, KeyPresence, NodeStatus, Operation, Response,
+    InspectFilter, InspectionPage, KeyPresence, KeyReport, NodeStatus, Operation, Response,
 };
-use keymend_types::cluster::{ClusterState, MergeOutcome, SignedChange};
+use keymend_types::cluster::{ClusterState, MergeOutcome, SignedChange, has_quorum};
 use keymend_types::{ChangeDigest, KeyId, NodeId};
 
 use crate::client::build_item;
@@ -162,9 +162,10 @@ impl Client {
             if present_count >= THRESHOLD {
                 return KeyPresence::Present;
             }
-            if placements.iter().all(|holders| {
-                holders.iter().filter(|holder| absent.contains(holder)).count() >= THRESHOLD
-            }) && state.list_possible_former_holders(&key_id, &absent).is_empty()
+            if placements
+                .iter()
+                .all(|holders| has_quorum(holders, |holder| absent.contains(holder)))
+                && state.list_possible_former_holders(&key_id, &absent).is_empty()
             {
                 return KeyPresence::Absent;
             }
@@ -210,6 +211,26 @@ impl Client {
         match decode_results(&requests, &response)?.swap_remove(0)? {
             Response::Inspection(page) => Ok(page),
             _ => unreachable!("a decoded response matches its operation"),
+        }
+    }
+
+    /// Reads every page of [`Self::inspect_keys`], and keeps the reports that meet `is_selected`.
+    pub async fn inspect_all_keys(
+        &self,
+        node_id: NodeId,
+        filter: &InspectFilter,
+        page_size: u32,
+        salt: Option<[u8; 16]>,
+        is_selected: impl Fn(&KeyReport) -> bool,
+    ) -> Result<Vec<KeyReport>> {
+        let (mut keys, mut cursor) = (Vec::new(), Bytes::new());
+        loop {
+            let page = self.inspect_keys(node_id, filter.clone(), cursor, page_size, salt).await?;
+            keys.extend(page.keys.into_iter().filter(&is_selected));
+            if page.is_last {
+                return Ok(keys);
+            }
+            cursor = page.next_cursor;
         }
     }
 

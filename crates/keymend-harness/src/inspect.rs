@@ -31,15 +31,9 @@ impl Inspection {
         Ok((page.keys, page.is_last))
     }
 
-    /// Returns all remaining keys except those that have moved away.
-    pub async fn read_remaining(mut self, client: &Client) -> Result<Vec<KeyReport>, Error> {
-        let mut reports = Vec::new();
-        loop {
-            let (page, is_last) = self.read_page(client).await?;
-            reports.extend(page.into_iter().filter(|report| report.state != KeyState::Moved));
-            if is_last {
-                return Ok(reports);
-            }
-        }
+    /// Returns all keys, from the first one, except those that have moved away.
+    pub async fn read_all_keys(self, client: &Client) -> Result<Vec<KeyReport>, Error> {
+        let is_held = |report: &KeyReport| report.state != KeyState::Moved;
+        client.inspect_all_keys(self.node, &self.filter, PAGE_SIZE, self.salt, is_held).await
     }
 }

@@ -24,7 +24,6 @@ mod traffic;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Parser, Subcommand};
@@ -161,9 +160,4 @@ async fn run_until_interrupt<T>(work: impl Future<Output = Result<T>>) -> Result
         _ = terminate.recv() => bail!("received SIGTERM"),
         _ = hangup.recv() => bail!("received SIGHUP"),
     }
-}
-
-/// Ignores poisoning: the panic that caused it already fails the run.
-fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

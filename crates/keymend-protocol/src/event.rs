@@ -39,7 +39,7 @@ pub(crate) enum Event {
     /// V3: it is this node's turn to advance a version.
     VersionStalled(Stall),
     /// L4: it is this node's turn to move a key to its holders in the newest layout.
-    MoveDue(Move),
+    MoveDue(ResharingSource),
     /// R7: a share in memory has failed the commitment check, and is no longer in the key's entry.
     ShareCorrupted(KeyId),
     /// `entry` has replaced the durable entry of a key.
@@ -52,14 +52,14 @@ pub(crate) enum Stall {
     Prepared(Arc<KeyRecord>),
     /// This node has committed it.
     Committed(CertifiedRecord),
-    /// `top` lacks the holders to settle. The `dealers` hold `parent`, and can supersede it.
-    Unsettleable { top: CertifiedRecord, parent: CertifiedRecord, dealers: BTreeSet<NodeId> },
+    /// It lacks the holders to settle, and a resharing can supersede it.
+    Unsettleable(ResharingSource),
 }
 
-/// A key that the `dealers`, who hold its settled version `parent`, can move.
-pub(crate) struct Move {
+/// A version, `parent`, that any 3 of the `candidates` can deal again.
+pub(crate) struct ResharingSource {
     pub(crate) parent: CertifiedRecord,
-    /// This node's highest committed version.
+    /// The highest certified version, which the new one must exceed.
     pub(crate) highest: CertifiedRecord,
-    pub(crate) dealers: BTreeSet<NodeId>,
+    pub(crate) candidates: BTreeSet<NodeId>,
 }

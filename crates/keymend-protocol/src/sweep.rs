@@ -10,7 +10,7 @@ use keymend_crypto::verify_share;
 
 use crate::backlog::{MoveBacklog, is_misplaced};
 use crate::cluster::LayoutId;
-use crate::event::{Event, Move};
+use crate::event::{Event, ResharingSource};
 use crate::key::{HeldVersion, KeyEntry, KeyRecord};
 use crate::keyring::WriteOwner;
 use crate::lifecycle::Lifecycle;
@@ -245,9 +245,9 @@ impl Sweep {
         {
             return false;
         }
-        let dealers = health::list_verified_holders(context, reconciler, settled).collect();
+        let candidates = health::list_verified_holders(context, reconciler, settled).collect();
         *slot_count -= 1;
-        context.emit_event(Event::MoveDue(Move { parent, highest, dealers }));
+        context.emit_event(Event::MoveDue(ResharingSource { parent, highest, candidates }));
         true
     }
 

@@ -5,7 +5,6 @@ use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
 use futures_util::future::join_all;
 use keymend_client::Client;
 use keymend_crypto::identity::PublicKey;
@@ -172,14 +171,5 @@ pub async fn inspect_selected_keys(
     salt: Option<[u8; 16]>,
     is_selected: impl Fn(&KeyReport) -> bool,
 ) -> Result<Vec<KeyReport>, keymend_client::Error> {
-    let (mut keys, mut cursor) = (Vec::new(), Bytes::new());
-    loop {
-        let page =
-            client.inspect_keys(node_id, filter.clone(), cursor, MAX_PAGE_SIZE, salt).await?;
-        keys.extend(page.keys.into_iter().filter(&is_selected));
-        if page.is_last {
-            return Ok(keys);
-        }
-        cursor = page.next_cursor;
-    }
+    client.inspect_all_keys(node_id, filter, MAX_PAGE_SIZE, salt, is_selected).await
 }

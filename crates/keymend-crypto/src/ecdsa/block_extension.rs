@@ -10,9 +10,9 @@ use super::{
     error::Rejection,
     extension::{
         ReceiverOutput, Request, Seed, SenderOutput, add_delta_multiples, derive_column_key,
-        finish_request,
+        finish_request, sample_request,
     },
-    hash::{Digest, sample_bytes},
+    hash::Digest,
     kernel::{self, BitColumn, LeafSeeds, SecretArray, SecretBuffer, UNUSED_BYTES, xor_into},
     parameters::{BLOCK_COUNT, DIGIT_BITS},
 };
@@ -32,10 +32,8 @@ impl ReceiverLeaves {
         setup_id: &Digest,
         rng: &mut impl CryptoRng,
     ) -> (ReceiverOutput, Bytes) {
-        // The nonce keeps the expanded seeds from repeating, which would expose the choice bits.
-        let nonce = sample_bytes(rng);
         let mut choices = SecretArray::<BitColumn>::ZERO;
-        rng.fill_bytes(&mut *choices);
+        let nonce = sample_request(&mut choices, rng);
         choices[UNUSED_BYTES].fill(0);
         let (mut totals, mut columns) = (SecretArray::ZERO, SecretArray::ZERO);
         let column_key = derive_column_key(setup_id, &nonce);

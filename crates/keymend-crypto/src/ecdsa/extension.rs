@@ -43,10 +43,8 @@ impl ReceiverSeeds {
         setup_id: &Digest,
         rng: &mut impl CryptoRng,
     ) -> (ReceiverOutput, Bytes) {
-        // The nonce keeps the expanded seeds from repeating, which would expose the choice bits.
-        let nonce = sample_bytes(rng);
         let mut choices = SecretArray::<BitColumn>::ZERO;
-        rng.fill_bytes(&mut *choices);
+        let nonce = sample_request(&mut choices, rng);
         let column_key = derive_column_key(setup_id, &nonce);
         let (mut columns, mut matrix) = (SecretArray::ZERO, SecretArray::ZERO);
         kernel::expand_columns(&column_key, &self.0[0], &mut columns);
@@ -57,6 +55,15 @@ impl ReceiverSeeds {
         }
         finish_request(setup_id, &nonce, matrix.as_flattened(), &choices, &columns)
     }
+}
+
+/// Fills `choices`, in place so that no copy escapes erasure, and returns the request's nonce.
+///
+/// The nonce keeps the expanded seeds from repeating, which would expose the choice bits.
+pub(super) fn sample_request(choices: &mut BitColumn, rng: &mut impl CryptoRng) -> [u8; 32] {
+    let nonce = sample_bytes(rng);
+    rng.fill_bytes(choices);
+    nonce
 }
 
 /// Appends `L(β)` and `τ` to `nonce` and `matrix`. Returns the receiver's output and the request.

@@ -1,18 +1,17 @@
 //! Draws the keys and messages of a stream's requests.
 
 use std::collections::VecDeque;
-use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use keymend_crypto::Scheme;
 use keymend_protocol::KeyId;
 use keymend_testbed::load::KeySampler;
+use parking_lot::Mutex;
 use rand::{Rng, RngExt};
 
 use crate::derivation::DerivationPath;
 use crate::history::{Key, KeyIndex, Message};
-use crate::lock_mutex;
 use crate::scenario::{HottestKey, KeyDistribution, KeySettings, Operation, Scenario, Stream};
 
 /// How long a created or refreshed key stays in the `recent` distribution.
@@ -83,7 +82,7 @@ impl KeyPool {
 
     /// Records a confirmed refresh of the key at `index`, or else a creation. Returns the key's index.
     pub fn record_version(&self, index: Option<KeyIndex>, key: &Key) -> KeyIndex {
-        let mut churn = lock_mutex(&self.churn);
+        let mut churn = self.churn.lock();
         let index = index.unwrap_or_else(|| {
             churn.created_keys.push(key.clone());
             self.initial_keys.len() + churn.created_keys.len() - 1
@@ -95,7 +94,7 @@ impl KeyPool {
 
     /// Returns the initial and the created keys, by index.
     pub fn list_keys(&self) -> Vec<Key> {
-        [self.initial_keys.as_slice(), &lock_mutex(&self.churn).created_keys].concat()
+        [self.initial_keys.as_slice(), &self.churn.lock().created_keys].concat()
     }
 }
 
@@ -186,11 +185,8 @@ impl RequestSource {
 
     fn draw_target(&mut self, keys: &KeyPool, rng: &mut impl Rng) -> Option<Target> {
         if self.stream.key_distribution == KeyDistribution::Recent
-            && let Some(target) = lock_mutex(&keys.churn).draw_recent(
-                self.stream.scheme,
-                self.candidates.is_empty(),
-                rng,
-            )
+            && let Some(target) =
+                keys.churn.lock().draw_recent(self.stream.scheme, self.candidates.is_empty(), rng)
         {
             return Some(target);
         }

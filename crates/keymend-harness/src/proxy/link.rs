@@ -1,11 +1,9 @@
 //! The capacity of a node's network link.
 
-use std::sync::Mutex;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::Instant;
-
-use crate::lock_mutex;
 
 /// The resolution of the runtime's timers. A packet passes this much early instead of waiting for one.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
@@ -30,7 +28,7 @@ impl LinkQueue {
 
     /// Appends a packet of `length` bytes at `now`, and returns when it leaves the queue.
     pub fn enqueue_packet(&self, now: Instant, length: usize) -> Instant {
-        let mut idle_at = lock_mutex(&self.idle_at);
+        let mut idle_at = self.idle_at.lock();
         *idle_at = now.max(*idle_at) + Duration::from_secs_f64(length as f64 / self.bytes_per_s);
         now.max(*idle_at - TIMER_RESOLUTION)
     }

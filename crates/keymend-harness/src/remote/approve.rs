@@ -4,7 +4,6 @@
 //! the one that the node printed (T1).
 
 use std::path::PathBuf;
-use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -15,9 +14,9 @@ use keymend_protocol::NodeId;
 use keymend_protocol::api::NodeState;
 use keymend_protocol::cluster::SignedChange;
 use keymend_testbed::Operators;
+use parking_lot::Mutex;
 
 use super::directory::TestDirectory;
-use crate::lock_mutex;
 
 const CONCURRENCY: usize = 256;
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -89,7 +88,7 @@ pub fn sign_approval(
     operators: &Mutex<Operators>,
     keys: &[(NodeId, PublicKey)],
 ) -> Result<SignedChange> {
-    let mut operators = lock_mutex(operators);
+    let mut operators = operators.lock();
     operators.merge_changes(&list_changes(client));
     let change = operators.approve_incarnations(keys)?;
     client.merge_changes(std::slice::from_ref(&change));

@@ -1,7 +1,7 @@
 //! Watches every node while faults come from outside.
 
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -10,6 +10,7 @@ use keymend_client::Client;
 use keymend_protocol::NodeId;
 use keymend_protocol::api::{InspectFilter, KeyReport, NodeState, NodeStatus};
 use keymend_testbed::Operators;
+use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 use super::approve::{list_changes, probe_waiting_key, sign_approval};
@@ -148,7 +149,7 @@ impl Watcher {
         Ok(self
             .shared
             .begin_inspection(self.node, InspectFilter::All)
-            .read_remaining(&self.shared.client)
+            .read_all_keys(&self.shared.client)
             .await?)
     }
 

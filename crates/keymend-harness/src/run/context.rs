@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, HashMap};
 use std::fmt::Display;
 use std::path::PathBuf;
-use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -11,6 +10,7 @@ use keymend_client::Client;
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::SignedChange;
 use keymend_testbed::LocalCluster;
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::sync::watch;
 
@@ -21,7 +21,6 @@ use crate::events::{Event, EventKind, EventLog, ExecutedFault, ImageIndex};
 use crate::history::Key;
 use crate::image::StoreImage;
 use crate::load::get_client_options;
-use crate::lock_mutex;
 use crate::proxy::Proxy;
 use crate::scenario::{Fault, Scenario};
 
@@ -101,7 +100,7 @@ impl RunContext {
 
     /// Returns the faults that are in force on `node`.
     pub fn get_condition(&self, node: NodeId) -> Condition {
-        lock_mutex(&self.conditions).get(&node).copied().unwrap_or_default()
+        self.conditions.lock().get(&node).copied().unwrap_or_default()
     }
 
     /// Returns whether `node` is neither stopped, paused nor partitioned.
@@ -124,12 +123,12 @@ impl RunContext {
         let is_impaired = |(other, events): &(&NodeId, &Vec<Event>)| {
             **other != node && (!self.is_running(**other) || is_recovering(events))
         };
-        lock_mutex(&self.events).nodes.iter().filter(is_impaired).count()
+        self.events.lock().nodes.iter().filter(is_impaired).count()
     }
 
     /// Returns the copies of data directories, by [`ImageIndex`].
     pub fn list_copies(&self) -> Vec<DirectoryCopy> {
-        lock_mutex(&self.copies).clone()
+        self.copies.lock().clone()
     }
 
     /// Gives the inspecting client every change that the operators have signed.
@@ -139,7 +138,7 @@ impl RunContext {
     }
 
     pub(super) fn update_condition(&self, node: NodeId, update: impl FnOnce(&mut Condition)) {
-        update(lock_mutex(&self.conditions).entry(node).or_default());
+        update(self.conditions.lock().entry(node).or_default());
     }
 
     pub(super) fn record_event(&self, node: NodeId, kind: EventKind) {
@@ -147,7 +146,7 @@ impl RunContext {
     }
 
     pub(super) fn record_event_at(&self, node: NodeId, at_ms: f64, kind: EventKind) {
-        lock_mutex(&self.events).push_event(node, at_ms, kind);
+        self.events.lock().push_event(node, at_ms, kind);
     }
 
     pub(super) fn record_fault(&self, node: NodeId, fault: &Fault) {
@@ -157,13 +156,13 @@ impl RunContext {
             node,
             when_recovered: fault.when_recovered,
         };
-        lock_mutex(&self.events).faults.push(executed);
+        self.events.lock().faults.push(executed);
     }
 
     /// Records the layouts that have been signed since the last call.
     pub(super) fn record_layouts(&self, at_ms: f64) {
         let state = self.cluster.get_cluster_state();
-        let layouts = &mut lock_mutex(&self.events).layouts;
+        let layouts = &mut self.events.lock().layouts;
         for layout in state.get_active_layouts().filter(|layout| layout.get_id().number > 1) {
             if layouts.iter().all(|(_, known)| known.get_id() != layout.get_id()) {
                 layouts.push((at_ms, layout.clone()));
@@ -172,13 +171,13 @@ impl RunContext {
     }
 
     pub(super) fn record_copy(&self, copy: DirectoryCopy) -> ImageIndex {
-        let mut copies = lock_mutex(&self.copies);
+        let mut copies = self.copies.lock();
         copies.push(copy);
         copies.len() - 1
     }
 
     pub(super) fn record_violation(&self, rule: Rule, message: impl Display) {
-        lock_mutex(&self.violations).add_violation(rule, message);
+        self.violations.lock().add_violation(rule, message);
     }
 
     /// Records a violation if the process of `node` has exited without a fault.
@@ -199,11 +198,11 @@ impl RunContext {
     }
 
     pub(super) fn copy_events(&self) -> EventLog {
-        lock_mutex(&self.events).clone()
+        self.events.lock().clone()
     }
 
     pub(super) fn take_violations(&self) -> Violations {
-        std::mem::take(&mut lock_mutex(&self.violations))
+        std::mem::take(&mut self.violations.lock())
     }
 
     pub(super) fn read_fault_images(&self) -> Result<Vec<StoreImage>> {

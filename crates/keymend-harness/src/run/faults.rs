@@ -1,9 +1,10 @@
 //! Starts each fault at its time, or at its point of a recovery.
 
 use std::collections::{BTreeSet, HashMap};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -12,7 +13,6 @@ use super::layout::change_layout;
 use super::node_driver::NodeDriver;
 use crate::check::Rule;
 use crate::events::EventKind;
-use crate::lock_mutex;
 use crate::scenario::{Action, Fault, Scenario};
 use keymend_protocol::NodeId;
 
@@ -88,7 +88,7 @@ impl Injector {
     /// Waits until every fault is done, except triggers that do not fire.
     pub async fn wait_until_finished(&self) {
         let [timed, triggered] =
-            [&self.timed, &self.triggered].map(|tasks| std::mem::take(&mut *lock_mutex(tasks)));
+            [&self.timed, &self.triggered].map(|tasks| std::mem::take(&mut *tasks.lock()));
         timed.join_all().await;
         // The checker reports a trigger that never fired.
         let _ = tokio::time::timeout(TRIGGER_TIMEOUT, triggered.join_all()).await;
@@ -96,7 +96,7 @@ impl Injector {
 
     /// Ends the queues and the monitors.
     pub async fn stop_tasks(self) {
-        let mut workers = std::mem::take(&mut *lock_mutex(&self.workers));
+        let mut workers = std::mem::take(&mut *self.workers.lock());
         workers.shutdown().await;
     }
 }

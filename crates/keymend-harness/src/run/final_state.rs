@@ -71,7 +71,7 @@ async fn read_report(
 ) -> Result<(NodeStatus, NodeFinalState), keymend_client::Error> {
     let status = context.client.get_node_status(node).await?;
     let reports = Inspection::new(node, InspectFilter::Unrecovered, None)
-        .read_remaining(&context.client)
+        .read_all_keys(&context.client)
         .await?;
     let state = NodeFinalState {
         open_session_count: status.open_session_count,

@@ -210,7 +210,7 @@ impl Monitor {
         let mut unrecovered = HashSet::new();
         if !recovery.is_complete || recovery.unrecoverable > 0 {
             let reports = Inspection::new(self.node, InspectFilter::Unrecovered, None)
-                .read_remaining(&self.context.client)
+                .read_all_keys(&self.context.client)
                 .await?;
             unrecovered.extend(reports.iter().map(|report| report.key_id));
         }

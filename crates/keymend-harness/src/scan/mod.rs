@@ -11,13 +11,13 @@ use std::ffi::OsStr;
 use std::fs::{self, OpenOptions};
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 
 use anyhow::{Context, Result};
 use keymend_crypto::Scheme;
 use keymend_crypto::identity::SigningKey;
 use keymend_protocol::NodeId;
 use keymend_store::{DataDirectory, SealingKey, ShareStore, WriteOperation};
+use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use walkdir::WalkDir;
 
@@ -31,7 +31,6 @@ use crate::check::{Rule, RunRecord, Violations};
 use crate::events::EventKind;
 use crate::history::Outcome;
 use crate::load::{build_sign_arguments, get_namespace};
-use crate::lock_mutex;
 use crate::run::RunContext;
 
 const SAMPLE_INTERVAL_S: f64 = 0.5;
@@ -115,7 +114,7 @@ impl Scan {
     async fn add_memory_image(&self, pid: u32, source: Source) -> Result<()> {
         let path = source.path.clone();
         spawn_blocking(move || dump_memory(pid, &path)).await??;
-        lock_mutex(&self.memory_images).push(source);
+        self.memory_images.lock().push(source);
         Ok(())
     }
 
@@ -192,7 +191,7 @@ impl Scan {
     }
 
     fn generate_planted_bytes(&self, kind: SourceKind) -> Vec<Vec<u8>> {
-        lock_mutex(&self.canaries).generate_canaries(kind)
+        self.canaries.lock().generate_canaries(kind)
     }
 
     fn get_canary_directory(&self) -> PathBuf {
@@ -206,7 +205,7 @@ impl Scan {
         run: &RunRecord,
         violations: &mut Violations,
     ) -> Result<ScanSummary> {
-        let mut sources = std::mem::take(&mut *lock_mutex(&self.memory_images));
+        let mut sources = std::mem::take(&mut *self.memory_images.lock());
         let (mut written, mut link_secrets) = (WrittenShares::default(), LinkSecrets::default());
         let (state, mut vole_secrets) = (context.cluster.get_cluster_state(), Vec::new());
         for path in list_files(&self.work_directory.join("tap"))? {
@@ -244,7 +243,7 @@ impl Scan {
             let message = format_args!("the tap has VOLE responses, and no VOLE secret");
             violations.add_violation(Rule::ScanIncomplete, message);
         }
-        let mut canaries = std::mem::take(&mut *lock_mutex(&self.canaries));
+        let mut canaries = std::mem::take(&mut *self.canaries.lock());
         for (kind, value) in &canaries.link_values {
             if link_secrets.has_kind(*kind) {
                 link_secrets.add_canary(*kind, value)?;

@@ -14,7 +14,7 @@ use super::seed::get_key_range;
 use super::{DealMessage, Plan, Purpose, Reason, Resharing};
 use crate::api::{ErrorCode, Operation, Request, RequestError, Requirement, WaitList, WaitReason};
 use crate::cluster::Holders;
-use crate::event::{Event, Move};
+use crate::event::{Event, ResharingSource};
 use crate::flow::RequestStamp;
 use crate::key::{
     Certificate, CertifiedRecord, Claim, Endorsement, HeldVersion, KeyRecord, find_index,
@@ -218,32 +218,33 @@ impl Lifecycle {
                 health::list_holders(context, reconciler, &parent.record, Requirement::Signing)
                     .collect();
             let reason = Reason::Refresh(request.into());
-            let purpose =
-                plan_resharing(context, reconciler, parent, highest, &candidates, reason)?;
+            let source = ResharingSource { parent, highest, candidates };
+            let purpose = plan_resharing(context, reconciler, source, reason)?;
             return self.start_dealing(context, purpose, Some(requester));
         }
         Ok(())
     }
 
-    /// Deals from `parent` to the holders in the newest layout, although no client waits for it.
+    /// Deals from `source` to the holders in the newest layout, although no client waits for it.
     pub(crate) fn start_resharing(
         &mut self,
         context: &mut Context,
         reconciler: &Reconciler,
-        parent: CertifiedRecord,
-        highest: CertifiedRecord,
-        candidates: &BTreeSet<NodeId>,
+        source: ResharingSource,
         reason: Reason,
     ) -> Result<(), RequestError> {
-        let purpose = plan_resharing(context, reconciler, parent, highest, candidates, reason)?;
+        let purpose = plan_resharing(context, reconciler, source, reason)?;
         self.start_dealing(context, purpose, None)
     }
 
-    pub(crate) fn start_move(&mut self, context: &mut Context, reconciler: &Reconciler, due: Move) {
-        let Move { parent, highest, dealers } = due;
-        let key_id = parent.record.key_id;
-        let result =
-            self.start_resharing(context, reconciler, parent, highest, &dealers, Reason::Move);
+    pub(crate) fn start_move(
+        &mut self,
+        context: &mut Context,
+        reconciler: &Reconciler,
+        source: ResharingSource,
+    ) {
+        let key_id = source.parent.record.key_id;
+        let result = self.start_resharing(context, reconciler, source, Reason::Move);
         // V4: the next pass tries again. The other holders may already have moved the key.
         if result.is_err() {
             context.emit_event(Event::KeySuspected { sender: context.id, key_id });
@@ -435,9 +436,7 @@ impl Lifecycle {
 fn plan_resharing(
     context: &mut Context,
     reconciler: &Reconciler,
-    parent: CertifiedRecord,
-    highest: CertifiedRecord,
-    candidates: &BTreeSet<NodeId>,
+    ResharingSource { parent, highest, candidates }: ResharingSource,
     reason: Reason,
 ) -> Result<Purpose, RequestError> {
     let is_available = |quorum: &Quorum| {

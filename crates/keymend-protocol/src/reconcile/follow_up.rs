@@ -8,7 +8,7 @@ use keymend_crypto::THRESHOLD;
 
 use super::Reconciler;
 use crate::deal::{is_layout_outdated, is_stranded};
-use crate::event::{Event, Stall};
+use crate::event::{Event, ResharingSource, Stall};
 use crate::key::{CertifiedRecord, KeyEntry, Stage, VersionId};
 use crate::keyring::WriteOwner;
 use crate::settle::{SettleMessage, Step};
@@ -187,11 +187,8 @@ impl Reconciler {
         };
         if let Some((parent, dealers, _)) = parent.filter(is_turn) {
             if !self.can_settle(context, &key_id, &top) {
-                context.emit_event(Event::VersionStalled(Stall::Unsettleable {
-                    top,
-                    parent,
-                    dealers,
-                }));
+                let source = ResharingSource { parent, highest: top, candidates: dealers };
+                context.emit_event(Event::VersionStalled(Stall::Unsettleable(source)));
             } else if entry.find_committed(&top_id.digest).is_some() {
                 context.emit_event(Event::VersionStalled(Stall::Committed(top)));
             }

@@ -6,7 +6,7 @@ use super::forward::Route;
 use super::{Answer, Routes, RoutingResult, find_used_key, is_dealing};
 use crate::api::{ErrorCode, Operation, RequestError, Response};
 use crate::attempts::{Cause, Token};
-use crate::cluster::Holders;
+use crate::cluster::{Holders, has_quorum};
 use crate::conclusion::Conclusion;
 use crate::key::{KeyDetails, Stage};
 use crate::{Context, KeyId, NodeId, Priority};
@@ -94,10 +94,8 @@ impl Routes {
             }
             Answer::Absent => {
                 route.absent.insert(holder);
-                let is_absent = |holders: &Holders| {
-                    holders.iter().filter(|holder| route.absent.contains(holder)).count()
-                        >= THRESHOLD
-                };
+                let is_absent =
+                    |holders: &Holders| has_quorum(holders, |holder| route.absent.contains(holder));
                 // S7: under another cluster state, the key can be with holders that were not asked.
                 let tag = context.get_conclusive_tag(Conclusion::NoOtherVersion);
                 let is_current = tag.is_some() && route.state_tag == tag;

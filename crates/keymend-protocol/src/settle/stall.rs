@@ -3,7 +3,7 @@
 use super::Waiters;
 use crate::Context;
 use crate::deal::Reason;
-use crate::event::Stall;
+use crate::event::{ResharingSource, Stall};
 use crate::lifecycle::Lifecycle;
 use crate::reconcile::Reconciler;
 
@@ -20,7 +20,7 @@ impl Lifecycle {
             Stall::Prepared(record) => {
                 self.settle_version(context, reconciler, record, None, Waiters::default())
             }
-            Stall::Committed(top) | Stall::Unsettleable { top, .. }
+            Stall::Committed(top) | Stall::Unsettleable(ResharingSource { highest: top, .. })
                 if self.is_advancing_key(&top.record.key_id) => {}
             Stall::Committed(top) => self.settle_version(
                 context,
@@ -29,16 +29,9 @@ impl Lifecycle {
                 Some(top.certificate),
                 Waiters::default(),
             ),
-            Stall::Unsettleable { top, parent, dealers } => {
+            Stall::Unsettleable(source) => {
                 // An unreachable recipient is retried in the next round (V4).
-                let _ = self.start_resharing(
-                    context,
-                    reconciler,
-                    parent,
-                    top,
-                    &dealers,
-                    Reason::Supersede,
-                );
+                let _ = self.start_resharing(context, reconciler, source, Reason::Supersede);
             }
         }
     }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::net::SocketAddr;
 use std::process::ExitStatus;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -20,6 +20,7 @@ use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{ClusterState, NodeRecord, Record, SignedChange};
 pub use network::Listener;
 pub use options::{AdvertiseHook, ClusterOptions, EnvironmentHook};
+use parking_lot::Mutex;
 pub use process::ProcessUsage;
 use rustix::process::Signal;
 
@@ -66,7 +67,7 @@ impl LocalCluster {
         let path = cluster.options.directory.join(NETWORK_FILE_NAME);
         let content = serde_json::to_vec(&network).expect("a network has only string keys");
         fs::write(&path, content).add_context("write", &path)?;
-        lock_mutex(&cluster.operators).save(&cluster.options.directory)?;
+        cluster.operators.lock().save(&cluster.options.directory)?;
         cluster.admit_nodes(nodes).await?;
         Ok(cluster)
     }
@@ -220,7 +221,7 @@ impl LocalCluster {
 
     /// Kills every node and waits for their exits.
     pub fn kill_all_nodes(&self) {
-        let nodes = lock_mutex(&self.nodes);
+        let nodes = self.nodes.lock();
         // Signalling all nodes first lets them exit in parallel.
         nodes.values().for_each(|node| drop(node.send_signal(Signal::KILL)));
         nodes.values().for_each(|node| node.kill());
@@ -228,7 +229,7 @@ impl LocalCluster {
 
     /// Returns the IDs of all nodes, running or not.
     pub fn get_node_ids(&self) -> Vec<NodeId> {
-        lock_mutex(&self.nodes).keys().copied().collect()
+        self.nodes.lock().keys().copied().collect()
     }
 
     /// Returns the process ID of the node, if it is running.
@@ -264,17 +265,17 @@ impl LocalCluster {
 
     /// Returns the state that results from all changes signed so far.
     pub fn get_cluster_state(&self) -> ClusterState {
-        lock_mutex(&self.operators).get_state().clone()
+        self.operators.lock().get_state().clone()
     }
 
     /// Returns all changes signed so far.
     pub fn get_cluster_file(&self) -> ClusterFile {
-        lock_mutex(&self.operators).get_cluster_file()
+        self.operators.lock().get_cluster_file()
     }
 
     /// Returns the key of the client that has every permission.
     pub fn get_client_key(&self) -> SigningKey {
-        lock_mutex(&self.operators).get_client_key().clone()
+        self.operators.lock().get_client_key().clone()
     }
 
     /// Returns a client that has every permission and connections of its own.
@@ -283,7 +284,7 @@ impl LocalCluster {
     }
 
     fn get_node(&self, node_id: NodeId) -> Result<Arc<LocalNode>, TestbedError> {
-        lock_mutex(&self.nodes).get(&node_id).cloned().ok_or(TestbedError::UnknownNode(node_id))
+        self.nodes.lock().get(&node_id).cloned().ok_or(TestbedError::UnknownNode(node_id))
     }
 
     fn check_running(&self, node_id: NodeId) -> Result<(), TestbedError> {
@@ -344,7 +345,7 @@ impl LocalCluster {
             stream::iter(initializations).buffered(CONCURRENCY).try_collect().await?;
         let change =
             self.sign_change(move |operators| operators.admit_nodes(records, &public_keys)).await?;
-        lock_mutex(&self.nodes).extend(nodes.iter().map(|node| (node.node_id, node.clone())));
+        self.nodes.lock().extend(nodes.iter().map(|node| (node.node_id, node.clone())));
         self.start_nodes(nodes).await?;
         Ok(change)
     }
@@ -356,7 +357,7 @@ impl LocalCluster {
         run_blocking(move || {
             nodes.iter().try_for_each(|node| {
                 // The lock keeps the file from being replaced while it is linked.
-                let operators = lock_mutex(&operators);
+                let operators = operators.lock();
                 node.files.link_cluster_file(&cluster_file)?;
                 drop(operators);
                 node.start()
@@ -372,7 +373,7 @@ impl LocalCluster {
     ) -> Result<SignedChange, TestbedError> {
         let (operators, directory) = (self.operators.clone(), self.options.directory.clone());
         let change = run_blocking(move || {
-            let mut operators = lock_mutex(&operators);
+            let mut operators = operators.lock();
             let change = sign(&mut operators)?;
             operators.save(&directory).map(|()| change)
         });
@@ -392,9 +393,4 @@ impl Drop for LocalCluster {
 
 async fn run_blocking<T: Send + 'static>(function: impl FnOnce() -> T + Send + 'static) -> T {
     tokio::task::spawn_blocking(function).await.expect("process and file operations do not panic")
-}
-
-/// Ignores poisoning, so that the nodes are killed even while a panic unwinds.
-fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -4,11 +4,11 @@ use std::fs::{self, OpenOptions};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, ExitStatus, Stdio};
-use std::sync::{Mutex, MutexGuard};
 
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::NodeId;
 use keymend_protocol::encoding::hex_array;
+use parking_lot::{Mutex, MutexGuard};
 use rustix::process::Signal;
 use serde::Deserialize;
 
@@ -136,6 +136,6 @@ impl LocalNode {
     }
 
     fn lock_state(&self) -> MutexGuard<'_, ProcessState> {
-        super::lock_mutex(&self.state)
+        self.state.lock()
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keymend_crypto::HOLDER_COUNT;
+use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
 use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -18,6 +18,11 @@ pub const MAX_HOLDERS_PER_ZONE: usize = 2;
 
 /// The holders of a key in ascending order. The holder at offset `i` has share index `i + 1`.
 pub type Holders = [NodeId; HOLDER_COUNT];
+
+/// Returns whether `is_counted` is true for at least 3 of `holders`, so for an honest one.
+pub fn has_quorum(holders: &Holders, is_counted: impl Fn(&NodeId) -> bool) -> bool {
+    holders.iter().filter(|holder| is_counted(holder)).count() >= THRESHOLD
+}
 
 /// An immutable assignment of nodes to cells and zones.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -24,7 +24,7 @@ pub use freeze::{Freeze, FreezeTarget, MAX_FREEZES_PER_OPERATOR};
 pub use key_risk::KeyRisk;
 pub use layout::{
     Cell, Holders, Layout, LayoutId, MAX_CELL_SIZE, MAX_HOLDERS_PER_ZONE, Member, Placement,
-    count_placeable,
+    count_placeable, has_quorum,
 };
 pub use paging::{ChangeCursor, ChangePage};
 pub use planner::{estimate_moved_fraction, plan_layout};

@@ -6,7 +6,7 @@ use std::fmt;
 use keymend_crypto::THRESHOLD;
 use keymend_protocol::cluster::{
     Change, ClusterState, Freeze, FreezeTarget, KeyStatus, Member, Placement, PolicyRecord,
-    PolicyScope, Record, count_placeable,
+    PolicyScope, Record, count_placeable, has_quorum,
 };
 use keymend_protocol::{KeyId, NodeId, Seed};
 use serde::Serialize;
@@ -68,7 +68,7 @@ impl Exposure {
         let is_exposed = |seed: Seed| {
             previous.get_active_layouts().any(|placement| {
                 let holders = placement.select_holders(seed);
-                holders.iter().filter(|holder| lacking.contains(holder)).count() >= THRESHOLD
+                has_quorum(&holders, |holder| lacking.contains(holder))
             })
         };
         key_ids.retain(|key_id| is_exposed(key_id.get_seed()));

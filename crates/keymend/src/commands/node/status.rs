@@ -221,3 +221,25 @@ impl fmt::Display for NodeReport {
         ]))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use keymend_protocol::api::WaitReason;
+
+    use super::*;
+
+    #[test]
+    fn describes_each_wait_with_its_count_and_nodes() {
+        let waits = [
+            Wait {
+                reason: WaitReason::Contributions,
+                count: 7,
+                node_ids: [2, 9].map(NodeId).into(),
+            },
+            Wait { reason: WaitReason::Write, count: 1, node_ids: [].into() },
+        ];
+        let expected = "7 for helpers' contributions: nodes 2, 9; 1 for a write to the store";
+        assert_eq!(describe_wait_counts(&waits), expected);
+        assert_eq!(describe_wait_counts(&[]), "none");
+    }
+}

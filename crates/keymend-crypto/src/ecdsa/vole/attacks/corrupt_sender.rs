@@ -70,6 +70,13 @@ impl Draft {
     }
 }
 
+impl View {
+    /// Returns the private key, given the digits of the victim's `χ`.
+    fn solve_with_digits(&self, digits: &Digits) -> Scalar {
+        self.solve_with_factor(base16::expand_gadget(&self.gadget_seed).multiply_digits(digits))
+    }
+}
+
 impl Signers {
     /// Signs with an honest VOLE, in which the victim uses `setup` and the generator `victim_rng`.
     /// Returns the victim's request too.
@@ -118,11 +125,7 @@ fn keeping_the_digits_after_a_failed_check_2_reveals_the_key() {
             [digit.unwrap_or(15), 0, 0, 0]
         });
         let (view, _) = signers.sign_as_sender(&setup, create_rng(1))?;
-        Some(
-            view.solve_with_factor(
-                base16::expand_gadget(&view.gadget_seed).multiply_digits(&digits),
-            ),
-        )
+        Some(view.solve_with_digits(&digits))
     });
 }
 
@@ -200,11 +203,7 @@ fn seed_that_equals_its_tag_reveals_the_key() {
         kernel::expand_blocks(&column_key, &attacker_leaves.seeds, &mut totals, &mut columns);
         xor_into(&mut totals[0], request[32..].first_chunk()?);
         base16::select_digits(&kernel::expand_choices(&totals[0]), &mut digits);
-        Some(
-            view.solve_with_factor(
-                base16::expand_gadget(&view.gadget_seed).multiply_digits(&digits),
-            ),
-        )
+        Some(view.solve_with_digits(&digits))
     });
 }
 
