@@ -271,7 +271,7 @@ impl Proxy {
 
     async fn wait_until_connected(&self, route: Route) {
         let is_connected = |topology: &Topology| topology.is_connected(route);
-        if !is_connected(&self.topology.borrow()) {
+        while !is_connected(&self.topology.borrow()) {
             self.topology.subscribe().wait_for(is_connected).await.expect("self owns a sender");
             let _turn = self.resumption.lock().await;
             tokio::task::yield_now().await;
@@ -324,14 +324,19 @@ mod tests {
         (proxy, address)
     }
 
-    async fn echo_bytes(source: [u8; 4], address: SocketAddr, bytes: &[u8]) -> Vec<u8> {
+    async fn connect_from(source: [u8; 4], address: SocketAddr) -> TcpStream {
         let socket = TcpSocket::new_v4().unwrap();
         socket.bind((source, 0).into()).unwrap();
-        let (mut reader, mut writer) = socket.connect(address).await.unwrap().into_split();
-        let mut echoed = vec![0; bytes.len()];
-        tokio::try_join!(writer.write_all(bytes), reader.read_exact(&mut echoed)).unwrap();
-        drop(writer);
-        reader.read_to_end(&mut echoed).await.unwrap();
+        socket.connect(address).await.unwrap()
+    }
+
+    /// Waits for a first echoed byte, as a dial waits for its SYN-ACK. The FIN follows `bytes` at once.
+    async fn echo_bytes(source: [u8; 4], address: SocketAddr, bytes: &[u8]) -> Vec<u8> {
+        let (mut reader, mut writer) = connect_from(source, address).await.into_split();
+        tokio::try_join!(writer.write_u8(0), reader.read_u8()).unwrap();
+        let mut echoed = Vec::new();
+        let write_bytes = async move { writer.write_all(bytes).await };
+        tokio::try_join!(write_bytes, reader.read_to_end(&mut echoed)).unwrap();
         echoed
     }
 

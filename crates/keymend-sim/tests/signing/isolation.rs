@@ -7,6 +7,7 @@ use keymend_crypto::identity::SigningKey;
 use keymend_protocol::api::{AttemptHint, ErrorCode, Operation};
 use keymend_protocol::cluster::Record;
 use keymend_protocol::key::CertifiedRecord;
+use keymend_protocol::sign::SignMessage;
 use keymend_protocol::{NodeId, RequestHandle};
 use keymend_sim::{Cluster, ClusterOptions, create_sign_arguments};
 use rand::RngExt;
@@ -164,4 +165,48 @@ fn refuses_before_any_work_while_a_needed_signer_is_saturated() {
         }
     }
     assert!(timely_count >= 100, "{timely_count}");
+}
+
+/// The signer's answers are late for less than the latency target, and no request needs to be.
+#[test]
+fn refuses_nothing_after_a_short_stall_of_a_needed_signer() {
+    let mut fixture = Fixture::with_job_time(Scheme::Ed25519, JOB_TIME);
+    fixture.keep_three_holders();
+    let hint = AttemptHint { remaining_ms: Some(10_000), ..Default::default() };
+    let mut handles = Vec::new();
+    for index in 0..400 {
+        match index {
+            100 => fixture.cluster.pause_node(fixture.peers[0]),
+            175 => fixture.cluster.resume_node(fixture.peers[0]),
+            _ => {}
+        }
+        let request = fixture.create_request();
+        handles.push(fixture.start_hinted_request(request, hint));
+        fixture.cluster.run_for(Duration::from_millis(2));
+    }
+    assert!(handles.into_iter().all(|handle| fixture.wait_for_signature(handle) < DEADLINE));
+}
+
+/// R9: two holders have returned without setups, and one of the other three is slow.
+#[test]
+fn expedites_no_setup_while_three_ready_holders_are_congested() {
+    let mut fixture = Fixture::new(Scheme::EcdsaSecp256k1);
+    fixture.set_interceptor(|_, _, message| !matches!(message, SignMessage::Setup { .. }));
+    let [first, second, returned @ ..] = fixture.peers;
+    returned.into_iter().for_each(|node_id| fixture.restart_node(node_id));
+    for node_id in [first, second] {
+        fixture.cluster.set_job_time(node_id, Duration::from_millis(12));
+    }
+    (0..8).for_each(|_| _ = fixture.sign_payload());
+    fixture.take_messages();
+    fixture.cluster.pause_node(first);
+    let mut handles = fixture.start_requests(1);
+    fixture.cluster.run_for(Duration::from_millis(70));
+    handles.extend(fixture.start_requests(1));
+    fixture.cluster.run_for(Duration::from_millis(10));
+    fixture.cluster.resume_node(first);
+    assert!(handles.into_iter().all(|handle| fixture.wait_for_signature(handle) < DEADLINE));
+    let is_urgent =
+        |(.., message): &(_, _, _)| matches!(message, SignMessage::Setup { is_urgent: true, .. });
+    assert!(!fixture.take_messages().iter().any(is_urgent));
 }

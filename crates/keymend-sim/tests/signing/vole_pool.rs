@@ -7,7 +7,7 @@ use keymend_crypto::Scheme;
 use keymend_crypto::ecdsa::{Round1Message, VoleKind};
 use keymend_protocol::sign::{RefillRequest, SetupStep, SignMessage, Urgency, VoleMessage};
 use keymend_protocol::{EcdsaMode, Limits, NodeId};
-use keymend_sim::ClusterOptions;
+use keymend_sim::{ClusterOptions, FrameFaults};
 
 use crate::fixture::{DEADLINE, Envelope, Fixture, WIDE_AREA_DELAY};
 
@@ -363,4 +363,34 @@ fn pools_recover_although_background_refills_starve() {
         |(.., message): &Envelope| matches!(message, SignMessage::EcdsaStart { round1: None, .. });
     let waiting_count = fixture.take_messages().into_iter().filter(is_waiting).count() / 2;
     assert!(waiting_count <= 20, "{waiting_count} of 300 attempts waited");
+}
+
+fn count_requested_voles(messages: &[Envelope], urgency: Urgency) -> usize {
+    let refills = messages.iter().filter_map(get_refill).filter(|refill| refill.urgency == urgency);
+    refills.map(|refill| refill.requests.len()).sum()
+}
+
+/// R9: for 3 s, heartbeats wait in queues. Each of the 20 pools grows by one batch at most.
+#[test]
+fn congestion_does_not_enlarge_idle_pools() {
+    let mut fixture = start_five_holders(LOCAL_DELAY, Limits::default());
+    fixture.take_messages();
+    let faults =
+        FrameFaults { delay_probability: 1.0, max_delay: SECOND / 10, ..Default::default() };
+    fixture.cluster.set_frame_faults(faults);
+    fixture.cluster.run_for(3 * SECOND);
+    let count = count_requested_voles(&fixture.take_messages(), Urgency::Reserve);
+    assert!(count <= 20 * 2, "{count}");
+}
+
+/// R9: the demand enlarges the 6 pools, but unpaced refills exceed the use by one batch at most.
+#[test]
+fn replaces_only_the_voles_that_were_used() {
+    let mut fixture = start_compact_holders();
+    fixture.set_interceptor(|_, _, message| {
+        !matches!(message, SignMessage::Vole(VoleMessage::Request(request)) if request.urgency == Urgency::Reserve)
+    });
+    sign_steadily(&mut fixture, 300, SECOND / 1000);
+    let count = count_requested_voles(&fixture.take_messages(), Urgency::Replacement);
+    assert!((1..=6 * (300 + 8)).contains(&count), "{count}");
 }

@@ -59,6 +59,8 @@ pub(super) struct VolePool {
     consumed_count: isize,
     /// The smoothed duration of the refills that are not paced. It grows with the load.
     refill_time: Duration,
+    /// The lowest recent round trip, and when it was updated.
+    round_trip_floor: Option<(Duration, Instant)>,
 }
 
 /// One batch of VOLEs at its receiver.
@@ -148,11 +150,16 @@ impl VolePool {
             return Some((count.min(urgent_capacity), Urgency::Awaited));
         }
 
-        let covered_time =
-            COVERED_TIME + (COVERED_ROUND_TRIPS * round_trip).max(2 * self.refill_time);
-        let min_count = limits.min_vole_demand * covered_time.as_millis() as usize / 1000;
+        // R9: congestion lengthens round trips and refills, and must not enlarge idle pools.
+        let failover_time =
+            COVERED_TIME + COVERED_ROUND_TRIPS * self.update_round_trip_floor(now, round_trip);
+        let covered_time = failover_time.max(COVERED_TIME + self.refill_time);
+        let min_count = limits.min_vole_demand * failover_time.as_millis() as usize / 1000;
         let max_count = limits.voles_per_peer.saturating_sub(MAX_BATCH_SIZE).max(1);
-        let reserve = self.demand.estimate_count(now, covered_time).max(min_count).min(max_count);
+        let reserve = (self.demand.estimate_count(now, failover_time))
+            .max(self.usage.estimate_count(now, covered_time))
+            .max(min_count)
+            .min(max_count);
         if held_count >= reserve && held_count < self.receiver_halves.len() {
             // No session must start on a replaced setup just before that is destroyed.
             self.receiver_halves.retain(is_current);
@@ -172,6 +179,15 @@ impl VolePool {
         };
         (is_needed && spare_count < window + self.usage.estimate_count(now, covered_time))
             .then_some((count.min(free_count), urgency))
+    }
+
+    /// Follows a shorter `round_trip` at once, and a longer one by 2 ms per second.
+    fn update_round_trip_floor(&mut self, now: Instant, round_trip: Duration) -> Duration {
+        let previous = self.round_trip_floor.filter(|(floor, _)| !floor.is_zero());
+        let floor =
+            previous.map_or(round_trip, |(floor, time)| round_trip.min(floor + (now - time) / 500));
+        self.round_trip_floor = Some((floor, now));
+        floor
     }
 
     /// Returns how many sessions began to wait within `duration`, and how many VOLEs were requested
