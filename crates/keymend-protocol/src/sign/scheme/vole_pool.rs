@@ -164,7 +164,10 @@ impl VolePool {
             // No session must start on a replaced setup just before that is destroyed.
             self.receiver_halves.retain(is_current);
         }
-        let is_urgent = waiter_count > 0 && urgent_capacity > 0;
+        // A pool that would be empty before a refill arrives is as urgent as an empty one.
+        let is_draining =
+            held_count < self.usage.estimate_count(now, self.refill_time).min(reserve / 2);
+        let is_urgent = (waiter_count > 0 || is_draining) && urgent_capacity > 0;
         let expected_count = if is_urgent { awaited_count } else { requested_count };
         let spare_count = expected_count.saturating_sub(waiter_count);
         let is_needed = held_count + spare_count < reserve && free_count > 0;
