@@ -430,3 +430,26 @@ tests:
           - exp_labels: { job: keymend, severity: warning, instance: n2 }
             exp_annotations:
               summary: "n2 cannot compress or archive its audit files."
+
+  - name: a freeze pages, and an expiring client warns
+    interval: 1m
+    input_series:
+      - series: 'keymend_freezes{job="keymend", instance="n1"}'
+        values: 0x5 1x5
+      - series: 'keymend_client_remaining_seconds{job="keymend", instance="n1"}'
+        values: 700000x5 600000x5
+    alert_rule_test:
+      - { alertname: KeymendFreezeInForce, eval_time: 4m, exp_alerts: [] }
+      - { alertname: KeymendClientExpiring, eval_time: 4m, exp_alerts: [] }
+      - alertname: KeymendFreezeInForce
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: { job: keymend, severity: critical }
+            exp_annotations:
+              summary: "An operator has frozen a client or keys. See `keymend freeze list`."
+      - alertname: KeymendClientExpiring
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: { job: keymend, severity: warning }
+            exp_annotations:
+              summary: "The last key of a client expires within 7 days. See `keymend client list`."

@@ -201,6 +201,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot compress or archive its audit files."
 
+      - alert: KeymendFreezeInForce
+        expr: max by (job) (keymend_freezes) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "An operator has frozen a client or keys. See `keymend freeze list`."
+
+      - alert: KeymendClientExpiring
+        expr: min by (job) (keymend_client_remaining_seconds) < 7 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The last key of a client expires within 7 days. See `keymend client list`."
+
       - alert: KeymendDiskFaulty
         expr: >-
           increase(keymend_storage_failures_total[10m]) > 0

@@ -187,12 +187,19 @@ impl Metrics {
 
 fn register_status_metrics(registry: &mut Registry, status: &NodeStatus) {
     let NodeStatus { keys, recovery, peers, .. } = status;
+    let remaining_s = status.client_remaining_ms.map_or(f64::INFINITY, |time| time as f64 / 1000.0);
+    registry.register(
+        "client_remaining_seconds",
+        "Time until the first client's last key expires",
+        ConstGauge::new(remaining_s),
+    );
     let responsive_count = peers.iter().filter(|peer| peer.is_responsive).count();
     let overdue_count = peers.iter().filter(|peer| peer.is_renewal_overdue).count();
     for (name, help, value) in [
         ("node_id", "The node's ID", status.node_id.0 as usize),
         ("ready", "1 while /readyz succeeds", status.is_ready.into()),
         ("uptime_seconds", "Time since the start", (recovery.uptime_ms / 1000) as usize),
+        ("freezes", "Freezes in force", status.freeze_count),
         ("open_sessions", "Unfinished protocol sessions", status.open_session_count),
         ("held_keys", "Keys of which the node holds a committed share", keys.held),
         ("unsettled_keys", "Held keys with an unsettled version", keys.unsettled),

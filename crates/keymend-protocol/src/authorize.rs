@@ -8,6 +8,7 @@ use keymend_crypto::identity::{PreparedPublicKey, PublicKey};
 use crate::api::{
     Call, Cosignature, ErrorCode, MAX_BATCH_SIZE, MAX_COSIGNATURE_COUNT, MAX_EXPIRY_MS,
     MAX_MESSAGE_BYTES, MAX_PAGE_SIZE, NodeState, Operation, Request, RequestError,
+    derive_cosigned_message,
 };
 use crate::cluster::{KeyStatus, Permission};
 use crate::key::{CertificateCheck, CertifiedRecord, KeyRecord, RecordError};
@@ -61,15 +62,18 @@ impl SignatureCheck {
     /// T4, T9: verifies that the client and each listed co-signer signed `request`, with all its
     /// arguments, for this cluster.
     pub(crate) fn verify_request(&self, request: &Request) -> Result<(), RequestError> {
+        if self.is_verified && request.cosignatures.is_empty() {
+            return Ok(());
+        }
+        let message = request.get_signed_message(self.cluster_id);
         if !self.is_verified {
-            let message = request.get_signed_message(self.cluster_id);
             let (client, signature) =
                 (self.client.get_public_key(), request.authorization.signature);
             let signed = SignedMessage(client, &message, signature);
             self.verify_signer(request, "client", signed, Some(&self.client))?;
         }
         if !request.cosignatures.is_empty() {
-            let message = request.get_cosigned_message(self.cluster_id);
+            let message = derive_cosigned_message(&message);
             for &Cosignature { cosigner, signature } in &request.cosignatures {
                 let prepared = self.cosigners.iter().find(|key| key.get_public_key() == cosigner);
                 let signed = SignedMessage(cosigner, &message, signature);

@@ -1,5 +1,7 @@
 //! T9: what a signer requires of a request, from its own cluster state.
 
+use std::collections::BTreeMap;
+
 use keymend_crypto::identity::PublicKey;
 
 use crate::api::{ErrorCode, Request, RequestError};
@@ -26,6 +28,17 @@ pub(crate) fn find_active_client<'a>(
         }
     };
     Err(RequestError::new(ErrorCode::Unauthenticated, format!("{} {problem}", describe_client())))
+}
+
+/// Returns the time from `unix_ms` until some client name has no active key. A key that a rotation
+/// has replaced expires without an outage.
+pub(crate) fn compute_client_remaining_ms(cluster: &ClusterState, unix_ms: u64) -> Option<u64> {
+    let mut expiries = BTreeMap::<&str, u64>::new();
+    for client in cluster.get_clients().values().filter(|client| client.is_active(unix_ms)) {
+        let expiry_ms = expiries.entry(&client.name).or_default();
+        *expiry_ms = client.get_expiry_ms().max(*expiry_ms);
+    }
+    Some(expiries.into_values().filter(|expiry_ms| *expiry_ms < u64::MAX).min()? - unix_ms)
 }
 
 /// Checks that `key_id` of `namespace` is not frozen, and that `request` lists the co-signers of each

@@ -12,6 +12,7 @@ use crate::encoding::hash_parts;
 use crate::key::{HeldVersion, Stage};
 use crate::lifecycle::Lifecycle;
 use crate::list::Listings;
+use crate::policy::compute_client_remaining_ms;
 use crate::reconcile::Reconciler;
 use crate::recovery_report::MAX_PART_KEY_COUNT;
 use crate::route::Routes;
@@ -86,6 +87,11 @@ impl NodeView<'_> {
                 .context
                 .last_alarm_at
                 .map(|time| (self.context.get_now() - time).as_millis() as u64),
+            freeze_count: self.context.cluster.list_freezes().count(),
+            client_remaining_ms: compute_client_remaining_ms(
+                &self.context.cluster,
+                self.context.time.unix_ms,
+            ),
             omitted_changes: self
                 .context
                 .cluster

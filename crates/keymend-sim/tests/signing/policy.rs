@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keymend_crypto::Scheme;
 use keymend_crypto::identity::SigningKey;
-use keymend_protocol::api::{Cosignature, ErrorCode, Request, sign_batch};
+use keymend_protocol::api::{Cosignature, ErrorCode, Request, derive_cosigned_message, sign_batch};
 use keymend_protocol::cluster::{
     ClientRecord, CosignerSet, Freeze, FreezeTarget, Permission, PolicyScope, SignedChange,
 };
@@ -73,8 +73,9 @@ impl Fixture {
     }
 
     fn create_cosignatures(&self, request: &Request, keys: &[SigningKey]) -> Vec<Cosignature> {
-        let message =
-            request.get_cosigned_message(self.cluster.get_cluster_state().get_cluster_id());
+        let message = derive_cosigned_message(
+            &request.get_signed_message(self.cluster.get_cluster_state().get_cluster_id()),
+        );
         let sign_message = |key: &SigningKey| Cosignature {
             cosigner: key.get_public_key(),
             signature: key.sign_message(&message),
@@ -293,5 +294,23 @@ fn signer_releases_nothing_after_a_restriction_that_arrives_during_its_job() {
             fixture.assert_no_open_session();
             assert_eq!(fixture.list_part_senders(), []);
         }
+    }
+}
+
+#[test]
+fn status_reports_the_expiry_of_a_client_without_a_later_key() {
+    let mut fixture = Fixture::new(Scheme::Ed25519);
+    let now_ms = fixture.cluster.get_unix_ms();
+    for (seed, lifetime_ms, expected) in
+        [(8, Some(5000), Some(5000)), (9, Some(9000), Some(9000)), (9, None, None)]
+    {
+        fixture.publish_client(|record| {
+            (record.public_key, record.name) = (create_key(seed).get_public_key(), "wallet".into());
+            record.expires_at_ms = lifetime_ms.map(|lifetime_ms| now_ms + lifetime_ms);
+        });
+        assert_eq!(
+            fixture.cluster.get_node(fixture.coordinator).get_status().client_remaining_ms,
+            expected
+        );
     }
 }

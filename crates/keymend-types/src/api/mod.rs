@@ -12,7 +12,7 @@ pub use hint::AttemptHint;
 pub use request::{
     Authorization, Cosignature, InspectFilter, Item, MAX_BATCH_SIZE, MAX_COSIGNATURE_COUNT,
     MAX_EXPIRY_MS, MAX_MESSAGE_BYTES, MAX_PAGE_SIZE, Operation, Payload, Request, SignArguments,
-    build_cosigned_message, sign_batch,
+    build_cosigned_message, derive_cosigned_message, sign_batch,
 };
 pub use response::{InspectionPage, KeyPage, Response, SignatureOutput};
 pub use status::{

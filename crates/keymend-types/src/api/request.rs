@@ -281,21 +281,11 @@ impl Request {
 
     /// Returns the bytes that `authorization.signature` must cover for this item to be authorized.
     pub fn get_signed_message(&self, cluster_id: ClusterId) -> Vec<u8> {
-        self.build_message(REQUEST_LABEL, cluster_id)
-    }
-
-    /// Returns the bytes that each of `cosignatures` must cover.
-    pub fn get_cosigned_message(&self, cluster_id: ClusterId) -> Vec<u8> {
-        self.build_message(COSIGNATURE_LABEL, cluster_id)
-    }
-
-    fn build_message(&self, label: &[u8], cluster_id: ClusterId) -> Vec<u8> {
         let root = self
             .proof
             .iter()
             .fold(self.item.compute_hash(), |hash, sibling| hash_pair(&hash, sibling));
         build_signed_message(
-            label,
             cluster_id,
             &self.authorization.client,
             self.authorization.expires_at_ms,
@@ -317,13 +307,7 @@ pub fn sign_batch(
     items: &[Item],
 ) -> Authorization {
     let root = compute_root(items);
-    let message = build_signed_message(
-        REQUEST_LABEL,
-        cluster_id,
-        &client.get_public_key(),
-        expires_at_ms,
-        &root,
-    );
+    let message = build_signed_message(cluster_id, &client.get_public_key(), expires_at_ms, &root);
     Authorization {
         client: client.get_public_key(),
         expires_at_ms,
@@ -338,7 +322,17 @@ pub fn build_cosigned_message(
     expires_at_ms: u64,
     items: &[Item],
 ) -> Vec<u8> {
-    build_signed_message(COSIGNATURE_LABEL, cluster_id, client, expires_at_ms, &compute_root(items))
+    derive_cosigned_message(&build_signed_message(
+        cluster_id,
+        client,
+        expires_at_ms,
+        &compute_root(items),
+    ))
+}
+
+/// Returns the bytes that a co-signature must cover, given [`Request::get_signed_message`].
+pub fn derive_cosigned_message(signed_message: &[u8]) -> Vec<u8> {
+    [COSIGNATURE_LABEL, &signed_message[REQUEST_LABEL.len()..]].concat()
 }
 
 fn compute_root(items: &[Item]) -> [u8; 32] {
@@ -346,13 +340,12 @@ fn compute_root(items: &[Item]) -> [u8; 32] {
 }
 
 fn build_signed_message(
-    label: &[u8],
     cluster_id: ClusterId,
     client: &PublicKey,
     expires_at_ms: u64,
     root: &[u8; 32],
 ) -> Vec<u8> {
-    [label, &cluster_id.0, &client.0, &expires_at_ms.to_be_bytes(), root].concat()
+    [REQUEST_LABEL, &cluster_id.0, &client.0, &expires_at_ms.to_be_bytes(), root].concat()
 }
 
 /// Returns the levels from the item hashes to the root. A hash without a sibling moves up unchanged.

@@ -75,6 +75,12 @@ pub struct NodeStatus {
     /// them (T6).
     #[serde(default)]
     pub omitted_changes: Vec<ChangeDigest>,
+    /// The freezes in force on this node (T9).
+    #[serde(default)]
+    pub freeze_count: usize,
+    /// The time until the first client's last key expires, if any does.
+    #[serde(default)]
+    pub client_remaining_ms: Option<u64>,
 }
 
 impl NodeStatus {

@@ -328,6 +328,8 @@ mod tests {
             has_complete_inventory: false,
             alarm_age_ms: None,
             omitted_changes: Vec::new(),
+            freeze_count: 0,
+            client_remaining_ms: None,
         };
         let statuses =
             state.get_nodes().keys().map(|node_id| (*node_id, build_status(*node_id))).collect();

@@ -72,6 +72,7 @@ async fn one_operator_freezes_and_only_the_quorum_unfreezes() {
     }
     cluster.wait_until_ready(&cluster.get_node_ids(), TIMEOUT).await.unwrap();
     workspace.expect_error(1, &sign, "is frozen by change");
+    assert!(workspace.run_command("cluster status").contains("FREEZES in force: 1"));
     assert_eq!(workspace.run_json("key list")["status"], "frozen");
     workspace.run_command(&format!("unfreeze --frozen-by {third} {APPROVAL}"));
     workspace.run_command(&sign);

@@ -60,6 +60,8 @@ struct ClusterReport {
     versions: BTreeMap<String, usize>,
     /// Whether the upgrade still needs its rotation of the operators (T10).
     needs_rotation: bool,
+    /// The most freezes that any reachable node has in force (T9).
+    freeze_count: usize,
     active_layouts: Vec<u32>,
     /// The element at index `n` counts the keys with `n` live, verified holders.
     keys_by_holder_count: [usize; HOLDER_COUNT + 1],
@@ -158,6 +160,7 @@ impl ClusterReport {
             ready_count,
             versions,
             needs_rotation: state.accepts_old_proposals(),
+            freeze_count: statuses().map(|status| status.freeze_count).max().unwrap_or(0),
             active_layouts: state
                 .get_active_layouts()
                 .map(|layout| layout.get_id().number)
@@ -301,6 +304,13 @@ impl fmt::Display for ClusterReport {
             ("keys", self.describe_keys()),
         ]);
         writeln!(formatter, "{summary}")?;
+        if self.freeze_count > 0 {
+            writeln!(
+                formatter,
+                "\nFREEZES in force: {}; see `keymend freeze list`.",
+                self.freeze_count
+            )?;
+        }
         if self.needs_rotation {
             writeln!(
                 formatter,
