@@ -42,6 +42,11 @@ stand-in arithmetic leaves out the curves, so a real node's share is lower.
 I guessed that inlining at level 3 would remove the difference. It did not. A part is the message that `receive_frame` now returns
 instead of passing it on; I did not find the cause of the rest.
 
+With real curves at level 3, the four commits that convert links, health and the sweep (e913d7e to 5fbd3ab) take seed 3 from 1,097.9
+to 1,099.6 million instructions, or +0.15%. The other seeds of 1..=8 have different traces, since events change the order of work.
+Inlining the test for an empty event queue later saved 0.06% with the stand-in arithmetic: 5,016 to 5,013 million on seeds 1..=8, whose
+traces stayed equal. I had expected that call to be most of the difference.
+
 ## Mutations
 
 `mutations/run --quick` accepted four mutations that no longer compiled, three of them from before these steps. Applying all

@@ -288,7 +288,16 @@ impl Node {
 
 /// The calls between subsystems.
 impl Node {
+    /// Nearly every call finds no event, and then costs one comparison.
+    #[inline]
     fn dispatch_events(&mut self) {
+        if !self.context.events.is_empty() {
+            self.drain_events();
+        }
+    }
+
+    #[inline(never)]
+    fn drain_events(&mut self) {
         while let Some(event) = self.context.events.pop_front() {
             self.handle_event(event);
         }
