@@ -109,6 +109,16 @@ def test_digest_is_signed_as_is_under_the_derived_key(cluster, kms):
     assert public_key.verify(response["Signature"], digest, hasher=None)
 
 
+def test_probe_and_metrics_need_no_credential(gateway, kms):
+    create_key(kms)
+    connection = http.client.HTTPConnection(gateway.url.removeprefix("http://"), timeout=TIMEOUT_S)
+    for path, expected in (("/livez", b""), ("/metrics", b'_seconds_count{outcome="ok"}')):
+        connection.request("GET", path)
+        response = connection.getresponse()
+        assert (response.status, expected in response.read()) == (200, True)
+    connection.close()
+
+
 def test_invocation_id_is_the_request_id(cluster, gateway):
     invocation_id, kms = uuid.uuid4(), gateway.create_client()
 

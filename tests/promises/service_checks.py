@@ -80,14 +80,14 @@ def read_audit_events(history: History, name: str) -> Iterator[tuple[int, Json]]
 
 
 def check_audit_logs(history: History) -> Iterator[Finding]:
-    """P8: nodes sign only requested items. After the last crash, 3 logs have each signature."""
+    """P8: nodes sign only requested items. After the last crash, 3 logs have each request."""
     requests = {
         (operation.event["client"], hash_item("sign", operation.item).hex())
         for operation in history.get_operations("sign")
     }
-    signers = defaultdict(set)
+    signers: defaultdict[str, set[int]] = defaultdict(set)
     for node_id, event in read_audit_events(history, "signed"):
-        signers[event["item_hash"]].add(node_id)
+        signers[event["item_hash"]].update([node_id] if "request" in event else [])
         yield Finding((event["client"], event["item_hash"]) in requests, (node_id, event))
     for _, item, _, _ in history.get_final_phase().get_successes("sign") if signers else []:
         yield Finding(len(signers[hash_item("sign", item).hex()]) >= 3, item)

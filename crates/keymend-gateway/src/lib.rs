@@ -9,6 +9,7 @@ mod error;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod key_reference;
+mod monitoring;
 mod operations;
 mod public_key;
 mod request;

@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
@@ -21,6 +21,7 @@ use uuid::{Builder, Uuid};
 
 use crate::access_key::{AccessKey, TARGET_HEADER};
 use crate::error::{Exception, KmsError, Result};
+use crate::monitoring::Monitor;
 use crate::operations::Call;
 
 /// S6: a connection carries one request at a time, so this also bounds the requests in flight.
@@ -47,7 +48,7 @@ pub struct Gateway {
 impl Gateway {
     /// Serves plain HTTP/1.1 on `listener`. It accepts connections until the future is dropped.
     pub async fn serve_connections(self, listener: TcpListener) -> Infallible {
-        let gateway = Arc::new(self);
+        let (gateway, monitor) = (Arc::new(self), Arc::new(Monitor::new()));
         let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
         loop {
             let permit = permits.clone().acquire_owned().await.expect("nothing closes it");
@@ -56,15 +57,16 @@ impl Gateway {
                 continue;
             };
             let gateway = gateway.clone();
+            let monitor = monitor.clone();
             tokio::spawn(async move {
-                gateway.serve_connection(stream).await;
+                gateway.serve_connection(stream, &monitor).await;
                 drop(permit);
             });
         }
     }
 
     /// A connection's error concerns only its caller, which sees it too.
-    async fn serve_connection(&self, stream: TcpStream) {
+    async fn serve_connection(&self, stream: TcpStream, monitor: &Monitor) {
         let _ = stream.set_nodelay(true);
         let _ = http1::Builder::new()
             .timer(TokioTimer::new())
@@ -72,7 +74,7 @@ impl Gateway {
             .max_buf_size(MAX_HEAD_BYTES)
             .serve_connection(
                 TokioIo::new(stream),
-                service_fn(|request| self.answer_request(request)),
+                service_fn(|request| self.answer_request(request, monitor)),
             )
             .await;
     }
@@ -80,7 +82,12 @@ impl Gateway {
     async fn answer_request(
         &self,
         request: Request<Incoming>,
+        monitor: &Monitor,
     ) -> http::Result<Response<Full<Bytes>>> {
+        if let Some(response) = monitor.answer_request(&request) {
+            return response;
+        }
+        let start = Instant::now();
         let invocation_id = (request.headers().get("amz-sdk-invocation-id"))
             .and_then(|value| Uuid::try_parse_ascii(value.as_bytes()).ok())
             .unwrap_or_else(|| Builder::from_random_bytes(rand::random()).into_uuid());
@@ -92,6 +99,7 @@ impl Gateway {
                 json!({ "__type": exception.format_type(), "message": message }),
             ),
         };
+        monitor.record_request(body["__type"].as_str().unwrap_or("ok"), start.elapsed());
         Response::builder()
             .status(status)
             .header(CONTENT_TYPE, "application/x-amz-json-1.1")

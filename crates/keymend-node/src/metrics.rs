@@ -212,6 +212,8 @@ fn register_status_metrics(registry: &mut Registry, status: &NodeStatus) {
     ] {
         registry.register(name, help, ConstGauge::new(value as i64));
     }
+    let versions = create_gauges("version", [(keymend_protocol::VERSION.to_string(), 1)]);
+    registry.register("version", "1 for the node's software version", versions);
     registry.register("alarms", "Alarms raised", ConstCounter::new(status.alarm_count));
 
     let states = [

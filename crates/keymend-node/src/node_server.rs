@@ -41,6 +41,8 @@ const CONNECTION_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// It is designed for a single-threaded Tokio runtime of its own, as [`crate::run_node`] provides.
 pub struct NodeServer {
     node_id: NodeId,
+    /// The incarnation's public key in hex.
+    pub(crate) public_key: String,
     driver: Driver,
     receiver: UnboundedReceiver<Event>,
     events: EventSender,
@@ -141,6 +143,7 @@ impl NodeServer {
         );
         Ok(Self {
             node_id,
+            public_key,
             driver: Driver::new(node, services, thread_count.get()),
             receiver,
             events,

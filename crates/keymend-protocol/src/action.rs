@@ -142,6 +142,9 @@ pub enum AuditEvent {
         #[serde(with = "hex_array")]
         item_hash: [u8; 32],
         signers: Vec<NodeId>,
+        /// Present on the first 3 signers, of which one is honest and one survives 2 lost disks.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        request: Option<Box<crate::api::RequestEvidence>>,
     },
     /// This node refused a request with a final error.
     Refused {

@@ -27,9 +27,17 @@ pub(crate) struct Cause {
 
 impl Cause {
     /// Identifies an item that a client has signed. `item_hash` is the hash of `request.item`.
-    pub(crate) fn from_request(request: &Request, item_hash: &[u8; 32]) -> Self {
+    /// A line without the request's evidence must not suppress a later one with it.
+    pub(crate) fn from_request(
+        request: &Request,
+        item_hash: &[u8; 32],
+        has_evidence: bool,
+    ) -> Self {
         let authorization = &request.authorization;
-        Self::new(authorization.expires_at_ms, [&authorization.client.0, item_hash])
+        let mut cause =
+            Self::new(authorization.expires_at_ms, [&authorization.client.0, item_hash]);
+        cause.digest[0] ^= u8::from(has_evidence);
+        cause
     }
 
     /// Identifies the help for one incarnation's repairs of one key on the day of `unix_ms`. No

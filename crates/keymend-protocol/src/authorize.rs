@@ -122,8 +122,12 @@ impl Context {
         let is_invalid_at =
             |now_ms: u64| !(now_ms..=now_ms.saturating_add(MAX_EXPIRY_MS)).contains(&expires_at_ms);
         if is_invalid_at(now_ms) {
+            let problem = match now_ms.checked_sub(expires_at_ms) {
+                Some(age_ms) => format!("passed {age_ms} ms ago"),
+                None => format!("is more than {MAX_EXPIRY_MS} ms ahead"),
+            };
             let message = format!(
-                "expires_at_ms {expires_at_ms} is not within {MAX_EXPIRY_MS} ms after the time of node_id {}, {now_ms}",
+                "expires_at_ms {expires_at_ms} {problem}, by the time {now_ms} of node_id {}; check the client's clock",
                 self.id
             );
             // D3: this node's clock may be the wrong one, and then another node must get to serve it.

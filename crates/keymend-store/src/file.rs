@@ -101,7 +101,15 @@ pub(crate) fn create_private_directory(path: &Path) -> Result<(), StoreError> {
     let missing_paths: Vec<_> =
         path.ancestors().skip(1).take_while(|path| !path.exists()).collect();
     DirBuilder::new().recursive(true).mode(0o700).create(&path).add_context("create", &path)?;
-    missing_paths.into_iter().chain([&*path]).try_for_each(sync_parent_directory)
+    match missing_paths.into_iter().chain([&*path]).try_for_each(sync_parent_directory) {
+        // A parent of mode 0711 cannot be opened.
+        #[cfg(target_os = "linux")]
+        Err(StoreError::Io { cause, .. }) if cause.kind() == io::ErrorKind::PermissionDenied => {
+            let result = File::open(&path).and_then(|file| Ok(rustix::fs::syncfs(file)?));
+            result.add_context("sync", &path)
+        }
+        result => result,
+    }
 }
 
 /// Durably replaces `path` with a file of mode 0600. A crash leaves the old or the new content.

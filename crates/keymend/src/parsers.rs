@@ -1,11 +1,11 @@
 //! Parsers of argument and column values.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, anyhow, ensure};
 use keymend_crypto::identity::PublicKey;
-use keymend_protocol::NodeId;
 use keymend_protocol::encoding::parse_hex_array;
+use keymend_protocol::{NodeId, RequestId};
 
 const MAX_DURATION: Duration = Duration::from_secs(3650 * 24 * 3600);
 const MAX_LABEL_LENGTH: usize = 64;
@@ -43,6 +43,19 @@ pub fn parse_duration(text: &str) -> Result<Duration> {
 pub fn parse_period(text: &str) -> Result<Duration> {
     ensure!(text.trim().parse::<f64>().is_err(), "expected a unit, as in 30d");
     parse_duration(text)
+}
+
+/// Parses a date or an RFC 3339 time in UTC, and returns its Unix time in milliseconds.
+pub fn parse_time(text: &str) -> Result<u64> {
+    let time = humantime::parse_rfc3339_weak(text)
+        .or_else(|_| humantime::parse_rfc3339(&format!("{text}T00:00:00Z")))
+        .map_err(|_| anyhow!("expected UTC, as in 2027-01-31 or 2027-01-31T12:00:00Z"))?;
+    Ok(time.duration_since(UNIX_EPOCH)?.as_millis() as u64)
+}
+
+/// Parses 32 hex digits, which may have the hyphens of a UUID.
+pub fn parse_request_id(text: &str) -> Result<RequestId> {
+    Ok(RequestId(parse_hex_array(&text.replace('-', ""))?))
 }
 
 /// Parses a number of operations per second.

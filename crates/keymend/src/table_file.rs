@@ -60,7 +60,8 @@ pub fn read_table<T>(
     parse_table(&text, schema, parse_row).with_context(|| format!("{path:?}"))
 }
 
-fn parse_table<T>(
+/// Like [`read_table`], for the content of a file.
+pub fn parse_table<T>(
     text: &str,
     schema: &Schema,
     parse_row: impl Fn(&Row) -> Result<T>,

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
+use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use keymend_api::{ErrorResponse, Hex, TweakName};
 use utoipa::openapi::security::{ApiKey, ApiKeyValue, SecurityScheme};
-use utoipa::openapi::{Content, Ref, RefOr, Response, ResponseBuilder};
+use utoipa::openapi::{Content, Ref, RefOr, Response, ResponseBuilder, Schema};
 use utoipa::{IntoResponses, OpenApi, ToSchema};
 
 use super::error::HttpError;
@@ -62,7 +63,35 @@ fn build_document() -> utoipa::openapi::OpenApi {
     let components = document.components.get_or_insert_default();
     components
         .add_security_scheme("client_signature", SecurityScheme::ApiKey(ApiKey::Header(header)));
+    reference_result_schemas(&mut components.schemas);
+    describe_responses(&mut document);
     document
+}
+
+/// Replaces the copy of `T` in each `Outcome_T` with a reference, so that a client has one type for it.
+fn reference_result_schemas(schemas: &mut BTreeMap<String, RefOr<Schema>>) {
+    for (name, schema) in schemas {
+        if let (Some(name), RefOr::T(Schema::OneOf(outcome))) =
+            (name.strip_prefix("Outcome_"), schema)
+            && let Some(RefOr::T(Schema::Object(success))) = outcome.items.first_mut()
+        {
+            success.properties.insert("result".into(), Ref::from_schema_name(name).into());
+        }
+    }
+}
+
+/// OpenAPI requires a description of each response. The default is that of its status code.
+fn describe_responses(document: &mut utoipa::openapi::OpenApi) {
+    let paths = document.paths.paths.values_mut();
+    let operations =
+        paths.flat_map(|path| [&mut path.get, &mut path.post, &mut path.put]).flatten();
+    for (status, response) in operations.flat_map(|operation| &mut operation.responses.responses) {
+        if let (RefOr::T(response), Ok(status)) = (response, status.parse::<StatusCode>())
+            && response.description.is_empty()
+        {
+            response.description = status.canonical_reason().unwrap_or_default().into();
+        }
+    }
 }
 
 #[cfg(test)]

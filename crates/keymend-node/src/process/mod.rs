@@ -8,6 +8,7 @@ mod swap;
 use std::io::{self, IsTerminal};
 use std::{panic, process};
 
+use sd_notify::NotifyState;
 use tracing::Level;
 
 pub use self::limits::{LimitError, check_process_limits};
@@ -66,6 +67,11 @@ fn serve_node(config: &Config) -> Result<(), NodeError> {
         let (drain, delay) = (server.drain.clone(), config.get_shutdown_delay());
         let drain = async move { drain.wait_for_load_balancers(delay).await };
         let stop_signal = signals::register_stop_signals(drain).map_err(create_error)?;
+        let status =
+            format!("node_id {} with the public key {}", config.node_id, server.public_key);
+        if let Err(error) = sd_notify::notify(&[NotifyState::Ready, NotifyState::Status(&status)]) {
+            tracing::warn!(%error, "cannot notify the service manager");
+        }
         // Waking the future of `block_on` costs a system call; waking a task does not.
         tokio::spawn(server.run_until(stop_signal)).await.expect("a panic aborts the process")
     });

@@ -13,6 +13,7 @@ use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -43,6 +44,7 @@ pub(crate) use self::health::create_health_router;
 use self::slots::ConnectionSlots;
 use self::time_budget::SlicedReader;
 pub(crate) use self::time_budget::TimeBudget;
+pub use self::tls::check_certificate;
 pub(crate) use self::tls::create_acceptor;
 use crate::http::HttpError;
 use crate::listener::{HANDSHAKE_TIMEOUT, accept_connection};
@@ -58,6 +60,15 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_HEADER_BYTES: usize = 16 * 1024;
 const HTTP2_WINDOW_BYTES: u32 = 4 << 20;
+
+/// Completes if a connection has had no request after [`IDLE_TIMEOUT`]. hyper has no timeout for the
+/// preface of HTTP/2.
+async fn wait_until_unused(has_request: Arc<AtomicBool>) {
+    sleep(IDLE_TIMEOUT).await;
+    if has_request.load(Relaxed) {
+        std::future::pending().await
+    }
+}
 
 /// Serves one router on one listening socket.
 pub(crate) struct HttpServer {
@@ -189,15 +200,21 @@ impl HttpServer {
         connection: Arc<Connection>,
     ) -> Result<(), axum::BoxError> {
         let (builder, stream) = (self.builder.clone(), TokioIo::new(stream));
+        let has_request = Arc::new(AtomicBool::new(false));
+        let expiry = wait_until_unused(has_request.clone());
         let handle_request = move |request| {
+            has_request.store(true, Relaxed);
             let caller = Caller::new(self.resources.clone(), connection.clone(), &request);
             Arc::clone(&self).handle_request(request, caller)
         };
         if is_http2 {
             let builder = builder.http2_only();
-            return watcher
-                .watch(builder.serve_connection(stream, service_fn(handle_request)))
-                .await;
+            let service = builder.serve_connection(stream, service_fn(handle_request));
+            return tokio::select! {
+                biased;
+                result = watcher.watch(service) => result,
+                () = expiry => Err("the client has sent no request".into()),
+            };
         }
         // Inside the connection's task, a request would hold the turn for which that task waits.
         let service = service_fn(move |request| {

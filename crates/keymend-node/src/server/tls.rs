@@ -37,14 +37,7 @@ impl ResolvesServerCert for CertificateResolver {
 /// Returns the TLS acceptor of `api_listen`.
 pub(crate) fn create_acceptor(config: &Config, key: &SigningKey) -> Result<TlsAcceptor, NodeError> {
     let provider = aws_lc_rs::default_provider();
-    let configured = match (&config.tls_certificate, &config.tls_key) {
-        (Some(chain), Some(key)) => Some(Arc::new(load_certificate(chain, key, &provider)?)),
-        (None, None) => None,
-        _ => {
-            let message = "tls_certificate and tls_key must be set together";
-            return Err(NodeError::InvalidConfig(message.into()));
-        }
-    };
+    let configured = load_configured_certificate(config, &provider)?.map(Arc::new);
     let incarnation = create_self_signed_certificate(config, key, &provider)
         .expect("aws-lc-rs accepts every Ed25519 seed");
     let resolver = CertificateResolver { incarnation: Arc::new(incarnation), configured };
@@ -58,6 +51,24 @@ pub(crate) fn create_acceptor(config: &Config, key: &SigningKey) -> Result<TlsAc
     server.send_tls13_tickets = 0;
     server.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
     Ok(Arc::new(server).into())
+}
+
+/// Checks that `tls_certificate` and `tls_key`, if they are set, load and belong together.
+pub fn check_certificate(config: &Config) -> Result<(), NodeError> {
+    load_configured_certificate(config, &aws_lc_rs::default_provider()).map(drop)
+}
+
+fn load_configured_certificate(
+    config: &Config,
+    provider: &CryptoProvider,
+) -> Result<Option<CertifiedKey>, NodeError> {
+    match (&config.tls_certificate, &config.tls_key) {
+        (Some(chain), Some(key)) => load_certificate(chain, key, provider).map(Some),
+        (None, None) => Ok(None),
+        _ => {
+            Err(NodeError::InvalidConfig("tls_certificate and tls_key must be set together".into()))
+        }
+    }
 }
 
 fn create_self_signed_certificate(
@@ -81,9 +92,13 @@ fn load_certificate(
     key_path: &Path,
     provider: &CryptoProvider,
 ) -> Result<CertifiedKey, NodeError> {
-    let chain = CertificateDer::pem_file_iter(chain_path)
+    let chain: Vec<_> = CertificateDer::pem_file_iter(chain_path)
         .and_then(Iterator::collect)
         .map_err(|cause| NodeError::from_file("tls_certificate", chain_path, cause))?;
+    if chain.is_empty() {
+        let message = format!("tls_certificate {chain_path:?} has no PEM certificate");
+        return Err(NodeError::InvalidConfig(message));
+    }
     let key = PrivateKeyDer::from_pem_file(key_path)
         .map_err(|cause| NodeError::from_file("tls_key", key_path, cause))?;
     CertifiedKey::from_der(chain, key, provider)

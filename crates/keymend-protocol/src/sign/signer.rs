@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use keymend_crypto::Scheme;
 use keymend_crypto::derivation::{SigningTarget, derive_target};
+use keymend_crypto::{Scheme, THRESHOLD};
 
 use super::interface::SignerSet;
 use super::scheme::Method;
 use super::{AttemptId, Proposal, Refusal, SignMessage};
-use crate::api::{ErrorCode, Operation, Payload, Request, RequestError, SignArguments};
+use crate::api::{
+    ErrorCode, Operation, Payload, Request, RequestError, RequestEvidence, SignArguments,
+};
 use crate::audit_budget::Cause;
 use crate::authorize::SignatureCheck;
 use crate::event::Event;
@@ -77,6 +79,7 @@ pub(super) fn build_signed_event(
         version: record.number,
         item_hash: request.item.compute_hash(),
         signers: signers.list_members(record),
+        request: RequestEvidence::from_request(request).map(Box::new),
     }
 }
 
@@ -138,15 +141,18 @@ impl Context {
         &mut self,
         request: &Request,
         record: &KeyRecord,
-        event: AuditEvent,
+        mut event: AuditEvent,
     ) -> Result<(), RequestError> {
         self.authorize_release(request, record)?;
         if !self.is_audit_available {
             let message = format!("node_id {} cannot write its audit log", self.id);
             return Err(RequestError::new(ErrorCode::Unavailable, message));
         }
-        let cause = match &event {
-            AuditEvent::Signed { item_hash, .. } => Some(Cause::from_request(request, item_hash)),
+        let cause = match &mut event {
+            AuditEvent::Signed { item_hash, signers, request: evidence, .. } => {
+                evidence.take_if(|_| signers.iter().skip(THRESHOLD).any(|id| *id == self.id));
+                Some(Cause::from_request(request, item_hash, evidence.is_some()))
+            }
             _ => None,
         };
         self.record_caused_event(event, cause);

@@ -11,7 +11,7 @@ mod verify;
 
 pub use self::files::{AuditFile, count_free_bytes, list_log_files};
 pub use self::log::{AuditLog, AuditOptions, CheckpointSigner};
-pub use self::verify::{BreakReason, VerifyError, VerifyReport, verify_log};
+pub use self::verify::{BreakReason, LogEntry, VerifyError, VerifyReport, read_log, verify_log};
 
 /// The conventional name of the audit log's directory inside a data directory.
 pub const AUDIT_DIRECTORY_NAME: &str = "audit";

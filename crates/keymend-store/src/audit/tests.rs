@@ -359,3 +359,27 @@ fn synced_lines_are_compressed_in_memory_and_restore_a_truncated_file() {
     assert!(fs::read(&path).unwrap().starts_with(&expected));
     assert_eq!(verify_directory(&directory).unwrap().event_count, 20_000);
 }
+
+#[test]
+fn reading_continues_after_a_missing_and_after_a_modified_file() {
+    let directory = TempDir::new().unwrap();
+    let options = AuditOptions { max_file_size: 1000, max_file_count: None, min_free_bytes: 0 };
+    let mut log = open_with_options(&directory, options);
+    (0..5).for_each(|index| log.append_events(&[format!("{{{index:1000}}}")]).unwrap());
+    log.write_checkpoint().unwrap();
+    let files = list_log_files(directory.path()).unwrap();
+    files[1].remove().unwrap();
+    let path = files[3].get_path();
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace(" 3}", " 9}")).unwrap();
+    let mut entries = Vec::new();
+    read_log(
+        directory.path(),
+        |_, _, _| Some(()),
+        |entry| match entry {
+            LogEntry::Event(text) => entries.push(text.replace(' ', "")),
+            LogEntry::Error(_) => entries.push("error".into()),
+            LogEntry::Checkpoint(()) => {}
+        },
+    );
+    assert_eq!(entries, ["{0}", "error", "{2}", "error", "{4}"]);
+}

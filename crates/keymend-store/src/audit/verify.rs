@@ -101,7 +101,11 @@ pub fn verify_log(
             return Err(VerifyError::NoLogFiles(directory.as_ref().to_owned()));
         };
         let report = VerifyReport { file_count: files.len(), ..VerifyReport::default() };
-        let mut verifier = Verifier { head: None, report, verify_signature: &mut verify_signature };
+        let find_signer = |key: &_, message: &[u8], signature: &_| {
+            verify_signature(key, message, signature).then_some(())
+        };
+        let mut verifier =
+            Verifier { head: None, report, find_signer, on_entry: |_: LogEntry<'_, ()>| {} };
         let result = (files.iter().enumerate())
             .try_for_each(|(index, file)| verifier.verify_file(file, index + 1 == files.len()));
         // A running node deletes its oldest files after it has archived them.
@@ -117,13 +121,56 @@ pub fn verify_log(
     }
 }
 
-struct Verifier<F> {
-    head: Option<ChainHead>,
-    report: VerifyReport,
-    verify_signature: F,
+/// What [`read_log`] has found.
+pub enum LogEntry<'a, S> {
+    /// The JSON text of an event that continues the hash chain.
+    Event(&'a str),
+    /// The signer of a valid checkpoint. It covers the events since the last other entry.
+    Checkpoint(S),
+    /// A gap before a file, or a defect that hides the rest of a file.
+    Error(VerifyError),
 }
 
-impl<F: FnMut(&[u8; 32], &[u8], &[u8; 64]) -> bool> Verifier<F> {
+/// Like [`verify_log`], but passes the content to `on_entry`, and continues after an error.
+///
+/// `find_signer(public_key, message, signature)` returns `None` unless it accepts the signature.
+pub fn read_log<S>(
+    directory: &Path,
+    find_signer: impl FnMut(&[u8; 32], &[u8], &[u8; 64]) -> Option<S>,
+    mut on_entry: impl FnMut(LogEntry<'_, S>),
+) {
+    let files = match list_log_files(directory) {
+        Ok(files) => files,
+        Err(error) => return on_entry(LogEntry::Error(error.into())),
+    };
+    let mut verifier =
+        Verifier { head: None, report: VerifyReport::default(), find_signer, on_entry };
+    for (index, file) in files.iter().enumerate() {
+        loop {
+            let has_predecessor = verifier.head.is_some();
+            let Err(error) = verifier.verify_file(file, index + 1 == files.len()) else { break };
+            // A file that does not continue its predecessor can still verify alone.
+            let is_gap =
+                has_predecessor && matches!(error, VerifyError::Broken { line_number: 1, .. });
+            verifier.head = None;
+            (verifier.on_entry)(LogEntry::Error(error));
+            if !is_gap {
+                break;
+            }
+        }
+    }
+}
+
+struct Verifier<F, G> {
+    head: Option<ChainHead>,
+    report: VerifyReport,
+    find_signer: F,
+    on_entry: G,
+}
+
+impl<S, F: FnMut(&[u8; 32], &[u8], &[u8; 64]) -> Option<S>, G: FnMut(LogEntry<'_, S>)>
+    Verifier<F, G>
+{
     fn verify_file(&mut self, file: &AuditFile, is_newest_file: bool) -> Result<(), VerifyError> {
         let path = &file.get_path();
         let create_error = |line_number, reason| VerifyError::Broken {
@@ -181,6 +228,7 @@ impl<F: FnMut(&[u8; 32], &[u8], &[u8; 64]) -> bool> Verifier<F> {
             EVENT_KIND => {
                 report.event_count += 1;
                 report.unsigned_event_count += 1;
+                (self.on_entry)(LogEntry::Event(line.body));
             }
             RESTART_KIND => {
                 let line_count = parse_body::<RestartBody>(line)?.unsigned_line_count;
@@ -190,9 +238,9 @@ impl<F: FnMut(&[u8; 32], &[u8], &[u8; 64]) -> bool> Verifier<F> {
             CHECKPOINT_KIND => {
                 let CheckpointBody { time_ms, public_key, signature } = parse_body(line)?;
                 let message = previous_head.encode_checkpoint_message(time_ms);
-                if !(self.verify_signature)(&public_key, &message, &signature) {
-                    return Err(BreakReason::InvalidSignature(public_key));
-                }
+                let signer = (self.find_signer)(&public_key, &message, &signature)
+                    .ok_or(BreakReason::InvalidSignature(public_key))?;
+                (self.on_entry)(LogEntry::Checkpoint(signer));
                 report.checkpoint_count += 1;
                 report.last_checkpoint_time_ms = Some(time_ms);
                 report.unsigned_event_count = 0;

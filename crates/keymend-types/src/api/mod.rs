@@ -1,6 +1,7 @@
 //! What clients send to a node and get back, independent of HTTP.
 
 mod error;
+mod evidence;
 mod hint;
 mod request;
 mod response;
@@ -8,6 +9,7 @@ mod status;
 mod wait;
 
 pub use error::{ErrorCode, RequestError};
+pub use evidence::{LoggedPayload, MAX_LOGGED_MESSAGE_BYTES, RequestEvidence};
 pub use hint::AttemptHint;
 pub use request::{
     Authorization, Cosignature, InspectFilter, Item, MAX_BATCH_SIZE, MAX_COSIGNATURE_COUNT,

@@ -339,7 +339,7 @@ fn compute_root(items: &[Item]) -> [u8; 32] {
     build_tree(items).pop().and_then(|level| level.first().copied()).unwrap_or_default()
 }
 
-fn build_signed_message(
+pub(super) fn build_signed_message(
     cluster_id: ClusterId,
     client: &PublicKey,
     expires_at_ms: u64,
@@ -363,6 +363,6 @@ fn build_tree(items: &[Item]) -> Vec<Vec<[u8; 32]>> {
 }
 
 /// Sorts the pair, so that a proof needs no directions.
-fn hash_pair(left: &[u8; 32], right: &[u8; 32]) -> [u8; 32] {
+pub(super) fn hash_pair(left: &[u8; 32], right: &[u8; 32]) -> [u8; 32] {
     hash_parts("keymend/1/batch", &[left.min(right), left.max(right)])
 }

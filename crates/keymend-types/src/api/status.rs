@@ -297,7 +297,9 @@ pub struct RecoveryStatus {
     pub abandoned: usize,
     /// Keys that are `unrecoverable`.
     pub unrecoverable: usize,
-    /// The number of blocked keys for each reason.
+    /// Pairs of a `BlockReason` and its number of blocked keys.
+    // Client generators do not support the schema of a tuple.
+    #[schema(value_type = Vec<Vec<Value>>)]
     pub block_reasons: Vec<(BlockReason, usize)>,
     /// Cell peers whose inventory has not arrived.
     pub unheard_peers: Vec<NodeId>,

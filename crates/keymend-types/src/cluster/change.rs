@@ -101,13 +101,9 @@ impl OperatorSet {
 
     /// T10: checks that an operator of this set submitted `change`, and returns the time it signed.
     pub(super) fn verify_submission(&self, change: &SignedChange) -> Result<u64, ChangeError> {
-        let is_valid = |submission: &SubmissionSignature| {
-            let message = change.get_submission_message(submission.submitted_at_ms);
-            self.keys.contains(&submission.operator)
-                && submission.operator.verify_signature(&message, &submission.signature).is_ok()
-        };
-        let submission = change.submission.filter(is_valid).ok_or(ChangeError::NotSubmitted)?;
-        Ok(submission.submitted_at_ms)
+        let submission = change.get_verified_submission();
+        let submission = submission.filter(|submission| self.keys.contains(&submission.operator));
+        Ok(submission.ok_or(ChangeError::NotSubmitted)?.submitted_at_ms)
     }
 
     /// Returns the operators of this set whose approvals of `change` verify.
@@ -242,6 +238,14 @@ impl SignedChange {
             )));
         }
         Ok(())
+    }
+
+    /// Returns the submission signature, if it verifies under the key that it names.
+    pub fn get_verified_submission(&self) -> Option<SubmissionSignature> {
+        self.submission.filter(|submission| {
+            let message = self.get_submission_message(submission.submitted_at_ms);
+            submission.operator.verify_signature(&message, &submission.signature).is_ok()
+        })
     }
 
     /// Returns the keys whose approvals verify.

@@ -30,13 +30,14 @@ use keymend_protocol::cluster::{
 pub use self::adoptions::Adoptions;
 pub use self::control::{describe_grants, describe_operator, describe_scope, describe_target};
 pub use self::delivery::check_delivery;
-pub use self::description::format_timestamp;
+pub use self::description::{describe_change, format_timestamp};
 pub use self::hosts::HostArguments;
 pub use self::preconditions::{UPDATE_HINT, check_against_state, check_expiry, get_unix_time_ms};
 pub use self::proposal::{ChangeReport, add_approval, read_proposal, write_proposal};
 pub use self::rotation::check_omissions;
 pub use self::session::Session;
 pub use self::versions::check_own_version;
+pub use self::withheld::copy_genesis;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::parsers::parse_duration;

@@ -49,7 +49,8 @@ impl WithheldChanges {
     }
 }
 
-fn copy_genesis(state: &ClusterState) -> ClusterState {
+/// Returns the state of the new cluster.
+pub fn copy_genesis(state: &ClusterState) -> ClusterState {
     let genesis = state.get_changes()[&state.get_operator_chain()[0]].clone();
     ClusterState::from_changes(state.get_cluster_id(), &[genesis]).expect("it was verified before")
 }

@@ -37,7 +37,7 @@ enum Command {
         #[arg(long, value_parser = clap::value_parser!(u32).range(5..=2000))]
         nodes: Option<u32>,
         /// The number of zones of a new cluster
-        #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u32).range(3..))]
+        #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(3..))]
         zones: u32,
     },
     /// Stop every node

@@ -30,10 +30,17 @@ pub struct PayloadArguments {
 
 impl PayloadArguments {
     /// Reads the payload.
-    pub fn read_payload(self) -> Result<Payload> {
+    pub fn read_payload(&self) -> Result<Payload> {
         let read_file =
-            |path: PathBuf| read_message(&path).with_context(|| format!("--message-file {path:?}"));
-        select_payload(self.message.or(self.message_file.map(read_file).transpose()?), self.digest)
+            |path: &Path| read_message(path).with_context(|| format!("--message-file {path:?}"));
+        let content = self.message_file.as_deref().map(read_file).transpose()?;
+        select_payload(self.message.clone().or(content), self.digest)
+    }
+
+    /// Reads the payload, if any argument names one.
+    pub fn read_optional_payload(&self) -> Result<Option<Payload>> {
+        let is_absent = matches!(self, Self { message: None, message_file: None, digest: None });
+        (!is_absent).then(|| self.read_payload()).transpose()
     }
 }
 

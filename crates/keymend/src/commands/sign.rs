@@ -10,9 +10,10 @@ use keymend_api::{
     Hex, SignatureBody, parse_cosignatures, parse_derivation_path, parse_hex, parse_tweak,
 };
 use keymend_client::Client;
-use keymend_protocol::KeyId;
 use keymend_protocol::api::{SignArguments, SignatureOutput};
 use keymend_protocol::encoding::parse_hex_array;
+use keymend_protocol::{KeyId, RequestId};
+use serde::Serialize;
 use serde_json::json;
 use tokio::task::JoinError;
 
@@ -20,16 +21,18 @@ use super::cosigner::read_prepared_batch;
 use super::payload::{DerivationArguments, PayloadArguments, parse_tweak_name, select_payload};
 use crate::context::Context;
 use crate::failure::Failure;
+use crate::parsers::parse_request_id;
 use crate::table_file::{Row, Schema, read_table};
 
 const BATCH_SCHEMA: Schema = Schema {
     required: &["key_id"],
-    optional: &["message", "digest", "derivation_path", "tweak", "merkle_root"],
+    optional: &["message", "digest", "derivation_path", "tweak", "merkle_root", "request_id"],
 };
 /// The rows in one request, and the requests in flight.
 const BATCH_SIZE: usize = 64;
 const CONCURRENCY: usize = 4;
 
+type SignRow = (RequestId, SignArguments);
 type ChunkResults = Vec<keymend_client::Result<SignatureOutput>>;
 
 #[derive(Debug, Args)]
@@ -41,8 +44,11 @@ pub struct Arguments {
     payload: PayloadArguments,
     #[command(flatten)]
     derivation: DerivationArguments,
-    /// A CSV file with the columns key_id, message or digest, and optionally derivation_path, tweak
-    /// and merkle_root; prints one line per row, in order
+    /// Identifies the request in the audit logs: 32 hex digits or a UUID [default: random]
+    #[arg(long, value_parser = parse_request_id, value_name = "ID", conflicts_with_all = ["batch", "prepared"])]
+    request_id: Option<RequestId>,
+    /// A CSV file with the columns key_id, message or digest, and optionally derivation_path, tweak,
+    /// merkle_root and request_id; prints one line per row, in order
     #[arg(long, value_name = "FILE", conflicts_with_all = ["key_id", "payload", "derivation"])]
     batch: Option<PathBuf>,
     /// Sign nothing, and print the batch that co-signers must approve
@@ -62,42 +68,57 @@ impl Arguments {
             return sign_prepared_file(context, path, &self.cosignature).await;
         }
         // The whole file is parsed before anything is signed.
-        let mut rows = match (&self.batch, self.key_id) {
+        let rows = match (&self.batch, self.key_id) {
             (Some(path), _) => read_table(path, &BATCH_SCHEMA, parse_row)?,
             (None, key_id) => {
                 let key_id = key_id.expect("clap requires key_id, --batch or --prepared");
                 let (derivation_path, tweak) = self.derivation.parse_derivation()?;
                 let payload = self.payload.read_payload()?;
-                vec![SignArguments { key_id, payload, derivation_path, tweak }]
+                vec![build_row(
+                    self.request_id,
+                    SignArguments { key_id, payload, derivation_path, tweak },
+                )]
             }
         };
         let client = context.create_client()?;
         if self.prepare {
-            let batch = client.prepare_batch(rows)?;
+            let batch = client.prepare_batch_with_ids(rows)?;
             return context.output.print_result(&batch, serde_json::to_string_pretty(&batch)?);
         }
         if self.batch.is_some() {
             return sign_rows(context, &client, &rows).await;
         }
-        let arguments = rows.swap_remove(0);
-        print_signature(context, &arguments, &client.sign(arguments.clone()).await?)
+        let (request_id, arguments) = rows[0].clone();
+        print_signature(context, &rows[0], client.sign_with_id(request_id, arguments).await)
     }
+}
+
+#[derive(Serialize)]
+struct SignatureReport {
+    request_id: RequestId,
+    #[serde(flatten)]
+    body: SignatureBody,
+}
+
+fn build_row(request_id: Option<RequestId>, arguments: SignArguments) -> SignRow {
+    (request_id.unwrap_or_else(|| RequestId(rand::random())), arguments)
 }
 
 async fn sign_prepared_file(context: &Context, path: &Path, cosignatures: &[String]) -> Result<()> {
     let batch = read_prepared_batch(path)?;
     let cosignatures = parse_cosignatures(&cosignatures.join(",")).context("--cosignature")?;
     let mut results = context.create_client()?.sign_prepared(&batch, &cosignatures).await?;
-    match batch.list_arguments().cloned().collect::<Vec<_>>().as_slice() {
-        [arguments] => print_signature(context, arguments, &results.swap_remove(0)?),
+    let request_ids = batch.get_items().iter().map(|item| item.request_id);
+    match request_ids.zip(batch.list_arguments().cloned()).collect::<Vec<_>>().as_slice() {
+        [row] => print_signature(context, row, results.swap_remove(0)),
         rows => print_results(context, rows, stream::iter([Ok(results)])).await,
     }
 }
 
-async fn sign_rows(context: &Context, client: &Client, rows: &[SignArguments]) -> Result<()> {
-    let sign_chunk = |chunk: &[SignArguments]| {
+async fn sign_rows(context: &Context, client: &Client, rows: &[SignRow]) -> Result<()> {
+    let sign_chunk = |chunk: &[SignRow]| {
         let (client, chunk) = (client.clone(), chunk.to_vec());
-        tokio::spawn(async move { client.sign_batch(chunk).await })
+        tokio::spawn(async move { client.sign_batch_with_ids(chunk).await })
     };
     let results = stream::iter(rows.chunks(BATCH_SIZE)).map(sign_chunk).buffered(CONCURRENCY);
     print_results(context, rows, results).await
@@ -105,30 +126,32 @@ async fn sign_rows(context: &Context, client: &Client, rows: &[SignArguments]) -
 
 fn print_signature(
     context: &Context,
-    arguments: &SignArguments,
-    output: &SignatureOutput,
+    (request_id, arguments): &SignRow,
+    result: keymend_client::Result<SignatureOutput>,
 ) -> Result<()> {
-    let body = SignatureBody::new(arguments, output)?;
-    context.output.print_result(&body, &body.signature)
+    let output = result.with_context(|| format!("request_id {request_id}"))?;
+    let report =
+        SignatureReport { request_id: *request_id, body: SignatureBody::new(arguments, &output)? };
+    context.output.print_result(&report, &report.body.signature)
 }
 
 /// Prints one line for each of `rows`, as the chunks of `results` arrive.
 async fn print_results(
     context: &Context,
-    rows: &[SignArguments],
+    rows: &[SignRow],
     mut results: impl Stream<Item = Result<ChunkResults, JoinError>> + Unpin,
 ) -> Result<()> {
     let progress = context.output.start_progress("signing", rows.len());
     let (mut stdout, mut remaining_rows, mut failed_count) =
         (BufWriter::new(io::stdout()), rows.iter(), 0);
     while let Some(chunk) = results.next().await {
-        for (result, arguments) in chunk?.into_iter().zip(&mut remaining_rows) {
+        for (result, (request_id, arguments)) in chunk?.into_iter().zip(&mut remaining_rows) {
             match result {
                 Ok(output) => {
                     let body = SignatureBody::new(arguments, &output)?;
                     context.output.write_result(
                         &mut stdout,
-                        &json!({ "result": body }),
+                        &json!({ "request_id": request_id, "result": body }),
                         &body.signature,
                     )?;
                 }
@@ -137,7 +160,11 @@ async fn print_results(
                     let body = json!({ "code": error.get_code(), "retryable": error.is_retryable(), "message": error.to_string() });
                     let text =
                         format!("error: {}", error.to_string().replace(char::is_control, " "));
-                    context.output.write_result(&mut stdout, &json!({ "error": body }), text)?;
+                    context.output.write_result(
+                        &mut stdout,
+                        &json!({ "request_id": request_id, "error": body }),
+                        text,
+                    )?;
                 }
             }
             progress.inc(1);
@@ -151,9 +178,9 @@ async fn print_results(
     Ok(())
 }
 
-fn parse_row(row: &Row) -> Result<SignArguments> {
+fn parse_row(row: &Row) -> Result<SignRow> {
     let merkle_root = row.parse_optional("merkle_root", parse_hex)?.map(Hex);
-    Ok(SignArguments {
+    let arguments = SignArguments {
         key_id: row.parse_required("key_id", str::parse::<KeyId>)?,
         payload: select_payload(
             row.parse_optional("message", parse_hex)?,
@@ -163,5 +190,6 @@ fn parse_row(row: &Row) -> Result<SignArguments> {
             .parse_optional("derivation_path", parse_derivation_path)?
             .unwrap_or_default(),
         tweak: parse_tweak(row.parse_optional("tweak", parse_tweak_name)?, merkle_root.as_ref())?,
-    })
+    };
+    Ok(build_row(row.parse_optional("request_id", parse_request_id)?, arguments))
 }

@@ -84,6 +84,8 @@ fn documented_commands_deploy_and_recover_a_cluster() {
         "would move about",
         "Retire layout 1.",
         "Remove node 2 from the cluster.",
+        " path=m/0/1 digest=",
+        "submitted by",
         "verified checkpoints",
         "ACCEPT THE LOSS",
         "are unrecoverable",

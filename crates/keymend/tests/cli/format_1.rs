@@ -105,6 +105,8 @@ fn check_upgrade(workspace: Workspace) {
         let expected = workspace.read_file(&format!("node-{node_id}/expected-audit.json"));
         assert_fields(&verify_audit_log(&workspace, node_id), &expected.parse().unwrap());
     }
+    let rows = workspace.run_command("audit query --logs .");
+    assert!(!rows.is_empty() && rows.lines().all(|row| row.ends_with(" unsigned")), "{rows}");
     let nodes = start_nodes(&workspace);
     for node_id in NODE_IDS {
         let status = workspace.run_json(&format!("node status {node_id}"));

@@ -8,6 +8,7 @@ mod control;
 mod creation_faults;
 mod docs;
 mod entropy;
+mod evidence;
 mod fencing;
 mod format_1;
 mod governance;

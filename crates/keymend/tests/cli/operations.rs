@@ -3,9 +3,10 @@
 use std::fs;
 
 use keymend_protocol::NodeId;
+use keymend_testbed::{ClusterOptions, LocalCluster};
 use serde_json::json;
 
-use crate::support::{APPROVAL, Workspace, wait_until};
+use crate::support::{APPROVAL, BINARY, Workspace, wait_until};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn changes_take_effect_and_name_the_nodes_that_lack_them() {
@@ -138,4 +139,20 @@ async fn status_waits_until_a_sweep_has_counted_the_keys() {
     workspace.run_command("key create --scheme ed25519");
     let report = workspace.run_json("cluster status --wait 5m");
     assert_eq!(report["keys_by_holder_count"][5], 1, "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn preflight_warns_if_the_loss_of_a_zone_stops_creation() {
+    for (zone_count, is_warning) in [(3, true), (4, false)] {
+        let workspace = Workspace::new();
+        let options = ClusterOptions::new(BINARY, workspace.get_directory(), 7);
+        let _cluster = LocalCluster::start(ClusterOptions { zone_count, ..options }).await.unwrap();
+        workspace.run_command("cluster status --wait 5m");
+        let report = workspace.run_json("cluster preflight");
+        let check = report["checks"].as_array().unwrap().last().unwrap();
+        assert_eq!((&check["name"], &check["is_warning"]), (&json!("zones"), &json!(is_warning)));
+        let expected = format!("without nodes 2, {}.", 2 + zone_count);
+        assert!(workspace.run_command("cluster can-stop --zone Zone-2").ends_with(&expected));
+        workspace.expect_error(2, "cluster can-stop --zone zone-9", "has no nodes");
+    }
 }

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{self, PipeReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::os::unix::net::UnixDatagram;
 use std::process::{Child, Command, Stdio};
 
 use keymend_node::Config;
@@ -10,7 +11,7 @@ use keymend_protocol::NodeId;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::support::{APPROVAL, BINARY, TIMEOUT, Workspace, wait_until};
+use crate::support::{APPROVAL, BINARY, TIMEOUT, Workspace, select_loopback_prefix, wait_until};
 
 pub const RUN_NODE: &str = "node run --config node-1/node.toml";
 
@@ -201,4 +202,49 @@ async fn preflight_warns_of_a_sealing_key_on_the_data_volume() {
     let output = workspace.build_command("node preflight --config other.toml").output().unwrap();
     let report = String::from_utf8(output.stdout).unwrap();
     assert!(report.contains("sealing key") && !report.contains("sealing key volume"), "{report}");
+}
+
+#[test]
+fn node_notifies_its_service_manager_once_it_listens() {
+    let workspace = Workspace::new();
+    let public_key = initialize_host(&workspace, "");
+    let socket = UnixDatagram::bind(workspace.get_path("notify")).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let mut command = workspace.build_command("node run --config node.toml");
+    let _node =
+        NodeProcess(command.env("NOTIFY_SOCKET", workspace.get_path("notify")).spawn().unwrap());
+    let mut buffer = [0; 256];
+    let length = socket.recv(&mut buffer).unwrap();
+    let message = String::from_utf8_lossy(&buffer[..length]);
+    assert!(message.starts_with("READY=1\n") && message.contains(&public_key), "{message}");
+}
+
+/// Initializes the only host of a cluster with the further `settings`, and returns its public key.
+fn initialize_host(workspace: &Workspace, settings: &str) -> String {
+    let operator = workspace.run_command("operator keygen operator.key");
+    workspace.run_command(&format!(
+        "cluster init --operator {operator} --threshold 1 --allow-single-approval"
+    ));
+    let config = r#"
+        node_id = 1
+        cluster_file = "cluster.json"
+        data_directory = "data"
+        peer_listen = "HOST:7400"
+        api_listen = "HOST:7401"
+        sealing_key = { file = "sealing.key" }
+    "#;
+    workspace.write_file(
+        "node.toml",
+        config.replace("HOST", &(select_loopback_prefix() + "1")) + settings,
+    );
+    workspace.run_command("node init --config node.toml")
+}
+
+#[test]
+fn preflight_loads_the_certificate() {
+    let workspace = Workspace::new();
+    initialize_host(&workspace, "tls_certificate = \"empty\"\ntls_key = \"sealing.key\"");
+    workspace.write_file("empty", "");
+    let (report, _) = workspace.run_with_code(1, "node preflight --config node.toml");
+    assert!(report.contains("has no PEM certificate"), "{report}");
 }

@@ -17,8 +17,8 @@ const DAY: Duration = Duration::from_secs(86_400);
 const MIN_OBSERVATION_TIME: Duration = Duration::from_secs(600);
 /// The sequence number and the hash around an event.
 const LINE_OVERHEAD_BYTES: usize = 105;
-/// The length of the line of a signature.
-const SIGNATURE_LINE_BYTES: f64 = 480.0;
+/// The mean length of the line of a signature outside a batch.
+const SIGNATURE_LINE_BYTES: f64 = 700.0;
 /// Signatures with a different key each compress slightly better than this.
 const COMPRESSION_RATIO: f64 = 3.0;
 /// The load on each of 48 nodes that make 4,000 signatures per second, 60% of them with 5 signers.
@@ -104,7 +104,10 @@ impl AuditCapacity {
 
 #[cfg(test)]
 mod tests {
-    use keymend_crypto::identity::PublicKey;
+    use keymend_crypto::identity::{PublicKey, Signature};
+    use keymend_protocol::api::{
+        Authorization, Item, Operation, Payload, Request, RequestEvidence, SignArguments,
+    };
     use keymend_protocol::{AuditEvent, KeyId, NodeId, RequestId};
     use keymend_store::audit::{AuditLog, AuditOptions, CheckpointSigner};
     use rand::rngs::StdRng;
@@ -136,15 +139,30 @@ mod tests {
         let (directory, mut rng) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(1));
         let client = PublicKey(rng.random());
         let create_line = |index| {
+            let (request_id, key_id) = (RequestId(rng.random()), KeyId(rng.random()));
+            let time_ms = 1_800_000_000_000 + 4 * index;
+            let operation = Operation::Sign(SignArguments {
+                key_id,
+                payload: Payload::Digest(rng.random()),
+                derivation_path: vec![0, rng.random_range(0..100_000)],
+                tweak: Default::default(),
+            });
+            let signature = Signature(rng.random());
+            let authorization =
+                Authorization { client, expires_at_ms: time_ms + 15_000, signature };
+            let request = Request::new(Item { request_id, operation }, authorization, Vec::new());
             let event = AuditEvent::Signed {
                 client,
-                request_id: RequestId(rng.random()),
-                key_id: KeyId(rng.random()),
+                request_id,
+                key_id,
+                // With 5 signers for 60% of the signatures, 3 of 4.2 events have it.
+                request: RequestEvidence::from_request(&request)
+                    .filter(|_| index % 7 < 5)
+                    .map(Box::new),
                 version: 1,
                 item_hash: rng.random(),
                 signers: [(); 5].map(|()| NodeId(rng.random_range(1..49))).into(),
             };
-            let time_ms = 1_800_000_000_000 + 4 * index;
             encode_event(&TimedEvent { queued_at: Instant::now(), time_ms, event })
         };
         let lines: Vec<_> = (0..EVENT_COUNT).map(create_line).collect();

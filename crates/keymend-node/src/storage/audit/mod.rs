@@ -284,7 +284,7 @@ fn is_volume_full(error: &StoreError) -> bool {
 
 fn encode_event(event: &TimedEvent) -> Vec<u8> {
     /// Holds the longest common event without reallocation.
-    const LINE_CAPACITY: usize = 448;
+    const LINE_CAPACITY: usize = 768;
     let mut line = Vec::with_capacity(LINE_CAPACITY);
     serde_json::to_writer(&mut line, event).expect("audit events are valid JSON");
     line

@@ -1,5 +1,8 @@
 //! A faulty holder forces the three-holder protocol, within the deadline, and causes nothing worse.
 
+use keymend_protocol::api::Operation;
+use keymend_sim::create_sign_arguments;
+
 use super::*;
 use crate::fixture::{DEADLINE, WIDE_AREA_DELAY};
 
@@ -233,4 +236,27 @@ fn baseline_mode_of_one_holder_turns_the_protocol_off_for_its_keys() {
         let is_question = matches!(message, FiveHolderMessage::SeedCursor { .. });
         assert!(sender != holder && (recipient != holder || is_question), "{message:?}");
     }
+}
+
+/// T4: the last holder logs the request only as one of 3 signers.
+#[test]
+fn replays_do_not_keep_the_request_out_of_the_log_of_a_fallback() {
+    let Fixture { mut cluster, key, .. } = create_fixture();
+    let [first, second, .., last] = key.record.holders;
+    let [replayed, request] = [0, 1].map(|byte| {
+        cluster.create_request(Operation::Sign(create_sign_arguments(&key, [byte; 32])))
+    });
+    for _ in 0..120 {
+        cluster.execute_request(last, replayed.clone()).unwrap();
+    }
+    let earlier_count = cluster.get_audit_events(last).len();
+    cluster.execute_request(last, request.clone()).unwrap();
+    [first, second].into_iter().for_each(|holder| cluster.crash_node(holder));
+    cluster.execute_request(last, request).unwrap();
+    let events = cluster.get_audit_events(last)[earlier_count..].iter();
+    let summaries = events.filter_map(|event| match event {
+        AuditEvent::Signed { signers, request, .. } => Some((signers.len(), request.is_some())),
+        _ => None,
+    });
+    assert_eq!(summaries.collect::<Vec<_>>(), [(5, false), (3, true)]);
 }

@@ -4,18 +4,30 @@ use anyhow::{Result, bail, ensure};
 use keymend_protocol::NodeId;
 use serde_json::json;
 
-use crate::cluster_status::{ClusterStatus, get_live_node};
+use crate::cluster_status::{ClusterStatus, get_live_node, get_live_nodes};
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::format_list;
 use crate::risk::{Risk, assess_signing_risk};
 
 /// Asks every member of the cells of `node_ids`, those nodes included, for the keys at risk.
-pub async fn check_nodes(context: &Context, node_ids: Vec<NodeId>) -> Result<()> {
+pub async fn check_nodes(
+    context: &Context,
+    mut node_ids: Vec<NodeId>,
+    zone: Option<String>,
+) -> Result<()> {
     let client = context.create_client()?;
     let cluster_status = ClusterStatus::fetch_status(&client).await;
     for node_id in &node_ids {
         get_live_node(&client.get_cluster_state(), *node_id)?;
+    }
+    if let Some(zone) = zone {
+        let state = client.get_cluster_state();
+        let mut members = get_live_nodes(&state).filter(|node| node.zone == zone).peekable();
+        ensure!(members.peek().is_some(), "--zone {zone:?} has no nodes");
+        node_ids.extend(members.map(|node| node.node_id));
+        node_ids.sort_unstable();
+        node_ids.dedup();
     }
     let at_risk = match assess_signing_risk(&client, &cluster_status, &node_ids).await? {
         Risk::Keys(key_ids) => key_ids,

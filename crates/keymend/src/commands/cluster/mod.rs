@@ -1,6 +1,7 @@
 //! `keymend cluster`.
 
 mod can_stop;
+mod history;
 mod peer_addresses;
 mod preflight;
 mod status;
@@ -15,7 +16,7 @@ use serde_json::json;
 use super::operator::OperatorArguments;
 use crate::approval::{Session, check_delivery};
 use crate::context::Context;
-use crate::parsers::parse_node_id;
+use crate::parsers::{parse_label, parse_node_id};
 
 #[derive(Debug, Subcommand)]
 pub enum Command {
@@ -29,13 +30,22 @@ pub enum Command {
         #[arg(long)]
         discard_withheld: bool,
     },
+    /// Print every valid change with its approvers, oldest first
+    History {
+        /// Use only the cluster file
+        #[arg(long)]
+        offline: bool,
+    },
     /// Check reachability, round trips, clocks and cluster state on all nodes
     Preflight,
     /// Check that every key keeps 3 live, verified holders without these nodes
     CanStop {
         /// The nodes
-        #[arg(required = true, value_delimiter = ',', value_parser = parse_node_id)]
+        #[arg(required_unless_present = "zone", value_delimiter = ',', value_parser = parse_node_id)]
         node_ids: Vec<NodeId>,
+        /// Add all nodes of this zone
+        #[arg(long, value_parser = parse_label)]
+        zone: Option<String>,
     },
 }
 
@@ -46,7 +56,10 @@ impl Command {
             Self::Status(arguments) => arguments.run(context).await,
             Self::Sync { discard_withheld } => sync_cluster(context, discard_withheld).await,
             Self::Preflight => preflight::check_cluster(context).await,
-            Self::CanStop { node_ids } => can_stop::check_nodes(context, node_ids).await,
+            Self::History { offline } => history::print_history(context, offline).await,
+            Self::CanStop { node_ids, zone } => {
+                can_stop::check_nodes(context, node_ids, zone).await
+            }
         }
     }
 }

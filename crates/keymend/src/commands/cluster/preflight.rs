@@ -1,12 +1,14 @@
 //! `keymend cluster preflight`.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, stream};
 use keymend_client::Client;
+use keymend_crypto::HOLDER_COUNT;
 use keymend_protocol::api::NodeStatus;
-use keymend_protocol::cluster::ClusterState;
+use keymend_protocol::cluster::{ClusterState, Layout, count_placeable};
 
 use super::peer_addresses::check_peer_addresses;
 use crate::cluster_status::ClusterStatus;
@@ -37,7 +39,32 @@ pub async fn check_cluster(context: &Context) -> Result<()> {
         checklist.add_check("round trips", check_round_trips(&cluster_status));
         checklist.add_check("clocks", check_clocks(&cluster_status, &client).await);
     }
+    if let Some(layout) = state.get_newest_layout() {
+        check_zones(&mut checklist, layout.get_layout());
+    }
     checklist.finish(context.output)
+}
+
+/// A new key needs 5 reachable holders in any one cell.
+fn check_zones(checklist: &mut Checklist, layout: &Layout) {
+    let is_needed = |lost: &&str| {
+        layout.cells.iter().all(|cell| {
+            let zones = cell.members.iter().map(|member| member.zone.as_str());
+            count_placeable(zones.filter(|zone| zone != lost)) < HOLDER_COUNT
+        })
+    };
+    let members = layout.cells.iter().flat_map(|cell| &cell.members);
+    let zones: BTreeSet<_> = members.map(|member| member.zone.as_str()).collect();
+    let needed: Vec<_> =
+        zones.into_iter().filter(is_needed).map(|zone| format!("{zone:?}")).collect();
+    if needed.is_empty() {
+        return checklist.add_check("zones", Ok("keys can be created without any one zone".into()));
+    }
+    let detail = format!(
+        "the loss of any of the zones {} stops key creation; use at least 4 zones and 7 nodes",
+        format_list(needed)
+    );
+    checklist.add_warning("zones", detail);
 }
 
 fn check_reachability(cluster_status: &ClusterStatus) -> Result<String> {

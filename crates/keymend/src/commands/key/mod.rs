@@ -1,6 +1,7 @@
 //! `keymend key`.
 
 mod create;
+mod key_list;
 mod refresh;
 mod show;
 
@@ -12,12 +13,13 @@ use clap::{Args, Subcommand};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keymend_api::KeySummaryBody;
 use keymend_crypto::Scheme;
-use keymend_protocol::api::KeyPresence;
+use keymend_protocol::api::{ErrorCode, KeyPresence};
 use keymend_protocol::cluster::KeyStatus;
 use keymend_protocol::key::{EffectiveStatus, KeyDetails};
 use keymend_protocol::{KeyId, Namespace};
 use serde::Serialize;
 
+pub use self::key_list::KeyListArguments;
 use crate::approval::{ApprovalArguments, Session, get_unix_time_ms};
 use crate::cluster_status::list_keys;
 use crate::context::Context;
@@ -69,10 +71,10 @@ pub enum Command {
 }
 
 #[derive(Debug, Args)]
+#[command(mut_group("keys", |group| group.required(true)))]
 pub struct StatusArguments {
-    /// The keys
-    #[arg(required = true)]
-    key_ids: Vec<KeyId>,
+    #[command(flatten)]
+    keys: KeyListArguments,
     /// Accept IDs that 3 holders cannot confirm; a mistyped ID then leaves the real key unchanged
     #[arg(long)]
     allow_unconfirmed: bool,
@@ -102,13 +104,14 @@ impl Command {
 
 impl StatusArguments {
     async fn set_status(self, context: &Context, status: KeyStatus) -> Result<()> {
+        let key_ids = self.keys.read_key_ids()?;
         let session = self.approval.open_session(context).await?;
         let state = session.get_state();
         // A key with a status was confirmed when it got that status.
-        let new_ids = self.key_ids.iter().filter(|id| !state.get_key_statuses().contains_key(id));
+        let new_ids = key_ids.iter().filter(|id| !state.get_key_statuses().contains_key(id));
         let checks = stream::iter(new_ids).map(|key_id| self.confirm_key(&session, *key_id));
         checks.buffered(CONCURRENT_CHECK_COUNT).try_collect::<()>().await?;
-        let records = self.key_ids.iter().map(|key_id| state.propose_key_status(*key_id, status));
+        let records = key_ids.iter().map(|key_id| state.propose_key_status(*key_id, status));
         self.approval.apply_change(&session, session.build_change(records.collect())).await
     }
 
@@ -157,7 +160,13 @@ async fn print_keys(
         io::stdout().write_all(&lines)?;
         Ok(remaining_count > 0)
     };
-    list_keys(&context.create_client()?, namespace, print_page).await
+    let result = list_keys(&context.create_client()?, namespace, print_page).await;
+    result.map_err(|error| match error.downcast_ref().and_then(keymend_client::Error::get_code) {
+        Some(ErrorCode::PermissionDenied) if namespace.is_none() => {
+            error.context(format!("pass a namespace, as in --namespace {DEFAULT_NAMESPACE}"))
+        }
+        _ => error,
+    })
 }
 
 #[derive(Serialize)]

@@ -29,10 +29,10 @@ const CONCURRENCY: usize = 8;
 const PROGRESS_HEADER: &str = "# keymend key refresh: finished keys";
 
 #[derive(Debug, Args)]
-#[command(group = ArgGroup::new("selection").required(true).args(["key_ids", "all", "held_by"]))]
+#[command(group = ArgGroup::new("selection").required(true).args(["key_ids", "keys_from", "all", "held_by"]))]
 pub struct Arguments {
-    /// The keys
-    key_ids: Vec<KeyId>,
+    #[command(flatten)]
+    keys: super::KeyListArguments,
     /// Refresh every key
     #[arg(long)]
     all: bool,
@@ -40,7 +40,7 @@ pub struct Arguments {
     #[arg(long, value_delimiter = ',', value_parser = parse_node_id, value_name = "NODE_IDS")]
     held_by: Vec<NodeId>,
     /// Restrict --all or --held-by to this namespace
-    #[arg(long, conflicts_with = "key_ids")]
+    #[arg(long, conflicts_with = "keys")]
     namespace: Option<Namespace>,
     /// The most keys per second
     #[arg(long, default_value = "500", value_parser = parse_rate)]
@@ -49,15 +49,16 @@ pub struct Arguments {
     #[arg(long, default_value = "keymend-refresh.progress", value_name = "FILE")]
     progress_file: PathBuf,
     /// Skip the keys in the progress file
-    #[arg(long, conflicts_with = "key_ids")]
+    #[arg(long, conflicts_with = "keys")]
     resume: bool,
 }
 
 impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.create_client()?;
-        if !self.key_ids.is_empty() {
-            return self.refresh_keys(context, &client, &self.key_ids, 0, &mut io::sink()).await;
+        let key_ids = self.keys.read_key_ids()?;
+        if !key_ids.is_empty() {
+            return self.refresh_keys(context, &client, &key_ids, 0, &mut io::sink()).await;
         }
         let path = &self.progress_file;
         let mut key_ids = self.select_keys(&client).await?;

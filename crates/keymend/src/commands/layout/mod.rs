@@ -5,8 +5,9 @@ mod status;
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context as _, Result, ensure};
 use clap::Subcommand;
+use keymend_crypto::HOLDER_COUNT;
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{
     ClusterState, NodeRecord, Placement, Record, estimate_moved_fraction,
@@ -93,8 +94,14 @@ async fn change_layout(
     if let (Some(cluster_status), Some(previous), Some(Record::Layout(layout))) =
         (&session.cluster_status, state.get_newest_layout(), records.last())
     {
-        let key_count: usize =
-            cluster_status.statuses.values().flat_map(|status| status.keys.by_holder_count).sum();
+        let counts = || cluster_status.statuses.values().map(|status| &status.keys);
+        let mut key_count: usize = counts().flat_map(|keys| keys.by_holder_count).sum();
+        // The keys that a node counted are in no count for some seconds after its failure.
+        if !cluster_status.errors.is_empty() {
+            let share_count: usize = counts().map(|keys| keys.held).sum();
+            let node_count = counts().len() + cluster_status.errors.len();
+            key_count = key_count.max(share_count * node_count / counts().len() / HOLDER_COUNT);
+        }
         let moved_count = (key_count as f64
             * estimate_moved_fraction(previous, &Placement::new(layout.clone())?))
         .round() as usize;
@@ -113,7 +120,10 @@ fn propose_drain(state: &ClusterState, node_ids: &[NodeId]) -> Result<Vec<Record
             "node_id {node_id} is not in the newest layout"
         );
     }
-    Ok(vec![state.propose_layout(&[], node_ids)?])
+    let layout = state.propose_layout(&[], node_ids);
+    Ok(vec![
+        layout.context("the remaining nodes cannot hold a key; add nodes in other zones first")?,
+    ])
 }
 
 fn propose_retirement(state: &ClusterState) -> Result<Vec<Record>> {

@@ -87,6 +87,10 @@ pub fn check_host(context: &Context, config: &Config) -> Result<()> {
     if let Some(path) = &config.tls_key {
         checklist.add_check("TLS key", check_private(path));
     }
+    if config.tls_key.is_some() || config.tls_certificate.is_some() {
+        let result = keymend_node::check_certificate(config).map(|()| "matches tls_key".into());
+        checklist.add_check("TLS certificate", result.map_err(Into::into));
+    }
     checklist.add_check("fsync latency", check_fsync_latency(&config.data_directory));
     checklist.add_check("audit volume", check_audit_volume(config));
     checklist.add_check("resource limits", check_limits());

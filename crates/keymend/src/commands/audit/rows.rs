@@ -1,0 +1,205 @@
+//! Verifies the `signed` events of many logs, and joins them to one row per request.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use keymend_api::format_derivation_path;
+use keymend_crypto::derivation::Tweak;
+use keymend_crypto::identity::PublicKey;
+use keymend_protocol::api::{
+    Item, LoggedPayload, Operation, Payload, RequestEvidence, SignArguments,
+};
+use keymend_protocol::cluster::ClusterState;
+use keymend_protocol::encoding::hex_array;
+use keymend_protocol::{KeyId, NodeId, RequestId};
+use serde::{Deserialize, Serialize};
+
+use crate::approval::format_timestamp;
+use crate::output::format_variant;
+
+/// One signer's `signed` event, of any release.
+#[derive(Deserialize, Serialize)]
+pub struct SignedEvent {
+    pub time_ms: u64,
+    #[serde(with = "hex_array")]
+    pub client: PublicKey,
+    pub request_id: RequestId,
+    pub key_id: KeyId,
+    #[serde(with = "hex_array")]
+    item_hash: [u8; 32],
+    pub request: Option<RequestEvidence>,
+}
+
+/// What the client's signature proves about an event. The order is ascending.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verification {
+    /// The event lacks the signature.
+    Unsigned,
+    /// The client signed `item_hash`. Without the message, the other fields are a node's claims.
+    HashOnly,
+    /// The client signed the request ID and all arguments.
+    Verified,
+}
+
+impl SignedEvent {
+    /// Returns `None` for other events. A `summary` only repeats one that the log has.
+    pub fn parse(text: &str) -> serde_json::Result<Option<Self>> {
+        let kind = text.split_once(r#""event":"#).map(|(_, rest)| rest);
+        let is_signed = kind.is_some_and(|kind| kind.starts_with(r#""signed""#));
+        is_signed.then(|| serde_json::from_str(text)).transpose()
+    }
+
+    /// Returns `None` if the event is forged. `known_payload` can supply a message that it lacks.
+    pub fn verify(
+        &self,
+        state: &ClusterState,
+        known_payload: Option<&Payload>,
+    ) -> Option<Verification> {
+        let Some(request) = &self.request else { return Some(Verification::Unsigned) };
+        if !request.verify_signatures(state.get_cluster_id(), &self.client, self.item_hash) {
+            return None;
+        }
+        let find_known_payload =
+            || known_payload.filter(|known| LoggedPayload::new(known) == request.payload).cloned();
+        let Some(payload) = request.payload.to_payload().or_else(find_known_payload) else {
+            return Some(Verification::HashOnly);
+        };
+        let operation = Operation::Sign(SignArguments {
+            key_id: self.key_id,
+            payload,
+            derivation_path: request.derivation_path.clone(),
+            tweak: request.tweak,
+        });
+        let item_hash = Item { request_id: self.request_id, operation }.compute_hash();
+        (item_hash == self.item_hash).then_some(Verification::Verified)
+    }
+
+    fn get_arguments(&self) -> Option<(&LoggedPayload, &[u32], Tweak)> {
+        let request = self.request.as_ref()?;
+        Some((&request.payload, &request.derivation_path, request.tweak))
+    }
+}
+
+/// One request.
+#[derive(Serialize)]
+pub struct Row {
+    #[serde(flatten)]
+    event: SignedEvent,
+    client_name: Option<String>,
+    cosigners: Vec<String>,
+    verification: Verification,
+    /// The nodes whose verified checkpoints cover an event of the request.
+    logged_by: BTreeSet<NodeId>,
+}
+
+/// A corrupt node can change any part, so each is needed to keep its event from hiding another.
+pub type RowKey = (PublicKey, RequestId, KeyId, [u8; 32]);
+
+/// The events of one request.
+struct RequestEvents {
+    verification: Verification,
+    /// The events with `verification` and distinct arguments, and whether the query selects those.
+    /// There are several only if nodes contradict each other about a message's hash.
+    variants: Vec<(SignedEvent, bool)>,
+    times_ms: Vec<u64>,
+    logged_by: BTreeSet<NodeId>,
+}
+
+#[derive(Default)]
+pub struct RowSet(BTreeMap<RowKey, RequestEvents>);
+
+impl RowSet {
+    pub fn add_event(
+        &mut self,
+        event: SignedEvent,
+        verification: Verification,
+        is_selected: bool,
+    ) -> RowKey {
+        let key = (event.client, event.request_id, event.key_id, event.item_hash);
+        let events = self.0.entry(key).or_insert_with(|| RequestEvents {
+            verification,
+            variants: Vec::with_capacity(1),
+            times_ms: Vec::new(),
+            logged_by: BTreeSet::new(),
+        });
+        events.times_ms.push(event.time_ms);
+        if verification > events.verification {
+            events.verification = verification;
+            events.variants.clear();
+        }
+        let is_new = |(other, _): &(SignedEvent, _)| other.get_arguments() != event.get_arguments();
+        if verification == events.verification && events.variants.iter().all(is_new) {
+            events.variants.push((event, is_selected));
+        }
+        key
+    }
+
+    /// Notes that a checkpoint of `node_id` covers events of the requests `keys`.
+    pub fn add_witness(&mut self, node_id: NodeId, keys: impl Iterator<Item = RowKey>) {
+        for key in keys {
+            self.0.entry(key).and_modify(|events| events.logged_by.extend([node_id]));
+        }
+    }
+
+    pub fn count_rows(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Returns the selected rows in the order of their median times.
+    pub fn into_rows(self, state: &ClusterState) -> Vec<Row> {
+        let mut rows = Vec::new();
+        for RequestEvents { verification, variants, mut times_ms, logged_by } in
+            self.0.into_values()
+        {
+            times_ms.sort_unstable();
+            for (event, _) in variants.into_iter().filter(|(_, is_selected)| *is_selected) {
+                let cosignatures =
+                    event.request.iter().flat_map(RequestEvidence::list_cosignatures);
+                rows.push(Row {
+                    client_name: state
+                        .get_clients()
+                        .get(&event.client)
+                        .map(|known| known.name.clone()),
+                    cosigners: cosignatures
+                        .map(|other| const_hex::encode(other.cosigner.0))
+                        .collect(),
+                    event: SignedEvent { time_ms: times_ms[times_ms.len() / 2], ..event },
+                    verification,
+                    logged_by: logged_by.clone(),
+                });
+            }
+        }
+        rows.sort_by_key(|row| row.event.time_ms);
+        rows
+    }
+}
+
+impl fmt::Display for Row {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let SignedEvent { time_ms, client, request_id, key_id, .. } = &self.event;
+        let client = self.client_name.clone().unwrap_or_else(|| const_hex::encode(client.0));
+        let time = format_timestamp(*time_ms);
+        write!(formatter, "{time} client={client:?} request_id={request_id} key_id={key_id}")?;
+        if let Some((payload, path, tweak)) = self.event.get_arguments() {
+            write!(formatter, " path={}", format_derivation_path(path))?;
+            if tweak != Tweak::None {
+                write!(formatter, " tweak=taproot")?;
+            }
+            if let Tweak::TaprootMerkleRoot(root) = tweak {
+                write!(formatter, " merkle_root={}", const_hex::encode(root))?;
+            }
+            let (name, bytes) = match payload {
+                LoggedPayload::Message(message) => ("message", message.as_slice()),
+                LoggedPayload::MessageSha256(hash) => ("message_sha256", hash.as_slice()),
+                LoggedPayload::Digest(digest) => ("digest", digest.as_slice()),
+            };
+            write!(formatter, " {name}={}", const_hex::encode(bytes))?;
+        }
+        if !self.cosigners.is_empty() {
+            write!(formatter, " cosigners={}", self.cosigners.join(","))?;
+        }
+        let node_ids: Vec<_> = self.logged_by.iter().map(NodeId::to_string).collect();
+        write!(formatter, " logged_by={} {}", node_ids.join(","), format_variant(self.verification))
+    }
+}

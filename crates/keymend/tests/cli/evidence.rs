@@ -1,0 +1,158 @@
+//! `audit query`, `cluster history` and request IDs.
+
+use std::fs;
+use std::path::PathBuf;
+
+use keymend_protocol::NodeId;
+use keymend_store::audit::{AuditLog, AuditOptions, CheckpointSigner, list_log_files};
+use serde_json::{Value, json};
+
+use crate::support::{APPROVAL, Workspace, wait_until};
+
+const UUID: &str = "00112233-4455-6677-8899-aabbccddeeff";
+
+#[track_caller]
+fn run_for_rows(workspace: &Workspace, expected_code: i32, command: &str) -> Vec<Value> {
+    let (output, _) = workspace.run_with_code(expected_code, &format!("{command} --json"));
+    output.lines().map(|line| line.parse().unwrap()).collect()
+}
+
+fn wait_for_checkpoints(workspace: &Workspace, row_count: usize) -> Vec<Value> {
+    let mut rows = Vec::new();
+    wait_until("checkpoints of 3 nodes cover each request", || {
+        rows = run_for_rows(workspace, 0, "audit query --logs .");
+        let is_covered = |row: &&Value| row["logged_by"][2].is_u64() && row["request"].is_object();
+        rows.iter().filter(is_covered).count() == row_count
+    });
+    rows
+}
+
+fn find_log_file(workspace: &Workspace, node_id: &Value) -> PathBuf {
+    let directory = workspace.get_path(&format!("node-{node_id}/data/audit"));
+    list_log_files(&directory).unwrap()[0].get_path()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn query_shows_who_signed_what_after_the_loss_of_any_two_disks() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let [ecdsa, bip340, ed25519] = ["ecdsa-secp256k1", "bip340", "ed25519"]
+        .map(|scheme| workspace.run_command(&format!("key create --scheme {scheme}")));
+    let digest = "ab".repeat(32);
+    let sign =
+        format!("sign {ecdsa} --digest {digest} --derivation-path m/0/7 --request-id {UUID}");
+    assert_eq!(workspace.run_json(&sign)["request_id"], UUID.replace('-', ""));
+    workspace.run_command(&sign);
+    let rows = (0..5).map(|index| format!("{bip340},0{index},taproot,{digest}\n"));
+    workspace.write_file(
+        "batch.csv",
+        format!("key_id,message,tweak,merkle_root\n{}", String::from_iter(rows)),
+    );
+    let results = run_for_rows(&workspace, 0, "sign --batch batch.csv");
+    workspace.write_file("long", [7; 1000]);
+    workspace.run_command(&format!("sign {ed25519} --message-file long"));
+    assert_eq!(wait_for_checkpoints(&workspace, 7).len(), 7);
+    cluster.kill_all_nodes();
+
+    for mask in (0..32_u32).filter(|mask| mask.count_ones() == 3) {
+        let node_ids = (1..=5).filter(|node_id| mask >> (node_id - 1) & 1 == 1);
+        let logs: String = node_ids.map(|node_id| format!(" node-{node_id}")).collect();
+        let output = workspace.run_command(&format!("audit query {ecdsa} --logs {logs}"));
+        let expected = format!("key_id={ecdsa} path=m/0/7 digest={digest} logged_by=");
+        assert!(output.contains(" client=\"testbed\" ") && output.contains(&expected), "{output}");
+        assert!(output.ends_with(" verified") && output.lines().count() == 1, "{output}");
+        let output = workspace.run_command(&format!("audit query {bip340} --logs {logs}"));
+        assert_eq!(output.matches(" verified").count(), 5, "{output}");
+    }
+    let request_id = results[3]["request_id"].as_str().unwrap();
+    workspace.write_file("keys.txt", format!("{bip340}\r\n{ecdsa}\r\n"));
+    for (filter, expected) in [
+        (&*format!("--request-id {request_id} --message 03"), &["verified"][..]),
+        (&format!("--request-id {request_id} --message 04"), &[]),
+        ("--keys-from keys.txt --client testbed --since 2020-01-01", &["verified"; 6]),
+        ("--derivation-path m/0/7", &["verified"]),
+        ("--derivation-path m/0/8", &[]),
+        ("--until 2020-01-01T00:00:00Z", &[]),
+        (&ed25519, &["hash_only"]),
+        ("--message-file long", &["verified"]),
+    ] {
+        let rows = run_for_rows(&workspace, 0, &format!("audit query {filter} --logs ."));
+        assert!(rows.iter().map(|row| &row["verification"]).eq(expected), "{filter}: {rows:?}");
+    }
+    workspace.expect_error(2, "audit query --max-rows 6 --logs .", "more than --max-rows 6");
+    workspace.expect_error(2, "audit query --client other --logs .", "has no client");
+    fs::create_dir(workspace.get_path("empty")).unwrap();
+    workspace.expect_error(2, "audit query --logs . empty", "has no directory with");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn query_rejects_forged_events_and_reports_a_modified_log() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    let batch = workspace.run_command(&format!("sign {key_id} --message c0ffee --prepare"));
+    workspace.write_file("batch.json", batch);
+    let cosigner = workspace.run_command("cosigner keygen cosigner.key");
+    let cosignature =
+        workspace.run_command("cosigner approve batch.json --cosigner-key cosigner.key --yes");
+    workspace.run_command(&format!("sign --prepared batch.json --cosignature {cosignature}"));
+    let [row] = wait_for_checkpoints(&workspace, 1).try_into().unwrap();
+    assert_eq!((&row["cosigners"], &row["verification"]), (&json!([cosigner]), &json!("verified")));
+    cluster.kill_all_nodes();
+    let path = find_log_file(&workspace, &row["logged_by"][0]);
+    let text = fs::read_to_string(&path).unwrap();
+    let line = text.lines().find(|line| line.contains("\"c0ffee\"")).unwrap();
+    for (pointer, value) in [
+        ("/request/payload/message", json!("c0ffef")),
+        ("/request/expires_at_ms", json!(1)),
+        (
+            "/request/cosignatures",
+            json!(format!("{}{}", row["client"].as_str().unwrap(), "00".repeat(64))),
+        ),
+        ("/key_id", json!("00".repeat(40))),
+    ] {
+        let mut event = line.parse::<Value>().unwrap()["event"].take();
+        event["request"]["cosignatures"] = json!("");
+        *event.pointer_mut(pointer).unwrap() = value;
+        let directory = workspace.get_path("forged");
+        let signer = CheckpointSigner::new([0; 32], |_| [0; 64]);
+        let mut log = AuditLog::open(&directory, AuditOptions::default(), signer).unwrap();
+        log.append_events(&[event.to_string()]).unwrap();
+        workspace.expect_error(4, "audit query --logs forged", "has a forged event");
+        assert_eq!(run_for_rows(&workspace, 4, "audit query --logs ."), std::slice::from_ref(&row));
+        fs::remove_dir_all(directory).unwrap();
+    }
+
+    fs::write(&path, text.replace(line, "")).unwrap();
+    workspace.expect_error(4, "audit query --logs .", "sequence number is");
+    let rows = run_for_rows(&workspace, 4, "audit query --logs .");
+    assert_eq!(rows[0]["logged_by"], json!(row["logged_by"].as_array().unwrap()[1..]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_names_the_approvers_of_each_change_after_their_retirement() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
+    workspace.run_command("key create --scheme ed25519 --count 3");
+    workspace.write_file("keys.txt", workspace.run_command("key list"));
+    assert!(workspace.run_command("key refresh --keys-from keys.txt").contains(" 3"));
+    let disabling = workspace.run_json(&format!("key disable --keys-from keys.txt {APPROVAL}"));
+    assert_eq!(workspace.run_command("key list --status disabled").lines().count(), 3);
+    let [first, second] =
+        ["a", "b"].map(|name| workspace.run_command(&format!("operator keygen {name}.key")));
+    let rotation = workspace.run_json(&format!(
+        "operator rotate --operator {first} --operator {second} {APPROVAL} --operator-key a.key --operator-key b.key"
+    ));
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    let entries = run_for_rows(&workspace, 0, "--cluster outdated.json cluster history");
+    assert!(entries[0]["effects"][0].as_str().unwrap().starts_with("Create a cluster"));
+    let [.., previous, last] = &entries[..] else { panic!("{entries:?}") };
+    for (entry, report, approver_count) in [(previous, disabling, 2), (last, rotation, 4)] {
+        assert_eq!((&entry["digest"], &entry["effects"]), (&report["digest"], &report["effects"]));
+        let approvers = entry["approved_by"].as_array().unwrap();
+        assert_eq!(approvers.len(), approver_count);
+        assert!(approvers.contains(&entry["submitted_by"]));
+        assert!(approvers.iter().any(|other| other["public_key"] == report["approved_by"][0]));
+    }
+}
