@@ -95,7 +95,7 @@ start that can read nothing, and a second file can be missing from a backup, so 
 ## Zeros
 
 A record that read as zeros at the start and again at its reuse was overwritten. We had rejected a pattern for free space, because it
-wastes the zeros of existing files. That costs a file's size once, which is less than a share.
+wastes the zeros of existing files. That at most doubles a file, once.
 
 | Option | Verdict |
 |---|---|

@@ -21,15 +21,25 @@ impl SlotFile {
                 extents.extend(find_misread_extent(extent, &content));
             }
         }
-        extents.into_iter().for_each(|extent| self.quarantine_zeros(extent));
+        extents.into_iter().for_each(|extent| self.quarantine_misread_blocks(extent));
         Ok(())
     }
 
-    /// Quarantines the blocks of `extent` that have read as zeros.
-    pub(super) fn quarantine_zeros(&mut self, extent: Extent) {
+    /// Quarantines the blocks of `extent` that have read as zeros or as free.
+    pub(super) fn quarantine_misread_blocks(&mut self, extent: Extent) {
         let blocks = extent.get_blocks().map(|first_block| Extent { first_block, block_count: 1 });
-        let zeroed_blocks = blocks.filter_map(|block| self.zeroed_space.reserve_extent(block));
-        self.quarantine.extend(zeroed_blocks.map(|block| block.first_block));
+        let unused_blocks = blocks.filter_map(|block| {
+            (self.zeroed_space.reserve_extent(block))
+                .or_else(|| self.free_space.reserve_extent(block))
+        });
+        self.quarantine.extend(unused_blocks.map(|block| block.first_block));
+    }
+
+    /// Returns whether `content` is newer than its key's loaded record, and not from a failed batch.
+    pub(super) fn is_newer_record(&self, content: &ExtentContent) -> bool {
+        let ExtentContent::Record(header, _) = content else { return false };
+        self.pending_erasures.is_empty()
+            && self.index.get(&header.key).is_some_and(|entry| entry.sequence < header.sequence)
     }
 
     /// Schedules the conversion of all zeros to free space.

@@ -43,6 +43,8 @@ impl SlotFile {
                     Some(extent) => misread_extents.push(extent),
                     None => continue,
                 }
+            } else if self.is_newer_record(&content) {
+                misread_extents.push(extent);
             }
             for block in extent.first_block..extent.get_end_block() {
                 if self.free_space.find_extent(block).is_none() {
@@ -56,7 +58,7 @@ impl SlotFile {
         self.scrub_position =
             if is_pass_complete { FIRST_RECORD_BLOCK } else { scanner.get_position() };
 
-        misread_extents.into_iter().for_each(|extent| self.quarantine_zeros(extent));
+        misread_extents.into_iter().for_each(|extent| self.quarantine_misread_blocks(extent));
         // V5: repeat an erasure that the device acknowledged and lost. The next batch first moves
         // the current records out of its page (R7).
         for first_block in unerased_blocks {

@@ -52,7 +52,7 @@ pub(super) struct SlotFile {
     pub(super) sequence_limit: u64,
     pub(super) scrub_position: u32,
     /// Free extents that are not yet durably erased.
-    pending_erasures: Vec<Extent>,
+    pub(super) pending_erasures: Vec<Extent>,
     /// Whether all of `pending_erasures` have been overwritten since the last failure.
     are_erasures_written: bool,
 }

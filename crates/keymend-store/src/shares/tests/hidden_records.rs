@@ -61,6 +61,21 @@ fn record_that_reads_as_zeros_through_starts_and_writes_returns_afterwards() {
     }
 }
 
+/// The start reads the file as it was before the last write.
+#[test]
+fn scrub_keeps_a_newer_record_in_free_space() {
+    let (file, mut store, mut expected) = create_populated_store();
+    let stale_file = FaultyFile::from_bytes(file.lock_state().durable_bytes.clone());
+    let batch = vec![([3; 40], Some(vec![7; 3000]))];
+    write_batch(&mut store, &batch).unwrap();
+    apply_batch(&mut expected, &batch);
+    let mut store = open_store(&stale_file).0;
+    stale_file.lock_state().durable_bytes = file.lock_state().durable_bytes.clone();
+    scrub_file(&mut store, 4096);
+    assert_eq!(erase_superseded_damage(&mut store), [Content::UnloadedRecord]);
+    assert!(open_store(&stale_file).1 == expected);
+}
+
 /// Releases up to 0.2.0-alpha.1 left zeros in their free space.
 #[test]
 fn zeros_become_free_space_only_on_command() {
