@@ -89,4 +89,4 @@ The rates differ, so this does not isolate the bound. The hot key's timely rate 
 requests that the SDK keeps retrying, and have not tested that.
 
 On one shared machine, `slow-links.toml` had no late request during the cut, and 1,695 in the 1.3 s in which the zone returned and one of its nodes was
-rebuilt. `zone-rebuild-burst.toml` fails at the same moment. Links, setups and pool refills for 16 nodes all start then. We have not isolated which of them matters.
+rebuilt. `zone-rebuild-burst.toml` fails at the same moment. Links, setups and pool refills for 16 nodes all start then. [zone-return.md](zone-return.md) has the causes.
