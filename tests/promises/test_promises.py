@@ -1,18 +1,19 @@
 """Records one seeded history. Every check must accept it, and must reject a falsified copy."""
 
 import os
-import shutil
 from pathlib import Path
 
 import check
 import pytest
 import store_checks
+from blake3 import blake3
 from check import CHECKS
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from history import read_history
 from node_checks import list_final_keys
 from record import record_history
 from request_checks import list_operations_with_quorum
-from store_reader import list_unerased_keys, unseal_records
+from store_reader import list_unerased_keys
 
 KEYMEND_BINARY = Path(os.environ["KEYMEND_BINARY"])
 FALSIFIERS = []
@@ -291,16 +292,21 @@ def refuse_every_bulk_item(history, patch):
             )
 
 
-def test_finds_a_replaced_record_unless_its_page_has_damage(history, tmp_path):
-    directory = max(history.directory.glob("node-1-*"))
-    sealing_key = directory / "sealing.key"
-    records = unseal_records(directory / "archive/shares", sealing_key)
-    newest = {record[1]: record for record in records}
-    _, key_id, _, replaced = next(r for r in records if r[2] and r[0] < newest[r[1]][0])
-    shutil.copy(directory / "data/identity", tmp_path)
-    for neighbor, expected in ((b"F", [key_id]), (b"x", [])):
-        pages = [b"", neighbor * 512 + replaced, newest[key_id][3]]
-        (tmp_path / "shares").write_bytes(b"".join(page.ljust(65536, b"\0") for page in pages))
+def test_finds_a_replaced_record_unless_its_page_has_damage(tmp_path):
+    sealing_key, key_id = tmp_path / "sealing.key", bytes(range(40))
+    sealing_key.write_text(bytes(32).hex())
+    (tmp_path / "identity").write_bytes(bytes(64))
+    subkey = blake3(bytes(20) + b"shares", key=bytes(32)).digest()
+
+    def seal_record(sequence):
+        header = b"kmsr" + (1).to_bytes(4, "little") + sequence.to_bytes(8, "little") + key_id
+        salt = bytes([sequence]) * 24
+        cipher = AESGCM(blake3(salt, key=subkey).digest())
+        return header + salt + cipher.encrypt(bytes(12), b"v", header)
+
+    for neighbor, expected in ((b"F", [key_id.hex()]), (b"x", [])):
+        pages = [b"", neighbor * 512 + seal_record(1), seal_record(2)]
+        (tmp_path / "shares").write_bytes(b"".join(page.ljust(4096, b"\0") for page in pages))
         assert list_unerased_keys(tmp_path / "shares", sealing_key) == expected
 
 
