@@ -4,7 +4,7 @@
 //! crate hashes such short inputs one at a time, so this module repeats its compression function
 //! in a form that handles 16 inputs per instruction. A test compares the two.
 
-use multiversion::multiversion;
+use multiversion::{multiversion, target::target_cfg_f};
 
 use super::{
     BitColumn, BitColumns, LeafSeeds, ScalarColumn, SecretArray, Seeds, UNUSED_BYTES, Values, Word,
@@ -102,11 +102,11 @@ pub(super) fn hash_values<const HALF: usize, const N: usize>(
     first_index: u32,
     hashes: &mut Values<N>,
 ) {
-    let key = read_key(key);
+    let (key, has_avx512) = (read_key(key), target_cfg_f!(target_feature = "avx512f"));
     for index in 0..HALF {
         let first = read_message(values, &[0; 16], first_index, index);
         let second = read_message(values, &[0; 16], first_index, HALF + index);
-        let blocks = compress_twice(&key, [&first, &second], [0, 0]);
+        let blocks = compress_twice(&key, [&first, &second], [0, 0], has_avx512);
         for word in 0..4 {
             hashes[word][index] = blocks[0][word].to_le_bytes();
             hashes[word][HALF + index] = blocks[1][word].to_le_bytes();
@@ -123,10 +123,10 @@ fn expand_values<const N: usize, const WORD_COUNT: usize>(
     first_index: u32,
     output: &mut [[Word; N]; WORD_COUNT],
 ) {
-    let key = read_key(key);
+    let (key, has_avx512) = (read_key(key), target_cfg_f!(target_feature = "avx512f"));
     for index in 0..N {
         let message = read_message(values, shift, first_index, index);
-        let blocks = compress_twice(&key, [&message, &message], [0, 1]);
+        let blocks = compress_twice(&key, [&message, &message], [0, 1], has_avx512);
         for word in 0..WORD_COUNT {
             output[word][index] = blocks[word / 16][word % 16].to_le_bytes();
         }
@@ -157,9 +157,15 @@ fn read_message<const N: usize>(
 
 /// Returns the output block with the number `counters[n]` of the hash of each `messages[n]`.
 ///
-/// The two compressions are interleaved, because one alone waits for its own results.
+/// The two compressions are interleaved, because one alone waits for its own results. With the
+/// 32 registers of AVX-512, their 8 independent calls of `G` also alternate line by line.
 #[inline(always)]
-fn compress_twice(key: &[u32; 8], messages: [&[u32; 16]; 2], counters: [u32; 2]) -> [[u32; 16]; 2] {
+fn compress_twice(
+    key: &[u32; 8],
+    messages: [&[u32; 16]; 2],
+    counters: [u32; 2],
+    has_avx512: bool,
+) -> [[u32; 16]; 2] {
     let mut states = [[0; 16]; 2];
     for (state, counter) in states.iter_mut().zip(counters) {
         state[..8].copy_from_slice(key);
@@ -167,15 +173,15 @@ fn compress_twice(key: &[u32; 8], messages: [&[u32; 16]; 2], counters: [u32; 2])
         state[12..].copy_from_slice(&[counter, 0, INPUT_SIZE, FLAGS]);
     }
     unroll!(round in [0, 1, 2, 3, 4, 5, 6] {
-        // Steps 0 to 3 mix the columns of the 4 by 4 state, and steps 4 to 7 its diagonals.
-        unroll!(step in [0, 1, 2, 3, 4, 5, 6, 7] {
-            let slope = step / 4;
-            let (a, b) = (step % 4, 4 + (step + slope) % 4);
-            let (c, d) = (8 + (step + 2 * slope) % 4, 12 + (step + 3 * slope) % 4);
-            for (state, message) in states.iter_mut().zip(messages) {
-                mix_words(state, [a, b, c, d], message[SCHEDULE[round][2 * step]], [16, 12]);
-                mix_words(state, [a, b, c, d], message[SCHEDULE[round][2 * step + 1]], [8, 7]);
-            }
+        unroll!(first_step in [0, 4] {
+            unroll!(outer in [0, 1, 2, 3] {
+                unroll!(block in [0, 1] {
+                    unroll!(inner in [0, 1, 2, 3] {
+                        let (offset, line) = if has_avx512 { (inner, outer) } else { (outer, inner) };
+                        mix_words(&mut states[block], messages[block], round, first_step + offset, line);
+                    });
+                });
+            });
         });
     });
     for word in 0..8 {
@@ -187,11 +193,18 @@ fn compress_twice(key: &[u32; 8], messages: [&[u32; 16]; 2], counters: [u32; 2])
     states
 }
 
-/// One half of BLAKE3's function `G`.
+/// Runs one of the 4 lines of BLAKE3's function `G`: an addition, an XOR and a rotation.
+///
+/// Steps 0 to 3 mix the columns of the 4 by 4 state, and steps 4 to 7 its diagonals.
 #[inline(always)]
-fn mix_words(state: &mut [u32; 16], [a, b, c, d]: [usize; 4], input: u32, rotations: [u32; 2]) {
-    state[a] = state[a].wrapping_add(input).wrapping_add(state[b]);
-    state[d] = (state[d] ^ state[a]).rotate_right(rotations[0]);
-    state[c] = state[c].wrapping_add(state[d]);
-    state[b] = (state[b] ^ state[c]).rotate_right(rotations[1]);
+fn mix_words(state: &mut [u32; 16], message: &[u32; 16], round: usize, step: usize, line: usize) {
+    let slope = step / 4;
+    let (a, b) = (step % 4, 4 + (step + slope) % 4);
+    let (c, d) = (8 + (step + 2 * slope) % 4, 12 + (step + 3 * slope) % 4);
+    let (sum, addend, rotated, input) = match line % 2 {
+        0 => (a, b, d, message[SCHEDULE[round][2 * step + line / 2]]),
+        _ => (c, d, b, 0),
+    };
+    state[sum] = state[sum].wrapping_add(input).wrapping_add(state[addend]);
+    state[rotated] = (state[rotated] ^ state[sum]).rotate_right([16, 12, 8, 7][line]);
 }
