@@ -300,9 +300,11 @@ impl Driver {
     fn run_jobs(&mut self) -> Instant {
         let start = self.update_time();
         let mut now = start;
-        while let Some(job) =
-            self.scheduler.take_inline_job(now - start, self.pacer.get_wake_interval())
-        {
+        while let Some(job) = self.scheduler.take_inline_job(
+            now - start,
+            self.pacer.get_wake_interval(),
+            self.pacer.get_signing_share(),
+        ) {
             let completion = job.run();
             let job_start = std::mem::replace(&mut now, self.update_time());
             self.scheduler.record_duration(now - job_start);

@@ -83,6 +83,11 @@ impl Pacer {
         scale_interval(MAX_WRITE_INTERVAL, self.signing_share + background_share)
     }
 
+    /// Returns the recent share of time in which the thread was busy with other than background work.
+    pub fn get_signing_share(&self) -> f32 {
+        self.signing_share
+    }
+
     /// Returns the least time between two wake-ups.
     pub fn get_wake_interval(&self) -> Duration {
         self.get_write_interval(Priority::Signing).min(MAX_WAKE_INTERVAL)

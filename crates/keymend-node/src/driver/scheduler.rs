@@ -10,6 +10,8 @@ use crate::workers::{BACKGROUND_NICE_INCREMENT, PoolOptions, WorkerPool};
 /// The most time that one turn of the event loop spends on jobs. Without a limit, an overload would
 /// queue in the sockets, where the protocol can neither see nor refuse it (S6).
 const INLINE_BUDGET: Duration = Duration::from_micros(500);
+/// Above this busy share, the event loop leaves all jobs to a pool that can use another core.
+const MAX_INLINE_BUSY_SHARE: f32 = 0.7;
 
 /// Runs signing jobs on the event loop while they fit into a turn, which saves two wake-ups each.
 /// The excess goes to a pool, so a hot key can use several cores. Background jobs never run on the
@@ -18,6 +20,7 @@ pub(super) struct Scheduler<J, R> {
     signing_jobs: VecDeque<J>,
     background_jobs: Vec<J>,
     mean_duration: Duration,
+    has_several_threads: bool,
     signing_pool: WorkerPool<J, R>,
     background_pool: WorkerPool<J, R>,
 }
@@ -43,6 +46,7 @@ impl<J: Send + 'static, R: 'static> Scheduler<J, R> {
             signing_jobs: VecDeque::new(),
             background_jobs: Vec::new(),
             mean_duration: Duration::from_micros(100),
+            has_several_threads: max_thread_count > 1,
             signing_pool: create_pool(
                 Priority::Signing,
                 max_thread_count,
@@ -71,7 +75,15 @@ impl<J: Send + 'static, R: 'static> Scheduler<J, R> {
 
     /// Returns the next job for the event loop, which has spent `elapsed` on jobs in this turn.
     /// Jobs that will not fit into the turn start in the pool at once. A paced turn may use half its `interval`.
-    pub fn take_inline_job(&mut self, elapsed: Duration, interval: Duration) -> Option<J> {
+    pub fn take_inline_job(
+        &mut self,
+        elapsed: Duration,
+        interval: Duration,
+        busy_share: f32,
+    ) -> Option<J> {
+        if self.has_several_threads && busy_share > MAX_INLINE_BUSY_SHARE {
+            return None;
+        }
         let remaining_time = INLINE_BUDGET.max(interval / 2).checked_sub(elapsed)?;
         let job = self.signing_jobs.pop_front()?;
         let fitting_count = remaining_time.div_duration_f32(self.mean_duration) as usize;
@@ -123,6 +135,18 @@ mod tests {
         assert!(thread_ids.len() <= 4, "{} threads", thread_ids.len());
     }
 
+    #[test]
+    fn saturated_event_loop_runs_jobs_only_on_a_single_core() {
+        for (thread_count, busy_share, expected) in
+            [(1, 1.0, true), (2, 0.5, true), (2, 1.0, false)]
+        {
+            let mut scheduler = Scheduler::new(thread_count, |()| (), |_, _| ());
+            scheduler.add_job(Priority::Signing, ());
+            let job = scheduler.take_inline_job(Duration::ZERO, Duration::ZERO, busy_share);
+            assert_eq!(job.is_some(), expected, "{thread_count} threads at {busy_share}");
+        }
+    }
+
     /// R9: background jobs run only in their own pool. S6: a turn's inline jobs are limited.
     #[test]
     fn runs_signing_jobs_inline_up_to_the_budget_and_background_jobs_never() {
@@ -134,7 +158,7 @@ mod tests {
         }
         let mut inline_count = 0;
         while let Some(job) =
-            scheduler.take_inline_job(inline_count * INLINE_BUDGET / 10, Duration::ZERO)
+            scheduler.take_inline_job(inline_count * INLINE_BUDGET / 10, Duration::ZERO, 0.0)
         {
             assert_eq!(job, Priority::Signing);
             inline_count += 1;
