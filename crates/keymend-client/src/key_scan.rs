@@ -70,11 +70,13 @@ impl KeyScan {
         let is_fast = result.as_ref().is_ok_and(|page| page.duration < MAX_PAGE_DURATION);
         self.window = if is_fast { self.window + 2 } else { self.window / 2 }.min(MAX_WINDOW);
         let RangePage { keys, frontier, .. } = result?;
-        if let Frontier::Key(key_id) = frontier {
-            let width = get_position(Some(key_id)) - get_position(range.cursor.after);
+        let start = get_position(range.cursor.after);
+        self.step = match frontier {
             // The widths of pages vary by a few percent, and a gap costs a round trip.
-            self.step = (width - width / 7).max(1);
-        }
+            Frontier::Key(key_id) => ((get_position(Some(key_id)) - start) / 7 * 6).max(1),
+            // The rest of the cell fits one page. A corrupt node may have made the step tiny.
+            Frontier::End => self.step.max(u64::MAX - start),
+        };
         match frontier {
             Frontier::Key(key_id) if frontier < range.end => range.cursor.after = Some(key_id),
             _ => drop(self.ranges.pop_front()),
@@ -96,9 +98,9 @@ impl KeyScan {
                 continue;
             }
             let (mut cursor, end) = (range.cursor, range.end);
-            let boundary =
-                (get_position(cursor.after).checked_add(self.step).map(build_last_key_id))
-                    .filter(|key_id| Frontier::Key(*key_id) < end);
+            let position = get_position(cursor.after).saturating_add(self.step);
+            let boundary = Some(build_last_key_id(position))
+                .filter(|key_id| position < u64::MAX && Frontier::Key(*key_id) < end);
             range.end = boundary.map_or(end, Frontier::Key);
             range.start_request(self.client.clone(), self.namespace);
             request_count += 1;

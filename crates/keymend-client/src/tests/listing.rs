@@ -110,3 +110,21 @@ async fn scan_returns_every_key_once_and_in_order_and_continues_after_an_error()
     }
     assert!(listed == expected && error_count > 0, "{} keys, {error_count} errors", listed.len());
 }
+
+/// P6
+#[tokio::test]
+async fn one_page_with_a_tiny_frontier_does_not_prolong_a_scan() {
+    let cluster = MockCluster::start().await;
+    let state = cluster.get_state();
+    cluster.set_script(move |arrival_index, _, _| {
+        let mut cursor = Cursor::decode(&state, &[]).unwrap();
+        cursor.after = Some(crate::KeyId([0; _]));
+        let next_cursor = (arrival_index == 0).then(|| cursor.encode());
+        Reply::Answer(Response::KeyPage(KeyPage { keys: Vec::new(), next_cursor }))
+    });
+    let (mut scan, mut page_count) = (cluster.create_client().scan_keys(None).unwrap(), 0);
+    while scan.fetch_page().await.unwrap().is_some() {
+        page_count += 1;
+        assert!(page_count < 10);
+    }
+}
