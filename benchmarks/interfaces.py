@@ -1,28 +1,33 @@
 """Times each operation through plain HTTP, the Rust SDK, the Python SDK and the CLI.
 
-It needs the Python SDK, `cargo build --release --bin keymend --example operations`, and a local
-cluster. It lists the namespace `default`, and leaves its own Ed25519 keys in `benchmark`. Any error
-ends the run.
+It needs the Python SDK, `cryptography`, `cargo build --release --bin keymend --example operations`,
+and a local cluster. It lists the namespace `default`, and leaves its own Ed25519 keys in
+`benchmark`. Any error ends the run.
 """
 
 import argparse
 import atexit
 import http.client
 import json
-import multiprocessing
 import os
 import random
+import ssl
 import statistics
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Callable
-from concurrent.futures import Executor, ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlencode
 
-from keymend import Client, ClientKey, ClusterState, SignRequest, _items
-from keymend._transport import _create_tls_context
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from keymend import Client, ClusterState, SignRequest
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "tests" / "promises"))
+from encoding import compute_root, hash_item
 
 RELEASE_DIRECTORY = Path(__file__).resolve().parents[1] / "target" / "release"
 NAMESPACE = "benchmark"
@@ -42,31 +47,36 @@ REPEAT_COUNTS = {
 
 
 class PlainHttp:
-    """One HTTP/1.1 connection to node 1. It signs requests, and verifies no result."""
+    """One HTTP/1.1 connection to node 1. It signs requests, and verifies no TLS key or result."""
 
     def __init__(self, directory: Path) -> None:
         self.state = ClusterState.from_file(directory / "cluster.json")
-        self.key = ClientKey.from_file(directory / "client.key")
-        context = _create_tls_context(self.state.current_incarnations[1].public_key)
+        seed = bytes.fromhex((directory / "client.key").read_text().split()[-1])
+        self.key = Ed25519PrivateKey.from_private_bytes(seed)
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
         self.connection = http.client.HTTPSConnection(
             self.state.nodes[1].api_address, context=context
         )
 
-    def send_items(self, method: str, items: list[_items.Item[Any]]) -> Any:
+    def send_items(self, operation: str, items: list[dict[str, Any]]) -> Any:
+        items = [item | {"request_id": os.urandom(16).hex()} for item in items]
+        client = self.key.public_key().public_bytes_raw()
         expires_at_ms = int(1000 * time.time()) + 60_000
-        hashes = [item.item_hash for item in items]
-        header, proofs = self.key.sign_batch(self.state.cluster_id, expires_at_ms, hashes)
-        target, body = items[0].path, None
-        if method == "GET":
-            target += "?" + "&".join(f"{name}={value}" for name, value in items[0].fields.items())
+        root = compute_root([hash_item(operation, item) for item in items])
+        signed = self.state.cluster_id + client + expires_at_ms.to_bytes(8) + root
+        signature = self.key.sign(b"keymend/1/request\0" + signed)
+        headers = {"Authorization": f"Keymend {client.hex()}.{expires_at_ms}.{signature.hex()}"}
+        if operation == "list":
+            self.connection.request("GET", f"/v1/keys?{urlencode(items[0])}", None, headers)
         else:
-            pairs = zip(items, proofs, strict=True)
-            body = json.dumps({"items": [i.fields | {"proof": proof.hex()} for i, proof in pairs]})
-        self.connection.request(method, target, body, {"Authorization": header})
+            self.connection.request(
+                "POST", f"/v1/{operation}", json.dumps({"items": items}), headers
+            )
         return json.load(self.connection.getresponse())
 
-    def send_batch(self, items: list[_items.Item[Any]]) -> list[Any]:
-        outcomes = self.send_items("POST", items)["results"]
+    def send_batch(self, operation: str, items: list[dict[str, Any]]) -> list[Any]:
+        outcomes = self.send_items(operation, items)["results"]
         return check_results([o.get("result") or RuntimeError(o["error"]) for o in outcomes])
 
     def get_status(self) -> object:
@@ -74,21 +84,23 @@ class PlainHttp:
         return json.load(self.connection.getresponse())["state"]
 
     def sign_messages(self, requests: list[SignRequest]) -> list[Any]:
-        return self.send_batch([_items.build_sign_item(r, os.urandom(16)) for r in requests])
+        return self.send_batch(
+            "sign", [{"key_id": r.key_id, "message": r.message.hex()} for r in requests]
+        )
 
     def create_keys(self, count: int) -> list[str]:
-        arguments = self.key, NAMESPACE, "ed25519"
-        items = [_items.build_create_item(*arguments, os.urandom(16)) for _ in range(count)]
-        return [key["key_id"] for key in self.send_batch(items)]
+        items = count * [{"namespace": NAMESPACE, "scheme": "ed25519"}]
+        return [key["key_id"] for key in self.send_batch("create", items)]
 
     def refresh_keys(self, key_ids: list[str]) -> list[Any]:
-        return self.send_batch([_items.build_refresh_item(self.key, k) for k in key_ids])
+        return self.send_batch("refresh", [{"key_id": key_id} for key_id in key_ids])
 
     def count_keys(self) -> int:
         key_count, cursor = 0, ""
         while cursor is not None:
-            item = _items.build_list_item("default", bytes.fromhex(cursor), 10_000)
-            page = self.send_items("GET", [item])
+            page = self.send_items(
+                "list", [{"namespace": "default", "cursor": cursor, "limit": 10_000}]
+            )
             key_count, cursor = key_count + len(page["keys"]), page["next_cursor"]
         return key_count
 
@@ -96,8 +108,7 @@ class PlainHttp:
 class PythonSdk:
     """The blocking client."""
 
-    def __init__(self, directory: Path, executor: Executor | None = None) -> None:
-        self.executor = executor
+    def __init__(self, directory: Path) -> None:
         self.client = Client.from_files(directory / "cluster.json", directory / "client.key")
         atexit.register(self.client.close)
 
@@ -116,7 +127,7 @@ class PythonSdk:
         return check_results(self.client.refresh_keys(key_ids))
 
     def count_keys(self) -> int:
-        return sum(1 for _ in self.client.list_keys("default", executor=self.executor))
+        return sum(1 for _ in self.client.list_keys("default"))
 
 
 class CommandLine:
@@ -211,9 +222,6 @@ def run_benchmark() -> None:
         "http": lambda directory: create_runner(PlainHttp(directory)),
         "rust": create_rust_runner,
         "python": lambda directory: create_runner(PythonSdk(directory)),
-        "pool": lambda directory: create_runner(
-            PythonSdk(directory, ProcessPoolExecutor(16, multiprocessing.get_context("spawn")))
-        ),
         "cli": lambda directory: create_runner(CommandLine(directory)),
     }
     parser = argparse.ArgumentParser(description=__doc__)

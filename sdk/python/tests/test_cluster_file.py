@@ -1,53 +1,26 @@
 """The client keeps its cluster file current."""
 
-import errno
-import fcntl
-import json
-import os
 import shutil
 import subprocess
 from pathlib import Path
 
-import pytest
 from local_cluster import BINARY, TIMEOUT_S
 
-from keymend import Client, ClusterState
-from keymend._state_file import merge_into_file
+from keymend import Client
 
 APPROVAL = "--operator-key operator-1.key --operator-key operator-2.key"
 
 
-def emulate_nfs(monkeypatch):
-    flock = fcntl.flock
-
-    def lock_if_writable(file, operation):
-        if (
-            operation == fcntl.LOCK_EX
-            and fcntl.fcntl(file, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDONLY
-        ):
-            raise OSError(errno.EBADF, "Bad file descriptor")
-        flock(file, operation)
-
-    monkeypatch.setattr(fcntl, "flock", lock_if_writable)
-
-
-def emulate_bind_mount(monkeypatch):
-    def refuse_rename(*_):
-        raise OSError(errno.EBUSY, "Device or resource busy")
-
-    monkeypatch.setattr(Path, "replace", refuse_rename)
-
-
-@pytest.mark.parametrize("emulate_mount", [emulate_nfs, emulate_bind_mount])
-def test_stores_changes_on_any_mount(cluster, tmp_path, monkeypatch, emulate_mount):
+def test_logs_a_cluster_file_that_it_cannot_update(cluster, tmp_path, caplog):
     """T6."""
-    current_path = cluster.directory / "cluster.json"
-    path = Path(shutil.copy(current_path, tmp_path))
+    path = Path(shutil.copy(cluster.directory / "cluster.json", tmp_path))
     cluster.approve_change("layout", "set-rate", 7)
-    emulate_mount(monkeypatch)
-    merge_into_file(path, json.loads(current_path.read_text())["changes"])
-    digests = {ClusterState.from_file(file).compute_digest() for file in (path, current_path)}
-    assert len(digests) == 1
+    with Client.from_files(path, cluster.directory / "client.key", TIMEOUT_S) as client:
+        path.unlink()
+        client.get_node_status(1)
+    [record] = caplog.records
+    assert (record.name, record.levelname) == ("keymend", "WARNING")
+    assert "the cluster file is outdated" in record.getMessage()
 
 
 def test_stores_an_operator_rotation(cluster, tmp_path):

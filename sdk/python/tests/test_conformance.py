@@ -1,16 +1,12 @@
-"""The merge of cluster state gives the same results as the Rust implementation (T6, T7)."""
+"""The merge of cluster state gives the results of the conformance corpus (T6, T7)."""
 
 import json
-import tomllib
-from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
 import pytest
 
-from keymend import Client, UpgradeRequiredError
-from keymend._change import VERSION, parse_version
-from keymend.cluster import ClusterState
+from keymend import Client, ClusterState, UpgradeRequiredError
 
 TESTS_DIRECTORY = Path(__file__).parents[3] / "tests"
 CORPUS = TESTS_DIRECTORY / "conformance" / "cluster-state.jsonl"
@@ -18,12 +14,12 @@ CASES = [json.loads(line) for line in CORPUS.read_text().splitlines()]
 
 
 def describe_state(state: ClusterState) -> dict[str, Any]:
-    current = {n: item.compute_digest().hex() for n, item in state.current_incarnations.items()}
+    current = {n: item.digest.hex() for n, item in state.current_incarnations.items()}
     return {
         "digest": state.compute_digest().hex(),
         "nodes": {str(n): [node.api_address, current.get(n)] for n, node in state.nodes.items()},
         "incarnations": sorted(digest.hex() for digest in state.incarnations),
-        "active_layouts": [layout.layout_id.digest.hex() for layout in state.active_layouts],
+        "active_layouts": [layout.digest.hex() for layout in state.active_layouts],
         "required_version": state.required_version,
     }
 
@@ -76,11 +72,3 @@ def test_sends_nothing_if_a_change_needs_a_newer_client(tmp_path: Path) -> None:
         pytest.raises(UpgradeRequiredError, match=r"version 99\.0\.0"),
     ):
         client.get_key("00" * 40)
-
-
-def test_has_the_version_of_the_workspace_and_orders_versions() -> None:
-    """C2."""
-    manifest = tomllib.loads((TESTS_DIRECTORY.parent / "Cargo.toml").read_text())
-    assert manifest["workspace"]["package"]["version"] == VERSION
-    versions = ["0.2.0-alpha", "0.2.0-alpha.2", "0.2.0-alpha.10", "0.2.0-beta", "0.2.0", "0.10.0"]
-    assert all(older < newer for older, newer in pairwise(map(parse_version, versions)))

@@ -1,153 +1,23 @@
-"""Silent, replaced and dishonest nodes. Dishonest answers are real ones, altered on arrival."""
+"""Silent and replaced nodes. The tests of keymend-client have the dishonest ones."""
 
 import asyncio
-import copy
-import json
-import multiprocessing
+import contextlib
 import time
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 
-import coincurve
 import pytest
+from local_cluster import TIMEOUT_S
 
 from keymend import (
+    AsyncClient,
     ClusterState,
     KeymendError,
     RequestTimeoutError,
     SignRequest,
     UnreachableError,
-    VerificationError,
 )
-from keymend._transport import Transport
-from keymend._verification import verify_key
 
 DIGEST = bytes(range(32))
-ORDER = coincurve.utils.GROUP_ORDER_INT
-
-
-class Interceptor:
-    """Records the results of batch routes, and lets `alter` replace the first few."""
-
-    def __init__(self, monkeypatch):
-        self.set_script(None, 0)
-        send_request = Transport.send_request
-
-        async def intercept(transport, node_id, method, path, **options):
-            if method == "POST":
-                self.sent.append((node_id, options["json"]["items"][0]))
-                if len(self.sent) <= self.stall_count:
-                    await asyncio.Event().wait()
-            body = await send_request(transport, node_id, method, path, **options)
-            if method == "POST" and "result" in body["results"][0]:
-                self.results.append(copy.deepcopy(body["results"][0]["result"]))
-                if len(self.results) <= self.alter_count:
-                    body["results"][0] = self.alter(body["results"][0]["result"])
-            return body
-
-        monkeypatch.setattr(Transport, "send_request", intercept)
-
-    def set_script(self, alter, alter_count, stall_count=0):
-        self.alter, self.alter_count, self.stall_count = alter, alter_count, stall_count
-        self.sent, self.results = [], []
-
-
-@pytest.fixture
-def interceptor(monkeypatch):
-    return Interceptor(monkeypatch)
-
-
-def replace_fields(**fields):
-    return lambda result: {"result": result | fields}
-
-
-def refuse(code, retryable):
-    return lambda _: {"error": {"code": code, "retryable": retryable, "message": "scripted"}}
-
-
-def negate_s(result):
-    high_s = ORDER - int(result["s"], 16)
-    signature = f"{result['r']}{high_s:064x}"
-    return {"result": result | {"signature": signature, "recovery_id": result["recovery_id"] ^ 1}}
-
-
-@pytest.mark.parametrize("scheme", ["ed25519", "bip340", "ecdsa-secp256k1"])
-def test_never_returns_a_forged_signature(client, interceptor, scheme):
-    """P1 and P8."""
-    key, other_key = client.create_keys("wallets", scheme, 2)
-    field = "message" if scheme == "ed25519" else "digest"
-    client.sign(other_key.key_id, **{field: DIGEST})
-    of_other_key = interceptor.results[-1]
-    client.sign(key.key_id, **{field: bytes(32)})
-    forgeries = [
-        replace_fields(**interceptor.results[-1]),
-        replace_fields(**of_other_key),
-        replace_fields(descriptor=None),
-        lambda _: 5,
-        refuse("key_not_found", False),
-    ]
-    if scheme == "ecdsa-secp256k1":
-        forgeries += [negate_s, lambda r: {"result": r | {"recovery_id": r["recovery_id"] ^ 1}}]
-    for forge in forgeries:
-        interceptor.set_script(forge, 2)
-        result = client.sign(key.key_id, **{field: DIGEST})
-        honest = [(r["signature"], r.get("recovery_id")) for r in interceptor.results[2:]]
-        assert (result.signature.hex(), result.recovery_id) in honest
-
-
-def test_never_returns_a_forged_key(client, interceptor):
-    """V2: each forgery costs a second attempt with the same request ID."""
-    other_key = client.create_key("wallets", "ed25519")
-    other = interceptor.results[-1]
-    for forge in [
-        replace_fields(**other),
-        replace_fields(descriptor=other["descriptor"]),
-        replace_fields(certificate=other["certificate"]),
-        replace_fields(version=7),
-        lambda r: {"result": r | {"certificate": r["certificate"] | {"claim": "prepare"}}},
-        lambda r: {"result": r | {"certificate": r["certificate"] | {"endorsements": []}}},
-        refuse("unavailable", True),
-    ]:
-        interceptor.set_script(forge, 1)
-        key = client.create_key("wallets", "ed25519")
-        assert len(interceptor.results) == 2
-        assert key.key_id == interceptor.results[0]["key_id"]
-    interceptor.set_script(replace_fields(**other), 1)
-    assert client.refresh_key(other_key.key_id).version > 1
-
-
-def test_never_lists_a_key_without_a_valid_certificate(client, monkeypatch):
-    """P8: the first entry node alters its page, so the client must ask another."""
-    expected = sorted(client.create_keys("certified", "ed25519", 3), key=lambda key: key.key_id)
-    send_request = Transport.send_request
-    forgeries = []
-
-    async def intercept(transport, node_id, method, path, **options):
-        body = await send_request(transport, node_id, method, path, **options)
-        if path == "/v1/keys" and forgeries:
-            body["keys"] = forgeries.pop()(body["keys"])
-        return body
-
-    monkeypatch.setattr(Transport, "send_request", intercept)
-    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
-        for forge in [lambda keys: [keys[0] | {"version": 7}], lambda keys: keys[:1] + keys]:
-            for executor in (None, pool):
-                forgeries.append(forge)
-                assert list(client.list_keys("certified", executor=executor)) == expected
-                assert not forgeries
-
-
-def test_two_nodes_cannot_omit_a_listed_key(client, monkeypatch):
-    expected = client.create_key("omitted", "ed25519")
-    send_request = Transport.send_request
-    empty_pages = 2 * [{"keys": [], "next_cursor": None}]
-
-    async def intercept(transport, node_id, method, path, **options):
-        if path == "/v1/keys" and empty_pages:
-            return empty_pages.pop()
-        return await send_request(transport, node_id, method, path, **options)
-
-    monkeypatch.setattr(Transport, "send_request", intercept)
-    assert list(client.list_keys("omitted")) == [expected]
 
 
 def test_token_yields_one_key_while_reachability_changes(cluster, client):
@@ -167,25 +37,6 @@ def test_concurrent_refreshes_of_one_key_all_succeed(client):
     key = client.create_key("wallets", "ed25519")
     with ThreadPoolExecutor(16) as pool:
         assert all(result.version > 1 for result in pool.map(client.refresh_key, 16 * [key.key_id]))
-
-
-def test_uses_a_new_request_id_after_a_conflict(client, interceptor):
-    """L2."""
-    interceptor.set_script(refuse("creation_conflict", False), 3)
-    assert client.create_key("wallets", "ed25519").key_id != interceptor.results[0]["key_id"]
-
-
-def test_hedges_signing_but_not_creation(cluster, client, interceptor):
-    """S5 and L2."""
-    key = client.create_key("wallets", "ed25519")
-    interceptor.set_script(None, 0, stall_count=2)
-    client.sign(key.key_id, message=b"")
-    assert len({node_id for node_id, _ in interceptor.sent[:3]} & set(key.holders)) == 3
-
-    interceptor.set_script(None, 0, stall_count=1)
-    with cluster.create_client(timeout_s=0.9) as hasty, pytest.raises(RequestTimeoutError):
-        hasty.create_key("wallets", "ed25519")
-    assert len(interceptor.sent) <= 1
 
 
 def test_signs_and_creates_while_a_zone_is_paused(cluster, client):
@@ -210,21 +61,55 @@ def test_bulk_creation_through_a_pause_leaves_no_surplus_keys(cluster, client):
     assert [key.key_id for key in client.list_keys("bulk")] == key_ids
 
 
-def test_follows_a_replaced_node(cluster, client, interceptor):
+def test_follows_a_replaced_node(cluster, client):
     """T2 and V2."""
     key = client.create_key("wallets", "ed25519")
-    body, node_id = interceptor.results[-1], key.holders[0]
+    node_id = key.holders[0]
     cluster.run_command("destroy-node", node_id)
     client.sign(key.key_id, message=b"")
     with cluster.create_client() as outdated:
         cluster.run_command("replace-node", node_id)
-        with pytest.raises(UnreachableError, match="not the approved incarnation"):
-            outdated.get_node_status(node_id)
-        while node_id not in outdated.create_key("wallets", "ed25519").holders:
-            assert len(interceptor.sent) < 1000
+        new_keys = (outdated.create_key("wallets", "ed25519") for _ in range(1000))
+        assert any(node_id in new_key.holders for new_key in new_keys)
         assert outdated.get_node_status(node_id)["incarnation"] == 2
+        assert outdated.get_key(key.key_id) == key
 
-    state = ClusterState(json.loads((cluster.directory / "cluster.json").read_text()))
-    assert verify_key(state, body, is_new=False) == key
-    with pytest.raises(VerificationError, match=f"node_id {node_id}"):
-        verify_key(state, body, is_new=True)
+
+def test_refuses_a_server_with_another_key(cluster, request):
+    """T2: node 2 answers at the address of node 1."""
+    paths = cluster.directory / "cluster.json", cluster.directory / "client.key"
+    nodes = ClusterState.from_file(paths[0]).nodes
+
+    async def copy_stream(reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            while data := await reader.read(65536):
+                writer.write(data)
+
+    async def forward_connection(reader, writer):
+        node_reader, node_writer = await asyncio.open_connection(*nodes[2].api_address.split(":"))
+        await asyncio.gather(copy_stream(reader, node_writer), copy_stream(node_reader, writer))
+
+    async def read_statuses():
+        server = await asyncio.start_server(forward_connection, *nodes[1].api_address.split(":"))
+        async with server, AsyncClient.from_files(*paths, TIMEOUT_S) as client:
+            assert (await client.get_node_status(2))["node_id"] == 2
+            with pytest.raises(UnreachableError, match="not the approved incarnation"):
+                await client.get_node_status(1)
+
+    cluster.run_command("destroy-node", 1)
+    request.addfinalizer(lambda: cluster.run_command("replace-node", 1))
+    asyncio.run(read_statuses())
+
+
+def test_request_without_a_quorum_times_out_and_is_logged(cluster, client, caplog):
+    key = client.create_key("wallets", "ed25519")
+    with (
+        cluster.pause_nodes(range(1, 9)),
+        cluster.create_client(timeout_s=0.5) as other_client,
+        pytest.raises(RequestTimeoutError) as error,
+    ):
+        other_client.sign(key.key_id, message=b"", request_id="ab" * 16)
+    assert error.value.retryable
+    assert isinstance(error.value, TimeoutError)
+    [message] = caplog.messages
+    assert f"request_id={'ab' * 16}" in message

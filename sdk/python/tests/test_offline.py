@@ -1,26 +1,16 @@
-"""The test vectors of docs/api.md, the cluster state, and bad input. These need no cluster."""
+"""The cluster state, the type stubs and bad input. These need no cluster."""
 
+import hashlib
 import json
-import re
-from pathlib import Path
+import subprocess
+import sys
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from keymend import ClientKey, ClusterState, InvalidInputError, RefusedError, SignRequest, Taproot
-from keymend._dispatch import Call, _record_error
-from keymend._encoding import hash_parts, label_parts
-from keymend._items import build_create_item, build_sign_item
-from keymend._pacing import Cause, Pacing
-from keymend._verification import verify_descriptor
-from keymend.placement import Layout
+from keymend import AsyncClient, Client, ClientKey, ClusterState, InvalidInputError, SignRequest
 
-DOCUMENT = (Path(__file__).parents[3] / "docs" / "api.md").read_text().split("## Test vectors")[1]
 KEY_ID = "66" * 40
-
-
-def read_vector(name):
-    return re.search(rf"(?m)^{name} *[=:] (.*)$", DOCUMENT)[1]
 
 
 def build_layout(number):
@@ -32,28 +22,6 @@ def build_layout(number):
         }
 
     return {"number": number, "cells": [build_cell(1), build_cell(2)]}
-
-
-def test_matches_the_documented_vectors():
-    client_key, layout = ClientKey(b"\x22" * 32), Layout(build_layout(1))
-    assert list(layout.select_holders(client_key.derive_seed(b"\x33" * 16))) == json.loads(
-        read_vector("holders")
-    )
-    descriptor = {
-        "namespace": "wallets",
-        "scheme": "ed25519",
-        "creation_layout": {"number": 1, "digest": layout.layout_id.digest.hex()},
-        "group_public_key": "44" * 32,
-        "chain_code": "55" * 32,
-    }
-    verify_descriptor(b"\x11" * 16, bytes.fromhex(read_vector("key_id")), descriptor)
-    taproot = SignRequest(KEY_ID, digest=b"\x88" * 32, derivation_path="m/0/1", tweak=Taproot())
-    items = [
-        build_sign_item(SignRequest(KEY_ID, message=b"hello"), b"\x33" * 16),
-        build_sign_item(taproot, b"\x77" * 16),
-    ]
-    header, _ = client_key.sign_batch(b"\x11" * 16, 1_800_000_000_000, [i.item_hash for i in items])
-    assert header == read_vector("Authorization")
 
 
 def derive_operator(number):
@@ -68,9 +36,13 @@ def build_operators(*numbers):
     return {"threshold": 2, "keys": list(map(encode_operator, numbers))}
 
 
+def hash_body(body):
+    return hashlib.sha256(b"keymend/1/change\0" + body.encode()).digest()
+
+
 def sign_change(change, *numbers):
     body = json.dumps(change)
-    message = label_parts("approval", hash_parts("change", body.encode()))
+    message = b"keymend/1/approval\0" + hash_body(body)
     approvals = [
         {"operator": encode_operator(n), "signature": derive_operator(n).sign(message).hex()}
         for n in numbers
@@ -79,7 +51,7 @@ def sign_change(change, *numbers):
 
 
 def compute_digest(signed):
-    return hash_parts("change", signed["body"].encode())[:16].hex()
+    return hash_body(signed["body"])[:16].hex()
 
 
 GENESIS = sign_change({"genesis": {"nonce": "00" * 16, "operators": build_operators(1, 2, 3)}})
@@ -101,8 +73,16 @@ def sign_rotation(new_operators, carried):
     return sign_change({"rotation": rotation}, 1, 2)
 
 
+@pytest.fixture
+def client():
+    """A client of a cluster without nodes."""
+    state = ClusterState({"cluster_id": CLUSTER_ID, "changes": [GENESIS, sign_layout(1, 1, 2)]})
+    with Client(AsyncClient(state, ClientKey(bytes(32)))) as client:
+        yield client
+
+
 def get_layout_numbers(state):
-    return [layout.layout_id.number for layout in state.active_layouts]
+    return [layout.number for layout in state.active_layouts]
 
 
 def test_merges_only_changes_that_the_quorum_signed():
@@ -133,6 +113,9 @@ def test_pins_the_operator_chain():
 
 def test_reads_ordinary_variants_of_its_files(tmp_path):
     path = tmp_path / "file"
+    for read_file in ClientKey.from_file, ClusterState.from_file:
+        with pytest.raises(FileNotFoundError, match=str(path)):
+            read_file(path)
     path.write_bytes(b"\xef\xbb\xbf# key\r\n\r\n 0X" + b"AB" * 32 + b"\r\n\r\n")
     assert ClientKey.from_file(path).public_key == ClientKey(b"\xab" * 32).public_key
     path.write_text("ab" * 33)
@@ -158,42 +141,25 @@ def test_reads_ordinary_variants_of_its_files(tmp_path):
         ({"message": b"", "derivation_path": "m/2147483648"}, "hardened"),
         ({"message": b"", "derivation_path": "m/0//1"}, "not an integer"),
         ({"message": b"", "derivation_path": "m" + "/0" * 256}, "more than 255"),
+        ({"message": b"", "tweak": "taproot"}, "tweak has type str"),
+        ({"message": b"", "request_id": "abc"}, "request_id"),
     ],
 )
-def test_names_a_bad_signing_field(fields, message):
+def test_names_a_bad_signing_field(client, fields, message):
     with pytest.raises(InvalidInputError, match=message):
-        build_sign_item(SignRequest(KEY_ID, **fields), bytes(16))
+        client.sign(KEY_ID, **fields)
+    [error] = client.sign_batch([SignRequest(KEY_ID, **fields)])
+    assert isinstance(error, InvalidInputError)
+    assert message in str(error)
 
 
 @pytest.mark.parametrize(
-    ("namespace", "scheme", "message"), [("a b", "ed25519", "'a b'"), ("a", "rsa", "'rsa'")]
+    ("namespace", "scheme", "message"), [("a b", "ed25519", '"a b"'), ("a", "rsa", '"rsa"')]
 )
-def test_names_a_bad_creation_field(namespace, scheme, message):
+def test_names_a_bad_creation_field(client, namespace, scheme, message):
     with pytest.raises(InvalidInputError, match=message):
-        build_create_item(ClientKey(bytes(32)), namespace, scheme, bytes(16))
+        client.create_key(namespace, scheme)
 
 
-@pytest.mark.parametrize(
-    ("cause", "expected_count"),
-    [(Cause.SILENCE, 2048 + 999), (Cause.SLOWNESS, 256 + 99), (Cause.OVERLOAD, 256 + 999)],
-)
-def test_extra_attempts_are_a_bounded_fraction_of_the_traffic(monkeypatch, cause, expected_count):
-    """S6."""
-    monkeypatch.setattr("time.monotonic", lambda: 0.0)
-    pacing, granted_count = Pacing(), 0
-    for _ in range(10_000):
-        pacing.record_calls(1)
-        granted_count += pacing.acquire_tokens(cause, 1)
-    assert granted_count == expected_count
-    assert [pacing.acquire_log_line() for _ in range(2)] == [True, False]
-
-
-def test_only_three_holders_make_a_refusal_final():
-    """S7."""
-    call = Call(
-        build_sign_item(SignRequest(KEY_ID, message=b""), bytes(16)), b"", (1, 2, 3, 4, 5), 0
-    )
-    for node_id in (1, 2, 6, 7, 3):
-        assert not call.is_finished
-        _record_error(call, node_id, RefusedError("key_not_found", False, "scripted"))
-    assert call.is_finished
+def test_stubs_match_the_native_module():
+    subprocess.run([sys.executable, "-m", "mypy.stubtest", "keymend._native"], check=True)

@@ -2,7 +2,7 @@
 
 import asyncio
 import hashlib
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
@@ -65,12 +65,13 @@ def test_refresh_keeps_the_public_key(client):
         assert client.get_key(key.key_id).group_public_key == key.group_public_key
 
 
-def test_lists_each_key_of_a_namespace_once(client, monkeypatch):
-    monkeypatch.setattr("keymend.async_client._PAGE_SIZE", 7)
-    key_ids = sorted(key.key_id for key in client.create_keys("listed", "ed25519", 300))
+def test_lists_each_key_of_a_namespace_once(client):
+    """A page of this cluster has about 500 keys."""
+    key_ids = sorted(key.key_id for key in client.create_keys("listed", "ed25519", 2000))
     client.create_key("unlisted", "ed25519")
     assert [key.key_id for key in client.list_keys("listed")] == key_ids
-    assert len(list(client.list_keys())) > len(key_ids)
+    with ProcessPoolExecutor() as pool:
+        assert len(list(client.list_keys(executor=pool))) > len(key_ids)
 
 
 def test_batch_returns_each_result_at_its_index(client):

@@ -1,19 +1,11 @@
 """A creation token returns its key after every change of the cluster (L2, V2)."""
 
-import json
-
-import pytest
-
-from keymend import ClusterState, VerificationError
-from keymend._transport import Transport
-from keymend._verification import verify_key
-
 # Draining 1 of 8 nodes moves about 5 keys in 8, so both cases occur except with probability 10^-8.
 TOKENS = [bytes([index]) * 32 for index in range(40)]
 DRAINED_NODE_ID = 8
 
 
-def test_token_returns_its_key_after_cluster_changes(cluster, client, monkeypatch):
+def test_token_returns_its_key_after_cluster_changes(cluster, client):
     def create_keys():
         with cluster.create_client() as new_client:
             return [new_client.create_key("tokens", "ed25519", token=token) for token in TOKENS]
@@ -21,27 +13,12 @@ def test_token_returns_its_key_after_cluster_changes(cluster, client, monkeypatc
     def check_tokens():
         assert [key.key_id for key in create_keys()] == [key.key_id for key in keys]
 
-    send_request, bodies = Transport.send_request, {}
-
-    async def record_results(transport, node_id, method, path, **options):
-        body = await send_request(transport, node_id, method, path, **options)
-        for outcome in body.get("results", []):
-            if "result" in outcome:
-                bodies.setdefault(outcome["result"]["key_id"], outcome["result"])
-        return body
-
-    monkeypatch.setattr(Transport, "send_request", record_results)
     keys = create_keys()
     assert {DRAINED_NODE_ID in key.holders for key in keys} == {False, True}
 
     cluster.approve_change("layout", "drain", DRAINED_NODE_ID)
     cluster.run_keymend("layout", "status", "--watch")
     check_tokens()
-    state = ClusterState(json.loads((cluster.directory / "cluster.json").read_text()))
-    for key in keys:
-        if DRAINED_NODE_ID in key.holders:
-            with pytest.raises(VerificationError, match="holders in the newest layout"):
-                verify_key(state, bodies[key.key_id], is_new=True)
 
     cluster.approve_change("layout", "retire")
     check_tokens()

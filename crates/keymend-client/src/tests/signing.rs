@@ -1,6 +1,7 @@
 //! Routing, hedging (S5), overload (S6) and dishonest answers (P1, P8).
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -139,6 +140,44 @@ async fn waits_for_a_short_overload_to_end() {
     });
     let output = cluster.create_client().sign(cluster.build_arguments(1, b"burst").0).await;
     assert_signs(&output.unwrap(), b"burst");
+}
+
+/// S6
+#[tokio::test]
+async fn batch_outlasts_an_overload() {
+    let cluster = MockCluster::start().await;
+    cluster.set_script(|index, _, response| {
+        if index < 900 { refuse(ErrorCode::Overloaded) } else { Reply::Answer(response) }
+    });
+    let batch = vec![cluster.build_arguments(1, b"burst").0; 300];
+    for result in cluster.create_client().sign_batch(batch).await {
+        assert_signs(&result.unwrap(), b"burst");
+    }
+}
+
+/// S5
+#[tokio::test]
+async fn hedge_names_the_silent_node_and_the_age() {
+    let cluster = MockCluster::start().await;
+    let shared = Arc::downgrade(&cluster.shared);
+    cluster.set_script(move |index, _, response| {
+        if index > 0 {
+            return Reply::Answer(response);
+        }
+        let shared = shared.upgrade().unwrap();
+        shared.paused.send_replace(vec![shared.log.lock()[0].0]);
+        Reply::Stall
+    });
+    // With this target, silence causes a hedge long before slowness does.
+    let client = cluster.create_client().with_latency_target(Duration::from_secs(20));
+    assert_eq!(client.connect_all().await, []);
+    client.sign(cluster.build_arguments(1, b"").0).await.unwrap();
+    let [first, second, ..] = cluster.shared.hints.lock()[..] else { panic!("there is no hedge") };
+    assert_eq!(
+        [first.failed_nodes[0], second.failed_nodes[0]],
+        [None, Some(cluster.get_log()[0].0)]
+    );
+    assert!(second.age_ms > first.age_ms && second.remaining_ms < first.remaining_ms);
 }
 
 #[tokio::test]

@@ -4,6 +4,7 @@ A client signs each request, sends it straight to a holder of the key, hedges ar
 and verifies every answer against the key ID. `AsyncClient` needs an event loop; `Client` blocks.
 """
 
+from keymend._native import PreparedBatch
 from keymend.async_client import AsyncClient
 from keymend.client import Client
 from keymend.cluster import ClusterState
@@ -29,6 +30,7 @@ __all__ = [
     "KeyDescriptor",
     "KeyStatus",
     "KeymendError",
+    "PreparedBatch",
     "RefusedError",
     "RequestTimeoutError",
     "Scheme",

@@ -1,20 +1,27 @@
 """The client for programs without an event loop."""
 
-import asyncio
+import copy
 import functools
 import os
-import threading
 from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import Executor
 from typing import Concatenate, ParamSpec, Self
 
-from keymend._items import T
+from keymend._waiting import T, block_on_call
 from keymend.async_client import DEFAULT_TIMEOUT_S, AsyncClient
-from keymend.errors import InvalidInputError
 from keymend.keys import Key
 
 _Parameters = ParamSpec("_Parameters")
-_KEYS_PER_HANDOFF = 256
+
+
+def _run_coroutine(coroutine: Awaitable[T]) -> T:
+    """Run a `coroutine` that blocks instead of suspending."""
+    try:
+        next(coroutine.__await__())
+    except StopIteration as stop:
+        result: T = stop.value
+        return result
+    raise AssertionError("a coroutine of the blocking client has suspended")
 
 
 def _make_blocking(
@@ -23,7 +30,7 @@ def _make_blocking(
     def call_method(
         self: "Client", /, *arguments: _Parameters.args, **options: _Parameters.kwargs
     ) -> T:
-        return self._run_call(lambda: method(self._client, *arguments, **options))
+        return _run_coroutine(method(self._client, *arguments, **options))
 
     functools.update_wrapper(call_method, method)
     return call_method
@@ -32,16 +39,13 @@ def _make_blocking(
 class Client:
     """Has the methods of `AsyncClient`, but blocks. Several threads may share one.
 
-    It runs an event loop on a thread of its own, which a forked process lacks: there, each call
-    raises `InvalidInputError`. Use it as a context manager, or call `close`.
+    It has threads of its own, which a forked process lacks: there, each call raises
+    `InvalidInputError`. Use it as a context manager, or call `close`.
     """
 
     def __init__(self, client: AsyncClient) -> None:
-        self._client = client
-        self._process_id = os.getpid()
-        self._loop = asyncio.new_event_loop()
-        self._thread = threading.Thread(target=self._loop.run_forever, name="keymend", daemon=True)
-        self._thread.start()
+        self._client = copy.copy(client)
+        self._client._wait = block_on_call
 
     @classmethod
     def from_files(
@@ -59,16 +63,11 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def close(self) -> None:
-        """Close all connections and end the thread. A forked process leaves them to its parent."""
-        if os.getpid() == self._process_id and not self._loop.is_closed():
-            self._run_call(self._client.close)
-            self._loop.call_soon_threadsafe(self._loop.stop)
-            self._thread.join()
-            self._loop.close()
-
+    close = _make_blocking(AsyncClient.close)
     sign = _make_blocking(AsyncClient.sign)
     sign_batch = _make_blocking(AsyncClient.sign_batch)
+    prepare_batch = _make_blocking(AsyncClient.prepare_batch)
+    sign_prepared = _make_blocking(AsyncClient.sign_prepared)
     create_key = _make_blocking(AsyncClient.create_key)
     create_keys = _make_blocking(AsyncClient.create_keys)
     get_key = _make_blocking(AsyncClient.get_key)
@@ -80,29 +79,7 @@ class Client:
         self, namespace: str | None = None, *, executor: Executor | None = None
     ) -> Iterator[Key]:
         """Yield the keys of `namespace`, or of all namespaces. See `AsyncClient.list_keys`."""
-        listing = self._client.list_keys(namespace, executor=executor)
-
-        async def read_keys() -> list[Key]:
-            keys: list[Key] = []
-            while len(keys) < _KEYS_PER_HANDOFF and (key := await anext(listing, None)):
-                keys.append(key)
-            return keys
-
-        while keys := self._run_call(read_keys):
+        native = self._client._native
+        scan = _run_coroutine(block_on_call(native.scan_keys(namespace)))
+        while (keys := _run_coroutine(block_on_call(native.fetch_page(scan)))) is not None:
             yield from keys
-
-    def _run_call(self, call: Callable[[], Awaitable[T]]) -> T:
-        if os.getpid() != self._process_id:
-            raise InvalidInputError(
-                f"this Client belongs to process {self._process_id}; create one after the fork"
-            )
-
-        async def await_call() -> T:
-            return await call()
-
-        future = asyncio.run_coroutine_threadsafe(await_call(), self._loop)
-        try:
-            return future.result()
-        finally:
-            # After KeyboardInterrupt, the call must not go on in the background.
-            future.cancel()

@@ -1,25 +1,15 @@
 """Keys, signing requests and signatures."""
 
-import hashlib
-import hmac
-import re
-from dataclasses import KW_ONLY, dataclass
+from dataclasses import KW_ONLY, dataclass, field
 from typing import Literal
 
-import base58
-import coincurve
-from cryptography.hazmat.primitives.asymmetric.utils import encode_dss_signature
-
+from keymend import _native
 from keymend.errors import InvalidInputError
 
 Scheme = Literal["ed25519", "bip340", "ecdsa-secp256k1"]
 KeyStatus = Literal[
-    "enabled", "disabled", "pending_destruction", "destroyed", "unrecoverable", "unknown"
+    "enabled", "disabled", "frozen", "pending_destruction", "destroyed", "unrecoverable", "unknown"
 ]
-
-_MAX_PATH_LENGTH = 255
-_XPUB_VERSION = bytes.fromhex("0488b21e")
-_TPUB_VERSION = bytes.fromhex("043587cf")
 
 
 @dataclass(frozen=True)
@@ -43,6 +33,7 @@ class SignRequest:
         digest: A 32-byte hash that is not hashed again, for `ecdsa-secp256k1` and `bip340`.
         derivation_path: Non-hardened BIP-32 indexes, such as `m/0/1`.
         tweak: Applied after the derivation; only for `bip340`.
+        request_id: 32 hex digits, which the signers' audit logs record. The default is random.
     """
 
     key_id: str
@@ -51,6 +42,7 @@ class SignRequest:
     digest: bytes | None = None
     derivation_path: str = "m"
     tweak: Taproot | None = None
+    request_id: str | None = None
 
 
 @dataclass(frozen=True)
@@ -61,18 +53,19 @@ class Signature:
         signature: 64 bytes: `R || s` for Schnorr signatures, and `r || s` with low `s` for ECDSA.
         public_key: The key after derivation and tweak: 33 bytes for ECDSA, otherwise 32.
         recovery_id: For ECDSA, 0 or 1: Ethereum's `y_parity`.
+        request_id: The 32 hex digits under which the signers' audit logs record the request.
     """
 
     signature: bytes
     public_key: bytes
     recovery_id: int | None
+    request_id: str = field(default="", compare=False)
 
     def encode_der(self) -> bytes:
         """Return the strict DER encoding of an ECDSA signature, without a sighash byte."""
         if self.recovery_id is None:
             raise InvalidInputError("only an ECDSA signature has a DER encoding")
-        r, s = int.from_bytes(self.signature[:32]), int.from_bytes(self.signature[32:])
-        return encode_dss_signature(r, s)
+        return _native.encode_der(self.signature)
 
 
 @dataclass(frozen=True)
@@ -87,32 +80,14 @@ class KeyDescriptor:
 
     def derive_public_key(self, derivation_path: str = "m", tweak: Taproot | None = None) -> bytes:
         """Return the key as verifiers take it: 33 bytes for ECDSA, otherwise 32."""
-        path = parse_derivation_path(derivation_path)
-        if path and self.scheme == "ed25519":
-            raise InvalidInputError("scheme ed25519 does not support a derivation path")
-        if tweak and self.scheme != "bip340":
-            raise InvalidInputError(f"scheme {self.scheme} does not support a Taproot tweak")
-        point, chain_code = self.group_public_key, self.chain_code
-        for index in path:
-            output = hmac.digest(chain_code, point + index.to_bytes(4), "sha512")
-            point, chain_code = coincurve.PublicKey(point).add(output[:32]).format(), output[32:]
-        if tweak:
-            tag = hashlib.sha256(b"TapTweak").digest()
-            scalar = hashlib.sha256(tag + tag + point[1:] + (tweak.merkle_root or b"")).digest()
-            point = coincurve.PublicKey(b"\2" + point[1:]).add(scalar).format()
-        return point[1:] if self.scheme == "bip340" else point
+        return _native.derive_public_key(self, derivation_path, tweak)
 
     def export_xpub(self, *, is_testnet: bool = False) -> str:
         """Return the BIP-32 extended public key, as a `tpub` if `is_testnet`.
 
         An ECDSA key cannot spend its Taproot addresses, and a `bip340` key can spend no others.
         """
-        if self.scheme == "ed25519":
-            raise InvalidInputError("scheme ed25519 has no xpub")
-        # The depth, the parent's fingerprint and the child number of a root key are zero.
-        version = _TPUB_VERSION if is_testnet else _XPUB_VERSION
-        payload = version + bytes(9) + self.chain_code + self.group_public_key
-        return base58.b58encode_check(payload).decode()
+        return _native.export_xpub(self, is_testnet)
 
 
 @dataclass(frozen=True)
@@ -129,23 +104,3 @@ class Key(KeyDescriptor):
     version: int
     holders: tuple[int, ...]
     status: KeyStatus = "unknown"
-
-
-def parse_derivation_path(text: str) -> list[int]:
-    """Parse non-hardened BIP-32 indexes, such as `m/0/1`. The `m/` is optional."""
-    indexes = text.strip().lower()
-    if indexes in ("", "m", "m/"):
-        return []
-    parts = indexes.removeprefix("m/").split("/")
-    subject = f"derivation_path {text[:100]!r}"
-    if len(parts) > _MAX_PATH_LENGTH:
-        raise InvalidInputError(f"{subject} has more than {_MAX_PATH_LENGTH} indexes")
-    for part in parts:
-        match = re.fullmatch(r"([0-9]{1,10})(['\u2019h]?)", part)
-        if not match:
-            raise InvalidInputError(f"{subject}: index {part[:20]!r} is not an integer")
-        if match[2] or int(match[1]) >= 2**31:
-            raise InvalidInputError(
-                f"{subject}: index {part!r} is hardened, which needs the full private key"
-            )
-    return [int(part) for part in parts]
