@@ -111,9 +111,20 @@ pub fn derive_target(
     })
 }
 
-/// Returns the BIP-32 extended public key at `path` below the secp256k1 key `public_key`.
-pub fn export_xpub(public_key: &PointBytes, chain_code: &[u8; 32], path: &[u32]) -> Result<String> {
-    let depth = validate_path(path)?;
+/// The depth, parent fingerprint and child number of an extended key, as BIP-32 serializes them.
+/// All bytes are zero for a master key.
+pub type XpubPosition = [u8; 9];
+
+/// Returns the BIP-32 extended public key at `path` below the secp256k1 key `public_key`, which is
+/// at `position` in its tree.
+pub fn export_xpub(
+    public_key: &PointBytes,
+    chain_code: &[u8; 32],
+    position: &XpubPosition,
+    path: &[u32],
+) -> Result<String> {
+    let depth = (validate_path(path)?.checked_add(position[0]))
+        .ok_or(Error::PathTooLong(path.len() + usize::from(position[0])))?;
     let (parent_path, last_index) = path.split_at(path.len().saturating_sub(1));
     let (parent, child, child_chain_code) = dispatch!(const Secp256k1, G => {
         let mut key = TweakedKey::<G>::new(public_key)?;
@@ -128,7 +139,7 @@ pub fn export_xpub(public_key: &PointBytes, chain_code: &[u8; 32], path: &[u32])
             payload.extend(&Ripemd160::digest(Sha256::digest(parent.0))[..4]);
             payload.extend(index.to_be_bytes());
         }
-        _ => payload.extend([0; 8]),
+        _ => payload.extend(&position[1..]),
     }
     payload.extend(child_chain_code);
     payload.extend(child.0);

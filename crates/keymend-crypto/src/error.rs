@@ -60,6 +60,15 @@ pub enum Error {
     /// A commitment of the combined polynomial is the identity.
     #[error("a commitment of the combined polynomial is the identity")]
     DegeneratePolynomial,
+    /// Outside dealings do not combine to the approved public key.
+    #[error("the dealt shares do not combine to the public key; a share is wrong or missing")]
+    PublicKeyMismatch,
+    /// The evaluation points of outside shares allow no interpolation.
+    #[error("the shares' indexes must be distinct nonzero scalars, or all absent")]
+    InvalidIdentifiers,
+    /// An encrypted sub-share is for another key or context, or has been altered.
+    #[error("the sub-share with index {0} does not decrypt")]
+    InvalidCiphertext(ShareIndex),
     /// The target of a repair is one of its helpers.
     #[error("repair target {0} is in the helper set")]
     TargetAmongHelpers(ShareIndex),

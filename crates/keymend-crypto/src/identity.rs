@@ -56,6 +56,11 @@ impl SigningKey {
         &self.secret.seed
     }
 
+    /// Returns the secret scalar, which an import of this key deals.
+    pub fn expose_scalar(&self) -> crate::SecretScalar {
+        crate::SecretScalar::from_scalar(&self.secret.scalar)
+    }
+
     /// Returns the public key.
     pub fn get_public_key(&self) -> PublicKey {
         self.public_key

@@ -6,6 +6,7 @@
 pub mod dealing;
 pub mod derivation;
 pub mod ecdsa;
+pub mod encryption;
 mod error;
 pub mod frost;
 mod group;
@@ -21,6 +22,7 @@ mod share;
 mod signature;
 #[cfg(test)]
 mod tests;
+pub mod transfer;
 
 pub use error::{Error, Result};
 pub use group::{get_arithmetic_name, select_library_arithmetic};

@@ -43,6 +43,9 @@ pub(crate) trait Scalar:
     /// Returns the inverse of [`COMMON_DENOMINATOR`].
     fn get_common_inverse() -> Self;
 
+    /// Returns the inverse, unless the scalar is zero.
+    fn compute_inverse(&self) -> Option<Self>;
+
     fn generate_random(rng: &mut impl CryptoRng) -> Self {
         let mut bytes = Zeroizing::new([0; 64]);
         rng.fill_bytes(&mut *bytes);
@@ -85,6 +88,10 @@ impl Scalar for curve25519_dalek::Scalar {
         Self::from_bytes_mod_order_wide(bytes)
     }
 
+    fn compute_inverse(&self) -> Option<Self> {
+        (*self != Self::ZERO).then(|| self.invert())
+    }
+
     fn get_common_inverse() -> Self {
         static INVERSE: LazyLock<curve25519_dalek::Scalar> =
             LazyLock::new(|| curve25519_dalek::Scalar::from(COMMON_DENOMINATOR).invert());
@@ -106,6 +113,10 @@ impl Scalar for k256::Scalar {
 
     fn reduce_wide(bytes: &[u8; 64]) -> Self {
         Self::from_uniform_bytes(bytes)
+    }
+
+    fn compute_inverse(&self) -> Option<Self> {
+        self.invert().into_option()
     }
 
     fn get_common_inverse() -> Self {

@@ -13,6 +13,7 @@ pub(crate) mod support;
 #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
 pub(crate) mod tracer;
 mod transcripts;
+mod transfer;
 mod vectors;
 
 pub(crate) use vectors::omit_from_bip445_draft_0_6;

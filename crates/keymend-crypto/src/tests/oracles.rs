@@ -121,7 +121,7 @@ fn derive_same_extended_keys_as_bip32_crate() {
     run_on_real_backends(|rng| {
         let key = SharedKey::create_random(Curve::Secp256k1, rng);
         let public_key = key.commitments.get_public_key();
-        let export = |path: &[u32]| export_xpub(&public_key, &CHAIN_CODE, path).unwrap();
+        let export = |path: &[u32]| export_xpub(&public_key, &CHAIN_CODE, &[0; 9], path).unwrap();
         let mut expected: bip32::XPub = export(&[]).parse().unwrap();
         assert_eq!(expected.to_bytes(), public_key.0);
         assert_eq!((expected.attrs().depth, expected.attrs().chain_code), (0, CHAIN_CODE));
