@@ -8,11 +8,11 @@ for "one key per name" (I4). A named import has only one seed.
 | Key | Seed |
 |---|---|
 | Created without a name | `hash(client, request ID)`, as before |
-| With a name, created or imported | `hash(cluster ID, namespace, name)` |
-| Imported without a name | `hash(cluster ID, curve, public key without its sign)` |
+| With a name, created or imported | `hash(namespace, name)` |
+| Imported without a name | `hash(curve, public key without its sign)` |
 | Restored into its own cluster | Its old seed, proved by its settle certificate |
 
-Each hash has its own label. The descriptor gains optional *attributes*: the name, the flag `imported`, and the depth, parent fingerprint
+Each hash has its own label. The fingerprint covers the cluster ID, so the seeds need not. The descriptor gains optional *attributes*: the name, the flag `imported`, and the depth, parent fingerprint
 and child number of an imported xpub. The key ID's fingerprint covers them under a new label, and a key ID is valid only if its seed
 follows the table. So a key ID proves its name and its origin, and repair, moves and listings carry both without new code. A descriptor
 without attributes keeps its key ID, its stored bytes and its allocation size. `create` accepts only a key without attributes.
@@ -51,7 +51,7 @@ have all dropped the earlier one, uncommitted, unless it has the same key ID.
 
 A restore into the key's own cluster makes no seed check, because the settle certificate shows that the key has won its seed. Its change
 adds a layout, so its version outranks every surviving one. Its number is one more than the certificate's. A holder refuses it if it has a
-settled version in that layout or a later one, so a replay cannot undo a later refresh. It also refuses a key that is destroyed or could sign.
+settled version or a committed refresh in that layout or a later one, so a replay cannot undo a refresh. It also refuses a key that is destroyed or could sign.
 
 ## Names
 
@@ -59,8 +59,8 @@ settled version in that layout or a later one, so a replay cannot undo a later r
 holds across clients, credentials and layouts. It cannot avoid a holder that is down. A destroyed key keeps its name for good.
 
 A key ID proves its name, but a name does not prove a key ID. The fenced or retired nodes that once would have held a seed can certify a key
-of their own for it. So a client accepts a key for a name only if its holders are those of an active layout, and the *current* incarnations
-of 3 of them vouch for it: by their signatures in the certificate, or by their own answers on their own connections.
+of their own for it. So a client accepts a key for a name only if the *current* incarnations
+of 3 of its holders in one active layout vouch for it: by their signatures in the certificate, or by their own answers on their own connections.
 
 An abandoned creation (3 of 30,000 simulated runs) blocks its name, because its shares can be the last ones of a confirmed key.
 
@@ -71,3 +71,14 @@ An abandoned creation (3 of 30,000 simulated runs) blocks its name, because its 
 | The operators release the name with a record, which selects a second seed | Safe, and needs only a further attribute. Not built |
 
 The loss of all 5 holders' disks frees a name. Restore the lost keys before clients create names again.
+
+## What a model review of this design found
+
+| Fault | Fix |
+|---|---|
+| The restore was refused only after a *settled* version. A coordinator that withheld the settle certificate of a refresh could undo it (V7) | A committed refresh counts too |
+| A name that was created again before its restore had two keys, and a read returned the higher key ID | The read is a conflict that has both IDs. Refusing the restore would lose funds |
+| A second import of a key that had lost all 5 disks has number 1, so a salvaged older version erased it | A salvage leaves that version alone |
+| A name brought back a key that had been imported without one and disabled | The holders also check the status of the public key's seed |
+
+The random simulation then found that a coordinator gave a final conflict for a rival that was only prepared. Only a settled rival is final for an import.

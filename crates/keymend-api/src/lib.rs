@@ -14,6 +14,7 @@ mod request;
 mod response;
 mod state_page;
 mod text;
+mod transfer;
 
 pub use cosignature::{COSIGNATURE_HEADER, PreparedBatch, format_cosignatures, parse_cosignatures};
 pub use decode::{decode_json, decode_query};
@@ -23,7 +24,7 @@ pub use file::{
     write_key_file,
 };
 pub use hint::{HINT_HEADER, format_hint, parse_hint};
-pub use query::{GetKeyQuery, InspectKeysQuery, ListKeysQuery, format_target};
+pub use query::{GetKeyQuery, InspectKeysQuery, ListKeysQuery, NamedKeyQuery, format_target};
 pub use request::{
     BatchBody, CreateKeyBody, ItemBody, RefreshKeyBody, SignBody, validate_sign_arguments,
 };
@@ -37,6 +38,7 @@ pub use text::{
     Hex, TweakName, format_authorization, format_derivation_path, format_entity_tag,
     parse_authorization, parse_derivation_path, parse_hex, parse_tweak, quote_value,
 };
+pub use transfer::{TransferBody, TransferOutputBody};
 
 /// The largest request body that a node accepts.
 pub const MAX_BODY_BYTES: usize = 16 << 20;

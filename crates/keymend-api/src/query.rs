@@ -2,6 +2,7 @@
 
 use keymend_crypto::derivation::Tweak;
 use keymend_types::api::{InspectFilter, Item, MAX_PAGE_SIZE, Operation, RequestError};
+use keymend_types::key::KeyName;
 use keymend_types::{KeyId, Namespace, NodeId, RequestId};
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
@@ -30,6 +31,19 @@ impl GetKeyQuery {
         let path = parse_derivation_path(self.derivation_path.as_deref().unwrap_or_default())?;
         Ok((path, parse_tweak(self.tweak, self.merkle_root.as_ref())?))
     }
+}
+
+/// The query of `GET /v1/names`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct NamedKeyQuery {
+    /// Any 16 bytes.
+    pub request_id: RequestId,
+    /// The key's namespace.
+    pub namespace: Namespace,
+    /// The key's name.
+    pub name: KeyName,
 }
 
 /// The query of `GET /v1/keys`.
@@ -110,7 +124,16 @@ pub fn format_target(item: &Item) -> Option<String> {
             };
             ("/v1/status/keys", serde_urlencoded::to_string(query))
         }
-        Operation::CreateKey { .. } | Operation::RefreshKey(_) | Operation::Sign(_) => return None,
+        Operation::GetNamedKey { namespace, name } => (
+            "/v1/names",
+            serde_urlencoded::to_string(NamedKeyQuery { request_id, namespace, name }),
+        ),
+        Operation::CreateKey { .. }
+        | Operation::CreateNamedKey { .. }
+        | Operation::RefreshKey(_)
+        | Operation::Sign(_)
+        | Operation::ImportKey(_)
+        | Operation::Transfer { .. } => return None,
     };
     Some(format!("{path}?{}", query.expect("a query has only scalar fields")))
 }

@@ -5,6 +5,7 @@ use keymend_types::api::{
     Authorization, Item, MAX_BATCH_SIZE, MAX_MESSAGE_BYTES, Operation, Payload, Request,
     RequestError, SignArguments,
 };
+use keymend_types::key::KeyName;
 use keymend_types::{KeyId, Namespace, RequestId};
 use serde::{Deserialize, Deserializer, Serialize, de};
 use utoipa::ToSchema;
@@ -38,8 +39,11 @@ pub trait ItemBody: Sized {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CreateKeyBody {
-    /// Selects the holders. A retry with the same value returns the same key.
+    /// Without a `name`, this selects the holders. A retry with the same value returns the same key.
     pub request_id: RequestId,
+    /// Every request with this name and namespace returns the same key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<KeyName>,
     /// Decides which clients may use the key.
     pub namespace: Namespace,
     /// The only scheme in which the key will sign.
@@ -52,17 +56,24 @@ pub struct CreateKeyBody {
 
 impl ItemBody for CreateKeyBody {
     fn into_item(self, _: Option<KeyId>) -> Result<(Item, Option<Hex>), RequestError> {
-        let Self { request_id, namespace, scheme, proof } = self;
-        Ok((Item { request_id, operation: Operation::CreateKey { namespace, scheme } }, proof))
+        let Self { request_id, name, namespace, scheme, proof } = self;
+        let operation = match name {
+            Some(name) => Operation::CreateNamedKey { namespace, scheme, name },
+            None => Operation::CreateKey { namespace, scheme },
+        };
+        Ok((Item { request_id, operation }, proof))
     }
 
     fn from_request(request: &Request) -> Option<Self> {
-        let Item { request_id, operation: Operation::CreateKey { namespace, scheme } } =
-            request.item
-        else {
-            return None;
+        let (namespace, scheme, name) = match &request.item.operation {
+            Operation::CreateKey { namespace, scheme } => (*namespace, *scheme, None),
+            Operation::CreateNamedKey { namespace, scheme, name } => {
+                (*namespace, *scheme, Some(name.clone()))
+            }
+            _ => return None,
         };
-        Some(Self { request_id, namespace, scheme, proof: format_proof(request) })
+        let request_id = request.item.request_id;
+        Some(Self { request_id, name, namespace, scheme, proof: format_proof(request) })
     }
 }
 
@@ -261,7 +272,7 @@ fn attach_proof(
     }
 }
 
-fn format_proof(request: &Request) -> Option<Hex> {
+pub(crate) fn format_proof(request: &Request) -> Option<Hex> {
     let hashes: Vec<[u8; 32]> = request.proof.iter().map(|hash| **hash).collect();
     (!hashes.is_empty()).then(|| Hex(hashes.into_flattened().into()))
 }

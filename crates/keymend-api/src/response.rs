@@ -11,7 +11,8 @@ use keymend_types::api::{
 };
 use keymend_types::cluster::{Holders, LayoutId};
 use keymend_types::key::{
-    Certificate, CertifiedRecord, EffectiveStatus, KeyDescriptor, KeyDetails, KeyRecord,
+    Certificate, CertifiedRecord, EffectiveStatus, KeyAttributes, KeyDescriptor, KeyDetails,
+    KeyRecord,
 };
 use keymend_types::recovery_report::SignedPart;
 use keymend_types::{KeyId, Namespace, RecordDigest, Seed};
@@ -43,6 +44,9 @@ pub struct DescriptorBody {
     pub group_public_key: Hex,
     /// The 32-byte BIP-32 chain code.
     pub chain_code: Hex,
+    /// Present only if the key has a name or is imported.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub attributes: Option<KeyAttributes>,
 }
 
 impl DescriptorBody {
@@ -53,6 +57,7 @@ impl DescriptorBody {
             creation_layout: descriptor.creation_layout,
             group_public_key: format_point(descriptor.scheme, &descriptor.public_key),
             chain_code: Hex::from_slice(&descriptor.chain_code),
+            attributes: descriptor.attributes.as_deref().cloned(),
         }
     }
 
@@ -63,6 +68,7 @@ impl DescriptorBody {
             creation_layout: self.creation_layout,
             public_key: parse_point(self.scheme, &self.group_public_key, "group_public_key")?,
             chain_code: self.chain_code.to_array("chain_code")?,
+            attributes: self.attributes.clone().map(Arc::new),
         })
     }
 }
@@ -106,8 +112,14 @@ impl KeyBody {
         let KeyRecord { key_id, descriptor, layout, number, origin, holders, commitments } =
             &*key.record;
         let public_key = derive_public_key(descriptor, path, tweak)?;
-        let xpub = (descriptor.scheme.get_curve() == Curve::Secp256k1)
-            .then(|| export_xpub(&descriptor.public_key, &descriptor.chain_code, path));
+        let xpub = (descriptor.scheme.get_curve() == Curve::Secp256k1).then(|| {
+            export_xpub(
+                &descriptor.public_key,
+                &descriptor.chain_code,
+                &descriptor.get_xpub_position(),
+                path,
+            )
+        });
         Ok(Self {
             key_id: *key_id,
             status: key.status,
@@ -124,7 +136,8 @@ impl KeyBody {
         })
     }
 
-    fn into_key(self) -> Result<KeyDetails, RequestError> {
+    /// Drops the fields that follow from the others. This verifies nothing.
+    pub fn into_key(self) -> Result<KeyDetails, RequestError> {
         let descriptor = self.descriptor.to_descriptor()?;
         let [first, second, third] =
             self.commitments.map(|point| parse_point(descriptor.scheme, &point, "commitments"));

@@ -34,6 +34,7 @@ fn build_descriptor(scheme: Scheme, public_key: PointBytes) -> KeyDescriptor {
         creation_layout: build_placement().get_id(),
         public_key,
         chain_code: [0x55; 32],
+        attributes: None,
     }
 }
 

@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::cluster::View;
-use crate::dispatch::{SentAttempt, build_first_hint, get_placement_seed, select_endpoint};
+use crate::dispatch::{SentAttempt, build_first_hint, select_endpoint};
 use crate::endpoint::{Endpoint, Reservation};
 use crate::exchange::{decode_results, encode_requests};
 use crate::{Client, Error, Result};
@@ -133,7 +133,7 @@ fn build_groups(view: &View, requests: &[Request]) -> (Vec<Group>, Vec<usize>) {
     let now = Instant::now();
     let (mut groups, mut unrouted) = (Vec::<Group>::new(), Vec::new());
     for (index, request) in requests.iter().enumerate() {
-        let seed = get_placement_seed(request);
+        let seed = request.get_placement_seed();
         let placement = view.state.get_newest_layout().zip(seed);
         let holders = placement.map(|(placement, seed)| placement.select_holders(seed));
         let can_join = |group: &Group| {

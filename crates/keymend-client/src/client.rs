@@ -230,7 +230,7 @@ impl Client {
         results.into_iter().map(extract_key).collect()
     }
 
-    async fn execute_operation(&self, operation: Operation) -> Result<Response> {
+    pub(crate) async fn execute_operation(&self, operation: Operation) -> Result<Response> {
         self.execute_item(build_item(operation)).await
     }
 

@@ -12,7 +12,7 @@ use keymend_types::api::{AttemptHint, Item, Operation, Request, Response};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
-use crate::dispatch::{SentAttempt, build_first_hint, get_placement_seed, select_endpoint};
+use crate::dispatch::{SentAttempt, build_first_hint, select_endpoint};
 use crate::endpoint::Reservation;
 use crate::exchange::{decode_results, encode_requests};
 use crate::{Client, Result};
@@ -102,7 +102,7 @@ impl Client {
         let mut used_nodes = Vec::<NodeId>::new();
         let mut attempts = Vec::with_capacity(calls.len());
         for (call, request) in calls.into_iter().zip(requests) {
-            let seed = get_placement_seed(&request);
+            let seed = request.get_placement_seed();
             let Some(endpoint) = select_endpoint(&view, seed, &[], &used_nodes, now) else {
                 continue;
             };

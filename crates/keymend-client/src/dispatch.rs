@@ -283,7 +283,7 @@ impl<'a> Dispatch<'a> {
 
     fn select_untried_endpoint(&self, now: Instant) -> Option<Arc<Endpoint>> {
         let view = self.client.shared.cluster.get_view();
-        select_endpoint(&view, get_placement_seed(self.request), &self.tried, &[], now)
+        select_endpoint(&view, self.request.get_placement_seed(), &self.tried, &[], now)
     }
 
     fn is_late(&self, now: Instant) -> bool {
@@ -390,7 +390,7 @@ impl<'a> Dispatch<'a> {
 
     /// S7: only 3 holders of one layout include an honest node. Any number of other nodes may lie.
     fn is_refusal_final(&self) -> bool {
-        let Some(seed) = get_placement_seed(self.request) else {
+        let Some(seed) = self.request.get_placement_seed() else {
             return self.refusers.len() >= THRESHOLD;
         };
         self.client.shared.cluster.get_state().get_active_layouts().any(|placement| {
@@ -464,7 +464,7 @@ impl<'a> Dispatch<'a> {
 
 /// Creations and refreshes are never hedged (L2); listings are too costly to duplicate.
 fn is_hedged(request: &Request) -> bool {
-    matches!(request.item.operation, Operation::Sign(_) | Operation::GetKey(_))
+    matches!(request.item.operation, Operation::Sign(_)) || request.item.operation.is_key_read()
 }
 
 /// Returns how many times longer than a single request the batch of `request` may take.
@@ -482,14 +482,6 @@ pub(crate) fn build_first_hint(now: Instant, deadline: Instant) -> AttemptHint {
 fn find_next_check(endpoint: &Endpoint, now: Instant, interval: Duration) -> Instant {
     let transition = endpoint.find_next_transition(interval).filter(|at| *at > now);
     transition.into_iter().fold(now + interval, Ord::min)
-}
-
-/// Returns the seed that places the key of `request`, unless it concerns no single key.
-pub(crate) fn get_placement_seed(request: &Request) -> Option<Seed> {
-    match &request.item.operation {
-        Operation::CreateKey { .. } => Some(request.derive_seed()),
-        operation => operation.get_key_id().map(|key_id| key_id.get_seed()),
-    }
 }
 
 /// Returns the best node outside `tried`: a responsive holder, from the newest layout if possible;

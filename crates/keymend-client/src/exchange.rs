@@ -6,7 +6,8 @@ use http::{HeaderName, HeaderValue};
 use keymend_api::{
     BatchBody, BatchResults, COSIGNATURE_HEADER, CreateKeyBody, ErrorResponse, HINT_HEADER,
     InspectionPageBody, ItemBody, KeyBody, KeyPageBody, Outcome, RefreshKeyBody, ResponseBody,
-    SignBody, SignatureBody, format_authorization, format_cosignatures, format_hint, format_target,
+    SignBody, SignatureBody, TransferBody, TransferOutputBody, format_authorization,
+    format_cosignatures, format_hint, format_target,
 };
 use keymend_types::api::{AttemptHint, Operation, Request, Response};
 use serde::Serialize;
@@ -20,8 +21,12 @@ pub(crate) fn encode_requests(requests: &[Request], hint: &AttemptHint) -> HttpR
     let first = &requests[0];
     let mut request = match first.item.operation {
         Operation::Sign(_) => encode_batch::<SignBody>("/v1/sign", requests),
-        Operation::CreateKey { .. } => encode_batch::<CreateKeyBody>("/v1/create", requests),
+        Operation::CreateKey { .. } | Operation::CreateNamedKey { .. } => {
+            encode_batch::<CreateKeyBody>("/v1/create", requests)
+        }
         Operation::RefreshKey(_) => encode_batch::<RefreshKeyBody>("/v1/refresh", requests),
+        Operation::ImportKey(_) => encode_batch::<TransferBody>("/v1/import", requests),
+        Operation::Transfer { .. } => encode_batch::<TransferBody>("/v1/transfer", requests),
         _ => {
             let target = format_target(&first.item).expect("every other operation is a GET");
             let target = PathAndQuery::try_from(target).expect("the query is percent-encoded");
@@ -62,10 +67,14 @@ pub(crate) fn decode_results(
 ) -> Result<Vec<Result<Response>>> {
     let results = match requests[0].item.operation {
         Operation::Sign(_) => decode_batch::<SignatureBody>(response)?,
-        Operation::CreateKey { .. } | Operation::RefreshKey(_) => {
-            decode_batch::<KeyBody>(response)?
+        Operation::Transfer { .. } => decode_batch::<TransferOutputBody>(response)?,
+        Operation::CreateKey { .. }
+        | Operation::CreateNamedKey { .. }
+        | Operation::RefreshKey(_)
+        | Operation::ImportKey(_) => decode_batch::<KeyBody>(response)?,
+        Operation::GetKey(_) | Operation::GetNamedKey { .. } => {
+            vec![convert_body(decode_response::<KeyBody>(response)?)]
         }
-        Operation::GetKey(_) => vec![convert_body(decode_response::<KeyBody>(response)?)],
         Operation::ListKeys { .. } => vec![convert_body(decode_response::<KeyPageBody>(response)?)],
         Operation::InspectKeys { .. } => {
             vec![convert_body(decode_response::<InspectionPageBody>(response)?)]

@@ -37,12 +37,14 @@ mod error;
 mod exchange;
 mod key_scan;
 mod listing;
+mod names;
 mod operator;
 mod pacing;
 mod state_file;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod transfer;
 mod verify;
 
 pub use client::{Client, ClientOptions};
@@ -53,7 +55,7 @@ pub use keymend_crypto::Scheme;
 pub use keymend_crypto::derivation::Tweak;
 pub use keymend_crypto::identity::SigningKey;
 pub use keymend_types::api::{Cosignature, ErrorCode, Payload, SignArguments, SignatureOutput};
-pub use keymend_types::key::EffectiveStatus;
+pub use keymend_types::key::{EffectiveStatus, KeyName};
 pub use keymend_types::{KeyId, Namespace, NodeId, RequestId};
 pub use operator::SubmitReport;
 

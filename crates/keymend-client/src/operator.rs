@@ -278,7 +278,11 @@ impl Client {
         report
     }
 
-    async fn call_node(&self, node_id: NodeId, request: HttpRequest) -> Result<HttpResponse> {
+    pub(crate) async fn call_node(
+        &self,
+        node_id: NodeId,
+        request: HttpRequest,
+    ) -> Result<HttpResponse> {
         let endpoint = self.shared.cluster.get_endpoint(node_id)?;
         let result = tokio::time::timeout(self.timeout, endpoint.send_direct(request)).await;
         result.unwrap_or_else(|_| Err(self.describe_timeout(Some(endpoint.describe_silence()))))

@@ -40,10 +40,7 @@ impl Client {
                 )?;
             }
             (_, Response::Key(key)) => {
-                require(
-                    is_requested_key(request, &key.record),
-                    "the key is not the requested one",
-                )?;
+                require(request.is_answered_by(&key.record), "the key is not the requested one")?;
                 // The certificate may name a layout or an incarnation that this client has not seen.
                 let state = cluster.get_state();
                 if !key.has_status_of(&state)
@@ -96,11 +93,12 @@ impl Client {
         key.prepare_check(state, |public_key| self.prepare_public_key(public_key))
             .and_then(|check| check.verify_signatures())
             .map_err(Error::from_invalid_response)?;
-        if let Operation::CreateKey { .. } = request.item.operation {
+        if request.item.operation.is_creation() {
             // V2: the stolen keys of fenced incarnations or retired nodes must not certify a new key.
             // A key whose holders do not change keeps its layout. See journal/creation-tokens.md.
             let placement = state.get_newest_layout().ok_or(Error::MissingLayout)?;
-            let is_placed = placement.select_holders(request.derive_seed()) == key.record.holders;
+            let is_placed =
+                placement.select_holders(key.record.key_id.get_seed()) == key.record.holders;
             require(is_placed, "the key has not moved to its holders in the newest layout")?;
             let is_current = key.certificate.has_current_signers(&key.record.holders, state);
             require(is_current, "a signer of the certificate is not a current incarnation")?;
@@ -115,18 +113,6 @@ impl Client {
             self.shared.incarnation_keys.lock().insert(*public_key, prepared.clone());
             Some(prepared)
         })
-    }
-}
-
-fn is_requested_key(request: &Request, record: &KeyRecord) -> bool {
-    match request.item.operation {
-        // V2: the seed comes from this client's own request.
-        Operation::CreateKey { namespace, scheme } => {
-            record.key_id.get_seed() == request.derive_seed()
-                && (record.descriptor.namespace, record.descriptor.scheme) == (namespace, scheme)
-        }
-        Operation::GetKey(key_id) | Operation::RefreshKey(key_id) => record.key_id == key_id,
-        _ => false,
     }
 }
 

@@ -201,8 +201,9 @@ impl<G: Group> WeightedSources<G> {
             G::Scalar::from_hasher(hasher.update(salt).update(&[degree]))
         };
         let offsets = [0.into(), derive_offset(1), derive_offset(2)];
-        let [first, second] = [1, 2]
-            .map(|degree| self.combine_commitments(degree) + G::multiply_generator(&offsets[degree]));
+        let [first, second] = [1, 2].map(|degree| {
+            self.combine_commitments(degree) + G::multiply_generator(&offsets[degree])
+        });
         let commitments = [self.public_key, first, second];
         if commitments.iter().any(G::is_identity) {
             return Err(Error::DegeneratePolynomial);

@@ -25,6 +25,14 @@ impl KeyReference {
     }
 }
 
+/// Returns the key name in `text`, if that is an alias or the ARN of one.
+pub(crate) fn find_alias(text: &str) -> Option<&str> {
+    match text.trim().splitn(6, ':').collect::<Vec<_>>()[..] {
+        ["arn", _, "kms", _, _, resource] => resource.strip_prefix("alias/"),
+        _ => text.trim().strip_prefix("alias/"),
+    }
+}
+
 impl From<KeyId> for KeyReference {
     fn from(key_id: KeyId) -> Self {
         Self { key_id, derivation_path: Vec::new() }
@@ -62,9 +70,9 @@ impl FromStr for KeyReference {
             }
         };
         let (key_id, path) = resource.split_once('/').unwrap_or((resource, "m"));
-        let key_id = key_id.parse().map_err(|_| {
-            reject(Exception::NotFound, "expected 80 hex digits; aliases are not supported")
-        })?;
+        let key_id = key_id
+            .parse()
+            .map_err(|_| reject(Exception::NotFound, "expected 80 hex digits, or alias/NAME"))?;
         // An unset variable in `KEY_ID/$PATH` must not select the root key.
         if path.is_empty() || path.ends_with('/') {
             return Err(reject(Exception::Validation, "the derivation path is incomplete"));

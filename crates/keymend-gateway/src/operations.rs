@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 
 use crate::encode_public_key;
 use crate::error::{Exception, KmsError, Result};
-use crate::key_reference::{ACCOUNT_ID, KeyReference};
+use crate::key_reference::{ACCOUNT_ID, KeyReference, find_alias};
 use crate::request::{
     CreateKeyRequest, KEY_USAGE, KeyRequest, KeySpec, ListKeysRequest, ORIGIN, SignRequest,
     decode_parameters,
@@ -56,13 +56,13 @@ impl Call<'_> {
     }
 
     async fn describe_key(&self, request: KeyRequest) -> Result<Value> {
-        let reference = request.key_id.parse()?;
+        let reference = self.resolve_reference(&request.key_id).await?;
         let (spec, _, status) = self.fetch_key(&reference).await?;
         Ok(self.describe_metadata(&reference, spec, status))
     }
 
     async fn get_public_key(&self, request: KeyRequest) -> Result<Value> {
-        let reference = request.key_id.parse()?;
+        let reference = self.resolve_reference(&request.key_id).await?;
         let (spec, target, status) = self.fetch_key(&reference).await?;
         // As in KMS, a key that cannot sign does not yield an address that could receive funds.
         require_enabled(reference.key_id, status)?;
@@ -93,7 +93,7 @@ impl Call<'_> {
     }
 
     async fn sign_message(&self, request: SignRequest) -> Result<Value> {
-        let reference: KeyReference = request.key_id.parse()?;
+        let reference = self.resolve_reference(&request.key_id).await?;
         let (spec, payload) = request.parse_payload()?;
         let arn = reference.format_arn(self.region);
         let KeyReference { key_id, derivation_path } = reference;
@@ -127,6 +127,18 @@ impl Call<'_> {
             "Signature": BASE64_STANDARD.encode(signature),
             "SigningAlgorithm": spec.signing_algorithm,
         }))
+    }
+
+    /// An alias is the name of a key in the gateway's namespace.
+    async fn resolve_reference(&self, text: &str) -> Result<KeyReference> {
+        let Some(name) = find_alias(text) else { return text.parse() };
+        let name = name.parse().map_err(|error| Exception::Validation.with_message(error))?;
+        let key = self.client.get_key_by_name(self.namespace, &name).await;
+        Ok(key
+            .map_err(|error| KmsError::from_client(error, Exception::Validation))?
+            .record
+            .key_id
+            .into())
     }
 
     /// Returns the derived key, after the SDK has verified the certificate of its root.

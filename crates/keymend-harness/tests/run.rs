@@ -108,6 +108,23 @@ fn survives_power_loss_without_a_leak_or_an_alarm() {
     assert_eq!(scan["planted_found_count"], 2 * 12 + 6 * 15, "{scan}");
 }
 
+/// P3, X2
+#[test]
+fn scan_finds_no_secret_after_an_import_and_a_backup() {
+    let directory = tempfile::tempdir().unwrap();
+    let scenario = "
+        seed = 3
+        duration_s = 1
+        cluster = { node_count = 6, zone_count = 3 }
+        keys = { count = 30, imported_count = 30, schemes = { ecdsa-secp256k1 = 1 } }
+        load = [{ operation = 'sign', rate = 10 }]
+        fault = [{ at_s = 0.2, action = 'replace', nodes = [1] }]";
+    let (code, output) = run_scenario(scenario, directory.path(), &["--scan"]);
+    let report = read_report(directory.path());
+    assert!(code == Some(0), "{}\n{output}", report["violation_counts"]);
+    assert!(report["scan"]["own_share_count"].as_u64() >= Some(150), "{}", report["scan"]);
+}
+
 #[test]
 fn reports_a_node_that_exits_and_a_fault_that_cannot_be_executed() {
     let directory = tempfile::tempdir().unwrap();

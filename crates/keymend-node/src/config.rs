@@ -20,6 +20,7 @@ const DEFAULT_SCRUB_INTERVAL_S: u32 = 3600;
 const DEFAULT_SHUTDOWN_DELAY_S: u32 = 7;
 /// Below this range, a loaded node's own pacing would exceed the delay target of its windows.
 const LATENCY_TARGETS_MS: RangeInclusive<u32> = 100..=10_000;
+const DEFAULT_BACKUP_WAITING_PERIOD_H: u16 = 72;
 
 /// The settings of one node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +48,8 @@ pub struct Config {
     pub ecdsa_mode: EcdsaMode,
     /// The milliseconds within which a signature should reach its caller. It times hedges and queues.
     pub latency_target_ms: Option<u32>,
+    /// The hours for which this node has a recovery set before it exports. The default is 72.
+    pub min_backup_waiting_period_h: Option<u16>,
     /// The most shares per second that this node repairs for itself. Unlimited by default.
     pub max_repair_rate: Option<NonZeroU32>,
     /// The seconds between two passes of the scrubber over the share file.
@@ -182,6 +185,7 @@ impl Config {
             arithmetic: Arithmetic::default(),
             ecdsa_mode: EcdsaMode::default(),
             latency_target_ms: None,
+            min_backup_waiting_period_h: None,
             max_repair_rate: None,
             scrub_interval_s: None,
             shutdown_delay_s: None,
@@ -232,13 +236,18 @@ impl Config {
     }
 
     pub(crate) fn get_limits(&self) -> Result<Limits, NodeError> {
-        let Some(target_ms) = self.latency_target_ms else { return Ok(Limits::default()) };
+        let hours = self.min_backup_waiting_period_h.unwrap_or(DEFAULT_BACKUP_WAITING_PERIOD_H);
+        let limits = Limits {
+            min_backup_waiting_period: Duration::from_hours(hours.into()),
+            ..Limits::default()
+        };
+        let Some(target_ms) = self.latency_target_ms else { return Ok(limits) };
         if !LATENCY_TARGETS_MS.contains(&target_ms) {
             let (min, max) = LATENCY_TARGETS_MS.into_inner();
             let message = format!("latency_target_ms is {target_ms}; expected {min} to {max}");
             return Err(NodeError::InvalidConfig(message));
         }
-        Ok(Limits { latency_target: Duration::from_millis(target_ms.into()), ..Limits::default() })
+        Ok(Limits { latency_target: Duration::from_millis(target_ms.into()), ..limits })
     }
 
     pub(crate) fn get_scrub_interval(&self) -> Duration {
@@ -285,6 +294,9 @@ mod tests {
             [(None, Some(300)), (Some(100), Some(100)), (Some(99), None), (Some(10_001), None)]
         {
             config.latency_target_ms = setting;
+            let waiting_period =
+                config.get_limits().ok().map(|limits| limits.min_backup_waiting_period);
+            assert_eq!(waiting_period, expected_ms.and(Some(Duration::from_hours(72))));
             assert_eq!(
                 config.get_limits().ok().map(|limits| limits.latency_target.as_millis()),
                 expected_ms

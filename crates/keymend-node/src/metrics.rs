@@ -57,6 +57,8 @@ pub(crate) enum OperationKind {
     sign,
     list_keys,
     inspect_keys,
+    import_key,
+    transfer,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
@@ -78,12 +80,14 @@ impl EncodeLabelValue for ResultCode {
 impl From<&Operation> for OperationKind {
     fn from(operation: &Operation) -> Self {
         match operation {
-            Operation::CreateKey { .. } => Self::create_key,
-            Operation::GetKey(_) => Self::get_key,
+            Operation::CreateKey { .. } | Operation::CreateNamedKey { .. } => Self::create_key,
+            Operation::GetKey(_) | Operation::GetNamedKey { .. } => Self::get_key,
             Operation::RefreshKey(_) => Self::refresh_key,
             Operation::Sign(_) => Self::sign,
             Operation::ListKeys { .. } => Self::list_keys,
             Operation::InspectKeys { .. } => Self::inspect_keys,
+            Operation::ImportKey(_) => Self::import_key,
+            Operation::Transfer { .. } => Self::transfer,
         }
     }
 }

@@ -160,6 +160,14 @@ pub enum AuditEvent {
     VersionSettled { key_id: KeyId, version: u64, record: RecordDigest },
     /// This node dealt its share of `version` to the key's holders in `layout`.
     Dealt { key_id: KeyId, version: u64, layout: u32, recipients: [NodeId; 5] },
+    /// This node dealt its share of `version` to the custodians of `recovery_set`.
+    Exported {
+        #[serde(with = "hex_array")]
+        client: PublicKey,
+        key_id: KeyId,
+        version: u64,
+        recovery_set: crate::RecoverySetId,
+    },
     /// This node sent a repair contribution.
     Contributed { key_id: KeyId, record: RecordDigest, requester: NodeId, helpers: [NodeId; 3] },
     /// This node stored a repaired share.
@@ -200,4 +208,6 @@ pub enum Alarm {
     ShareCorrupted { key_id: KeyId },
     #[error("another process removed, replaced or modified {path}")]
     FileChanged { path: String },
+    #[error("keys can be exported to the new recovery set {recovery_set} after its waiting period")]
+    RecoverySetApproved { recovery_set: crate::RecoverySetId },
 }

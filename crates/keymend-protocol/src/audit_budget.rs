@@ -100,7 +100,7 @@ impl Source {
         match event {
             AuditEvent::Refused { code, .. } => Some(Self::Refusal(*code)),
             AuditEvent::Signed { .. } => Some(Self::Signature),
-            AuditEvent::Dealt { .. } => Some(Self::Dealing),
+            AuditEvent::Dealt { .. } | AuditEvent::Exported { .. } => Some(Self::Dealing),
             AuditEvent::VersionSettled { .. } => Some(Self::Supersession),
             AuditEvent::Repaired { .. } => Some(Self::Repair),
             AuditEvent::Contributed { requester, .. }

@@ -14,11 +14,13 @@ use crate::cluster::{KeyStatus, Permission};
 use crate::key::{CertificateCheck, CertifiedRecord, KeyRecord, RecordError};
 use crate::policy::{check_key_policies, find_active_client};
 use crate::signature_cache::{SignatureCache, SignedMessage};
+use crate::transfer::MAX_DEALER_COUNT;
 use crate::{AuditEvent, ClusterId, Context, Namespace};
 
 /// Exceeds the incarnations of two cells and the active clients.
 const MAX_PREPARED_KEYS: usize = 256;
 const MAX_DERIVATION_DEPTH: usize = 255;
+const MAX_IMPORT_PROOF_LENGTH: usize = 32;
 
 /// Caches that speed up signature checks.
 #[derive(Default)]
@@ -164,8 +166,13 @@ impl Context {
         let mut check = self.admit_request(request)?;
         let operation = &request.item.operation;
         let permission = match operation {
-            Operation::CreateKey { .. } => Permission::Create,
-            Operation::GetKey(_) | Operation::ListKeys { .. } => Permission::Read,
+            Operation::CreateKey { .. }
+            | Operation::CreateNamedKey { .. }
+            | Operation::ImportKey(_) => Permission::Create,
+            Operation::Transfer { step, .. } => step.get_permission(),
+            Operation::GetKey(_) | Operation::GetNamedKey { .. } | Operation::ListKeys { .. } => {
+                Permission::Read
+            }
             Operation::RefreshKey(_) => Permission::Refresh,
             Operation::Sign(_) => Permission::Sign,
             Operation::InspectKeys { .. } => Permission::Inspect,
@@ -297,6 +304,15 @@ pub(crate) fn check_limits(request: &Request) -> Result<(), RequestError> {
         Operation::ListKeys { limit, .. } | Operation::InspectKeys { limit, .. } => {
             check_range("limit", *limit as usize, 1, MAX_PAGE_SIZE as usize)
         }
-        Operation::CreateKey { .. } | Operation::GetKey(_) | Operation::RefreshKey(_) => Ok(()),
+        Operation::ImportKey(arguments) => {
+            check_range("key proof length", arguments.proof.len(), 0, MAX_IMPORT_PROOF_LENGTH)?;
+            check_range("dealing count", arguments.dealings.len(), 1, MAX_DEALER_COUNT)
+        }
+        Operation::CreateKey { .. }
+        | Operation::GetKey(_)
+        | Operation::RefreshKey(_)
+        | Operation::CreateNamedKey { .. }
+        | Operation::GetNamedKey { .. }
+        | Operation::Transfer { .. } => Ok(()),
     }
 }

@@ -29,6 +29,9 @@ pub(crate) enum Purpose {
     ProcessKey,
     TripleSeeds,
     PossessionProof,
+    ImportKey,
+    ImportNonce,
+    Export,
 }
 
 impl EntropySource {

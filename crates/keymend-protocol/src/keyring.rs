@@ -95,7 +95,7 @@ impl Keyring {
     }
 
     /// Returns a key with `seed` that is durable or being written, preferring a certified one.
-    pub(crate) fn find_by_seed(&self, seed: Seed) -> Option<KeyId> {
+    pub(crate) fn find_by_seed(&self, seed: Seed, excluded: Option<KeyId>) -> Option<KeyId> {
         let range = KeyId::new(seed, [0; 24])..=KeyId::new(seed, [0xff; 24]);
         let staged = self.staged.range(range.clone()).map(|(key_id, (_, entry))| (key_id, entry));
         let rank = |entry: &KeyEntry| {
@@ -104,6 +104,7 @@ impl Keyring {
         self.durable
             .range(range)
             .chain(staged)
+            .filter(|(key_id, _)| Some(**key_id) != excluded)
             .max_by_key(|(_, entry)| rank(entry))
             .map(|(key_id, _)| *key_id)
     }

@@ -42,6 +42,7 @@ pub mod sign;
 mod signature_cache;
 mod sweep;
 mod time;
+pub mod transfer;
 
 pub use action::{
     Action, Alarm, AuditEvent, Completion, Job, LinkId, Priority, RequestHandle, WriteId,
@@ -53,9 +54,9 @@ pub use ecdsa_mode::EcdsaMode;
 pub use entropy::EntropySource;
 pub use invariant::InvariantError;
 pub use keymend_types::{
-    BootId, ChangeDigest, ClusterId, DealingId, IncarnationDigest, KeyId, LayoutDigest, Namespace,
-    NodeId, ParseError, RecordDigest, RequestId, Seed, StateDigest, VERSION, Version, attempts,
-    cluster, encoding,
+    BootId, ChangeDigest, ClusterId, DealingId, ImportId, IncarnationDigest, KeyId, LayoutDigest,
+    Namespace, NodeId, ParseError, RecordDigest, RecoverySetId, RequestId, Seed, StateDigest,
+    VERSION, Version, attempts, cluster, encoding,
 };
 pub use limits::Limits;
 pub use link::LinkInfo;

@@ -7,17 +7,18 @@ use keymend_crypto::dealing::Dealing;
 
 use crate::api::RequestError;
 use crate::deal::{Assignment, CombinedShare, DealMessage, Dealings};
-use crate::entropy::EntropySource;
 use crate::key::{Certificate, CertifiedRecord, Claim, Endorsement, RecordError, VersionId};
 use crate::keyring::WriteOwner;
 use crate::reconcile::Reconciler;
 use crate::schedule::JobResult;
 use crate::settle::{HolderWrite, ReplyTo, Settlements, Step, reply_to_driver};
+use crate::transfer::{TransferResult, Transfers};
 use crate::{Context, DealingId, KeyId, NodeId};
 
 pub(crate) struct Lifecycle {
     pub(crate) dealings: Dealings,
     pub(crate) settlements: Settlements,
+    pub(crate) transfers: Transfers,
 }
 
 #[allow(clippy::large_enum_variant, reason = "a job's result is boxed as a whole")]
@@ -36,6 +37,7 @@ pub(crate) enum LifecycleResult {
     Certificate(ReplyTo, Result<Arc<Certificate>, RecordError>),
     /// A driver has checked the settle certificate that 3 holders have acknowledged.
     Settlement((KeyId, VersionId), Result<CertifiedRecord, RequestError>),
+    Transfer(TransferResult),
 }
 
 pub(crate) enum LifecycleWrite {
@@ -58,8 +60,12 @@ impl From<LifecycleWrite> for WriteOwner {
 }
 
 impl Lifecycle {
-    pub(crate) fn new(entropy: &EntropySource) -> Self {
-        Self { dealings: Dealings::default(), settlements: Settlements::new(entropy) }
+    pub(crate) fn new(context: &Context) -> Self {
+        Self {
+            dealings: Dealings::default(),
+            settlements: Settlements::new(&context.entropy),
+            transfers: Transfers::new(context),
+        }
     }
 
     pub(crate) fn handle_result(
@@ -84,6 +90,7 @@ impl Lifecycle {
             LifecycleResult::Certificate(reply_to, result) => {
                 self.handle_checked_certificate(context, reply_to, result)
             }
+            LifecycleResult::Transfer(result) => self.transfers.handle_result(context, result),
             LifecycleResult::Settlement(id, result) => {
                 self.finish_settlement(context, reconciler, id, result)
             }
@@ -117,6 +124,8 @@ impl Lifecycle {
     }
 
     pub(crate) fn count_sessions(&self) -> usize {
-        self.dealings.count_sessions() + self.settlements.count_sessions()
+        self.dealings.count_sessions()
+            + self.settlements.count_sessions()
+            + self.transfers.count_jobs()
     }
 }

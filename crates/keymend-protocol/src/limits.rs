@@ -58,6 +58,8 @@ pub struct Limits {
     pub committed_versions_per_key: usize,
     /// The time within which a signature should reach its caller. It times hedges and queues (S5).
     pub latency_target: Duration,
+    /// X1: no recovery set has a shorter waiting period. A node's configuration has its own default.
+    pub min_backup_waiting_period: Duration,
     /// Signing requests that wait for a coordinator, per protocol. One client can fill half of it.
     pub queued_signing_items: usize,
     /// The part of that queue that one forwarding node can fill.
@@ -126,6 +128,7 @@ impl Default for Limits {
             prepared_versions_per_key: 8,
             committed_versions_per_key: 56,
             latency_target: DEFAULT_LATENCY_TARGET,
+            min_backup_waiting_period: Duration::ZERO,
             queued_signing_items: 8 * MAX_BATCH_SIZE,
             forwarded_slots_per_peer: 2 * MAX_BATCH_SIZE,
             coordinated_signatures: 8192,

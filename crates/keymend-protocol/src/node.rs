@@ -78,7 +78,7 @@ impl Node {
             signing: Planner::default(),
             listings: Listings::default(),
             routes: Routes::default(),
-            lifecycle: Lifecycle::new(&context.entropy),
+            lifecycle: Lifecycle::new(&context),
             reconciler: Reconciler::new(config.max_repair_rate),
             sweep: Sweep::default(),
             health: Health::default(),
@@ -104,6 +104,7 @@ impl Node {
         if time.has_jumped_since(std::mem::replace(&mut self.context.time, time)) {
             // S9: another run of this process may have used them.
             self.signing.erase_secrets(&mut self.context);
+            self.lifecycle.transfers.erase_import_keys();
             self.lifecycle.close_participations(|_| true);
             self.lifecycle.revoke_acknowledgements(&mut self.context);
             self.dispatch_events();
@@ -317,6 +318,9 @@ impl Node {
     /// Passes `event` to the subsystems that depend on it.
     fn handle_event(&mut self, event: Event) {
         let Self { context, reconciler, .. } = self;
+        if matches!(event, Event::Tick | Event::ClusterChanged { .. }) {
+            self.lifecycle.transfers.expire_import_keys(context);
+        }
         match event {
             Event::Tick if context.state == NodeState::Serving => self.handle_tick(),
             Event::Tick => {
@@ -339,6 +343,7 @@ impl Node {
                     self.health.announce_condition(context, reconciler);
                 }
                 sweep::erase_destroyed_keys(context);
+                self.lifecycle.transfers.observe_recovery_set(context);
             }
             // The answers to the requests that the closed links have ended come first.
             Event::Fenced => context.actions.push_back(Action::Exit),
@@ -356,7 +361,8 @@ impl Node {
             }
             Event::RequestAuthorized(authorized) => self.serve_authorized_request(*authorized),
             Event::VersionSettled(record) => {
-                self.lifecycle.record_settled_refresh(context, &record)
+                self.lifecycle.record_settled_refresh(context, &record);
+                reconciler.recheck_restored_key(context, record.key_id);
             }
             Event::KeyStateChanged(key_id) => {
                 self.health.update_superseded_key(context, reconciler, key_id)
@@ -459,8 +465,15 @@ impl Node {
             Service::Dealing(_) => {
                 return self.lifecycle.coordinate_dealing(context, reconciler, requester, request);
             }
+            Service::Transfer(_) => {
+                return self.lifecycle.transfers.serve_request(context, requester, request);
+            }
             Service::KeyDetails(certified) => {
                 Ok(Response::Key(health::describe_key(context, reconciler, certified)))
+            }
+            Service::NameConflict(_, [first, second]) => {
+                let message = format!("the name has two keys, key_id {first} and key_id {second}");
+                Err(RequestError::new(crate::api::ErrorCode::CreationConflict, message))
             }
             Service::Inspection => self.get_view().inspect_keys(&request).map(Response::Inspection),
             Service::Report { cursor, challenge } => {
@@ -566,6 +579,11 @@ impl Node {
     /// Counts the triple seeds that this node can sign with (S8), the replaced ones included.
     pub fn count_triple_seeds(&self) -> usize {
         self.signing.count_triple_seeds()
+    }
+
+    /// I2: counts the import keys in this node's memory.
+    pub fn count_import_keys(&self) -> usize {
+        self.lifecycle.transfers.count_import_keys()
     }
 
     /// Returns this node's present faults.

@@ -69,6 +69,17 @@ pub(crate) fn check_key_policies(
     Ok(())
 }
 
+/// Checks that neither `key_id` of `namespace` nor backup is frozen.
+pub(crate) fn check_export_freezes(
+    cluster: &ClusterState,
+    key_id: KeyId,
+    namespace: Namespace,
+) -> Result<(), RequestError> {
+    let freeze =
+        cluster.find_key_freeze(&key_id, namespace).or(cluster.find_freeze(FreezeTarget::Backup));
+    freeze.map_or(Ok(()), |change| Err(describe_freeze("the export", change)))
+}
+
 fn describe_freeze(subject: &str, change: ChangeDigest) -> RequestError {
     RequestError::new(ErrorCode::Frozen, format!("{subject} is frozen by change {change}"))
 }

@@ -97,7 +97,7 @@ pub(crate) fn export_xpub(descriptor: &Bound<PyAny>, is_testnet: bool) -> PyResu
     if scheme == Scheme::Ed25519 {
         return Err(reject_input("scheme ed25519 has no xpub"));
     }
-    let xpub = derivation::export_xpub(&point, &chain_code, &[]).map_err(reject_input)?;
+    let xpub = derivation::export_xpub(&point, &chain_code, &[0; 9], &[]).map_err(reject_input)?;
     Ok(if is_testnet { convert_to_tpub(&xpub) } else { xpub })
 }
 

@@ -26,6 +26,10 @@ define_rare_states!(
     FiveHolderAttemptAborted,
     /// A listing of several pages had every key.
     KeysListedInPages,
+    /// A client received an imported key.
+    KeyImported,
+    /// A client received a key that was created under a name.
+    NamedKeyCreated,
     /// A repeated creation request returned the same key.
     CreationConfirmedAgain,
     /// A retry created a key after a holder had prepared another for the same request (L2).
@@ -100,7 +104,10 @@ define_rare_states!(
 
 /// These count how often a check makes an exception. Fewer than 1 seed in 10,000 reaches each, so a
 /// run does not require them.
-const OPTIONAL_STATES: [RareState; 3] = [
+/// Only the seeds from [`crate::FIRST_IMPORT_SEED`] on have imported and named keys.
+const OPTIONAL_STATES: [RareState; 5] = [
+    RareState::KeyImported,
+    RareState::NamedKeyCreated,
     RareState::ConfirmedWithThreeFaultyHolders,
     RareState::UndecidedCreationResolved,
     RareState::VersionLimitDrained,

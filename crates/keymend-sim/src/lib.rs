@@ -17,11 +17,11 @@ mod samples;
 pub use campaign::{CampaignReport, run_campaign};
 pub use check::Violation;
 pub use cluster::{
-    Cluster, ClusterOptions, Disk, FrameFaults, FrameHook, MachineId, Reply, Verdict,
+    Cluster, ClusterOptions, Disk, FrameFaults, FrameHook, KeySource, MachineId, Reply, Verdict,
     create_sign_arguments,
 };
 pub use contributions::{edit_contributions, list_contribution_targets};
 pub use coverage::{Coverage, RareState};
-pub use random::{SeedReport, TraceLevel, run_seed};
+pub use random::{FIRST_IMPORT_SEED, SeedReport, TraceLevel, run_seed};
 pub use rushing::{RushedCreation, RushingDealer};
 pub use samples::{SampleCluster, get_variant_name};

@@ -1,6 +1,6 @@
 //! A fixed set of seeds of the random simulation, on the arithmetic of the build.
 
-use keymend_sim::{Coverage, RareState, TraceLevel, run_campaign, run_seed};
+use keymend_sim::{Coverage, FIRST_IMPORT_SEED, RareState, TraceLevel, run_campaign, run_seed};
 
 const SEED_COUNT: u64 = 300;
 const MAX_SEED_COUNT: u64 = 4 * SEED_COUNT;
@@ -35,6 +35,18 @@ fn fixed_seeds_keep_every_promise() {
         }
     }
     assert_eq!(unreached, []);
+}
+
+/// I3, I4
+#[test]
+fn fixed_seeds_with_imports_and_names_keep_every_promise() {
+    let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(16));
+    let report =
+        run_campaign(FIRST_IMPORT_SEED..FIRST_IMPORT_SEED + 100, thread_count, 1, |_, _| {});
+    assert_eq!(report.failures, [].into(), "`keymend-sim replay SEED` prints the trace");
+    for state in [RareState::KeyImported, RareState::NamedKeyCreated] {
+        assert!(report.coverage.get_count(state) > 0, "{state:?}");
+    }
 }
 
 #[test]

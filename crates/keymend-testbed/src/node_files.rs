@@ -58,6 +58,7 @@ impl NodeFiles {
             WriteMode::CreatePrivate,
         )?;
         let config = Config {
+            min_backup_waiting_period_h: Some(0),
             metrics_listen: settings.metrics_listen,
             max_repair_rate: settings.max_repair_rate.and_then(NonZeroU32::new),
             worker_threads: settings.worker_threads.and_then(NonZeroUsize::new),

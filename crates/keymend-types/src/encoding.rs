@@ -26,6 +26,11 @@ pub fn encode_value(value: &impl Serialize) -> Vec<u8> {
     postcard::to_vec(value).expect("protocol types have no unsupported serde shapes")
 }
 
+/// Decodes the result of [`encode_value`].
+pub fn decode_value<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes_exact(bytes).ok()
+}
+
 /// C1: decodes JSON, and fails on a field that `T` would ignore.
 pub fn decode_json_strictly<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> serde_json::Result<T> {
     let (mut deserializer, mut unknown_field) = (serde_json::Deserializer::from_slice(bytes), None);

@@ -94,6 +94,14 @@ define_byte_id!(
     DealingId, 32
 );
 define_byte_id!(
+    /// The digest of the approval of an import.
+    ImportId, 16
+);
+define_byte_id!(
+    /// The digest of a recovery set.
+    RecoverySetId, 16
+);
+define_byte_id!(
     /// The digest of a layout.
     LayoutDigest, 16
 );

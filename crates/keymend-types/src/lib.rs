@@ -10,11 +10,13 @@ pub mod encoding;
 mod id;
 pub mod key;
 pub mod list;
+pub mod merkle;
 pub mod recovery_report;
+pub mod transfer;
 mod version;
 
 pub use id::{
-    BootId, ChangeDigest, ClusterId, DealingId, IncarnationDigest, KeyId, LayoutDigest, Namespace,
-    NodeId, ParseError, RecordDigest, RequestId, Seed, StateDigest,
+    BootId, ChangeDigest, ClusterId, DealingId, ImportId, IncarnationDigest, KeyId, LayoutDigest,
+    Namespace, NodeId, ParseError, RecordDigest, RecoverySetId, RequestId, Seed, StateDigest,
 };
 pub use version::{VERSION, Version};

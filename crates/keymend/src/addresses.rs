@@ -108,6 +108,7 @@ mod tests {
             creation_layout,
             public_key,
             chain_code: [0; 32],
+            attributes: None,
         }
     }
 

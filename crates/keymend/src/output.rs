@@ -66,6 +66,12 @@ impl Output {
         bar.enable_steady_tick(Duration::from_millis(200));
         bar
     }
+
+    /// Like [`Self::start_progress`], for work of unknown length.
+    pub fn start_counter(self, label: &'static str) -> ProgressBar {
+        let style = ProgressStyle::with_template("{prefix:>14} {human_pos}");
+        self.start_progress(label, 0).with_style(style.expect("the template is valid"))
+    }
 }
 
 /// Shows `detail` on a line below `bar`, where a narrow terminal does not cut it off.

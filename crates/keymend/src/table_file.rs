@@ -73,7 +73,8 @@ pub fn parse_table<T>(
     if let Some(line) = text.lines().find(is_error_value) {
         bail!(
             "line {} starts like a spreadsheet error such as #N/A; in a comment, add a space after #",
-            quote_value(line)
+            // The other columns can be secrets.
+            quote_value(line.split([',', ';', '\t']).next().unwrap_or_default())
         );
     }
     let find_header = |delimiter| {

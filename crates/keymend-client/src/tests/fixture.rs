@@ -97,6 +97,7 @@ pub(super) fn build_descriptor(state: &ClusterState, secret: &SigningKey) -> Key
         creation_layout: state.get_active_layouts().last().unwrap().get_id(),
         public_key: PointBytes::from_ed25519(&secret.get_public_key().0),
         chain_code: [3; 32],
+        attributes: None,
     }
 }
 

@@ -56,7 +56,10 @@ fn reject_unsupported_derivation() {
     assert_eq!(derive(Scheme::Bip340, &[0, 1 << 31], Tweak::None), Error::HardenedIndex(1 << 31));
     assert_eq!(derive(Scheme::Bip340, &[0; 256], Tweak::None), Error::PathTooLong(256));
     assert_eq!(derive(Scheme::Bip340, &[0], Tweak::None), Error::InvalidPoint);
-    assert_eq!(export_xpub(&point, &CHAIN_CODE, &[0; 9], &[u32::MAX]), Err(Error::HardenedIndex(u32::MAX)));
+    assert_eq!(
+        export_xpub(&point, &CHAIN_CODE, &[0; 9], &[u32::MAX]),
+        Err(Error::HardenedIndex(u32::MAX))
+    );
 }
 
 #[test]

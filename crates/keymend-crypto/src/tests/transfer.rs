@@ -41,14 +41,16 @@ impl Recipients {
         shares: &[SourceShare],
         rng: &mut ChaCha8Rng,
     ) -> Result<()> {
-        let dealings: Vec<_> = shares.iter().map(|(_, share)| self.deal_secret(share, rng)).collect();
+        let dealings: Vec<_> =
+            shares.iter().map(|(_, share)| self.deal_secret(share, rng)).collect();
         let sources: Vec<_> = shares.iter().map(|share| share.0).zip(&dealings).collect();
         let results = ShareIndex::ALL.map(|index| {
             let sub_shares: Vec<_> =
                 dealings.iter().map(|dealing| self.decrypt_sub_share(dealing, index)).collect();
             combine_import(self.0, public_key, &sources, &SALT, index, &sub_shares)
         });
-        let first: Result<Commitments> = results[0].as_ref().map(|pair| pair.0).map_err(Clone::clone);
+        let first: Result<Commitments> =
+            results[0].as_ref().map(|pair| pair.0).map_err(Clone::clone);
         assert_eq!(verify_sources(self.0, public_key, &sources), first.clone().map(drop));
         let commitments = first?;
         assert_eq!(commitments.get_public_key(), *public_key);
@@ -176,7 +178,8 @@ fn sub_share_decrypts_only_with_its_key_index_context_and_commitments() {
 #[test]
 fn any_three_custodians_restore_from_any_three_dealings() {
     run_on_all_groups(|curve, rng| {
-        let (key, custodians) = (SharedKey::create_random(curve, rng), Recipients::generate(curve, rng));
+        let (key, custodians) =
+            (SharedKey::create_random(curve, rng), Recipients::generate(curve, rng));
         let dealings = ShareIndex::ALL
             .map(|holder| custodians.deal_secret(key.get_share(holder).expose_secret(), rng));
         for (offset, holder) in ShareIndex::ALL.into_iter().enumerate() {
@@ -190,14 +193,17 @@ fn any_three_custodians_restore_from_any_three_dealings() {
                 let dealing = &dealings[holder.to_offset()];
                 let sub_share = custodians.decrypt_sub_share(dealing, custodian);
                 assert_ne!(sub_share, *key.get_share(holder).expose_secret());
-                assert!(dealing.verify_sub_share(curve, custodian, corrupt_secret(&sub_share)).is_err());
+                assert!(
+                    dealing.verify_sub_share(curve, custodian, corrupt_secret(&sub_share)).is_err()
+                );
                 dealing.verify_sub_share(curve, custodian, sub_share).unwrap()
             });
             let share = combine_backup(dealers, &sub_shares).unwrap();
             assert_ne!(share, *key.get_share(custodian).expose_secret());
             (Some(encode_identifier(curve, custodian.get().into())), share)
         };
-        let (public_key, holders) = (key.commitments.get_public_key(), Recipients::generate(curve, rng));
+        let (public_key, holders) =
+            (key.commitments.get_public_key(), Recipients::generate(curve, rng));
         for (dealers, members) in Quorum::ALL.into_iter().zip(Quorum::ALL.into_iter().rev()) {
             let shares = members.get_indexes().map(|custodian| compute_share(dealers, custodian));
             holders.import_shares(&public_key, &shares, rng).unwrap();

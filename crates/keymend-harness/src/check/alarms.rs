@@ -21,3 +21,16 @@ pub fn check_alarms(
         }
     }
 }
+
+/// Like [`check_alarms`], after the approval of one recovery set, for which each node raises one alarm.
+pub(super) fn check_alarms_with_backup(
+    alarms: &[LoggedAlarm],
+    alarm_counts: impl Iterator<Item = (NodeId, u64)>,
+    violations: &mut Violations,
+) {
+    let (mut nodes, mut alarms) = (std::collections::BTreeSet::new(), alarms.to_vec());
+    alarms.retain(|alarm| !(alarm.line.contains("new recovery set") && nodes.insert(alarm.node)));
+    let other_counts = alarm_counts
+        .map(|(node, count)| (node, count.saturating_sub(nodes.contains(&node).into())));
+    check_alarms(&alarms, other_counts, violations);
+}

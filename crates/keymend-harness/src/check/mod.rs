@@ -67,7 +67,12 @@ pub fn check_run(run: &RunRecord) -> Analysis {
     shares::check_shares(run, &mut recoveries, &mut violations);
     let running_nodes = run.final_state.running_nodes.iter();
     let alarm_counts = running_nodes.map(|(node, state)| (*node, state.alarm_count));
-    check_alarms(&run.events.alarms, alarm_counts, &mut violations);
+    match run.scenario.keys.imported_count {
+        None => check_alarms(&run.events.alarms, alarm_counts, &mut violations),
+        Some(_) => {
+            alarms::check_alarms_with_backup(&run.events.alarms, alarm_counts, &mut violations)
+        }
+    }
     check_versions(&run.history, &mut violations);
     let availability = Availability::new(run, &recoveries);
     let mut verdicts = check_requests(run, &availability, &mut violations);

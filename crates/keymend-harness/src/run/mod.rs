@@ -9,6 +9,7 @@ mod monitor;
 mod node_driver;
 mod power_loss;
 mod stores;
+mod transfer;
 mod usage;
 
 use std::collections::HashSet;
@@ -105,7 +106,7 @@ pub async fn run_scenario(
             options.sync_delay_ms,
         )),
         advertise: Some(build_advertise_hook(&scenario, proxy.clone())),
-        ..ClusterOptions::new(binary, work_directory.path().join("cluster"), node_count)
+        ..ClusterOptions::new(&binary, work_directory.path().join("cluster"), node_count)
     })
     .await?;
     let nodes = cluster.get_node_ids();
@@ -114,8 +115,13 @@ pub async fn run_scenario(
     eprintln!("{node_count} nodes are ready after {startup_s:.1} s");
 
     let client = cluster.create_client(get_client_options());
-    let started = Instant::now();
     let mut keys = Vec::new();
+    if let Some(count) = scenario.keys.imported_count {
+        let directory = work_directory.path().join("cluster");
+        block_in_place(|| transfer::import_and_export_keys(&binary, &directory, &cluster, count))?;
+        keys = transfer::list_keys(&client).await?;
+    }
+    let started = Instant::now();
     let [startup_cpu_s, ..] = read_cpu_times(&cluster)?.cpu_s;
     create_missing_keys(&client, &scenario, scenario.keys.count, 1, &mut keys).await?;
     let key_creation_s = started.elapsed().as_secs_f64();

@@ -51,7 +51,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         seed,
         duration_s: 0.0,
         cluster,
-        keys: KeySettings { count: key_count, schemes, hottest: None },
+        keys: KeySettings { count: key_count, schemes, hottest: None, imported_count: None },
         streams: Vec::new(),
         faults: Vec::new(),
         expect: Expectations {

@@ -63,6 +63,9 @@ pub struct KeySettings {
     /// Relative weights. They also apply to `create_key` streams.
     pub schemes: BTreeMap<Scheme, f64>,
     pub hottest: Option<HottestKey>,
+    /// This many of the ECDSA keys are imported, and then exported to a backup.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub imported_count: Option<usize>,
 }
 
 /// Selects the key that has rank 1 in Zipf streams.

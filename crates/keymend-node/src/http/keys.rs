@@ -3,7 +3,8 @@
 use axum::response::IntoResponse;
 use keymend_api::{
     BatchBody, BatchResults, CreateKeyBody, GetKeyQuery, InspectKeysQuery, InspectionPageBody,
-    KeyBody, KeyPageBody, ListKeysQuery, RefreshKeyBody, ResponseBody, SignBody, SignatureBody,
+    KeyBody, KeyPageBody, ListKeysQuery, NamedKeyQuery, RefreshKeyBody, ResponseBody, SignBody,
+    SignatureBody, TransferBody, TransferOutputBody,
 };
 use keymend_protocol::api::{Item, Operation, Response};
 
@@ -66,6 +67,23 @@ pub(super) async fn get_key(
     Ok(Json(
         submission.run_derivation(path.len(), move || KeyBody::new(&key, &path, &tweak)).await?,
     ))
+}
+
+/// Returns the key with a name.
+#[utoipa::path(
+    get,
+    path = "/v1/names",
+    params(NamedKeyQuery),
+    responses((status = OK, body = KeyBody), HttpError),
+    security(("client_signature" = [])),
+)]
+pub(super) async fn get_named_key(
+    submission: Submission,
+    Query(NamedKeyQuery { request_id, namespace, name }): Query<NamedKeyQuery>,
+) -> JsonResult<KeyBody> {
+    let item = Item { request_id, operation: Operation::GetNamedKey { namespace, name } };
+    let (operation, key) = submission.execute_item(item).await?;
+    Ok(Json(KeyBody::from_response(&operation, key)?))
 }
 
 /// Signs a message or a digest.
@@ -146,6 +164,36 @@ pub(super) async fn refresh_batch(
     RawBody(body): RawBody,
 ) -> Result<impl IntoResponse, HttpError> {
     submission.execute_batch::<RefreshKeyBody, KeyBody>(body).await
+}
+
+/// Imports a batch of keys, for `keymend import run`.
+#[utoipa::path(
+    post,
+    path = "/v1/import",
+    request_body = BatchBody<TransferBody>,
+    responses((status = OK, body = BatchResults<KeyBody>), HttpError),
+    security(("client_signature" = [])),
+)]
+pub(super) async fn import_batch(
+    submission: Submission,
+    RawBody(body): RawBody,
+) -> Result<impl IntoResponse, HttpError> {
+    submission.execute_batch::<TransferBody, KeyBody>(body).await
+}
+
+/// Has this node take steps of `keymend import` or `keymend backup`.
+#[utoipa::path(
+    post,
+    path = "/v1/transfer",
+    request_body = BatchBody<TransferBody>,
+    responses((status = OK, body = BatchResults<TransferOutputBody>), HttpError),
+    security(("client_signature" = [])),
+)]
+pub(super) async fn execute_transfer_steps(
+    submission: Submission,
+    RawBody(body): RawBody,
+) -> Result<impl IntoResponse, HttpError> {
+    submission.execute_batch::<TransferBody, TransferOutputBody>(body).await
 }
 
 /// Returns this node's state per key.

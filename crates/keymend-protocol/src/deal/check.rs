@@ -6,7 +6,8 @@ use keymend_crypto::dealing::{Dealing, deal_random_secret, deal_share};
 use keymend_crypto::{Curve, ShareIndex, VerifiedShare};
 
 use super::admission::{Candidate, Lineage};
-use super::plan::get_creation_arguments;
+use super::import::check_unfinished;
+use super::plan::{get_creation_arguments, get_creation_seed};
 use super::seed::{check_parent_active, check_seed_unreserved, get_key_range};
 use super::{Plan, Purpose, Reason, Resharing};
 use crate::api::{ErrorCode, Operation, Request, RequestError};
@@ -17,7 +18,8 @@ use crate::key::{CertificateCheck, HeldVersion};
 use crate::lifecycle::Lifecycle;
 use crate::reconcile::Reconciler;
 use crate::settle::Waiters;
-use crate::{Context, DealingId, NodeId, Seed, entropy};
+use crate::transfer::{ImportArguments, ImportEntry};
+use crate::{Context, DealingId, KeyId, NodeId, Seed, entropy};
 
 /// The expensive checks of a plan, and what this node deals if they pass.
 #[derive(Default)]
@@ -41,6 +43,9 @@ impl Preparation {
     ) -> Result<Option<Dealing>, RequestError> {
         if let Some((check, request)) = self.request {
             check.verify_request(&request)?;
+            if let Operation::ImportKey(arguments) = &request.item.operation {
+                arguments.verify_signatures().map_err(create_version_conflict)?;
+            }
         }
         self.certificates
             .into_iter()
@@ -64,10 +69,13 @@ impl Lifecycle {
         request: &Request,
         index: ShareIndex,
     ) -> Result<Preparation, RequestError> {
+        if let Operation::ImportKey(arguments) = &request.item.operation {
+            return self.check_import(context, reconciler, request, arguments);
+        }
         let (namespace, scheme) = get_creation_arguments(request)
             .ok_or_else(|| create_version_conflict("the plan's request is not a creation"))?;
         let check = context.authorize_request(request, Some(namespace))?;
-        self.check_seed_unused(context, reconciler, request.derive_seed())?;
+        self.check_seed_of_request(context, reconciler, request)?;
         Ok(Preparation {
             request: Some((check, request.clone())),
             certificates: Vec::new(),
@@ -75,19 +83,63 @@ impl Lifecycle {
         })
     }
 
-    /// L2: a holder holds one creation per seed.
+    fn check_import(
+        &mut self,
+        context: &mut Context,
+        reconciler: &Reconciler,
+        request: &Request,
+        arguments: &ImportArguments,
+    ) -> Result<Preparation, RequestError> {
+        let check =
+            context.authorize_request(request, Some(arguments.entry.descriptor.namespace))?;
+        self.check_seed_of_request(context, reconciler, request)?;
+        self.transfers.get_import_key(context, arguments.import_id)?;
+        let original = arguments.entry.original.iter();
+        let certificates = original.map(|original| context.prepare_certificate_check(original));
+        Ok(Preparation {
+            request: Some((check, request.clone())),
+            certificates: certificates
+                .collect::<Result<_, _>>()
+                .map_err(create_version_conflict)?,
+            secret: None,
+        })
+    }
+
+    /// Checks that this node may still prepare the key that `request` creates or imports.
+    pub(super) fn check_seed_of_request(
+        &mut self,
+        context: &mut Context,
+        reconciler: &Reconciler,
+        request: &Request,
+    ) -> Result<(), RequestError> {
+        let Operation::ImportKey(arguments) = &request.item.operation else {
+            return self.check_seed_unused(context, reconciler, get_creation_seed(request), None);
+        };
+        check_unfinished(context, request, arguments)?;
+        let ImportEntry { key_id, descriptor, original } = &arguments.entry;
+        // X3: the settle certificate shows that this key has won its seed.
+        if original.is_some() {
+            return Ok(());
+        }
+        // I3: a name must not bring back a key that was imported without one and then disabled.
+        check_seed_unreserved(descriptor.hash_public_key(), Some(*key_id), &context.cluster)?;
+        self.check_seed_unused(context, reconciler, key_id.get_seed(), Some(*key_id))
+    }
+
+    /// L2: a holder holds one creation per seed. Earlier attempts to import `retried` do not count.
     pub(super) fn check_seed_unused(
         &mut self,
         context: &mut Context,
         reconciler: &Reconciler,
         seed: Seed,
+        retried: Option<KeyId>,
     ) -> Result<(), RequestError> {
         check_seed_history(context, seed)?;
         if self.dealings.combining_creations.contains_seed(seed) {
             return Err(create_concurrency_error(context));
         }
-        let Some(key_id) = context.keys.find_by_seed(seed) else {
-            return check_seed_unreserved(seed, &context.cluster);
+        let Some(key_id) = context.keys.find_by_seed(seed, retried) else {
+            return check_seed_unreserved(seed, retried, &context.cluster);
         };
         // Before the client's next retry, that creation has then settled or been dropped.
         let held = context.keys.get_entry(&key_id).and_then(|entry| entry.versions.first());
@@ -98,7 +150,10 @@ impl Lifecycle {
         }
         Err(RequestError::new(
             ErrorCode::CreationConflict,
-            format!("node_id {} has another creation for this request_id", context.id),
+            format!(
+                "node_id {} has another creation for this request_id, name or public key",
+                context.id
+            ),
         ))
     }
 
@@ -186,30 +241,35 @@ impl Lifecycle {
         // The layout can have changed since the plan was verified. This node may then have told a
         // newer creation that the seed is unused (L2), or the operators that no key remains (L4).
         get_target_layout(context, version.id.layout)?;
-        let Purpose::Reshare(resharing) = &plan.purpose else {
-            return self.check_seed_unused(context, reconciler, key_id.get_seed()).map(|()| 1);
+        let (candidate, known_refreshes) = match &plan.purpose {
+            Purpose::Create(request) => {
+                self.check_seed_of_request(context, reconciler, request)?;
+                // Only an import can already have an entry.
+                (Candidate::from_import(version.id), &[][..])
+            }
+            Purpose::Reshare(resharing) => {
+                check_parent_active(&resharing.parent, &context.cluster)?;
+                let lineage = Lineage {
+                    parent: resharing.parent.record.compute_version_id(),
+                    highest: resharing.get_highest().compute_version_id(),
+                };
+                self.dealings.lineages.insert((key_id, version.id), lineage);
+                let candidate = Candidate {
+                    id: version.id,
+                    lineage,
+                    can_use_reserve: !version.record.is_refresh()
+                        && version.record.holders.contains(&coordinator),
+                };
+                (candidate, &resharing.known_refreshes[..])
+            }
         };
-        check_parent_active(&resharing.parent, &context.cluster)?;
-        let lineage = Lineage {
-            parent: resharing.parent.record.compute_version_id(),
-            highest: resharing.get_highest().compute_version_id(),
-        };
-        self.dealings.lineages.insert((key_id, version.id), lineage);
         let Some(entry) = context.keys.get_latest(&key_id) else { return Ok(1) };
-        let candidate = Candidate {
-            id: version.id,
-            lineage,
-            can_use_reserve: !version.record.is_refresh()
-                && version.record.holders.contains(&coordinator),
-        };
-        candidate.check_admission(entry, &resharing.known_refreshes, &context.limits).map_err(
-            |refusal| {
-                create_version_conflict(format!(
-                    "node_id {} refuses a version of key_id {key_id}: {refusal}",
-                    context.id
-                ))
-            },
-        )
+        candidate.check_admission(entry, known_refreshes, &context.limits).map_err(|refusal| {
+            create_version_conflict(format!(
+                "node_id {} refuses a version of key_id {key_id}: {refusal}",
+                context.id
+            ))
+        })
     }
 }
 
@@ -243,7 +303,10 @@ pub(super) fn check_seed_history(context: &Context, seed: Seed) -> Result<(), Re
 }
 
 pub(super) fn create_concurrency_error(context: &Context) -> RequestError {
-    let message = format!("node_id {} prepares another creation for this request_id", context.id);
+    let message = format!(
+        "node_id {} prepares another creation for this request_id, name or public key",
+        context.id
+    );
     RequestError::new(ErrorCode::Unavailable, message)
 }
 

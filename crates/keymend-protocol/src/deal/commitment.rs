@@ -2,6 +2,9 @@
 //!
 //! A dealer that sees the other dealings before it selects its own can make the key one for which
 //! it already has an ECDSA signature. So each dealer first sends a hash of its dealing.
+//!
+//! In an import, each recipient sends a fresh nonce instead, on which the new version then depends.
+//! Without it, replayed outside dealings would give a dropped version again, and break L2.
 
 use std::collections::BTreeMap;
 
@@ -49,10 +52,26 @@ impl CommitmentRound {
         self.hashes.contains_key(&dealer)
     }
 
-    /// Stores the dealing of this node, `own_id`, whose hash is `hash`.
-    pub(super) fn set_own_dealing(&mut self, own_id: NodeId, hash: DealingHash, dealing: Dealing) {
+    /// Stores the dealing of this node, `own_id`, whose hash is `hash`. An import has no dealing.
+    pub(super) fn set_own_dealing(
+        &mut self,
+        own_id: NodeId,
+        hash: DealingHash,
+        dealing: Option<Dealing>,
+    ) {
         self.hashes.insert(own_id, hash);
-        self.unrevealed = Some(dealing);
+        self.unrevealed = dealing;
+    }
+
+    /// Returns the hash of `dealing_id` and the nonces of an import, once all `recipients` have one.
+    pub(super) fn compute_salt(
+        &self,
+        dealing_id: DealingId,
+        recipients: &Holders,
+    ) -> Option<[u8; 32]> {
+        let nonces: Option<Vec<_>> =
+            recipients.iter().map(|node_id| self.hashes.get(node_id)).collect();
+        Some(hash_value("keymend/4/import-salt", &(dealing_id, nonces?)))
     }
 
     /// Returns this node's dealing, once, when the hashes of all `dealers` are fixed.

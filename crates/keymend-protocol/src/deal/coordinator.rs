@@ -9,7 +9,7 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use super::check::{check_seed_history, create_version_conflict};
-use super::plan::get_creation_arguments;
+use super::plan::get_creation_seed;
 use super::seed::get_key_range;
 use super::{DealMessage, Plan, Purpose, Reason, Resharing};
 use crate::api::{ErrorCode, Operation, Request, RequestError, Requirement, WaitList, WaitReason};
@@ -102,6 +102,9 @@ impl Lifecycle {
             && let Some((requester, request)) = self.dealings.waiting.pop_front()
         {
             let result = match request.item.operation {
+                Operation::ImportKey(ref arguments) => {
+                    self.start_import(context, reconciler, requester, (&request, arguments))
+                }
                 Operation::RefreshKey(key_id) => {
                     self.start_refresh(context, reconciler, requester, request, key_id)
                 }
@@ -120,9 +123,9 @@ impl Lifecycle {
         requester: Requester,
         request: Request,
     ) -> Result<(), RequestError> {
-        let seed = request.derive_seed();
+        let seed = get_creation_seed(&request);
         check_seed_history(context, seed)?;
-        let Some(key_id) = context.keys.find_by_seed(seed) else {
+        let Some(key_id) = context.keys.find_by_seed(seed, None) else {
             return self.start_dealing(context, Purpose::Create(request.into()), Some(requester));
         };
         let entries = context.keys.get_entries().range(get_key_range(seed));
@@ -141,14 +144,19 @@ impl Lifecycle {
                     .map(|moved| (moved.record, Some(moved.certificate)))
                     .ok_or_else(|| create_version_conflict("the key is being erased"))?,
             };
-        if get_creation_arguments(&request)
-            != Some((record.descriptor.namespace, record.descriptor.scheme))
-        {
-            let message = format!(
-                "request_id {} was used with another namespace or scheme",
-                request.item.request_id
-            );
-            if certificate.is_some() {
+        if !request.is_answered_by(&record) {
+            let message = match &request.item.operation {
+                Operation::CreateNamedKey { name, .. } => {
+                    format!("the key {name} has another scheme")
+                }
+                _ => format!(
+                    "request_id {} was used with another namespace or scheme",
+                    request.item.request_id
+                ),
+            };
+            if context.keys.get_entry(&key_id).is_some_and(|durable| {
+                durable.get_committed().next().is_some() || durable.successor.is_some()
+            }) {
                 return Err(RequestError::new(ErrorCode::CreationConflict, message));
             }
             // L2: the other creation can still be dropped, so the conflict is not final.
@@ -260,7 +268,7 @@ impl Lifecycle {
         self.dealings.coordinated.values().any(|other| other.plan.get_key_id() == Some(*key_id))
     }
 
-    fn start_dealing(
+    pub(super) fn start_dealing(
         &mut self,
         context: &mut Context,
         purpose: Purpose,
@@ -351,7 +359,7 @@ impl Lifecycle {
             let (plan, seed) = (coordination.plan.clone(), coordination.plan.get_seed());
             if let Purpose::Create(request) = &plan.purpose
                 && error.code == ErrorCode::CreationConflict
-                && context.keys.find_by_seed(seed).is_none()
+                && context.keys.find_by_seed(seed, None).is_none()
                 && !self.may_prepare_creation(seed, sender)
                 && let Some(coordination) = self.dealings.coordinated.get_mut(&dealing_id)
                 && let Some(requester) = coordination.requester.take()

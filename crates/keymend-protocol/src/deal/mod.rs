@@ -8,6 +8,7 @@ mod admission;
 mod check;
 mod commitment;
 mod coordinator;
+mod import;
 mod participant;
 mod plan;
 mod seed;

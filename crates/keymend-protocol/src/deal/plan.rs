@@ -1,13 +1,15 @@
 //! What a dealing is to produce, and who takes part in it.
 
 use keymend_crypto::dealing::{PublicDealing, combine_creation, combine_resharing};
+use keymend_crypto::encryption::DecryptionKey;
 use keymend_crypto::{Quorum, Scheme, SecretScalar, ShareIndex, VerifiedShare};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{Operation, Request};
 use crate::cluster::{Holders, LayoutId};
 use crate::encoding::{hash_parts, hash_value};
-use crate::key::{CertifiedRecord, KeyDescriptor, KeyRecord};
+use crate::key::{CertifiedRecord, KeyAttributes, KeyDescriptor, KeyRecord};
+use crate::transfer::{ImportArguments, ImportEntry, TransferError};
 use crate::{ClusterId, DealingId, KeyId, Namespace, NodeId, RecordDigest, Seed};
 
 /// Everything that the participants of a dealing must agree on.
@@ -24,7 +26,7 @@ pub struct Plan {
 /// What is dealt.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Purpose {
-    /// The 5 recipients each deal a random secret.
+    /// The 5 recipients each deal a random secret, or the request has outside dealings (I1).
     Create(Box<Request>),
     /// Three holders of a version each deal their share.
     Reshare(Resharing),
@@ -71,7 +73,7 @@ impl Plan {
     /// Returns the placement seed.
     pub(super) fn get_seed(&self) -> Seed {
         match &self.purpose {
-            Purpose::Create(request) => request.derive_seed(),
+            Purpose::Create(request) => get_creation_seed(request),
             Purpose::Reshare(resharing) => resharing.parent.record.key_id.get_seed(),
         }
     }
@@ -79,6 +81,34 @@ impl Plan {
     /// Returns the placement seed, if the dealing is a creation.
     pub(super) fn get_creation_seed(&self) -> Option<Seed> {
         matches!(self.purpose, Purpose::Create(_)).then(|| self.get_seed())
+    }
+
+    /// Returns the arguments of the request, if the dealing is an import.
+    pub(super) fn get_import(&self) -> Option<&ImportArguments> {
+        match &self.purpose {
+            Purpose::Create(request)
+                if let Operation::ImportKey(arguments) = &request.item.operation =>
+            {
+                Some(arguments)
+            }
+            _ => None,
+        }
+    }
+
+    /// Decrypts and verifies the outside dealings of `arguments`, and computes the new version and the
+    /// share of `recipient`.
+    pub(super) fn combine_import(
+        &self,
+        arguments: &ImportArguments,
+        holders: Holders,
+        (recipient, import_key): (ShareIndex, &DecryptionKey),
+        salt: &[u8; 32],
+    ) -> Result<(KeyRecord, VerifiedShare), TransferError> {
+        let (commitments, share) = arguments.combine_dealings(recipient, import_key, salt)?;
+        let ImportEntry { key_id, descriptor, original } = arguments.entry.clone();
+        let number = original.map_or(1, |original| original.record.number + 1);
+        let (layout, origin) = (self.layout, self.get_origin());
+        Ok((KeyRecord { key_id, descriptor, layout, number, origin, holders, commitments }, share))
     }
 
     /// Returns the key, unless the dealing creates it.
@@ -99,9 +129,10 @@ impl Plan {
         }
     }
 
-    /// Returns the dealers in the order of their indexes.
+    /// Returns the dealing nodes in the order of their indexes.
     pub(super) fn get_dealers(&self, recipients: &Holders) -> Vec<NodeId> {
         match &self.purpose {
+            Purpose::Create(_) if self.get_import().is_some() => Vec::new(),
             Purpose::Create(_) => recipients.to_vec(),
             Purpose::Reshare(resharing) => {
                 resharing.parent.record.get_members(resharing.dealers).to_vec()
@@ -136,6 +167,12 @@ impl Plan {
                     creation_layout: layout,
                     public_key: commitments.get_public_key(),
                     chain_code,
+                    attributes: match &request.item.operation {
+                        Operation::CreateNamedKey { name, .. } => {
+                            Some(KeyAttributes::from_name(name.clone()).into())
+                        }
+                        _ => None,
+                    },
                 };
                 let key_id = descriptor.compute_key_id(cluster_id, origin);
                 Ok((
@@ -182,7 +219,13 @@ impl Plan {
 /// Returns the arguments of `request`, if it is a creation.
 pub(super) fn get_creation_arguments(request: &Request) -> Option<(Namespace, Scheme)> {
     match request.item.operation {
-        Operation::CreateKey { namespace, scheme } => Some((namespace, scheme)),
+        Operation::CreateKey { namespace, scheme }
+        | Operation::CreateNamedKey { namespace, scheme, .. } => Some((namespace, scheme)),
         _ => None,
     }
+}
+
+/// Returns the seed of the key that `request` creates. A participant refuses any other request.
+pub(super) fn get_creation_seed(request: &Request) -> Seed {
+    request.get_placement_seed().unwrap_or_else(|| request.derive_seed())
 }

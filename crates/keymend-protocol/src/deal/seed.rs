@@ -48,12 +48,15 @@ pub(super) fn check_parent_active(
 /// The error is retryable, because that key may be on its way to this node.
 pub(super) fn check_seed_unreserved(
     seed: Seed,
+    retried: Option<KeyId>,
     cluster: &ClusterState,
 ) -> Result<(), RequestError> {
-    let Some(key_id) = cluster.find_key_with_status(get_key_range(seed)) else {
+    let mut key_ids = cluster.list_keys_with_status(get_key_range(seed));
+    let Some(key_id) = key_ids.find(|key_id| Some(*key_id) != retried) else {
         return Ok(());
     };
-    let message = format!("this request_id has created key_id {key_id}, which a holder lacks");
+    let message =
+        format!("this request_id, name or public key has key_id {key_id}, which a holder lacks");
     Err(RequestError::new(ErrorCode::Unavailable, message))
 }
 
@@ -100,6 +103,11 @@ impl SeedVotes {
     /// Returns whether `voter` was awaited.
     pub(super) fn record_vote(&mut self, voter: NodeId) -> bool {
         self.awaited.remove(&voter)
+    }
+
+    /// X3: a restore needs no vote, and the key's surviving holders would refuse theirs.
+    pub(super) fn clear_voters(&mut self) {
+        self.awaited.clear();
     }
 
     pub(super) fn is_complete(&self) -> bool {

@@ -35,6 +35,7 @@ pub(crate) fn create_version(number: u64, stage: Stage) -> HeldVersion {
         creation_layout: layout,
         public_key: commitments.get_public_key(),
         chain_code: [0; _],
+        attributes: None,
     };
     let (key_id, holders) = (KeyId::MIN, [1, 2, 3, 4, 5].map(NodeId));
     let origin = if number == 1 { key_id.get_seed() } else { Seed([1; _]) };

@@ -190,6 +190,17 @@ impl Reconciler {
         }
     }
 
+    /// S7: a key that has a new settled version must not be refused until its backoff ends.
+    pub(crate) fn recheck_restored_key(&mut self, context: &mut Context, key_id: KeyId) {
+        match self.tasks.get_mut(&key_id).filter(|task| task.state == KeyState::Unrecoverable) {
+            Some(task) if matches!(task.phase, Phase::Backoff(_)) => {
+                self.retry_task(context, key_id)
+            }
+            Some(task) => task.is_outdated = true,
+            None => {}
+        }
+    }
+
     /// Returns false if the key already has a task, or needs none.
     pub(super) fn open_task(
         &mut self,

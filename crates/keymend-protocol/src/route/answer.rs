@@ -6,10 +6,10 @@ use super::forward::Route;
 use super::{Answer, Routes, RoutingResult, find_used_key, is_dealing};
 use crate::api::{ErrorCode, Operation, RequestError, Response};
 use crate::attempts::{Cause, Token};
-use crate::cluster::{Holders, has_quorum};
+use crate::cluster::{ClusterState, Holders, has_quorum};
 use crate::conclusion::Conclusion;
 use crate::key::{KeyDetails, Stage};
-use crate::{Context, KeyId, NodeId, Priority};
+use crate::{Context, KeyId, NodeId, Priority, Seed};
 
 /// The output of the job that verifies a holder's response.
 pub(crate) struct CheckedResponse {
@@ -38,9 +38,14 @@ impl Route {
     }
 
     /// S7: records the verified `key` from `holder`, and returns whether it ends the request.
-    fn admit_key(&mut self, holder: NodeId, key: &KeyDetails) -> bool {
-        let is_read = matches!(self.request.item.operation, Operation::GetKey(_));
-        if is_read && key.is_unrecoverable() {
+    fn admit_key(&mut self, cluster: &ClusterState, holder: NodeId, key: &KeyDetails) -> bool {
+        let operation = &self.request.item.operation;
+        if matches!(operation, Operation::GetNamedKey { .. } | Operation::CreateNamedKey { .. })
+            && !self.name_votes.admit_key(cluster, key, Some(holder))
+        {
+            return false;
+        }
+        if operation.is_key_read() && key.is_unrecoverable() {
             self.loss_report = Some(key.clone());
             return false;
         }
@@ -99,15 +104,12 @@ impl Routes {
                 // S7: under another cluster state, the key can be with holders that were not asked.
                 let tag = context.get_conclusive_tag(Conclusion::NoOtherVersion);
                 let is_current = tag.is_some() && route.state_tag == tag;
-                if let Some(key_id) = route
-                    .request
-                    .item
-                    .operation
-                    .get_key_id()
-                    .filter(|_| is_current && route.placements.iter().all(is_absent))
+                if let Some(seed) = route.request.get_placement_seed()
+                    && !route.request.item.operation.is_creation()
+                    && is_current
+                    && route.placements.iter().all(is_absent)
                 {
-                    let key_id = *key_id;
-                    return self.search_retired_layouts(context, route_id, key_id);
+                    return self.search_retired_layouts(context, route_id, seed);
                 }
             }
         }
@@ -119,11 +121,18 @@ impl Routes {
     }
 
     /// S7: a restored disk can hold a key in a layout that was retired after its backup.
-    fn search_retired_layouts(&mut self, context: &mut Context, route_id: u64, key_id: KeyId) {
+    fn search_retired_layouts(&mut self, context: &mut Context, route_id: u64, seed: Seed) {
         let Some(route) = self.forwarded.get(&route_id) else { return };
+        let operation = &route.request.item.operation;
+        let key_id = operation.get_key_id().copied().unwrap_or(KeyId::new(seed, [0; 24]));
         let mut holders = context.cluster.list_possible_former_holders(&key_id, &route.absent);
         if holders.is_empty() {
-            let message = format!("key_id {key_id} does not exist");
+            let message = match operation {
+                Operation::GetNamedKey { namespace, name } => {
+                    format!("namespace {namespace} has no key with the name {name}")
+                }
+                _ => format!("key_id {key_id} does not exist"),
+            };
             return self.finish_route(
                 context,
                 route_id,
@@ -171,14 +180,7 @@ impl Routes {
                 (Operation::Sign(arguments), Response::Signature(output)) => {
                     output.is_valid_for(cluster_id, arguments)
                 }
-                (Operation::GetKey(key_id) | Operation::RefreshKey(key_id), Response::Key(key)) => {
-                    key.record.key_id == *key_id
-                }
-                (Operation::CreateKey { namespace, scheme }, Response::Key(key)) => {
-                    let descriptor = &key.record.descriptor;
-                    (key.record.key_id.get_seed(), descriptor.namespace, descriptor.scheme)
-                        == (request.derive_seed(), *namespace, *scheme)
-                }
+                (_, Response::Key(key)) => request.is_answered_by(&key.record),
                 _ => false,
             };
             let is_certified = || check.is_some_and(|check| check.verify_signatures().is_ok());
@@ -213,7 +215,7 @@ impl Routes {
         };
         if let Response::Key(key) = &mut response {
             *key = key.resolve_status(&context.cluster);
-            if !route.admit_key(holder, key) {
+            if !route.admit_key(&context.cluster, holder, key) {
                 return self.ask_all_holders(context, route_id);
             }
         }

@@ -7,11 +7,11 @@ use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
 use rand::RngExt;
 
 use super::{Answer, Requester, RouteMessage, Routes, is_dealing};
-use crate::api::{ErrorCode, Request, RequestError, Response};
+use crate::api::{ErrorCode, Operation, Request, RequestError, Response};
 use crate::attempts::{Cause, Situation, Token, plan_attempts};
 use crate::cluster::Holders;
 use crate::conclusion::Conclusion;
-use crate::key::KeyDetails;
+use crate::key::{KeyDetails, NameVotes};
 use crate::link::HEARTBEAT_INTERVAL;
 use crate::schedule::{Timer, TimerId};
 use crate::sign::SignMessage;
@@ -57,6 +57,7 @@ pub(super) struct Route {
     pub(super) loss_report: Option<KeyDetails>,
     /// The holders that served the key with another status after `loss_report`.
     pub(super) refuting_holders: BTreeSet<NodeId>,
+    pub(super) name_votes: NameVotes,
     pub(super) errors: Vec<RequestError>,
     hedge_timer: Option<TimerId>,
 }
@@ -100,22 +101,28 @@ impl Routes {
         own_answer: &Answer,
     ) {
         let operation = &request.item.operation;
-        let admission = context
-            .admit_request(&request)
-            .and_then(|_| context.check_key_status(operation))
-            .and_then(|()| match self.forwarded.len() {
-                count if count >= context.limits.forwarded_requests => Err(RequestError::new(
-                    ErrorCode::Overloaded,
-                    format!("node_id {} is forwarding {count} requests", context.id),
-                )),
-                _ => Ok(()),
+        let admission = match operation {
+            // Unlike a key ID, a name can be guessed, so its existence needs the permission too.
+            Operation::GetNamedKey { namespace, .. } => {
+                context.authorize_request(&request, Some(*namespace))
+            }
+            _ => context.admit_request(&request),
+        };
+        let admission =
+            admission.and_then(|_| context.check_key_status(operation)).and_then(|()| {
+                match self.forwarded.len() {
+                    count if count >= context.limits.forwarded_requests => Err(RequestError::new(
+                        ErrorCode::Overloaded,
+                        format!("node_id {} is forwarding {count} requests", context.id),
+                    )),
+                    _ => Ok(()),
+                }
             });
         if let Err(error) = admission {
             return context.refuse_request(requester, &request, error);
         }
-        let (seed, layout_count) = operation
-            .get_key_id()
-            .map_or((request.derive_seed(), 1), |key_id| (key_id.get_seed(), usize::MAX));
+        let seed = request.get_placement_seed().unwrap_or_else(|| request.derive_seed());
+        let layout_count = if operation.is_creation() { 1 } else { usize::MAX };
         let placements: Vec<_> = context
             .cluster
             .get_active_layouts()
@@ -152,6 +159,7 @@ impl Routes {
             includes_retired_layouts: false,
             unrecoverable: select_own_id(matches!(own_answer, Answer::Unrecoverable)),
             loss_report: None,
+            name_votes: NameVotes::default(),
             refuting_holders: BTreeSet::new(),
             errors: Vec::new(),
             hedge_timer: None,

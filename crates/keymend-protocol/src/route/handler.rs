@@ -6,7 +6,7 @@ use crate::event::Event;
 use crate::health::is_key_unrecoverable;
 use crate::key::CertifiedRecord;
 use crate::reconcile::Reconciler;
-use crate::{Context, KeyId, Namespace, Priority};
+use crate::{Context, KeyId, Namespace, Priority, Seed};
 
 /// What serves a request.
 pub(crate) enum Handler {
@@ -21,8 +21,12 @@ pub(crate) enum Handler {
 pub(crate) enum Service {
     /// It creates or refreshes a key of this namespace.
     Dealing(Namespace),
+    /// It takes a step of an import or a backup in this namespace.
+    Transfer(Namespace),
     /// It returns this settled version.
     KeyDetails(CertifiedRecord),
+    /// I4: it names both keys of a name that was created again before its lost key was restored.
+    NameConflict(Namespace, [KeyId; 2]),
     /// It reports its state per key.
     Inspection,
     /// It signs a part of a recovery report.
@@ -53,14 +57,20 @@ pub(crate) fn select_handler(
         }
         Operation::Sign(_) => None,
         Operation::ListKeys { .. } => return Handler::Listing,
-        Operation::CreateKey { namespace, .. } => {
+        Operation::CreateKey { namespace, .. } | Operation::CreateNamedKey { namespace, .. } => {
             can_coordinate_creation(context, reconciler, request)
                 .then_some(Service::Dealing(*namespace))
         }
+        Operation::ImportKey(arguments) => can_coordinate_creation(context, reconciler, request)
+            .then_some(Service::Dealing(arguments.entry.descriptor.namespace)),
+        Operation::Transfer { namespace, .. } => Some(Service::Transfer(*namespace)),
         Operation::RefreshKey(key_id) => (context.find_settled(key_id))
             .map(|version| Service::Dealing(version.record.descriptor.namespace)),
         Operation::GetKey(key_id) => (context.find_settled(key_id))
             .and_then(|version| version.to_certified().map(Service::KeyDetails)),
+        Operation::GetNamedKey { namespace, name } => {
+            select_named_key(context, name.derive_seed(*namespace))
+        }
         Operation::InspectKeys { filter: InspectFilter::Report, cursor, salt, .. } => {
             Some(Service::Report { cursor: cursor.clone(), challenge: salt.unwrap_or_default() })
         }
@@ -69,9 +79,19 @@ pub(crate) fn select_handler(
     service.map_or(Handler::OtherHolder, Handler::Authorized)
 }
 
+fn select_named_key(context: &Context, seed: Seed) -> Option<Service> {
+    let key_id = context.keys.find_by_seed(seed, None)?;
+    let key = context.find_settled(&key_id)?.to_certified()?;
+    let other = context.keys.find_by_seed(seed, Some(key_id));
+    Some(match other.filter(|other| context.find_settled(other).is_some()) {
+        Some(other) => Service::NameConflict(key.record.descriptor.namespace, [key_id, other]),
+        None => Service::KeyDetails(key),
+    })
+}
+
 /// A node that is still repairing the key of this seed would turn a retry into a conflict.
 fn can_coordinate_creation(context: &Context, reconciler: &Reconciler, request: &Request) -> bool {
-    let seed = request.derive_seed();
+    let Some(seed) = request.get_placement_seed() else { return false };
     let is_repairing =
         reconciler.list_task_keys(KeyId::new(seed, [0; 24])).next().is_some_and(|key_id| {
             key_id.get_seed() == seed && context.keys.get_entry(&key_id).is_none()
@@ -91,7 +111,9 @@ impl Routes {
         service: Service,
     ) {
         let (priority, namespace) = match &service {
-            Service::Dealing(namespace) => (Priority::Background, Some(*namespace)),
+            Service::Dealing(namespace)
+            | Service::Transfer(namespace)
+            | Service::NameConflict(namespace, _) => (Priority::Background, Some(*namespace)),
             Service::KeyDetails(key) => (Priority::Signing, Some(key.record.descriptor.namespace)),
             Service::Inspection | Service::Report { .. } => (Priority::Signing, None),
         };

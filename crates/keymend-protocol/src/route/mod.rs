@@ -17,7 +17,7 @@ use crate::invariant::{InvariantResult, require_at_most};
 use crate::key::HeldVersion;
 use crate::reconcile::Reconciler;
 use crate::schedule::JobResult;
-use crate::{Action, Context, KeyId, Limits, NodeId, Priority, RequestHandle, health};
+use crate::{Action, Context, KeyId, Limits, NodeId, Priority, RequestHandle, Seed, health};
 
 pub(crate) use self::forward::RoutingTimer;
 pub(crate) use self::handler::{AuthorizedRequest, Handler, Service, select_handler};
@@ -134,10 +134,12 @@ impl Routes {
             RouteMessage::Forward { request, .. }
                 if matches!(
                     request.item.operation,
-                    Operation::ListKeys { .. } | Operation::InspectKeys { .. }
+                    Operation::ListKeys { .. }
+                        | Operation::InspectKeys { .. }
+                        | Operation::Transfer { .. }
                 ) =>
             {
-                context.report_misbehavior(sender, "a listing cannot be forwarded");
+                context.report_misbehavior(sender, "a request for one node cannot be forwarded");
             }
             RouteMessage::Forward { route_id, hint, request } => {
                 let call = Call { hint, received_at: context.get_now(), is_verified: false };
@@ -177,9 +179,14 @@ impl Routes {
     ) {
         let key_id = request.item.operation.get_key_id();
         let used_key_id = find_used_key(&request.item.operation);
-        let answer = if key_id
-            .is_some_and(|key_id| health::is_certainly_absent(context, reconciler, key_id))
-        {
+        let is_absent = match &request.item.operation {
+            Operation::GetNamedKey { namespace, name } => {
+                is_seed_absent(context, reconciler, name.derive_seed(*namespace))
+            }
+            _ => key_id
+                .is_some_and(|key_id| health::is_certainly_absent(context, reconciler, key_id)),
+        };
+        let answer = if is_absent {
             Answer::Absent
         } else if used_key_id.is_some_and(|key_id| reconciler.is_unrecoverable(key_id)) {
             Answer::Unrecoverable
@@ -198,13 +205,22 @@ impl Routes {
     }
 }
 
+/// S7: returns whether this node knows that no key with `seed` exists among its holders.
+fn is_seed_absent(context: &Context, reconciler: &Reconciler, seed: Seed) -> bool {
+    let lowest_key_id = KeyId::new(seed, [0; 24]);
+    let next_task = reconciler.list_task_keys(lowest_key_id).next();
+    context.keys.find_by_seed(seed, None).is_none()
+        && next_task.is_none_or(|key_id| key_id.get_seed() != seed)
+        && health::is_certainly_absent(context, reconciler, &lowest_key_id)
+}
+
 /// Returns the key of which `operation` needs 3 shares. A read needs one holder's record only.
 fn find_used_key(operation: &Operation) -> Option<&KeyId> {
     operation.get_key_id().filter(|_| !matches!(operation, Operation::GetKey(_)))
 }
 
 fn is_dealing(operation: &Operation) -> bool {
-    matches!(operation, Operation::CreateKey { .. } | Operation::RefreshKey(_))
+    operation.is_creation() || matches!(operation, Operation::RefreshKey(_))
 }
 
 impl Context {

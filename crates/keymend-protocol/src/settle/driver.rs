@@ -228,7 +228,9 @@ impl Lifecycle {
                     if error.code.is_retryable() { error.code } else { ErrorCode::Unavailable };
                 // After a restored backup, this node may not know yet that the creation has settled.
                 if version.number == 1 && reconciler.is_recovery_complete(context) {
-                    if reconciler.is_abandoned(context, &key_id) {
+                    // Another attempt of an import has the same key ID.
+                    let is_final = !settlement.record.descriptor.is_imported();
+                    if is_final && reconciler.is_abandoned(context, &key_id) {
                         code = ErrorCode::CreationConflict;
                     } else if is_unprepared {
                         // L2: prepared shares do not last, so they justify no final error. Dropping

@@ -18,7 +18,10 @@ pub(super) struct Requests {
     sent: BTreeMap<RequestHandle, (Request, bool)>,
     operations: BTreeMap<Seed, Operation>,
     item_hashes: BTreeSet<[u8; 32]>,
+    /// By the seed of the request, and by that of the key.
     created_keys: BTreeMap<Seed, KeyId>,
+    /// The imports and the named creations.
+    attributed_creations: Vec<Request>,
 }
 
 impl Checker {
@@ -28,7 +31,17 @@ impl Checker {
         request: Request,
         entry_node: NodeId,
     ) {
-        let key = request.item.operation.get_key_id().and_then(|key_id| self.keys.get(key_id));
+        let key_id = match &request.item.operation {
+            Operation::GetNamedKey { namespace, name } => {
+                self.requests.created_keys.get(&name.derive_seed(*namespace))
+            }
+            Operation::CreateNamedKey { .. } | Operation::ImportKey(_) => {
+                self.requests.attributed_creations.push(request.clone());
+                None
+            }
+            operation => operation.get_key_id(),
+        };
+        let key = key_id.and_then(|key_id| self.keys.get(key_id));
         let is_confirmed = key.is_some_and(|key| key.is_protected())
             || self.requests.created_keys.contains_key(&request.derive_seed());
         self.requests.operations.insert(request.derive_seed(), request.item.operation.clone());
@@ -63,8 +76,15 @@ impl Checker {
         } else {
             Operation::RefreshKey(record.key_id)
         };
+        let is_requested = |request: &Request| {
+            request.is_answered_by(record)
+                && matches!(request.item.operation, Operation::ImportKey(_))
+                    == descriptor.is_imported()
+        };
         require!(
-            self.requests.operations.get(&record.origin) == Some(&expected),
+            self.requests.operations.get(&record.origin) == Some(&expected)
+                || (!record.is_refresh()
+                    && self.requests.attributed_creations.iter().any(is_requested)),
             "T4",
             "no client requested version {} of key_id {}",
             record.number,
@@ -80,7 +100,7 @@ impl Checker {
             return Ok(());
         };
         let (operation, seed) = (request.item.operation.clone(), request.derive_seed());
-        let key_seed = operation.get_key_id().map_or(seed, KeyId::get_seed);
+        let key_seed = request.get_placement_seed().unwrap_or(seed);
         let is_destroyed = self
             .keys
             .iter()
@@ -138,6 +158,38 @@ impl Checker {
                     matches!(operation, Operation::RefreshKey(_)),
                 )?;
             }
+            (
+                Operation::CreateNamedKey { .. }
+                | Operation::GetNamedKey { .. }
+                | Operation::ImportKey(_),
+                Ok(Response::Key(key)),
+            ) => {
+                let key_id = key.record.key_id;
+                require!(
+                    request.is_answered_by(&key.record),
+                    "P8",
+                    "no request means key_id {key_id}"
+                );
+                self.check_attributed_key(cluster, key, operation.is_creation().then_some(seed))?;
+            }
+            // I4: the name can belong to a key of another scheme, or to another import.
+            (Operation::CreateNamedKey { .. } | Operation::ImportKey(_), Err(error))
+                if error.code == ErrorCode::CreationConflict =>
+            {
+                let versions = (self.keys.iter())
+                    .filter(|(key_id, _)| key_id.get_seed() == key_seed)
+                    .flat_map(|(_, key)| key.versions.values());
+                let is_import = matches!(operation, Operation::ImportKey(_));
+                let has_rival = versions.into_iter().any(|history| {
+                    !history.committed_by.is_empty()
+                        && (!is_import || !request.is_answered_by(&history.record))
+                });
+                require!(
+                    (has_rival && !is_confirmed) || self.has_byzantine_holder(cluster, key_seed),
+                    "I4",
+                    "a final conflict rests on no other committed key: {error}"
+                );
+            }
             (_, Ok(response)) => require!(false, "P8", "{operation:?} returned {response:?}"),
             (Operation::CreateKey { .. }, Err(error))
                 if error.code == ErrorCode::CreationConflict =>
@@ -173,6 +225,32 @@ impl Checker {
             ),
         }
         Ok(())
+    }
+
+    /// I3, I4: a name or an imported public key has one settled key. `creation` is a request's seed.
+    fn check_attributed_key(
+        &mut self,
+        cluster: &Cluster,
+        key: &CertifiedRecord,
+        creation: Option<Seed>,
+    ) -> CheckResult {
+        let (key_id, seed) = (key.record.key_id, key.record.key_id.get_seed());
+        let mut others =
+            self.keys.iter().filter(|(other, _)| other.get_seed() == seed && **other != key_id);
+        require!(
+            others.all(|(_, key)| key.confirmed.is_none()
+                && key.versions.values().all(|history| history.settled_by.is_empty())),
+            "I4",
+            "the seed of key_id {key_id} has a second settled key"
+        );
+        if let Some(creation) = creation {
+            self.requests.created_keys.extend([(seed, key_id), (creation, key_id)]);
+        }
+        self.coverage.mark(match key.record.descriptor.is_imported() {
+            true => RareState::KeyImported,
+            false => RareState::NamedKeyCreated,
+        });
+        self.check_returned_key(cluster, key, creation.is_some())
     }
 
     /// Returns whether a Byzantine node can coordinate a dealing of the key with `seed`.

@@ -65,6 +65,8 @@ pub(crate) struct Checker {
     requests: client::Requests,
     dealings: dealing::DealingHistory,
     five_holder: five_holder::FiveHolderHistory,
+    /// The shares of the dealers of imports.
+    source_shares: Vec<[u8; 32]>,
     voles: vole::VoleHistory,
     /// Whether [`Self::find_fatal_loss`] may have another answer than last time.
     is_durability_outdated: bool,

@@ -64,6 +64,10 @@ impl Checker {
         Ok(())
     }
 
+    pub(crate) fn record_source_shares(&mut self, source: &crate::KeySource) {
+        self.source_shares.extend(source.dealers.iter().map(|(.., share)| *share.expose_bytes()));
+    }
+
     /// P3: no frame of the whole run contains a share or a full key, in either byte order.
     /// S8: none contains a triple seed, outside the fields that deliver it.
     /// S10: none contains one of the `vole_secrets`.
@@ -78,6 +82,7 @@ impl Checker {
         let versions = self.keys.values().flat_map(|key| key.versions.values());
         let shares = versions.clone().flat_map(|history| history.shares.iter().flatten());
         let scalars = shares.chain(vole_secrets).map(|scalar| *scalar.expose_bytes());
+        let scalars = scalars.chain(self.source_shares.iter().copied());
         for mut secret in scalars.chain(versions.filter_map(reconstruct_key)) {
             secrets.insert(secret);
             secret.reverse();

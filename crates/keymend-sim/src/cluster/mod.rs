@@ -10,6 +10,7 @@ mod network;
 mod observation;
 mod operator;
 mod queue;
+mod transfer;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,6 +29,7 @@ pub(crate) use governance::RotationProposal;
 pub use machine::MachineId;
 pub use network::{FrameFaults, FrameHook, Verdict};
 pub(crate) use observation::Observation;
+pub use transfer::KeySource;
 
 use machine::{Machine, Process};
 

@@ -3,6 +3,7 @@
 mod byzantine;
 mod disk_loss;
 mod fault;
+mod import;
 mod interceptor;
 mod layout;
 mod limits;
@@ -27,6 +28,7 @@ use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+pub use import::FIRST_IMPORT_SEED;
 pub use trace::TraceLevel;
 
 use crate::check::{CheckResult, Checker, require};
@@ -107,6 +109,7 @@ struct Simulation {
     event_count: u64,
     /// Whether the generator still starts faults.
     is_faulty: bool,
+    has_imports: bool,
     loss_count: usize,
     backups: BTreeMap<NodeId, Disk>,
     /// The nodes that never return.
@@ -121,7 +124,8 @@ struct Simulation {
 impl Simulation {
     fn new(seed: u64, level: TraceLevel) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        Self::from_profile(profile::Profile::generate(&mut rng), rng, level)
+        let simulation = Self::from_profile(profile::Profile::generate(&mut rng), rng, level);
+        Self { has_imports: seed >= FIRST_IMPORT_SEED, ..simulation }
     }
 
     fn from_profile(profile: profile::Profile, mut rng: ChaCha8Rng, level: TraceLevel) -> Self {
@@ -152,6 +156,7 @@ impl Simulation {
             observations: Vec::new(),
             event_count: 0,
             is_faulty: false,
+            has_imports: false,
             loss_count: 0,
             backups: BTreeMap::new(),
             dead_nodes: NodeSet::default(),

@@ -32,6 +32,9 @@ impl Simulation {
 
     pub(super) fn send_creation(&mut self) {
         if self.checker.keys.len() < MAX_KEY_COUNT {
+            if self.has_imports && self.is_faulty && self.rng.random_bool(0.8) {
+                return self.send_attributed_creation();
+            }
             let request =
                 self.cluster.create_key_request(choose(&mut self.rng, &self.profile.schemes));
             self.send_dealing(request);
@@ -82,7 +85,7 @@ impl Simulation {
         self.send_request(entry_nodes, request)
     }
 
-    fn send_dealing(&mut self, request: Request) {
+    pub(super) fn send_dealing(&mut self, request: Request) {
         self.dealing_requests.push(request.clone());
         self.send_request(NodeSet::ALL, request);
     }

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used, reason = "shared test functions fail like tests")]
 
 mod audit_log;
+mod backups;
 mod commitment_round;
 mod conditions;
 mod corrupt_peers;
@@ -9,11 +10,13 @@ mod damage;
 mod dealing_errors;
 mod governance;
 mod holder_counts;
+mod imports;
 mod key_loss;
 mod limits;
 mod links;
 mod lying_peers;
 mod moves;
+mod names;
 mod omissions;
 mod proposals;
 mod ranges;

@@ -6,10 +6,11 @@ use keymend_crypto::identity::{PublicKey, Signature};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::request::{build_signed_message, derive_cosigned_message, hash_pair};
+use super::request::{build_signed_message, derive_cosigned_message};
 use super::{Cosignature, Operation, Payload, Request};
 use crate::ClusterId;
 use crate::encoding::hex_array;
+use crate::merkle::hash_pair;
 
 /// A log has only the hash of a longer message.
 pub const MAX_LOGGED_MESSAGE_BYTES: usize = 128;

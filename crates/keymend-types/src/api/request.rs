@@ -9,8 +9,10 @@ use keymend_crypto::derivation::Tweak;
 use keymend_crypto::identity::{PublicKey, Signature, SigningKey};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::hash_parts;
-use crate::key::encode_scheme;
+use crate::encoding::{encode_value, hash_parts};
+use crate::key::{KeyName, KeyRecord, encode_scheme};
+use crate::merkle::{MerkleProof, MerkleTree, apply_proof};
+use crate::transfer::{ImportArguments, TransferStep};
 use crate::{ClusterId, KeyId, Namespace, NodeId, RequestId, Seed};
 
 /// The most items in one batch.
@@ -35,7 +37,7 @@ pub struct Request {
     /// The client's signature of the item's batch.
     pub authorization: Authorization,
     /// The sibling hashes from the item to the batch's root.
-    pub proof: Vec<serde_bytes::ByteArray<32>>,
+    pub proof: MerkleProof,
     /// T9: the co-signers' signatures of the item's batch. All of them must be valid.
     pub cosignatures: Vec<Cosignature>,
 }
@@ -105,6 +107,31 @@ pub enum Operation {
         /// Requests a hash of each share with this salt, to compare shares without moving them.
         salt: Option<[u8; 16]>,
     },
+    /// Creates the only key with a name, or confirms it again (I4). Yields [`super::Response::Key`].
+    CreateNamedKey {
+        /// The key's namespace.
+        namespace: Namespace,
+        /// The key's scheme.
+        scheme: Scheme,
+        /// The key's name.
+        name: KeyName,
+    },
+    /// Reads the settled version of the key with a name. Yields [`super::Response::Key`].
+    GetNamedKey {
+        /// The key's namespace.
+        namespace: Namespace,
+        /// The key's name.
+        name: KeyName,
+    },
+    /// Imports or restores a key. Yields [`super::Response::Key`].
+    ImportKey(Box<ImportArguments>),
+    /// Has one node take a step of an import or a backup. Yields [`super::Response::Transfer`].
+    Transfer {
+        /// The client needs the step's permission there. An export names its key's namespace.
+        namespace: Namespace,
+        /// The step.
+        step: Box<TransferStep>,
+    },
 }
 
 /// The arguments of [`Operation::Sign`].
@@ -161,13 +188,29 @@ pub enum InspectFilter {
 }
 
 impl Operation {
+    /// Returns whether the operation only reads one key.
+    pub fn is_key_read(&self) -> bool {
+        matches!(self, Self::GetKey(_) | Self::GetNamedKey { .. })
+    }
+
+    /// Returns whether the operation can add a key to the cluster.
+    pub fn is_creation(&self) -> bool {
+        matches!(self, Self::CreateKey { .. } | Self::CreateNamedKey { .. } | Self::ImportKey(_))
+    }
+
     /// Returns the existing key that the operation names.
     pub fn get_key_id(&self) -> Option<&KeyId> {
         match self {
             Self::GetKey(key_id)
             | Self::RefreshKey(key_id)
             | Self::Sign(SignArguments { key_id, .. }) => Some(key_id),
-            Self::CreateKey { .. } | Self::ListKeys { .. } | Self::InspectKeys { .. } => None,
+            Self::CreateKey { .. }
+            | Self::ListKeys { .. }
+            | Self::InspectKeys { .. }
+            | Self::CreateNamedKey { .. }
+            | Self::GetNamedKey { .. }
+            | Self::ImportKey(_)
+            | Self::Transfer { .. } => None,
         }
     }
 }
@@ -186,6 +229,20 @@ impl Item {
             Operation::CreateKey { namespace, scheme } => hash(
                 "keymend/1/create-key",
                 &[namespace.as_padded_bytes(), &[encode_scheme(*scheme)]],
+            ),
+            Operation::ImportKey(arguments) => {
+                hash("keymend/4/import-request", &[&encode_value(arguments)])
+            }
+            Operation::Transfer { namespace, step } => {
+                hash("keymend/4/transfer", &[namespace.as_padded_bytes(), &encode_value(step)])
+            }
+            Operation::CreateNamedKey { namespace, scheme, name } => hash(
+                "keymend/4/create-named-key",
+                &[namespace.as_padded_bytes(), &[encode_scheme(*scheme)], name.as_str().as_bytes()],
+            ),
+            Operation::GetNamedKey { namespace, name } => hash(
+                "keymend/4/get-named-key",
+                &[namespace.as_padded_bytes(), name.as_str().as_bytes()],
             ),
             Operation::GetKey(key_id) => hash("keymend/1/get-key", &[&key_id.0]),
             Operation::RefreshKey(key_id) => hash("keymend/1/refresh-key", &[&key_id.0]),
@@ -252,11 +309,7 @@ impl Item {
 
 impl Request {
     /// Returns a request without co-signatures.
-    pub fn new(
-        item: Item,
-        authorization: Authorization,
-        proof: Vec<serde_bytes::ByteArray<32>>,
-    ) -> Self {
+    pub fn new(item: Item, authorization: Authorization, proof: MerkleProof) -> Self {
         Self { item, authorization, proof, cosignatures: Vec::new() }
     }
 
@@ -268,29 +321,51 @@ impl Request {
                 .map(|item| Self::new(item, authorization, Vec::new()))
                 .collect();
         }
-        let levels = build_tree(&items);
-        let attach_proof = |(offset, item): (usize, Item)| {
-            let siblings = levels
-                .iter()
-                .enumerate()
-                .filter_map(|(height, level)| level.get((offset >> height) ^ 1));
-            Self::new(item, authorization, siblings.map(|hash| (*hash).into()).collect())
-        };
+        let tree = build_tree(&items);
+        let attach_proof =
+            |(offset, item)| Self::new(item, authorization, tree.build_proof(offset));
         items.into_iter().enumerate().map(attach_proof).collect()
     }
 
     /// Returns the bytes that `authorization.signature` must cover for this item to be authorized.
     pub fn get_signed_message(&self, cluster_id: ClusterId) -> Vec<u8> {
-        let root = self
-            .proof
-            .iter()
-            .fold(self.item.compute_hash(), |hash, sibling| hash_pair(&hash, sibling));
+        let root = apply_proof(self.item.compute_hash(), &self.proof);
         build_signed_message(
             cluster_id,
             &self.authorization.client,
             self.authorization.expires_at_ms,
             &root,
         )
+    }
+
+    /// Returns the seed that places the request's key, unless it goes to no key's holders.
+    pub fn get_placement_seed(&self) -> Option<Seed> {
+        match &self.item.operation {
+            Operation::CreateKey { .. } => Some(self.derive_seed()),
+            Operation::CreateNamedKey { namespace, name, .. }
+            | Operation::GetNamedKey { namespace, name } => Some(name.derive_seed(*namespace)),
+            Operation::ImportKey(arguments) => Some(arguments.entry.key_id.get_seed()),
+            operation => operation.get_key_id().map(KeyId::get_seed),
+        }
+    }
+
+    /// P8: returns whether `record`, once it is validated, is of the key that this request means.
+    pub fn is_answered_by(&self, KeyRecord { key_id, descriptor, .. }: &KeyRecord) -> bool {
+        match &self.item.operation {
+            // V2: the seed is the client's own. I3: no valid record of an imported key has it.
+            Operation::CreateKey { namespace, scheme } => {
+                (key_id.get_seed(), descriptor.namespace, descriptor.scheme)
+                    == (self.derive_seed(), *namespace, *scheme)
+            }
+            Operation::CreateNamedKey { scheme, .. } if *scheme != descriptor.scheme => false,
+            Operation::CreateNamedKey { namespace, name, .. }
+            | Operation::GetNamedKey { namespace, name } => {
+                (descriptor.namespace, descriptor.get_name()) == (*namespace, Some(name))
+            }
+            Operation::GetKey(requested) | Operation::RefreshKey(requested) => key_id == requested,
+            Operation::ImportKey(arguments) => *key_id == arguments.entry.key_id,
+            _ => false,
+        }
     }
 
     /// Returns the seed of the client and the request ID.
@@ -336,7 +411,7 @@ pub fn derive_cosigned_message(signed_message: &[u8]) -> Vec<u8> {
 }
 
 fn compute_root(items: &[Item]) -> [u8; 32] {
-    build_tree(items).pop().and_then(|level| level.first().copied()).unwrap_or_default()
+    build_tree(items).get_root()
 }
 
 pub(super) fn build_signed_message(
@@ -348,21 +423,6 @@ pub(super) fn build_signed_message(
     [REQUEST_LABEL, &cluster_id.0, &client.0, &expires_at_ms.to_be_bytes(), root].concat()
 }
 
-/// Returns the levels from the item hashes to the root. A hash without a sibling moves up unchanged.
-fn build_tree(items: &[Item]) -> Vec<Vec<[u8; 32]>> {
-    let build_parents = |level: &Vec<[u8; 32]>| {
-        (level.len() > 1).then(|| {
-            level
-                .chunks(2)
-                .map(|pair| pair.get(1).map_or(pair[0], |right| hash_pair(&pair[0], right)))
-                .collect()
-        })
-    };
-    std::iter::successors(Some(items.iter().map(Item::compute_hash).collect()), build_parents)
-        .collect()
-}
-
-/// Sorts the pair, so that a proof needs no directions.
-pub(super) fn hash_pair(left: &[u8; 32], right: &[u8; 32]) -> [u8; 32] {
-    hash_parts("keymend/1/batch", &[left.min(right), left.max(right)])
+fn build_tree(items: &[Item]) -> MerkleTree {
+    MerkleTree::new(items.iter().map(Item::compute_hash))
 }

@@ -8,6 +8,7 @@ use super::{KeyReport, SignArguments};
 use crate::ClusterId;
 use crate::key::{KeyDescriptor, KeyDetails};
 use crate::recovery_report::SignedPart;
+use crate::transfer::TransferOutput;
 
 /// The result of an [`super::Operation`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +21,8 @@ pub enum Response {
     KeyPage(KeyPage),
     /// One node's state per key.
     Inspection(InspectionPage),
+    /// One node's part of an import or a backup.
+    Transfer(Box<TransferOutput>),
 }
 
 /// A signature, with what a client needs to verify it given only the key ID.

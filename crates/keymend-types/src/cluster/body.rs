@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::{Change, ChangeError, Grant, KeyStatus, Record, SignedChange};
+use super::{Change, ChangeError, Grant, KeyStatus, Permission, Record, SignedChange};
 use crate::encoding::decode_json_strictly;
 use crate::{ChangeDigest, VERSION, Version};
 
@@ -11,6 +11,8 @@ use crate::{ChangeDigest, VERSION, Version};
 const FIRST_HEADER_VERSION: &str = "0.2.0-alpha.1";
 /// The first release that knows policies, freezes, the expiry of clients and the names of operators.
 const POLICY_VERSION: &str = "0.2.0-alpha.2";
+/// The first release that knows imports, recovery sets and the permission to export.
+const TRANSFER_VERSION: &str = "0.2.0-alpha.2";
 
 /// What every release from 0.2.0-alpha.1 on can read of every change. Earlier changes have none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +78,13 @@ impl Record {
         match self {
             Self::Policy(_) | Self::Freeze(_) | Self::OperatorName(_) => Some(POLICY_VERSION),
             Self::Client(client) if client.expires_at_ms.is_some() => Some(POLICY_VERSION),
+            Self::Import(_) | Self::RecoverySet(_) => Some(TRANSFER_VERSION),
+            Self::Client(client) => {
+                let mut grants = client.grants.iter();
+                grants
+                    .any(|grant| grant.permission == Permission::Export)
+                    .then_some(TRANSFER_VERSION)
+            }
             _ => None,
         }
     }

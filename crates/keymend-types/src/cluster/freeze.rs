@@ -41,6 +41,8 @@ pub enum FreezeTarget {
     Key(KeyId),
     /// Every request of one client key.
     Client(#[serde(with = "hex_array")] PublicKey),
+    /// Exports to any recovery set. A frozen key is not exported either.
+    Backup,
 }
 
 /// The freezes in force, those of omitted changes included (T6).

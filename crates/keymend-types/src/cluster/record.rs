@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ChangeHeader, Freeze, KeyRisk, Layout, LayoutId, PolicyRecord};
 use crate::encoding::{hash_parts, hex_array};
+use crate::transfer::{Import, RecoverySet};
 use crate::{BootId, ChangeDigest, IncarnationDigest, KeyId, Namespace, NodeId, StateDigest};
 
 /// One statement of the operator quorum.
@@ -46,6 +47,10 @@ pub enum Record {
     Freeze(Freeze),
     /// Labels an operator's key.
     OperatorName(OperatorName),
+    /// Lets outside dealers bring a set of keys in (I1).
+    Import(Box<Import>),
+    /// Sets the custodians to which keys may be exported (X1).
+    RecoverySet(RecoverySet),
 }
 
 /// A label that authorizes nothing. The highest `sequence` per key wins.
@@ -209,11 +214,14 @@ pub enum Permission {
     Refresh,
     /// Read a node's state per key. Effective only when granted in all namespaces.
     Inspect,
+    /// Export keys to the recovery set.
+    Export,
 }
 
 impl Permission {
     /// Every permission.
-    pub const ALL: [Self; 5] = [Self::Create, Self::Read, Self::Sign, Self::Refresh, Self::Inspect];
+    pub const ALL: [Self; 6] =
+        [Self::Create, Self::Read, Self::Sign, Self::Refresh, Self::Inspect, Self::Export];
 }
 
 /// A key's status. The highest `sequence` per key wins. In a tie, the more restrictive status wins,

@@ -15,6 +15,7 @@ use super::{
     MinVersions, MoveRate, NodeRecord, OperatorChain, OperatorSet, Placement, SignedChange,
 };
 use crate::encoding::hash_parts;
+use crate::transfer::{Import, RecoverySet};
 use crate::{ChangeDigest, ClusterId, IncarnationDigest, KeyId, NodeId, StateDigest};
 
 /// Applies until the operators sign a [`MoveRate`].
@@ -374,11 +375,14 @@ impl ClusterState {
         &self.records.key_statuses.values
     }
 
-    /// L2: returns a key among `key_ids` that has a status record, be it in an omitted change.
-    pub fn find_key_with_status(&self, key_ids: RangeInclusive<KeyId>) -> Option<KeyId> {
+    /// L2: returns the keys among `key_ids` that have a status record, be it in an omitted change.
+    pub fn list_keys_with_status(
+        &self,
+        key_ids: RangeInclusive<KeyId>,
+    ) -> impl Iterator<Item = KeyId> {
         let SubjectMap { values, omitted } = &self.records.key_statuses;
         let valid = values.range(key_ids.clone()).map(|(key_id, _)| *key_id);
-        valid.chain(omitted.range(key_ids).map(|(key_id, _)| *key_id)).next()
+        valid.chain(omitted.range(key_ids).map(|(key_id, _)| *key_id))
     }
 
     /// Returns the newest status that the operators approved for `key_id`. An omitted change can
@@ -386,6 +390,31 @@ impl ClusterState {
     pub fn get_key_status(&self, key_id: &KeyId) -> KeyStatus {
         let default = KeyStatusRecord { key_id: *key_id, sequence: 0, status: KeyStatus::Enabled };
         self.records.key_statuses.compute_value(key_id, default).status
+    }
+
+    /// Returns whether no record keeps `key_id`, a key of `namespace`, from signing.
+    pub fn can_key_sign(&self, key_id: &KeyId, namespace: crate::Namespace) -> bool {
+        self.get_key_status(key_id) == KeyStatus::Enabled
+            && self.find_key_freeze(key_id, namespace).is_none()
+    }
+
+    /// Returns every approved import, expired ones included.
+    pub fn get_imports(&self) -> &BTreeMap<crate::ImportId, Import> {
+        &self.records.imports
+    }
+
+    /// X1: returns the custodians to which keys may be exported, unless backup is off.
+    pub fn get_recovery_set(&self) -> Option<&RecoverySet> {
+        let sets = &self.records.recovery_set;
+        sets.values.get(&()).filter(|set| !set.custodians.is_empty() && sets.omitted.is_empty())
+    }
+
+    /// Returns the record that replaces the recovery set with `set`.
+    pub fn propose_recovery_set(&self, set: RecoverySet) -> super::Record {
+        super::Record::RecoverySet(RecoverySet {
+            sequence: self.records.recovery_set.values.get(&()).map_or(0, |set| set.sequence) + 1,
+            ..set
+        })
     }
 
     /// Returns whether the shares of `key_id` are to be erased at `unix_ms`: the operators approved

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use super::{ClientRecord, KeyStatus, KeyStatusRecord, MoveRate, NodeRecord, OperatorName};
+use crate::transfer::RecoverySet;
 
 /// A record that sets the value of one subject. In a tie, the fields that forbid nothing are those
 /// of the greatest record.
@@ -51,6 +52,19 @@ impl SubjectRecord for MoveRate {
 
     fn restrict_to(&mut self, other: &Self) {
         self.keys_per_second = self.keys_per_second.min(other.keys_per_second);
+    }
+}
+
+impl SubjectRecord for RecoverySet {
+    fn get_rank(&self) -> impl Ord + use<> {
+        self.sequence
+    }
+
+    /// X1: each set forbids exports to any other.
+    fn restrict_to(&mut self, other: &Self) {
+        if self != other {
+            *self = Self { sequence: self.sequence, ..Self::default() };
+        }
     }
 }
 

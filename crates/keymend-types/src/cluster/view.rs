@@ -15,7 +15,8 @@ use super::{
     Change, ChangeError, ClientRecord, Incarnation, KeyStatus, KeyStatusRecord, LayoutId, MoveRate,
     NodeRecord, OperatorName, Placement, Record, SignedChange,
 };
-use crate::{ChangeDigest, IncarnationDigest, KeyId, NodeId};
+use crate::transfer::{Import, RecoverySet};
+use crate::{ChangeDigest, ImportId, IncarnationDigest, KeyId, NodeId};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct RecordView {
@@ -38,6 +39,8 @@ pub(super) struct RecordView {
     pub(super) policies: PolicyTable,
     pub(super) freezes: FreezeTable,
     pub(super) operator_names: SubjectMap<PublicKey, OperatorName>,
+    pub(super) imports: BTreeMap<ImportId, Import>,
+    pub(super) recovery_set: SubjectMap<(), RecoverySet>,
     /// T6: the omitted changes that are neither adopted nor lifted.
     pub(super) omitted_changes: BTreeSet<ChangeDigest>,
     /// The newest approval of each node in those changes.
@@ -78,6 +81,7 @@ impl RecordView {
                     self.clients.insert_record(client.public_key, client, is_omitted);
                 }
                 Record::KeyStatus(record) => self.apply_key_status(record, is_omitted),
+                Record::RecoverySet(set) => self.recovery_set.insert_record((), set, is_omitted),
                 Record::Layout(_) => self.has_omitted_layout |= is_omitted,
                 Record::Node(node) if is_omitted => {
                     self.nodes.insert_record(node.node_id, node, true)
@@ -96,6 +100,7 @@ impl RecordView {
                     self.operator_names.insert_record(name.public_key, name, false)
                 }
                 Record::RetireLayout(layout_id) => drop(retired_layouts.insert(layout_id)),
+                Record::Import(import) => drop(self.imports.insert(import.compute_id(), *import)),
                 Record::Adopt(adopted) => drop(self.resolved_changes.insert(adopted)),
                 Record::Lift(body) => self.apply_lift(&SignedChange::from_body(body)),
                 Record::ConfirmState(_)

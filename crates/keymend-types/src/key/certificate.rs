@@ -103,12 +103,19 @@ impl Certificate {
 
     /// Returns whether every signer is the current incarnation of its holder (V2).
     pub fn has_current_signers(&self, holders: &Holders, cluster: &ClusterState) -> bool {
-        let get_current =
-            |node_id: &NodeId| cluster.get_current_incarnation(*node_id).map(|(_, digest)| digest);
-        holders
-            .iter()
-            .zip(&self.endorsements)
-            .all(|(node_id, endorsement)| get_current(node_id) == Some(endorsement.incarnation))
+        self.list_current_signers(holders, cluster).count() == HOLDER_COUNT
+    }
+
+    /// Returns those of `holders` whose current incarnation has signed.
+    pub fn list_current_signers(
+        &self,
+        holders: &Holders,
+        cluster: &ClusterState,
+    ) -> impl Iterator<Item = NodeId> {
+        holders.iter().zip(&self.endorsements).filter_map(|(node_id, endorsement)| {
+            let (_, current) = cluster.get_current_incarnation(*node_id)?;
+            (current == endorsement.incarnation).then_some(*node_id)
+        })
     }
 }
 

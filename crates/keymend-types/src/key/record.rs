@@ -1,15 +1,18 @@
 //! The public description of a key and of its versions.
 
+use std::sync::Arc;
+
 use keymend_crypto::{Commitments, PointBytes, Quorum, Scheme, ShareIndex};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::KeyAttributes;
 use crate::cluster::{ClusterState, Holders, LayoutId};
-use crate::encoding::{hash_parts, hex_array};
+use crate::encoding::hash_parts;
 use crate::{ClusterId, IncarnationDigest, KeyId, Namespace, NodeId, RecordDigest, Seed};
 
 /// The values of a key that never change. The key ID proves them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct KeyDescriptor {
     /// Decides which clients may use the key.
     pub namespace: Namespace,
@@ -20,8 +23,9 @@ pub struct KeyDescriptor {
     /// The group public key.
     pub public_key: PointBytes,
     /// The BIP-32 chain code.
-    #[serde(with = "hex_array")]
     pub chain_code: [u8; 32],
+    /// `None` unless the key has a name or is imported.
+    pub attributes: Option<Arc<KeyAttributes>>,
 }
 
 impl KeyDescriptor {
@@ -37,12 +41,18 @@ impl KeyDescriptor {
             &self.public_key.0,
             &self.chain_code,
         ];
-        KeyId::new(seed, hash_parts("keymend/1/key-id", &parts))
+        let fingerprint = hash_parts("keymend/1/key-id", &parts);
+        match &self.attributes {
+            None => KeyId::new(seed, fingerprint),
+            Some(attributes) => KeyId::new(seed, attributes.extend_fingerprint(fingerprint)),
+        }
     }
 
-    /// Checks that `key_id` proves this descriptor (P8).
+    /// Checks that `key_id` proves this descriptor (P8), and has the seed that its attributes prescribe.
     pub fn verify_key_id(&self, cluster_id: ClusterId, key_id: &KeyId) -> Result<(), RecordError> {
-        if self.compute_key_id(cluster_id, key_id.get_seed()) != *key_id {
+        let seed =
+            if self.attributes.is_some() { self.derive_seed() } else { Some(key_id.get_seed()) };
+        if seed.map(|seed| self.compute_key_id(cluster_id, seed)) != Some(*key_id) {
             return Err(RecordError::KeyIdMismatch(*key_id));
         }
         Ok(())

@@ -65,7 +65,7 @@ fn describe_state(state: &ClusterState) -> Value {
         json!([
             state.get_key_status(&key_id),
             state.get_key_statuses().get(&key_id),
-            state.find_key_with_status(key_id..=key_id),
+            state.list_keys_with_status(key_id..=key_id).next(),
             ([0, 1, 2].map(|unix_ms| state.is_key_destroyed(&key_id, unix_ms))),
         ])
     });

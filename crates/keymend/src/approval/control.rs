@@ -41,6 +41,7 @@ pub fn describe_scope(scope: PolicyScope) -> String {
 /// Names what a freeze stops.
 pub fn describe_target(target: FreezeTarget, state: &ClusterState) -> String {
     match target {
+        FreezeTarget::Backup => "all exports to a recovery set".into(),
         FreezeTarget::Cluster => "the cluster".into(),
         FreezeTarget::Namespace(namespace) => format!("namespace {namespace}"),
         FreezeTarget::Key(key_id) => format!("key {key_id}"),

@@ -12,6 +12,7 @@ use keymend_protocol::cluster::{
 
 use super::control::{describe_client, describe_freeze, describe_operator, describe_policy};
 use super::rotation::list_omissions;
+use super::transfer::{describe_import, describe_recovery_set};
 
 /// The last millisecond of the year 9999.
 const MAX_TIMESTAMP_MS: u64 = 253_402_300_799_999;
@@ -68,6 +69,8 @@ fn describe_operators(action: &str, operators: &OperatorSet, state: &ClusterStat
 fn describe_record(record: &Record, state: &ClusterState) -> Vec<String> {
     let line = match record {
         Record::Layout(layout) => return describe_layout(layout, state),
+        Record::Import(import) => return describe_import(import),
+        Record::RecoverySet(set) => return describe_recovery_set(set),
         Record::Adopt(digest) => format!("Adopt the omitted change {digest}, with these effects:"),
         Record::AdoptedHeader(_) => return Vec::new(),
         Record::Lift(body) => return describe_lift(&SignedChange::from_body(body.clone()), state),

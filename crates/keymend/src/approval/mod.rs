@@ -14,6 +14,7 @@ mod preconditions;
 mod proposal;
 mod rotation;
 mod session;
+mod transfer;
 mod versions;
 mod withheld;
 
@@ -58,7 +59,7 @@ pub struct ApprovalArguments {
     expires_in: Option<Duration>,
     /// Only describe the change
     #[arg(long, conflicts_with = "propose")]
-    dry_run: bool,
+    pub dry_run: bool,
     /// Use and update only the cluster file, for example while no node runs
     #[arg(long)]
     pub offline: bool,

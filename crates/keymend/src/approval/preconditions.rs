@@ -15,6 +15,7 @@ use super::control::{
 };
 use super::description::format_timestamp;
 use super::rotation::{find_adoption_problem, find_rotation_problem};
+use super::transfer::{find_import_problem, find_recovery_set_problem};
 use crate::cluster_status::ClusterStatus;
 use crate::failure::Failure;
 use crate::output::format_list;
@@ -181,6 +182,8 @@ fn find_problem(record: &Record, records: &[Record], state: &ClusterState) -> Op
                 state.get_newest_layout().map_or(0, |layout| layout.get_id().number);
             return (layout.number != newest_number + 1).then(|| describe_staleness("the layout"));
         }
+        Record::Import(import) => return find_import_problem(import, state),
+        Record::RecoverySet(set) => return find_recovery_set_problem(set, state),
         Record::Adopt(digest) => {
             return Some(format!("the adoption of {digest} is not the first record"));
         }

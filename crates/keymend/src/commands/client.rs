@@ -55,7 +55,7 @@ pub struct Enrollment {
     /// The client's public key
     #[arg(long, value_parser = parse_public_key)]
     public_key: PublicKey,
-    /// The permissions: create, read, sign, refresh, inspect
+    /// The permissions: create, read, sign, refresh, inspect, export
     #[arg(long, required = true, value_delimiter = ',', value_parser = parse_permission, value_name = "PERMISSIONS")]
     allow: Vec<Permission>,
     /// The namespaces in which the permissions apply

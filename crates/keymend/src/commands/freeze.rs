@@ -57,6 +57,8 @@ enum Command {
     Namespace { namespace: Namespace },
     /// Stop signing with any key
     Cluster,
+    /// Stop all exports to a recovery set
+    Backup,
     /// List the freezes in force
     List,
 }
@@ -118,6 +120,7 @@ impl Arguments {
             Command::Key { key_id } => vec![FreezeTarget::Key(*key_id)],
             Command::Namespace { namespace } => vec![FreezeTarget::Namespace(*namespace)],
             Command::Cluster => vec![FreezeTarget::Cluster],
+            Command::Backup => vec![FreezeTarget::Backup],
             Command::List => Vec::new(),
         })
     }

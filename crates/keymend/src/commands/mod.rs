@@ -1,6 +1,7 @@
 //! One module per command.
 
 mod audit;
+mod backup;
 mod bench;
 mod checklist;
 mod client;
@@ -9,6 +10,7 @@ mod cosigner;
 mod demo;
 mod freeze;
 mod gateway;
+mod import;
 mod key;
 mod layout;
 mod local;
@@ -44,6 +46,12 @@ pub enum Command {
     Sign(sign::Arguments),
     /// Verify a signature
     Verify(verify::Arguments),
+    /// Bring existing keys into the cluster, without assembling them
+    #[command(subcommand)]
+    Import(import::Command),
+    /// Export keys to 5 offline recovery keys, and restore them
+    #[command(subcommand)]
+    Backup(backup::Command),
     /// Measure signing latency under open-loop load
     Bench(bench::Arguments),
     /// Serve an AWS KMS-compatible endpoint for one client
@@ -99,6 +107,8 @@ impl Command {
             Self::Key(command) => context.run_until_interrupted(command.run(context)),
             Self::Sign(arguments) => context.run_until_interrupted(arguments.run(context)),
             Self::Verify(arguments) => context.run_until_interrupted(arguments.run(context)),
+            Self::Import(command) => command.run(context),
+            Self::Backup(command) => command.run(context),
             Self::Bench(arguments) => context.run_until_interrupted(arguments.run(context)),
             Self::Gateway(arguments) => arguments.run(context),
             Self::Cluster(command) => context.run_until_interrupted(command.run(context)),

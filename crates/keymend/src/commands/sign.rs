@@ -18,6 +18,7 @@ use serde_json::json;
 use tokio::task::JoinError;
 
 use super::cosigner::read_prepared_batch;
+use super::key::reference::KeyReference;
 use super::payload::{DerivationArguments, PayloadArguments, parse_tweak_name, select_payload};
 use crate::context::Context;
 use crate::failure::Failure;
@@ -37,9 +38,9 @@ type ChunkResults = Vec<keymend_client::Result<SignatureOutput>>;
 
 #[derive(Debug, Args)]
 pub struct Arguments {
-    /// The key
+    /// The key ID, or NAMESPACE/NAME
     #[arg(required_unless_present_any = ["batch", "prepared"], requires = "payload")]
-    key_id: Option<KeyId>,
+    key_id: Option<KeyReference>,
     #[command(flatten)]
     payload: PayloadArguments,
     #[command(flatten)]
@@ -71,9 +72,10 @@ impl Arguments {
         let rows = match (&self.batch, self.key_id) {
             (Some(path), _) => read_table(path, &BATCH_SCHEMA, parse_row)?,
             (None, key_id) => {
-                let key_id = key_id.expect("clap requires key_id, --batch or --prepared");
+                let reference = key_id.expect("clap requires key_id, --batch or --prepared");
                 let (derivation_path, tweak) = self.derivation.parse_derivation()?;
                 let payload = self.payload.read_payload()?;
+                let key_id = reference.resolve_key_id(context).await?;
                 vec![build_row(
                     self.request_id,
                     SignArguments { key_id, payload, derivation_path, tweak },

@@ -5,12 +5,12 @@ use bytes::Bytes;
 use clap::Args;
 use keymend_api::{derive_public_key, parse_hex};
 use keymend_crypto::Scheme;
-use keymend_protocol::KeyId;
 use keymend_protocol::api::Payload;
 use keymend_protocol::encoding::parse_hex_array;
 use keymend_testbed::verify_independently;
 use serde_json::json;
 
+use super::key::reference::KeyReference;
 use super::payload::{DerivationArguments, PayloadArguments};
 use crate::context::Context;
 use crate::failure::Failure;
@@ -19,7 +19,7 @@ use crate::failure::Failure;
 pub struct Arguments {
     /// The key, whose public key is read from the cluster
     #[arg(required_unless_present = "public_key")]
-    key_id: Option<KeyId>,
+    key_id: Option<KeyReference>,
     /// Verify offline under this key: 33 bytes for ecdsa-secp256k1, otherwise 32
     #[arg(long, value_parser = parse_hex, value_name = "HEX", requires = "scheme", conflicts_with_all = ["key_id", "derivation"])]
     public_key: Option<Bytes>,
@@ -39,9 +39,10 @@ impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
         let payload = self.payload.read_payload()?;
         let (scheme, public_key) = match (self.key_id, self.scheme.zip(self.public_key)) {
-            (Some(key_id), _) => {
+            (Some(reference), _) => {
                 let (path, tweak) = self.derivation.parse_derivation()?;
-                let key = context.create_client()?.get_key(key_id).await?;
+                let client = context.create_client()?;
+                let key = client.get_key(reference.resolve_key_id(context).await?).await?;
                 (
                     key.record.descriptor.scheme,
                     derive_public_key(&key.record.descriptor, &path, &tweak)?.0,

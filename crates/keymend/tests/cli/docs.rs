@@ -102,6 +102,19 @@ fn documented_commands_deploy_and_recover_a_cluster() {
     }
 }
 
+/// P9
+#[test]
+fn documented_commands_import_back_up_and_restore_a_key() {
+    let script =
+        extract_blocks(&(read_document("import.md") + &read_document("backup.md"))).concat();
+    let default_option = "--waiting-period 72h";
+    assert!(script.contains(default_option));
+    let script = script.replace(default_option, "--waiting-period 1ms");
+    let (is_success, transcript) = run_script(&format!("trap 'keymend local down' EXIT\n{script}"));
+    assert!(is_success, "{transcript}");
+    assert_eq!(transcript.matches("1 of 1 keys signed a challenge").count(), 3, "{transcript}");
+}
+
 #[test]
 fn destroyed_disk_takes_three_commands() {
     let runbook = read_document("runbook.md");

@@ -4,6 +4,7 @@
 
 mod approval;
 mod arithmetic;
+mod backup;
 mod control;
 mod creation_faults;
 mod docs;
@@ -14,6 +15,7 @@ mod format_1;
 mod governance;
 mod handover;
 mod health;
+mod import;
 mod input;
 mod key_status;
 mod keys;

@@ -41,6 +41,7 @@ impl Reservation {
             | AuditEvent::ChangeAccepted { .. }
             | AuditEvent::VersionSettled { .. }
             | AuditEvent::Dealt { .. }
+            | AuditEvent::Exported { .. }
             | AuditEvent::Erased { .. }
             | AuditEvent::Alarm { .. }
             | AuditEvent::Summary { .. } => (Backlog::General, 1),

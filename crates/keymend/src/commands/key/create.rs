@@ -2,16 +2,17 @@
 
 use std::io::{self, BufWriter, IsTerminal, Write};
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use clap::Args;
 use keymend_api::KeySummaryBody;
 use keymend_crypto::Scheme;
 use keymend_protocol::Namespace;
-use keymend_protocol::key::KeyDetails;
+use keymend_protocol::key::{EffectiveStatus, KeyDetails, KeyName};
 
 use crate::cluster_status::list_keys;
 use crate::context::Context;
 use crate::failure::Failure;
+use crate::output::format_variant;
 
 #[derive(Debug, Args)]
 pub struct Arguments {
@@ -21,6 +22,9 @@ pub struct Arguments {
     /// Decides which clients may use the keys
     #[arg(long, default_value = super::DEFAULT_NAMESPACE)]
     namespace: Namespace,
+    /// Return the namespace's key with this name, and create it only if there is none
+    #[arg(long, conflicts_with_all = ["count", "count_existing"])]
+    name: Option<KeyName>,
     /// The number of keys
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=100_000_000))]
     count: u32,
@@ -32,6 +36,14 @@ pub struct Arguments {
 impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.create_client()?;
+        if let Some(name) = &self.name {
+            let key = client.get_or_create_key(self.namespace, name, self.scheme).await?;
+            let (key_id, status) = (key.record.key_id, format_variant(key.status));
+            let message =
+                format!("the key {name} exists as key_id {key_id}, with the status {status}");
+            ensure!(key.status == EffectiveStatus::Enabled, Failure::Refused(message));
+            return context.output.print_result(&KeySummaryBody::from(&*key.record), key_id);
+        }
         let mut count = self.count as usize;
         if self.count_existing {
             let count_page = |keys: Vec<KeyDetails>| {

@@ -2,6 +2,7 @@
 
 mod create;
 mod key_list;
+pub(super) mod reference;
 mod refresh;
 mod show;
 
@@ -180,11 +181,12 @@ fn write_summary(output: Output, writer: &mut impl Write, key: &KeyDetails) -> R
     let body = ListedKey { summary: KeySummaryBody::from(&*key.record), status: key.status };
     let KeySummaryBody { key_id, public_key, descriptor } = &body.summary;
     let status = format_variant(key.status);
+    let name = key.record.descriptor.get_name().map(|name| format!(" {name}")).unwrap_or_default();
     output.write_result(
         writer,
         &body,
         format_args!(
-            "{key_id} {} {} {public_key} {status}",
+            "{key_id} {} {} {public_key} {status}{name}",
             descriptor.namespace, descriptor.scheme
         ),
     )

@@ -7,10 +7,10 @@ use anyhow::Result;
 use bitcoin::Network;
 use clap::Args;
 use keymend_api::KeyBody;
-use keymend_protocol::KeyId;
 use keymend_protocol::key::EffectiveStatus;
 use serde::Serialize;
 
+use super::reference::KeyReference;
 use crate::addresses::{convert_xpub, derive_addresses, encode_pem, format_output_descriptor};
 use crate::commands::payload::DerivationArguments;
 use crate::context::Context;
@@ -18,8 +18,8 @@ use crate::output::{format_fields, format_list, format_variant};
 
 #[derive(Debug, Args)]
 pub struct Arguments {
-    /// The key
-    key_id: KeyId,
+    /// The key ID, or NAMESPACE/NAME
+    key: KeyReference,
     #[command(flatten)]
     derivation: DerivationArguments,
     /// The network of Bitcoin addresses and the xpub: bitcoin, testnet, testnet4, signet or regtest
@@ -46,7 +46,8 @@ struct KeyReport {
 impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (path, tweak) = self.derivation.parse_derivation()?;
-        let key = context.create_client()?.get_key(self.key_id).await?;
+        let client = context.create_client()?;
+        let key = client.get_key(self.key.resolve_key_id(context).await?).await?;
         let descriptor = &key.record.descriptor;
         let mut body = KeyBody::new(&key, &path, &tweak)?;
         body.xpub = body.xpub.map(|xpub| convert_xpub(&xpub, self.network)).transpose()?;
@@ -55,7 +56,7 @@ impl Arguments {
             context.output.print_note(format_args!(
                 "warning: key_id {} has the status {} and cannot sign; send no funds to it. \
                  --ignore-status prints its addresses",
-                self.key_id,
+                key.record.key_id,
                 format_variant(key.status)
             ));
             body.xpub = None;
@@ -89,6 +90,11 @@ impl fmt::Display for KeyReport {
             ("scheme", key.descriptor.scheme.to_string()),
             ("public_key", key.public_key.to_string()),
         ];
+        if let Some(attributes) = &key.descriptor.attributes {
+            fields.extend(attributes.name.as_ref().map(|name| ("name", name.to_string())));
+            let origin = ("origin", "imported; its source can still sign".into());
+            fields.extend(attributes.imported.then_some(origin));
+        }
         fields.extend(key.xpub.clone().map(|xpub| ("xpub", xpub)));
         fields.extend(self.output_descriptor.clone().map(|text| ("output_descriptor", text)));
         fields.extend(self.addresses.clone());

@@ -1,0 +1,77 @@
+//! Keys by name (I4).
+
+use std::collections::BTreeSet;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use keymend_crypto::Scheme;
+use keymend_types::api::{ErrorCode, Operation, Request, RequestError};
+use keymend_types::key::{KeyName, NameVotes};
+use keymend_types::{Namespace, NodeId};
+
+use crate::client::{build_item, extract_key};
+use crate::exchange::{decode_results, encode_requests};
+use crate::{Client, Error, Key, Result};
+
+impl Client {
+    /// Returns the key with `name` in `namespace`, and first creates it if there is none.
+    ///
+    /// Every client gets the same key, which can be one that the operators have imported. Reading it
+    /// needs 3 of its holders, and creating it all 5. The timeout applies to each of the two steps.
+    pub async fn get_or_create_key(
+        &self,
+        namespace: Namespace,
+        name: &KeyName,
+        scheme: Scheme,
+    ) -> Result<Key> {
+        match self.get_key_by_name(namespace, name).await {
+            Ok(key) if key.record.descriptor.scheme != scheme => {
+                let actual = key.record.descriptor.scheme;
+                let message = format!("the key {name} has the scheme {actual}, not {scheme}");
+                Err(RequestError::new(ErrorCode::CreationConflict, message).into())
+            }
+            Err(Error::Refused(error)) if error.code == ErrorCode::KeyNotFound => {
+                let operation = Operation::CreateNamedKey { namespace, scheme, name: name.clone() };
+                extract_key(self.execute_operation(operation).await)
+            }
+            result => result,
+        }
+    }
+
+    /// Returns the key with `name` in `namespace`, once 3 of its current holders vouch for it.
+    pub async fn get_key_by_name(&self, namespace: Namespace, name: &KeyName) -> Result<Key> {
+        let operation = Operation::GetNamedKey { namespace, name: name.clone() };
+        let request = self.sign_items(vec![build_item(operation)])?.swap_remove(0);
+        let key =
+            extract_key(self.dispatch_request(&request, None, self.compute_deadline()).await)?;
+        let (state, mut votes) = (self.get_cluster_state(), NameVotes::default());
+        if votes.admit_key(&state, &key, None) {
+            return Ok(key);
+        }
+        // Replacements have fenced 3 signers of the certificate, or it is forged.
+        let layouts = state.get_active_layouts();
+        let holders: BTreeSet<_> = layouts
+            .flat_map(|placement| placement.select_holders(name.derive_seed(namespace)))
+            .collect();
+        let mut answers: FuturesUnordered<_> =
+            holders.into_iter().map(|holder| self.ask_holder(holder, &request)).collect();
+        while let Some(answer) = answers.next().await {
+            if let Ok((holder, key)) = answer
+                && votes.admit_key(&self.get_cluster_state(), &key, Some(holder))
+            {
+                return Ok(key);
+            }
+        }
+        let message = format!("fewer than 3 current holders confirm a key with the name {name}");
+        Err(RequestError::new(ErrorCode::Unavailable, message).into())
+    }
+
+    async fn ask_holder(&self, holder: NodeId, request: &Request) -> Result<(NodeId, Key)> {
+        let requests = std::slice::from_ref(request);
+        let response =
+            self.call_node(holder, encode_requests(requests, &Default::default())).await?;
+        let response = decode_results(requests, &response)?.swap_remove(0)?;
+        let endpoint = self.shared.cluster.get_endpoint(holder)?;
+        Ok((holder, extract_key(self.verify_response(&endpoint, request, response).await)?))
+    }
+}

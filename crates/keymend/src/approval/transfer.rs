@@ -1,0 +1,86 @@
+//! What approvers are told about an import or a recovery set, and what the CLI refuses of them.
+
+use std::time::Duration;
+
+use keymend_types::cluster::{Change, ClusterState, Record};
+use keymend_types::transfer::{Import, RecoverySet};
+
+use super::description::format_timestamp;
+
+fn join_all(items: impl IntoIterator<Item = impl ToString>) -> String {
+    items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(", ")
+}
+
+pub(super) fn describe_import(import: &Import) -> Vec<String> {
+    let title = format!(
+        "{} {} keys into the namespaces {}, until {}. Whoever has their source can sign with them.",
+        if import.is_restore { "Restore" } else { "Import" },
+        import.key_count,
+        join_all(&import.namespaces),
+        format_timestamp(import.expires_at_ms),
+    );
+    let fields = [
+        ("import ID", import.compute_id().to_string()),
+        ("root of the key IDs", const_hex::encode(import.key_root)),
+        ("relaying client", const_hex::encode(import.client.0)),
+    ];
+    let dealers = import.dealers.iter().map(|dealer| ("dealer", const_hex::encode(dealer.0.0)));
+    let lines = fields.into_iter().chain(dealers).map(|(name, value)| format!("  {name} {value}"));
+    [title].into_iter().chain(lines).collect()
+}
+
+pub(super) fn describe_recovery_set(set: &RecoverySet) -> Vec<String> {
+    if set.custodians.is_empty() {
+        return vec!["Turn backup off. Existing archives stay usable.".into()];
+    }
+    let scope = (set.namespaces.as_ref())
+        .map_or("all namespaces".into(), |names| format!("the namespaces {}", join_all(names)));
+    let title = format!(
+        "Let the keys of {scope} be exported to recovery set {}, after a waiting period of {}. An \
+         archive with any 3 of these recovery keys IS every exported key. Its use leaves no audit \
+         trace and cannot be revoked:",
+        set.compute_id(),
+        humantime::format_duration(Duration::from_millis(set.waiting_period_ms)),
+    );
+    [title].into_iter().chain(set.custodians.iter().map(|key| format!("  {key}"))).collect()
+}
+
+/// I2: a dealer accepts any cluster state that has the import's layout and incarnations.
+pub(super) fn find_import_problem(import: &Import, state: &ClusterState) -> Option<String> {
+    let current = state.get_nodes().keys().filter_map(|id| state.get_current_incarnation(*id));
+    let is_current = current.into_iter().all(|(_, digest)| import.incarnations.contains(&digest))
+        && state.get_newest_layout().is_some_and(|newest| newest.get_id() <= import.layout);
+    (!is_current).then(|| {
+        "a node or the layout has changed since the import was proposed; propose it again".into()
+    })
+}
+
+/// X1: a recovery key serves one set, so that its destruction ends only that set's archives.
+pub(super) fn find_recovery_set_problem(set: &RecoverySet, state: &ClusterState) -> Option<String> {
+    if state.propose_recovery_set(set.clone()) != Record::RecoverySet(set.clone()) {
+        return Some(
+            "the recovery set has changed since this was proposed; propose it again".into(),
+        );
+    }
+    if let Err(error) = set.get_recipients()
+        && !set.custodians.is_empty()
+    {
+        return Some(error.to_string());
+    }
+    let records = state.get_changes().values().flat_map(|signed| match signed.parse_body() {
+        Ok(Change::Records { records, .. }) => records,
+        _ => Vec::new(),
+    });
+    let used_keys: Vec<_> = records
+        .flat_map(|record| match record {
+            Record::RecoverySet(earlier) => earlier.custodians,
+            _ => Vec::new(),
+        })
+        .map(|key| key.encryption_key)
+        .collect();
+    let mut custodians = set.custodians.iter();
+    let key = custodians.find(|key| !key.is_valid() || used_keys.contains(&key.encryption_key))?;
+    Some(format!(
+        "the recovery key {key} is invalid, or belongs to an earlier set; generate a new one"
+    ))
+}

@@ -1,0 +1,205 @@
+//! The archive: a directory whose format `docs/backup-format.md` specifies. It never changes.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, Result, bail, ensure};
+use clap::Args;
+use keymend_api::{ClusterFile, KeyBody, WriteMode, write_file};
+use keymend_crypto::HOLDER_COUNT;
+use keymend_types::cluster::ClusterState;
+use keymend_types::key::CertifiedRecord;
+use keymend_types::transfer::{BackupDealing, RecoverySet, RecoveryTimestamp};
+use keymend_types::{ClusterId, RecoverySetId};
+use rayon::prelude::*;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::output::Output;
+
+const FORMAT: u32 = 1;
+const HEADER_FILE_NAME: &str = "archive.json";
+const CLUSTER_FILE_NAME: &str = "cluster.json";
+const TIMESTAMP_FILE_NAME: &str = "timestamps.json";
+const SEGMENT_DIRECTORY_NAME: &str = "keys";
+const SEGMENT_SUFFIX: &str = ".jsonl.zst";
+
+/// The SHA-256 hash of a segment file, in hex. It is also the file's name.
+pub type SegmentId = String;
+
+#[derive(Debug, Args)]
+pub struct ArchiveArguments {
+    /// The archive directory
+    #[arg(long, value_name = "DIRECTORY")]
+    archive: PathBuf,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Header {
+    format: u32,
+    pub cluster_id: ClusterId,
+    pub recovery_set_id: RecoverySetId,
+    pub recovery_set: RecoverySet,
+}
+
+pub struct Archive {
+    pub directory: PathBuf,
+    pub header: Header,
+}
+
+/// A settled version of a key, with the dealing of each holder by share index.
+#[derive(Serialize, Deserialize)]
+pub struct ArchivedKey<K = CertifiedRecord> {
+    pub key: K,
+    pub dealings: [BackupDealing; HOLDER_COUNT],
+}
+
+/// The results for the readable segments.
+pub struct Segments<T> {
+    pub results: Vec<T>,
+    pub damaged_count: usize,
+}
+
+impl ArchiveArguments {
+    pub fn open_archive(&self) -> Result<Archive> {
+        let (directory, path) = (self.archive.clone(), self.archive.join(HEADER_FILE_NAME));
+        let format = &read_json::<serde_json::Value>(&path)?["format"];
+        ensure!(format == FORMAT, "{directory:?} has format {format}, which needs a later release");
+        let header: Header = read_json(&path)?;
+        ensure!(
+            header.recovery_set.compute_id() == header.recovery_set_id,
+            "{HEADER_FILE_NAME} in {directory:?} is damaged"
+        );
+        Ok(Archive { directory, header })
+    }
+
+    /// Opens or creates the archive of `set`, and adds the changes of `state` to it.
+    pub fn prepare_archive(&self, state: &ClusterState, set: &RecoverySet) -> Result<Archive> {
+        let (cluster_id, recovery_set_id) = (state.get_cluster_id(), set.compute_id());
+        let header_path = self.archive.join(HEADER_FILE_NAME);
+        if !header_path.exists() {
+            create_directory(&self.archive)?;
+            let header =
+                Header { format: FORMAT, cluster_id, recovery_set_id, recovery_set: set.clone() };
+            write_json(&header_path, &header, WriteMode::CreatePublic)?;
+        }
+        let archive = self.open_archive()?;
+        ensure!(
+            (archive.header.cluster_id, archive.header.recovery_set_id)
+                == (cluster_id, recovery_set_id),
+            "{:?} belongs to another cluster or recovery set; export into a new directory",
+            self.archive
+        );
+        create_directory(&self.archive.join(SEGMENT_DIRECTORY_NAME))?;
+        archive.merge_state(state)?;
+        Ok(archive)
+    }
+}
+
+impl Archive {
+    /// Adds the changes of `state`, which the certificates of the archived keys need.
+    pub fn merge_state(&self, state: &ClusterState) -> Result<()> {
+        let path = self.directory.join(CLUSTER_FILE_NAME);
+        match path.exists() {
+            true => Ok(ClusterFile::merge_into(path, state)?),
+            false => Ok(ClusterFile::from_state(state).save(path)?),
+        }
+    }
+
+    /// Returns the cluster state as of the last export.
+    pub fn load_state(&self) -> Result<ClusterState> {
+        let state = ClusterFile::load_state(self.directory.join(CLUSTER_FILE_NAME))?;
+        ensure!(
+            state.get_cluster_id() == self.header.cluster_id,
+            "{CLUSTER_FILE_NAME} in {:?} belongs to another cluster than the archive",
+            self.directory
+        );
+        Ok(state)
+    }
+
+    /// Losing these only repeats a waiting period, so an unreadable file counts as empty.
+    pub fn load_timestamps(&self) -> Vec<RecoveryTimestamp> {
+        read_json(&self.directory.join(TIMESTAMP_FILE_NAME)).unwrap_or_default()
+    }
+
+    pub fn save_timestamps(&self, timestamps: &[RecoveryTimestamp]) -> Result<()> {
+        write_json(&self.directory.join(TIMESTAMP_FILE_NAME), &timestamps, WriteMode::ReplacePublic)
+    }
+
+    /// Adds `keys` atomically and durably.
+    pub fn write_segment(&self, keys: &[ArchivedKey<KeyBody>]) -> Result<()> {
+        let mut text = Vec::new();
+        for key in keys {
+            serde_json::to_writer(&mut text, key)?;
+            text.push(b'\n');
+        }
+        let bytes = zstd::encode_all(&text[..], 1)?;
+        let name = const_hex::encode(Sha256::digest(&bytes)) + SEGMENT_SUFFIX;
+        let path = self.directory.join(SEGMENT_DIRECTORY_NAME).join(name);
+        Ok(write_file(&path, &[&bytes], WriteMode::CreatePublic)?)
+    }
+
+    /// Applies `process_segment` to each segment, in parallel. Warns of those that are damaged.
+    pub fn map_segments<T: Send>(
+        &self,
+        output: Output,
+        label: &'static str,
+        process_segment: impl Fn(SegmentId, Vec<ArchivedKey>) -> T + Sync,
+    ) -> Result<Segments<T>> {
+        let directory = self.directory.join(SEGMENT_DIRECTORY_NAME);
+        let mut segment_ids = Vec::new();
+        for entry in
+            fs::read_dir(&directory).with_context(|| format!("cannot read {directory:?}"))?
+        {
+            let name = entry?.file_name().to_string_lossy().into_owned();
+            // Some systems add a hidden file for each file that they copy.
+            let segment_id = name.strip_suffix(SEGMENT_SUFFIX).filter(|id| !id.starts_with('.'));
+            segment_ids.extend(segment_id.map(String::from));
+        }
+        segment_ids.sort_unstable();
+        let progress = output.start_progress(label, segment_ids.len());
+        let process_file = |segment_id: &SegmentId| {
+            let path = directory.join(format!("{segment_id}{SEGMENT_SUFFIX}"));
+            let keys = read_segment(&path, segment_id).inspect_err(|error| {
+                progress.suspend(|| eprintln!("warning: {path:?} is damaged: {error:#}"))
+            });
+            let result = keys.ok().map(|keys| process_segment(segment_id.clone(), keys));
+            progress.inc(1);
+            result
+        };
+        let results: Vec<_> = segment_ids.par_iter().filter_map(process_file).collect();
+        Ok(Segments { damaged_count: segment_ids.len() - results.len(), results })
+    }
+}
+
+fn read_segment(path: &Path, segment_id: &str) -> Result<Vec<ArchivedKey>> {
+    let bytes = fs::read(path)?;
+    if const_hex::encode(Sha256::digest(&bytes)) != segment_id {
+        bail!("its SHA-256 hash differs from its name");
+    }
+    let text = zstd::decode_all(&bytes[..])?;
+    let lines = serde_json::Deserializer::from_slice(&text).into_iter();
+    let convert_line = |line: serde_json::Result<ArchivedKey<KeyBody>>| {
+        let ArchivedKey { key, dealings } = line?;
+        Ok(ArchivedKey { key: key.into_key()?.certified, dealings })
+    };
+    lines.map(convert_line).collect()
+}
+
+fn create_directory(path: &Path) -> Result<()> {
+    let create = || {
+        fs::create_dir_all(path)?;
+        fs::File::open(path.join(".."))?.sync_all()
+    };
+    create().with_context(|| format!("cannot create {path:?}"))
+}
+
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let bytes = fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
+    serde_json::from_slice(&bytes).with_context(|| format!("{path:?} is malformed"))
+}
+
+pub fn write_json(path: &Path, value: &impl Serialize, mode: WriteMode) -> Result<()> {
+    Ok(write_file(path, &[&serde_json::to_vec_pretty(value)?, b"\n"], mode)?)
+}

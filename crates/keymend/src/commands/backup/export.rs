@@ -1,0 +1,230 @@
+//! `keymend backup export`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, anyhow, bail, ensure};
+use clap::Args;
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+use keymend_api::KeyBody;
+use keymend_client::Client;
+use keymend_crypto::ShareIndex;
+use keymend_types::cluster::{ClusterState, Permission};
+use keymend_types::key::KeyDetails;
+use keymend_types::transfer::{BackupDealing, TransferOutput, TransferStep};
+use keymend_types::{KeyId, Namespace, NodeId, RecoverySetId};
+use rayon::prelude::*;
+use serde_json::json;
+
+use super::archive::{Archive, ArchiveArguments, ArchivedKey};
+use super::coverage::Coverage;
+use crate::approval::{format_timestamp, get_unix_time_ms};
+use crate::cluster_status::list_keys;
+use crate::commands::import::session::{ask_all_nodes, connect_client};
+use crate::commands::key::DEFAULT_NAMESPACE;
+use crate::context::Context;
+use crate::failure::Failure;
+use crate::output::format_list;
+
+/// An interruption loses at most the keys of the segments in progress.
+const SEGMENT_KEY_COUNT: usize = 1024;
+/// Keeps a request small enough for a node to decode it between two signatures.
+const STEPS_PER_REQUEST: usize = 32;
+
+#[derive(Debug, Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    archive: ArchiveArguments,
+}
+
+type Answers = BTreeMap<(KeyId, NodeId), keymend_client::Result<TransferOutput>>;
+
+impl Arguments {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let client = connect_client(context).await?;
+        let state = client.get_cluster_state();
+        let Some(set) = state.get_recovery_set() else {
+            bail!(Failure::Refused("backup is off; see `keymend backup enable`".into()));
+        };
+        let mut scopes = context.list_granted_scopes(&client, Permission::Export)?;
+        if let Some(namespaces) = &set.namespaces {
+            let covered = namespaces.iter().copied().map(Some);
+            scopes =
+                covered.filter(|scope| scopes.contains(&None) || scopes.contains(scope)).collect();
+        }
+        let Some(scope) = scopes.first() else {
+            let message =
+                "the client has the permission export in no namespace of the recovery set";
+            bail!(Failure::Refused(message.into()));
+        };
+        let archive = self.archive.prepare_archive(&state, set)?;
+        let namespace = scope.map_or_else(|| DEFAULT_NAMESPACE.parse(), Ok)?;
+        exchange_timestamps(&client, &archive, namespace).await?;
+        let coverage = Coverage::read_archive(&archive, context.output)?;
+        let (key_count, keys) = list_missing_keys(context, &client, scopes, &coverage).await?;
+        // The listing can have taught the client a layout or an incarnation.
+        archive.merge_state(&client.get_cluster_state())?;
+        let failures = export_keys(context, &client, &archive, &keys).await?;
+        let (exported_count, archived_count) =
+            (keys.len() - failures.len(), key_count - failures.len());
+        context.output.print_result(
+            &json!({
+                "exported_count": exported_count,
+                "archived_count": archived_count,
+                "key_count": key_count,
+                "failures": failures,
+            }),
+            format_args!(
+                "Exported {exported_count} keys. The archive has {archived_count} of the {key_count} keys \
+                 that this client may export."
+            ),
+        )?;
+        let message = format!(
+            "{} keys are not archived; repeat this command. The causes: {}",
+            failures.len(),
+            format_list(BTreeSet::from_iter(failures.values()))
+        );
+        ensure!(failures.is_empty(), Failure::Incomplete(message));
+        Ok(())
+    }
+}
+
+/// X1: shows the nodes when their waiting periods began, and keeps their answers for the next run.
+async fn exchange_timestamps(
+    client: &Client,
+    archive: &Archive,
+    namespace: Namespace,
+) -> Result<()> {
+    let (state, set_id) = (client.get_cluster_state(), archive.header.recovery_set_id);
+    let mut timestamps = archive.load_timestamps();
+    let step = TransferStep::OpenBackup(set_id, timestamps.clone());
+    for output in ask_all_nodes(client, namespace, step).await.outputs {
+        if let TransferOutput::Timestamp(timestamp) = output {
+            timestamps.push(timestamp);
+        }
+    }
+    timestamps.retain(|timestamp| timestamp.is_valid(&state, set_id));
+    timestamps.sort_by_key(|timestamp| (timestamp.node_id, timestamp.started_at_ms));
+    timestamps.dedup_by_key(|timestamp| timestamp.node_id);
+    archive.save_timestamps(&timestamps)?;
+    let start_ms = timestamps.iter().map(|timestamp| timestamp.started_at_ms).min();
+    let end_ms =
+        start_ms.unwrap_or_default().saturating_add(archive.header.recovery_set.waiting_period_ms);
+    let message = format!("the recovery set's waiting period ends at {}", format_timestamp(end_ms));
+    ensure!(get_unix_time_ms() >= end_ms, Failure::Unavailable(message));
+    Ok(())
+}
+
+/// Returns the number of keys in `scopes`, and those of them that the archive lacks.
+async fn list_missing_keys(
+    context: &Context,
+    client: &Client,
+    scopes: BTreeSet<Option<Namespace>>,
+    coverage: &Coverage,
+) -> Result<(usize, Vec<KeyDetails>)> {
+    let (mut key_count, mut missing) = (0, Vec::new());
+    let progress = context.output.start_counter("listing keys");
+    for scope in scopes {
+        let add_page = |keys: Vec<KeyDetails>| {
+            key_count += keys.len();
+            progress.inc(keys.len() as u64);
+            missing
+                .extend(keys.into_iter().filter(|key| !coverage.is_verifiable(&key.record.key_id)));
+            Ok(true)
+        };
+        list_keys(client, scope, add_page).await?;
+    }
+    Ok((key_count, missing))
+}
+
+/// Returns why each of `keys` that is still not archived has failed.
+async fn export_keys(
+    context: &Context,
+    client: &Client,
+    archive: &Archive,
+    keys: &[KeyDetails],
+) -> Result<BTreeMap<KeyId, String>> {
+    let (state, set_id) = (client.get_cluster_state(), archive.header.recovery_set_id);
+    let progress = context.output.start_progress("exporting", keys.len());
+    // The nodes deal the next segment while this process verifies and writes one.
+    let start_requests =
+        |keys: &[KeyDetails]| tokio::spawn(request_dealings(client.clone(), set_id, keys.to_vec()));
+    let mut requests = stream::iter(keys.chunks(SEGMENT_KEY_COUNT)).map(start_requests).buffered(2);
+    let mut failures = BTreeMap::new();
+    while let Some(result) = requests.next().await {
+        let (keys, answers) = result?;
+        let verify_key = |key| verify_answers(&state, set_id, key, &answers);
+        let mut segment = Vec::new();
+        for (key, result) in keys.iter().zip(keys.par_iter().map(verify_key).collect::<Vec<_>>()) {
+            match result {
+                Ok(archived) => segment.push(archived),
+                Err(error) => drop(failures.insert(key.record.key_id, error.to_string())),
+            }
+        }
+        if !segment.is_empty() {
+            archive.write_segment(&segment)?;
+        }
+        progress.inc(keys.len() as u64);
+    }
+    Ok(failures)
+}
+
+/// Asks each holder of `keys` for its dealings, one request at a time.
+async fn request_dealings(
+    client: Client,
+    set_id: RecoverySetId,
+    keys: Vec<KeyDetails>,
+) -> (Vec<KeyDetails>, Answers) {
+    let mut steps = BTreeMap::<NodeId, Vec<_>>::new();
+    for record in keys.iter().map(|key| &key.record) {
+        let step =
+            TransferStep::ExportKey(set_id, record.key_id, record.compute_version_id().digest);
+        for holder in record.holders {
+            let scoped_step = (record.descriptor.namespace, step.clone());
+            steps.entry(holder).or_default().push((record.key_id, scoped_step));
+        }
+    }
+    let requests = steps.into_iter().map(|(holder, steps)| ask_holder(&client, holder, steps));
+    (keys, join_all(requests.collect::<Vec<_>>()).await.into_iter().flatten().collect())
+}
+
+async fn ask_holder(
+    client: &Client,
+    holder: NodeId,
+    steps: Vec<(KeyId, (Namespace, TransferStep))>,
+) -> Answers {
+    let (key_ids, steps): (Vec<_>, Vec<_>) = steps.into_iter().unzip();
+    let mut results = Vec::new();
+    for chunk in steps.chunks(STEPS_PER_REQUEST) {
+        match client.execute_transfer_steps(holder, chunk.to_vec()).await {
+            Ok(outputs) => results.extend(outputs),
+            Err(error) => {
+                results.resize(steps.len(), Err(error));
+                break;
+            }
+        }
+    }
+    key_ids.into_iter().map(|key_id| (key_id, holder)).zip(results).collect()
+}
+
+/// X2: a key is archived only with a signed dealing of each holder's share.
+fn verify_answers(
+    state: &ClusterState,
+    set_id: RecoverySetId,
+    key: &KeyDetails,
+    answers: &Answers,
+) -> Result<ArchivedKey<KeyBody>> {
+    let verify_answer = |index: ShareIndex| -> Result<BackupDealing> {
+        let holder = key.record.get_holder(index);
+        let TransferOutput::Dealing(dealing) = answers[&(key.record.key_id, holder)].clone()?
+        else {
+            bail!("node_id {holder} returned the result of another operation");
+        };
+        (dealing.verify_dealing(state, &key.record, set_id, index))
+            .map_err(|error| anyhow!("the dealing of node_id {holder} is invalid: {error}"))?;
+        Ok(dealing)
+    };
+    let [first, second, third, fourth, fifth] = ShareIndex::ALL.map(verify_answer);
+    let dealings = [first?, second?, third?, fourth?, fifth?];
+    Ok(ArchivedKey { key: KeyBody::new(key, &[], &Default::default())?, dealings })
+}

@@ -1,0 +1,61 @@
+//! `keymend import`.
+
+pub(super) mod deal;
+pub(super) mod inventory;
+mod manifest;
+pub(super) mod plan;
+pub(super) mod propose;
+pub(super) mod run;
+pub(super) mod session;
+pub(super) mod source;
+
+use anyhow::Result;
+use clap::Subcommand;
+
+use self::plan::PlanArguments;
+use super::operator::KeygenArguments;
+use crate::context::Context;
+
+#[derive(Debug, Subcommand)]
+pub enum Command {
+    /// On each source machine: write a dealer's private key, and print its public key
+    Keygen(KeygenArguments),
+    /// Write the plan of a manifest, and have the operators approve it
+    Propose(propose::Arguments),
+    /// As an approver: check that a proposal imports exactly the keys of a manifest
+    Check(propose::CheckArguments),
+    /// Add the holders' import keys to the plan, and mark the keys that are not imported yet
+    Open(PlanArguments),
+    /// As an operator: print the digest of the current operators in the cluster file, for the dealers
+    OperatorLink,
+    /// On each source machine, offline: deal its shares to the holders
+    Deal(deal::Arguments),
+    /// Send the dealings to the holders, and sign a challenge with every key
+    Run(run::Arguments),
+    /// Make the holders erase their import keys before the import is complete
+    Close(PlanArguments),
+}
+
+impl Command {
+    pub fn run(self, context: &Context) -> Result<()> {
+        match self {
+            Self::Keygen(arguments) => arguments.run(context),
+            Self::Propose(arguments) => context.run_until_interrupted(arguments.run(context)),
+            Self::Check(arguments) => arguments.run(context),
+            Self::Open(file) => context.run_until_interrupted(session::open_import(
+                context,
+                &file,
+                file.load_plan()?,
+            )),
+            Self::OperatorLink => {
+                let link = context.load_state()?.get_operator_link();
+                context.output.print_result(&serde_json::json!({ "operator_link": link }), link)
+            }
+            Self::Deal(arguments) => arguments.run(context),
+            Self::Run(arguments) => context.run_until_interrupted(arguments.run(context)),
+            Self::Close(file) => {
+                context.run_until_interrupted(session::close_import(context, &file))
+            }
+        }
+    }
+}

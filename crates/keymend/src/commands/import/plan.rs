@@ -1,0 +1,162 @@
+//! The two files that travel during an import. Neither contains a secret, and neither is trusted.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, Result, anyhow, ensure};
+use clap::Args;
+use keymend_api::{ClusterFile, WriteMode, derive_public_key, write_file};
+use keymend_crypto::HOLDER_COUNT;
+use keymend_crypto::encryption::EncryptionKey;
+use keymend_types::cluster::ClusterState;
+use keymend_types::encoding::{decode_value, encode_value, hash_parts};
+use keymend_types::transfer::{
+    Import, ImportEntry, SignedImportKey, SourceDealing, build_key_tree,
+};
+use keymend_types::{ImportId, KeyId, VERSION};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::approval::{format_timestamp, get_unix_time_ms};
+use crate::commands::backup::ArchivedDealings;
+use crate::failure::Failure;
+
+#[derive(Debug, Args)]
+pub struct PlanArguments {
+    /// The plan file
+    #[arg(long, value_name = "FILE")]
+    plan: PathBuf,
+}
+
+/// What the dealers need to know.
+#[derive(Serialize, Deserialize)]
+pub struct Plan {
+    pub import: Import,
+    pub entries: Vec<ImportEntry>,
+    /// One for each of `entries`.
+    pub details: Vec<EntryDetails>,
+    /// The cluster state when the import was last opened.
+    pub cluster: Option<ClusterFile>,
+    pub import_keys: Vec<SignedImportKey>,
+}
+
+/// What the commands remember about a key. The operators have not approved it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct EntryDetails {
+    /// Whether the cluster had the key when the import was last opened.
+    pub is_finished: bool,
+    /// The path of a child whose public key the old system has supplied.
+    pub child_path: Vec<u32>,
+    /// The dealings from which all custodians compute their shares.
+    pub archived: Option<ArchivedDealings>,
+    /// Whether only the restore has disabled the key.
+    pub awaits_enabling: bool,
+}
+
+impl PlanArguments {
+    pub fn load_plan(&self) -> Result<Plan> {
+        let plan: Plan = read_binary_file(&self.plan, "plan")?;
+        ensure!(
+            plan.entries.len() == plan.details.len()
+                && build_key_tree(&plan.entries).get_root() == plan.import.key_root,
+            "the keys in {:?} are not those of its import",
+            self.plan
+        );
+        Ok(plan)
+    }
+
+    pub fn save_plan(&self, plan: &Plan, mode: WriteMode) -> Result<()> {
+        write_binary_file(&self.plan, "plan", plan, mode)
+    }
+
+    pub fn remove_plan(&self) -> Result<()> {
+        fs::remove_file(&self.plan).with_context(|| format!("cannot remove {:?}", self.plan))
+    }
+}
+
+impl Plan {
+    /// I1: checks that the operators of `state` have approved the import, and that it has not expired.
+    pub fn check_approval(&self, state: &ClusterState) -> Result<()> {
+        let (import_id, expires_at_ms) = (self.import.compute_id(), self.import.expires_at_ms);
+        let problem = if !state.get_imports().contains_key(&import_id) {
+            "is not approved; submit its proposal first".into()
+        } else if get_unix_time_ms() >= expires_at_ms {
+            format!("expired at {}; propose it again", format_timestamp(expires_at_ms))
+        } else {
+            return Ok(());
+        };
+        Err(Failure::Refused(format!("import_id {import_id} {problem}")).into())
+    }
+
+    /// Returns the keys that the dealers must deal.
+    pub fn list_unfinished_entries(&self) -> impl Iterator<Item = (&ImportEntry, &EntryDetails)> {
+        self.entries.iter().zip(&self.details).filter(|(_, details)| !details.is_finished)
+    }
+}
+
+/// Names the key of `entry` as its source knows it.
+pub fn describe_entry(entry: &ImportEntry) -> String {
+    let public_key = derive_public_key(&entry.descriptor, &[], &Default::default())
+        .expect("every scheme accepts an empty path without a tweak");
+    match entry.descriptor.get_name() {
+        Some(name) => format!("{name} (public key {public_key})"),
+        None => format!("public key {public_key}"),
+    }
+}
+
+/// The output of one dealer.
+#[derive(Serialize, Deserialize)]
+pub struct DealingFile {
+    pub import_id: ImportId,
+    pub dealings: Vec<KeyDealing>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct KeyDealing {
+    pub key_id: KeyId,
+    /// The result of [`hash_recipients`], which shows whether the holders still have their keys.
+    pub recipients: [u8; 16],
+    pub dealing: SourceDealing,
+}
+
+impl DealingFile {
+    pub fn load(path: &Path) -> Result<Self> {
+        read_binary_file(path, "dealing")
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        write_binary_file(path, "dealing", self, WriteMode::CreatePublic)
+    }
+}
+
+pub fn hash_recipients(recipients: [EncryptionKey; HOLDER_COUNT]) -> [u8; 16] {
+    hash_parts("keymend/4/recipients", &[recipients.map(|key| key.0).as_flattened()])
+}
+
+fn format_header(kind: &str) -> String {
+    format!("keymend {} import {kind}\n", *VERSION)
+}
+
+fn compute_checksum(body: &[u8]) -> [u8; 32] {
+    hash_parts("keymend/4/import-file", &[body])
+}
+
+fn write_binary_file(
+    path: &Path,
+    kind: &str,
+    value: &impl Serialize,
+    mode: WriteMode,
+) -> Result<()> {
+    let body = encode_value(value);
+    Ok(write_file(path, &[format_header(kind).as_bytes(), &compute_checksum(&body), &body], mode)?)
+}
+
+fn read_binary_file<T: DeserializeOwned>(path: &Path, kind: &str) -> Result<T> {
+    let bytes = fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
+    let content = (bytes.strip_prefix(format_header(kind).as_bytes()))
+        .ok_or_else(|| anyhow!("{path:?} is not a {kind} file of keymend {}", *VERSION))?;
+    (content.split_first_chunk())
+        .filter(|(checksum, body)| **checksum == compute_checksum(body))
+        .and_then(|(_, body)| decode_value(body))
+        .ok_or_else(|| anyhow!("{path:?} is damaged or incomplete; copy it again"))
+}

@@ -1,0 +1,232 @@
+//! Incremental exports, damaged archives, and what a restore leaves out.
+
+use std::fs;
+use std::path::Path;
+
+use keymend_api::ClusterFile;
+use keymend_protocol::NodeId;
+use keymend_types::cluster::Record;
+use keymend_types::encoding::{encode_value, hash_parts};
+
+use crate::support::{APPROVAL, TIMEOUT, Workspace, wait_until};
+
+impl Workspace {
+    /// Writes the keys `1.key` to `5.key`, and returns the arguments that approve them.
+    fn prepare_recovery_set(&self) -> String {
+        let keys =
+            [1, 2, 3, 4, 5].map(|number| self.run_command(&format!("backup keygen {number}.key")));
+        format!("backup enable {APPROVAL} --custodian {}", keys.join(" --custodian "))
+    }
+
+    /// Has the custodians 1, 2 and 5 deal the archive in `directory`, which also has their keys.
+    fn deal_archive(&self, directory: &Path) {
+        let cluster_id =
+            ClusterFile::load(directory.join("archive/cluster.json")).unwrap().cluster_id;
+        let files = format!("--archive {}/archive --plan plan", directory.display());
+        self.run_command(&format!(
+            "backup restore propose {files} --from-cluster {cluster_id} {APPROVAL}"
+        ));
+        self.run_command(&format!("backup restore open {files}"));
+        let link = self.run_command("import operator-link");
+        for number in [1, 2, 5] {
+            let options = format!(
+                "--recovery-key {}/{number}.key --operator-link {link}",
+                directory.display()
+            );
+            self.run_command(&format!("backup restore deal {files} {options} --output {number}"));
+        }
+    }
+}
+
+/// X1
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_needs_five_new_recovery_keys_and_their_waiting_period() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    workspace.expect_error(1, "backup export --archive archive", "backup is off");
+    let arguments = workspace.prepare_recovery_set();
+    let (four_keys, last_key) = arguments.rsplit_once(" --custodian ").unwrap();
+    workspace.expect_error(1, four_keys, "needs 5 distinct recovery keys");
+    let repeated = four_keys.rsplit_once(' ').unwrap().1;
+    workspace.expect_error(1, &format!("{four_keys} --custodian {repeated}"), "5 distinct");
+    let mistyped = [&last_key[..64], &repeated[64..128], &last_key[128..]].concat();
+    workspace.expect_error(2, &format!("{four_keys} --custodian {mistyped}"), "backup keygen");
+    assert!(workspace.run_command(&arguments).contains("IS every exported key"));
+    workspace.expect_error(3, "backup export --archive archive", "waiting period ends at");
+    workspace.run_command(&format!("backup disable {APPROVAL}"));
+    workspace.expect_error(1, "backup export --archive archive", "backup is off");
+    workspace.expect_error(1, &arguments, "belongs to an earlier set");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn export_adds_new_keys_and_those_of_a_damaged_segment() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    workspace.run_command(&(workspace.prepare_recovery_set() + " --waiting-period 1ms"));
+    let export_keys =
+        || workspace.run_json("backup export --archive archive")["exported_count"].clone();
+    workspace.run_command("key create --scheme ed25519 --count 40");
+    assert_eq!([export_keys(), export_keys()], [40, 0]);
+    let segment =
+        fs::read_dir(workspace.get_path("archive/keys")).unwrap().next().unwrap().unwrap().path();
+    workspace.run_command("key create --scheme bip340 --count 3");
+    workspace.expect_error(
+        1,
+        "backup status --archive archive --metrics-file metrics",
+        "no backup covers",
+    );
+    assert!(workspace.read_file("metrics").contains("\nkeymend_backup_unarchived_keys 3\n"));
+    cluster.kill_node(NodeId(5)).await.unwrap();
+    workspace.expect_error(4, "backup export --archive archive", "3 keys are not archived");
+    cluster.restart_node(NodeId(5)).await.unwrap();
+    cluster.wait_until_ready(&cluster.get_node_ids(), TIMEOUT).await.unwrap();
+    assert_eq!(export_keys(), 3);
+    for number in 1..=5 {
+        assert_eq!(workspace.run_json("backup status --archive archive")["unverified_count"], 43);
+        workspace
+            .run_command(&format!("backup verify --archive archive --recovery-key {number}.key"));
+    }
+    assert_eq!(workspace.run_json("backup status --archive archive")["unverified_count"], 0);
+    workspace.expect_error(
+        1,
+        "backup verify --archive archive --recovery-key client.key",
+        "not a recovery key",
+    );
+    let mut bytes = fs::read(&segment).unwrap();
+    bytes[5000] ^= 1;
+    fs::write(&segment, bytes).unwrap();
+    workspace.expect_error(
+        1,
+        "backup verify --archive archive --recovery-key 1.key",
+        "1 segments are damaged",
+    );
+    assert_eq!(export_keys(), 40);
+    assert_eq!(workspace.run_json("backup status --archive archive")["unverified_count"], 40);
+    workspace.write_file("archive/receipt-2.json", workspace.read_file("archive/receipt-3.json"));
+    workspace.expect_error(2, "backup status --archive archive", "not a receipt of custodian 2");
+}
+
+/// X3, P10
+#[tokio::test(flavor = "multi_thread")]
+async fn new_cluster_gets_no_destroyed_key_and_keeps_a_disabled_one_disabled() {
+    let (old, new) = (Workspace::new(), Workspace::new());
+    let _clusters = tokio::join!(old.start_cluster(5), new.start_cluster(5));
+    let [enabled, disabled, destroyed] = ["enabled", "disabled", "destroyed"]
+        .map(|name| old.run_command(&format!("key create --scheme bip340 --name {name}")));
+    assert_eq!(old.run_command("key create --scheme bip340 --name enabled"), enabled);
+    old.expect_error(1, "key create --scheme ed25519 --name enabled", "has the scheme bip340");
+    old.run_command(&(old.prepare_recovery_set() + " --waiting-period 1ms"));
+    old.run_command("backup export --archive archive");
+    old.run_command(&format!("key disable {disabled} {APPROVAL}"));
+    old.run_command(&format!(
+        "key schedule-destruction {destroyed} --waiting-period 1s {APPROVAL}"
+    ));
+    wait_until("the key is destroyed", || {
+        old.build_command(&format!("key destroy {destroyed} {APPROVAL}"))
+            .output()
+            .unwrap()
+            .status
+            .success()
+    });
+    old.expect_error(1, "key create --scheme bip340 --name destroyed", "estroyed");
+    old.run_command("backup export --archive archive");
+    let files = format!("--archive {} --plan plan", old.get_path("archive").display());
+    let proposal = format!("backup restore propose {files} {APPROVAL}");
+    old.expect_error(1, &proposal, "lists every archived key");
+    new.expect_error(1, &proposal, "confirm that with --from-cluster");
+    new.deal_archive(old.get_directory());
+    new.expect_error(4, "backup restore run --plan plan 1 2", "2 keys have failed");
+    assert_eq!(new.run_json("backup restore run --plan plan 1 2 5")["disabled_count"], 2);
+    new.run_with_code(1, "sign default/enabled --message 00");
+    new.run_command(&format!("backup restore enable --plan plan {APPROVAL}"));
+    new.run_command("sign default/enabled --message 00");
+    new.run_with_code(1, "sign default/disabled --message 00");
+    new.expect_error(1, "key show default/destroyed", "no key with the name");
+    let [old_key, new_key] =
+        [old, new].map(|workspace| workspace.run_json("key show default/enabled"));
+    assert_eq!(
+        [&old_key["xpub"], &old_key["addresses"]],
+        [&new_key["xpub"], &new_key["addresses"]]
+    );
+}
+
+/// P9: every release restores the archives of the first one that wrote any.
+#[tokio::test(flavor = "multi_thread")]
+async fn restores_an_archive_of_format_1() {
+    let (workspace, fixture) = (
+        Workspace::new(),
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/fixtures/backup-1"),
+    );
+    let _cluster = workspace.start_cluster(5).await;
+    workspace.deal_archive(&fixture);
+    workspace.run_command("backup restore run --plan plan 1 2 5");
+    workspace.run_command(&format!("backup restore enable --plan plan {APPROVAL}"));
+    assert_eq!(workspace.run_json("backup restore run --plan plan")["signed_count"], 4);
+    let listing = workspace.run_command("key list");
+    let mut keys: Vec<_> = listing.lines().map(|line| line.split_once(' ').unwrap().1).collect();
+    keys.sort_unstable();
+    assert_eq!(
+        keys.join("\n"),
+        fs::read_to_string(fixture.join("expected-keys.txt")).unwrap().trim()
+    );
+}
+
+/// X3, T5: the approvers of a restore cannot see its keys.
+#[tokio::test(flavor = "multi_thread")]
+async fn custodian_deals_no_archived_key_into_another_namespace() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let key = workspace.run_json("key create --scheme ed25519 --namespace treasury");
+    workspace.run_command(&(workspace.prepare_recovery_set() + " --waiting-period 1ms"));
+    workspace.run_command("backup export --archive archive");
+    workspace.write_file("manifest", format!("scheme,public_key\ned25519,{}", key["public_key"]));
+    let dealer = const_hex::encode(
+        keymend_api::read_key_file(workspace.get_path("1.key")).unwrap().get_public_key().0,
+    );
+    workspace.run_command(&format!(
+        "import propose manifest --plan plan --dealer {dealer} --offline {APPROVAL}"
+    ));
+    workspace.run_command("cluster sync");
+    let (files, link) =
+        ("--archive archive --plan plan", workspace.run_command("import operator-link"));
+    let dealing = format!(
+        "backup restore deal {files} --recovery-key 1.key --operator-link {link} --output 1"
+    );
+    workspace.run_command(&format!("backup restore open {files}"));
+    workspace.expect_error(1, &dealing, "not a restore");
+
+    let state = ClusterFile::load_state(workspace.get_path("cluster.json")).unwrap();
+    let mut import = state.get_imports().values().next().unwrap().clone();
+    import.is_restore = true;
+    let (mut plan, encoded) =
+        (fs::read(workspace.get_path("plan")).unwrap(), encode_value(&import));
+    let header_length = plan.iter().position(|byte| *byte == b'\n').unwrap() + 1;
+    let (checksum, body) = plan[header_length..].split_first_chunk_mut::<32>().unwrap();
+    body[..encoded.len()].copy_from_slice(&encoded);
+    *checksum = hash_parts("keymend/4/import-file", &[body]);
+    workspace.write_file("plan", plan);
+    let change = cluster.sign_records(vec![Record::Import(import.into())]).await.unwrap();
+    cluster.create_client(Default::default()).submit_changes(vec![change]).await.unwrap();
+    workspace.run_command(&format!("backup restore open {files}"));
+    let (report, _) = workspace.run_with_code(4, &dealing);
+    assert!(report.contains("unlike the archive") && report.contains("Dealt 0 of 1"), "{report}");
+}
+
+/// P10
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_refuses_a_cluster_that_lacks_changes_of_its_archive() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    workspace.run_command(&(workspace.prepare_recovery_set() + " --waiting-period 1ms"));
+    workspace.run_command("backup export --archive archive");
+    workspace.run_command(&format!(
+        "layout set-rate 7 --offline --cluster archive/cluster.json {APPROVAL}"
+    ));
+    workspace.expect_error(
+        1,
+        "backup restore propose --archive archive --plan plan --dry-run",
+        "lacks changes",
+    );
+    workspace.run_command(&format!("backup disable {APPROVAL}"));
+    workspace.expect_error(1, "backup status --archive archive", "no longer the cluster's");
+}

@@ -1,0 +1,242 @@
+//! Every source format, bad input, and the resumption of an import.
+
+use bitcoin::bip32::{DerivationPath, Xpriv, Xpub};
+use bitcoin::secp256k1::Secp256k1;
+use frost_ed25519::keys::{KeyPackage, SigningShare};
+use k256::Scalar;
+use keymend_protocol::NodeId;
+use serde_json::Value;
+
+use crate::support::{APPROVAL, TIMEOUT, Workspace};
+
+const ECDSA: &str = "ecdsa-secp256k1";
+
+fn format_scalar(value: u64) -> String {
+    const_hex::encode(Scalar::from(value).to_bytes())
+}
+
+fn compute_point(secret: u64) -> bitcoin::secp256k1::PublicKey {
+    format_scalar(secret)
+        .parse::<bitcoin::secp256k1::SecretKey>()
+        .unwrap()
+        .public_key(&Secp256k1::new())
+}
+
+impl Workspace {
+    /// Returns the arguments that propose `manifest` with the dealers 1 and 2.
+    fn prepare_proposal(&self, manifest: &str) -> String {
+        self.write_file("manifest.csv", manifest);
+        let dealers = [1, 2].map(|number| {
+            let _ = std::fs::remove_file(self.get_path(&format!("dealer-{number}.key")));
+            self.run_command(&format!("import keygen dealer-{number}.key"))
+        });
+        let _ = std::fs::remove_file(self.get_path("plan"));
+        format!("import propose manifest.csv --plan plan --dealer {}", dealers.join(" --dealer "))
+    }
+
+    fn open_import(&self, manifest: &str) {
+        self.run_command(&format!("{} {APPROVAL}", self.prepare_proposal(manifest)));
+        self.run_command("import open --plan plan");
+    }
+
+    /// Returns the arguments with which `dealer` deals `shares` into the file `output`.
+    fn prepare_dealing(&self, dealer: u64, format: &str, shares: &str, output: &str) -> String {
+        self.write_file("shares", shares);
+        let link = self.run_command("import operator-link");
+        format!(
+            "import deal shares --format {format} --dealer-key dealer-{dealer}.key --plan plan \
+             --output {output} --operator-link {link}"
+        )
+    }
+
+    fn run_import(&self, expected_code: i32, files: &str) -> Value {
+        let (report, _) =
+            self.run_with_code(expected_code, &format!("import run --json --plan plan {files}"));
+        serde_json::from_str(&report).unwrap()
+    }
+}
+
+/// Returns the key packages of the 2-of-2 sharing `9 + 5x` with the identifiers 300 and 7.
+fn create_key_packages() -> [KeyPackage; 2] {
+    let encode_scalar = |value: u16| [&value.to_le_bytes()[..], &[0; 30]].concat();
+    let key = frost_ed25519::SigningKey::deserialize(&encode_scalar(9)).unwrap();
+    [300, 7].map(|index: u16| {
+        let share = SigningShare::deserialize(&encode_scalar(9 + 5 * index)).unwrap();
+        KeyPackage::new(index.try_into().unwrap(), share, share.into(), (&key).into(), 2)
+    })
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn imports_every_source_format_and_keeps_the_xpub() {
+    let (workspace, context) = (Workspace::new(), Secp256k1::new());
+    let _cluster = workspace.start_cluster(5).await;
+    let master = Xpriv::new_master(bitcoin::Network::Bitcoin, &[7; 32]).unwrap();
+    let [account, child] = ["m/84'/0'/3'", "m/84'/0'/3'/0/5"].map(|path| {
+        Xpub::from_priv(
+            &context,
+            &master.derive_priv(&context, &path.parse::<DerivationPath>().unwrap()).unwrap(),
+        )
+    });
+    let seed_key =
+        const_hex::encode(ed25519_dalek::SigningKey::from_bytes(&[0xab; 32]).verifying_key());
+    let packages = create_key_packages();
+    let frost_key = const_hex::encode(packages[0].verifying_key().serialize().unwrap());
+    // The point of 6 has an odd y coordinate.
+    let (x_only_key, additive_key) = (compute_point(6).x_only_public_key().0, compute_point(30));
+    let uncompressed_key =
+        const_hex::encode_upper_prefixed(compute_point(11).serialize_uncompressed());
+    workspace.open_import(&format!(
+        "\u{feff}Scheme;Public Key;xpub;Name;child_path;child_public_key\r\n\r\n\
+         ECDSA-secp256k1;;{account};Account/3;m/0/5;{}\r\nbip340;{x_only_key}\r\n\
+         {ECDSA};{uncompressed_key}\r\n{ECDSA};{additive_key}\r\ned25519;{seed_key}\r\ned25519;{frost_key}",
+        child.public_key
+    ));
+    let wif =
+        bitcoin::PrivateKey::new(format_scalar(11).parse().unwrap(), bitcoin::Network::Bitcoin);
+    let sources = [
+        (1, "xprv", format!("xprv,path\n{master},m/84h/0h/3h")),
+        (1, "private-key", format!("Private Key,note\r\n0x{},old\r\n{wif}\r\n", format_scalar(6))),
+        (1, "ed25519-seed", format!("seed\n{}", "AB".repeat(32))),
+        (1, "additive", format!("public_key,share\n{additive_key},{}", format_scalar(12))),
+        (2, "additive", format!("share\tpublic_key\n{}\t{additive_key}", format_scalar(18))),
+        (1, "frost", serde_json::to_string_pretty(&packages[0]).unwrap()),
+        (2, "FROST", serde_json::to_string(&packages[1..]).unwrap()),
+    ];
+    for (number, (dealer, format, shares)) in sources.iter().enumerate() {
+        workspace.expect_error(
+            4,
+            &workspace.prepare_dealing(*dealer, format, shares, &number.to_string()),
+            "lacks",
+        );
+    }
+    assert_eq!(workspace.run_import(0, "0 1 2 3 4 5 6")["signed_count"], 6);
+    for (path, expected) in [("m", account), ("m/0/5", child)] {
+        let shown =
+            workspace.run_json(&format!("key show default/Account/3 --derivation-path {path}"));
+        assert_eq!(shown["xpub"], expected.to_string());
+    }
+    assert!(workspace.run_command("key show default/Account/3").contains("imported"));
+    workspace.expect_error(1, "key show default/account/3", "no key with the name account/3");
+    // I3, I4
+    for row in
+        [format!("bip340,{additive_key},other"), format!("{ECDSA},{},Account/3", compute_point(2))]
+    {
+        let arguments = workspace.prepare_proposal(&format!("scheme,public_key,name\n{row}"));
+        workspace.expect_error(
+            1,
+            &format!("{arguments} {APPROVAL}"),
+            "already has the public key or the name",
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wrong_share_or_restarted_holder_fails_only_its_own_keys() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(8).await;
+    let rows = (1..=60).map(|secret| format!("{ECDSA},{},key-{secret}\n", compute_point(secret)));
+    workspace.open_import(&format!("scheme,public_key,name\n{}", String::from_iter(rows)));
+    let deal_shares = |index: u64, wrong_secret: u64, output: &str| {
+        let rows = (1..=60).map(|secret| {
+            let share = format_scalar(secret + 1000 * index + u64::from(secret == wrong_secret));
+            format!("{},{index},{share}\n", compute_point(secret))
+        });
+        let shares = format!("public_key,index,share\n{}", String::from_iter(rows));
+        workspace.run_json(&workspace.prepare_dealing(index, "shamir", &shares, output))["dealt_count"].clone()
+    };
+    assert_eq!([deal_shares(1, 0, "1a"), deal_shares(2, 7, "2a")], [60, 60]);
+    let (state, namespace) = (cluster.get_cluster_state(), "default".parse().unwrap());
+    let get_holders = |secret: u64| {
+        let name: keymend_client::KeyName = format!("key-{secret}").parse().unwrap();
+        state.get_newest_layout().unwrap().select_holders(name.derive_seed(namespace))
+    };
+    let restarted = (1..).map(NodeId).find(|node_id| !get_holders(7).contains(node_id)).unwrap();
+    let failed_count =
+        1 + (1..=60).filter(|secret| get_holders(*secret).contains(&restarted)).count();
+    cluster.kill_node(restarted).await.unwrap();
+    cluster.restart_node(restarted).await.unwrap();
+    cluster.wait_until_ready(&cluster.get_node_ids(), TIMEOUT).await.unwrap();
+    let report = workspace.run_import(4, "1a 2a");
+    assert_eq!(report["signed_count"], 60 - failed_count);
+    let failures = report["failures"].as_array().unwrap().iter().map(Value::to_string);
+    let mismatches: Vec<_> =
+        failures.filter(|text| text.contains("a share is wrong or missing")).collect();
+    assert!(mismatches.len() == 1 && mismatches[0].contains("key-7 "), "{mismatches:?}");
+    workspace.expect_error(1, "key show default/key-7", "no key with the name");
+    workspace.run_command("import open --plan plan");
+    assert_eq!([deal_shares(1, 0, "1b"), deal_shares(2, 7, "2b")], [failed_count, failed_count]);
+    assert_eq!(workspace.run_import(4, "1a 2a 1b 2b")["signed_count"], 59);
+    workspace.run_command("import open --plan plan");
+    assert_eq!(deal_shares(2, 0, "2c"), 1);
+    let report = workspace.run_import(0, "1a 2a 2c");
+    assert_eq!([&report["imported_count"], &report["signed_count"]], [1, 60]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuses_ambiguous_input_without_quoting_a_secret() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let (key, secret) = (compute_point(5), "5ec2e7".repeat(11));
+    let (x_only_key, share) = (key.x_only_public_key().0, &secret[..64]);
+    let xprv = Xpriv::new_master(bitcoin::Network::Bitcoin, &[7; 32]).unwrap();
+    for (manifest, expected) in [
+        (
+            format!("scheme,public_key\n{ECDSA},{key}\nbip340,{x_only_key}"),
+            "rows 1 and 2 have the same",
+        ),
+        (format!("scheme,public_key\n{ECDSA},{x_only_key}"), "expected 33, 64 or 65 bytes"),
+        (
+            format!("scheme,public_key,chain_code\nbip340,{x_only_key},{share}"),
+            "needs its 33 bytes",
+        ),
+        (format!("scheme,xpub\n{ECDSA},{xprv}"), "extended PRIVATE key"),
+        (format!("scheme,public_key,chaincode\n{ECDSA},{key},{share}"), "unknown column"),
+        (
+            format!(
+                "scheme,public_key,chain_code,child_path,child_public_key\n{ECDSA},{key},{share},m/1,{key}"
+            ),
+            "the chain code may be wrong",
+        ),
+    ] {
+        workspace.expect_error(
+            2,
+            &format!("{} --dry-run", workspace.prepare_proposal(&manifest)),
+            expected,
+        );
+    }
+    let manifest = format!("scheme,public_key\n{ECDSA},{key}");
+    workspace.run_command(&format!("{} --propose proposal", workspace.prepare_proposal(&manifest)));
+    workspace.run_command("import check manifest.csv --proposal proposal");
+    workspace.write_file("other.csv", manifest.replace(ECDSA, "bip340"));
+    workspace.expect_error(1, "import check other.csv --proposal proposal", "imports other keys");
+    workspace.expect_error(1, "import open --plan plan", "is not approved");
+    workspace.open_import(&manifest);
+    let format_shamir =
+        |index: &str, share: &str| format!("public_key,index,share\n{key},{index},{share}");
+    for (format, shares, expected) in [
+        ("shamir", format_shamir("0", share), "evaluation point"),
+        ("shamir", format_shamir("0010", share), "evaluation point"),
+        ("shamir", format_shamir(share, "1"), "evaluation point"),
+        ("shamir", format_shamir("1", &secret), "expected 64 hex digits"),
+        ("shamir", format_shamir("1", &format!("{share}\n{key},2,{share}")), "a second share"),
+        ("shamir", format_shamir("1", &format!("{share}\n#N/A,2,{share}")), "spreadsheet error"),
+        ("frost", format!("{{\"header\": \"{share}\"}}"), "not a JSON key package"),
+        ("slip39", share.into(), "SLIP-39"),
+        ("vault", share.into(), "Vault"),
+    ] {
+        let (_, message) =
+            workspace.run_with_code(2, &workspace.prepare_dealing(1, format, &shares, "output"));
+        assert!(message.contains(expected) && !message.contains("5ec2e7"), "{message}");
+    }
+    // I2
+    let arguments =
+        workspace.prepare_dealing(1, "shamir", &format_shamir("1", &format_scalar(5)), "output");
+    let other_link = format!("{} {}", arguments.rsplit_once(' ').unwrap().0, "00".repeat(16));
+    workspace.expect_error(1, &other_link, "does not end with --operator-link");
+    workspace.expect_error(1, &arguments.replace("dealer-1", "client"), "does not name the dealer");
+    workspace.run_command(&arguments);
+    workspace.write_file("truncated", &std::fs::read(workspace.get_path("output")).unwrap()[..300]);
+    workspace.expect_error(2, "import run --plan plan truncated", "damaged or incomplete");
+    workspace.run_command("import close --plan plan");
+    assert_eq!(workspace.run_import(4, "output")["imported_count"], 0);
+}
