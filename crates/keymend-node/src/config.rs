@@ -40,6 +40,11 @@ pub struct Config {
     pub metrics_listen: Option<SocketAddr>,
     /// The most threads in each of the signing and background pools. Threads start on demand.
     pub worker_threads: Option<NonZeroUsize>,
+    /// Serves the API on its own thread, which raises the capacity of a saturated event loop. It is off
+    /// because each request then needs two more wake-ups. Turn it on where a node with at least 6 cores
+    /// takes part in over 10,000 signatures per second. See `journal/hot-key.md`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub api_thread: bool,
     /// The implementation of the curves.
     #[serde(default)]
     pub arithmetic: Arithmetic,
@@ -182,6 +187,7 @@ impl Config {
             api_listen,
             metrics_listen: None,
             worker_threads: None,
+            api_thread: false,
             arithmetic: Arithmetic::default(),
             ecdsa_mode: EcdsaMode::default(),
             latency_target_ms: None,

@@ -15,6 +15,7 @@ mod metrics;
 mod node_server;
 mod peer;
 mod process;
+mod runtime_thread;
 mod salvage;
 mod server;
 mod signing_metrics;

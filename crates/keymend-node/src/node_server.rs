@@ -13,6 +13,7 @@ use rand::Rng;
 use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -25,6 +26,7 @@ use crate::identity::open_directory;
 use crate::listener::bind_listener;
 use crate::metrics::Metrics;
 use crate::peer::{Connector, HandshakeThread};
+use crate::runtime_thread::{RuntimeThread, spawn_listener};
 use crate::server::{Drain, HttpServer, TimeBudget, create_acceptor, create_health_router};
 use crate::storage::{
     AuditWriter, ClusterStore, InventoryMarker, StoreWriter, StoredData, load_entries,
@@ -53,6 +55,7 @@ pub struct NodeServer {
     pub(crate) drain: Arc<Drain>,
     peer_task: JoinSet<()>,
     api_listener: TcpListener,
+    api_thread: Option<RuntimeThread>,
     metrics_listener: Option<TcpListener>,
 }
 
@@ -154,6 +157,11 @@ impl NodeServer {
             drain: Arc::default(),
             peer_task,
             api_listener,
+            api_thread: (config
+                .api_thread
+                .then(|| RuntimeThread::start_thread("api", 0))
+                .transpose())
+            .map_err(|cause| NodeError::System { operation: "start a thread", cause })?,
             metrics_listener,
         })
     }
@@ -178,7 +186,15 @@ impl NodeServer {
             HttpServer::new(router, acceptor, metrics, budget, self.drain.clone())
         };
         let api_server = create_server(api_router, Some(self.acceptor));
-        let connections = GracefulShutdown::new();
+        let connections = Arc::new(GracefulShutdown::new());
+        let runtime =
+            self.api_thread.as_ref().map_or_else(Handle::current, |api| api.runtime.clone());
+        let (mut api_task, server, shutdown) =
+            (JoinSet::new(), api_server.clone(), connections.clone());
+        let accept_clients =
+            async move |listener| match server.accept_clients(listener, &shutdown).await {};
+        spawn_listener(&runtime, &mut api_task, self.api_listener, accept_clients)
+            .map_err(|cause| NodeError::System { operation: "accept clients", cause })?;
         let serve_metrics = async {
             let Some(listener) = self.metrics_listener else { return pending().await };
             create_server(health_router, None).accept_clients(listener, &connections).await
@@ -186,9 +202,10 @@ impl NodeServer {
         let early_result = tokio::select! {
             () = stop_signal => None,
             result = driver_task.join_next() => result,
-            never = api_server.clone().accept_clients(self.api_listener, &connections) => match never {},
             never = serve_metrics => match never {},
         };
+        api_task.shutdown().await;
+        let connections = Arc::into_inner(connections).expect("the listener's task has ended");
 
         tracing::info!("node stopping");
         let wait_for_timeouts = async {

@@ -181,3 +181,23 @@ async fn metrics_and_audit_log_record_signatures() {
     }
     assert!(signed_count >= 2 * 3, "{signed_count} signing events");
 }
+
+#[tokio::test]
+async fn node_with_an_api_thread_signs_stops_and_starts_again() {
+    use support::api::{ApiConnection, SignedBatch};
+    let mut cluster = TestCluster::new();
+    cluster.configure_certificate(1);
+    cluster.configs.get_mut(&1).unwrap().api_thread = true;
+    cluster.start_all().await;
+    let key_id = cluster.create_keys(1).await[0];
+    for _ in 0..2 {
+        let connection = ApiConnection::open(&cluster, 1).await;
+        assert_eq!(connection.get_status_code("/livez").await, 200);
+        let batch = SignedBatch::new(&cluster, key_id, 3, 32);
+        assert_eq!(connection.post_batch(&batch).await, ["ok"; 3]);
+        drop(cluster.remove_node(1));
+        wait_until("the connection closes", async || connection.is_closed()).await;
+        cluster.start_node(1);
+        cluster.wait_for_status(1, |status| status.describe_unreadiness().is_none()).await;
+    }
+}

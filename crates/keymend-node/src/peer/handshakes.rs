@@ -5,36 +5,22 @@
 use std::io;
 
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::{Builder, Handle};
-use tokio::sync::oneshot;
+use tokio::runtime::Handle;
 
 use super::{Connection, Connector};
-use crate::workers::{BACKGROUND_NICE_INCREMENT, lower_thread_priority};
+use crate::runtime_thread::{RuntimeThread, spawn_listener};
+use crate::workers::BACKGROUND_NICE_INCREMENT;
 
 /// Runs the handshakes of a [`Connector`] at background priority. Dropping it ends the thread.
 pub(crate) struct HandshakeThread {
     connector: Connector,
-    runtime: Handle,
-    _stop_sender: oneshot::Sender<()>,
+    thread: RuntimeThread,
 }
 
 impl HandshakeThread {
     pub fn start_thread(connector: Connector) -> io::Result<Self> {
-        let (handle_sender, handle_receiver) = std::sync::mpsc::channel();
-        let (stop_sender, stop_receiver) = oneshot::channel();
-        std::thread::Builder::new().name("handshakes".into()).spawn(move || {
-            lower_thread_priority(BACKGROUND_NICE_INCREMENT);
-            match Builder::new_current_thread().enable_all().build() {
-                Ok(runtime) => {
-                    let _ = handle_sender.send(Ok(runtime.handle().clone()));
-                    let _ = runtime.block_on(stop_receiver);
-                    runtime.shutdown_background();
-                }
-                Err(error) => drop(handle_sender.send(Err(error))),
-            }
-        })?;
-        let runtime = handle_receiver.recv().map_err(io::Error::other)??;
-        Ok(Self { connector, runtime, _stop_sender: stop_sender })
+        let thread = RuntimeThread::start_thread("handshakes", BACKGROUND_NICE_INCREMENT)?;
+        Ok(Self { connector, thread })
     }
 
     /// Dials `address`, and passes `on_result` a connection for the calling runtime.
@@ -44,7 +30,7 @@ impl HandshakeThread {
         on_result: impl FnOnce(Option<Connection>) + Send + 'static,
     ) {
         let (connector, caller) = (self.connector.clone(), Handle::current());
-        self.runtime.spawn(async move {
+        self.thread.runtime.spawn(async move {
             let result = connector.dial_peer(&address).await;
             let result = result.and_then(|connection| transfer_connection(connection, &caller));
             on_result(
@@ -64,16 +50,15 @@ impl HandshakeThread {
         listener: TcpListener,
         on_connection: impl Fn(Connection) + Clone + Send + 'static,
     ) -> io::Result<()> {
-        let (listener, caller) = (listener.into_std()?, Handle::current());
-        let _guard = self.runtime.enter();
-        let listener = TcpListener::from_std(listener)?;
-        tasks.spawn(self.connector.clone().accept_peers(listener, move |connection| {
-            match transfer_connection(connection, &caller) {
-                Ok(connection) => on_connection(connection),
-                Err(error) => tracing::debug!(%error, "cannot register a peer connection"),
-            }
-        }));
-        Ok(())
+        let (connector, caller) = (self.connector.clone(), Handle::current());
+        spawn_listener(&self.thread.runtime, tasks, listener, |listener| {
+            connector.accept_peers(listener, move |connection| {
+                match transfer_connection(connection, &caller) {
+                    Ok(connection) => on_connection(connection),
+                    Err(error) => tracing::debug!(%error, "cannot register a peer connection"),
+                }
+            })
+        })
     }
 }
 

@@ -9,6 +9,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use keymend_protocol::api::NodeStatus;
+use tokio::runtime::Handle;
 
 use super::Drain;
 use crate::NodeHandle;
@@ -26,12 +27,20 @@ pub(crate) fn create_health_router(
     metrics: Arc<Metrics>,
     drain: Arc<Drain>,
 ) -> Router {
+    let event_loop = Handle::current();
     Router::new()
-        // Handlers share the event loop's thread, so this answer proves that the loop runs.
-        .route(LIVENESS_PATH, get(async || "ok\n"))
+        .route(LIVENESS_PATH, get(move || check_liveness(event_loop)))
         .route("/readyz", get(check_readiness))
         .route("/metrics", get(encode_metrics))
         .with_state((node, metrics, drain))
+}
+
+/// The answer proves that the thread of `event_loop` runs.
+async fn check_liveness(event_loop: Handle) -> &'static str {
+    if Handle::current().id() != event_loop.id() {
+        let _ = event_loop.spawn(async {}).await;
+    }
+    "ok\n"
 }
 
 async fn check_readiness(State((node, _, drain)): HealthState) -> Result<&'static str, Failure> {
