@@ -19,6 +19,8 @@ use crate::{Error, Result};
 
 /// Bounds the memory that a faulty node can make the client allocate for one response.
 const MAX_RESPONSE_BYTES: usize = 64 << 20;
+/// The most memory that a `Content-Length` alone allocates. It holds a page of keys.
+const MAX_RESERVED_BYTES: usize = 2 << 20;
 const FLOW_CONTROL_WINDOW_BYTES: u32 = 8 << 20;
 /// Streams that were dropped after a hedge won, and whose late frames must not end the connection.
 const MAX_RESET_STREAM_COUNT: usize = 4096;
@@ -116,7 +118,9 @@ impl Connection {
             upload.send_data(body, true)?;
         }
         let (head, mut download) = response.await?.into_parts();
-        let mut body = Vec::new();
+        let length = head.headers.get(http::header::CONTENT_LENGTH);
+        let length = length.and_then(|value| value.to_str().ok()?.parse().ok()).unwrap_or(0);
+        let mut body = Vec::with_capacity(MAX_RESERVED_BYTES.min(length));
         while let Some(chunk) = download.data().await.transpose()? {
             if body.len() + chunk.len() > MAX_RESPONSE_BYTES {
                 return Err(format!("the response exceeds {MAX_RESPONSE_BYTES} bytes").into());

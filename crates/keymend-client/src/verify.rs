@@ -13,8 +13,8 @@ use keymend_types::key::{KeyRecord, Stage};
 use crate::endpoint::Endpoint;
 use crate::{Client, Error, Key, Result};
 
-/// Fewer certificates take less time to verify than to pass to another thread.
-const MIN_KEYS_PER_THREAD: usize = 16;
+/// Concurrent pages already use several threads, and each wake-up costs as much as a few certificates.
+const MIN_KEYS_PER_THREAD: usize = 96;
 
 impl Client {
     /// Returns `response` if it is a valid result of `request`. It came from `endpoint`.
