@@ -34,3 +34,13 @@ A holder that is silent for more than 20 s can still leave an unused key.
 Stored request IDs would make a run idempotent, but an ID fixes the holders, so a resumed run would stall on every node
 that has failed since. `--count-existing` counts the namespace's keys instead. It needs no file, and costs one listing:
 5.3 s for 600,000 keys.
+
+## CPU and latency
+
+Creating the custody mix on 48 nodes with zones 24 ms apart spends about a third on cryptography, 21% in the kernel and 12% in the C library. No function of the
+protocol exceeded 1%, except the count of triple seeds in every turn (3.6%), which is gone.
+
+Per key, the holders verify 50 endorsements and 25 proofs of possession. Each now skips its own 2 endorsements, which removes 10 of the 50; this was not measured by
+itself. A batched check would accept signatures that the single check refuses ([portable-arithmetic.md](portable-arithmetic.md)).
+
+One creation beside 100 dealings per second, in `power-loss` before its faults, had a median of 21 ms in one run on a busy machine, before these changes. Release 0.1.0 took about 155 ms.

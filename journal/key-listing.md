@@ -80,3 +80,20 @@ interpreter lock, so threads seemed enough, but they made it slower.
 
 Skipping the certificates of keys that all 3 nodes list would remove the checks, but is weaker than V2 in a nearly empty
 cell.
+
+## Concurrent pages
+
+One client listed 4,200 keys/s on 1,000 machines, because each page of 768 keys waited for the one before it. The target is 100,000.
+
+Per key, a listing moves 15 reports between nodes and 3 JSON copies, about 5 KB, to the client, which verifies 5 signatures. So 100,000 keys/s
+need 500 MB/s. They also need 5 client cores for the signatures alone with IFMA, and about 13 without.
+
+| Option | Result |
+|---|---|
+| Longer pages | They delay signing: see above |
+| One task per cell | Not built: no gain on one cell, and ordered output needs unbounded memory |
+| Predict the start of each page from the width of the last, and request up to 24 at once: chosen | 100,000 keys on 48 local nodes took 1.8 to 2.1 s on Zen 3. The client used 270 µs per key, and its field arithmetic was the largest part of the profile |
+| Only key IDs from 2 of the 3 entry nodes | Not built. It would save 60% of the client's bytes, but none of its signature checks |
+
+A model review found that one corrupt node's short page made the predicted width tiny for good, if every later page reached the end of the cell.
+Such a page now raises the width.

@@ -68,3 +68,31 @@ timeout. In an overloaded local run, 93% of the VOLEs were requested for session
 
 The reserve now follows the measured refill time, and the refills of an empty pool have the signing priority, up to 48 VOLEs on a
 local link. The table above predates these changes, and their effect on real nodes has not been measured on an idle machine.
+
+## The CPU of three holders, again
+
+`cost-ecdsa-three` took 1.16 times the CPU of 04cd142 without IFMA, against a target of 1.1. No change below alters a byte of the protocol.
+
+| Part | Nodes on Zen 5 with IFMA | Cryptography alone, limited to AVX2 |
+|---|---|---|
+| Expansion of seeds and trees | 17% | 36% |
+| Transcript hashes | 5% | 6% |
+| Sums, gadget products, check 1, transposition | 9% | 8% |
+| Curve | 13% | 40% |
+| Allocation, copies and zeroing | 15% | 3% |
+| Kernel, mostly wake-ups | 14% | |
+
+With AVX2, 16 compressions are about 1,850 vector operations, or 460 cycles. By `llvm-mca`, Zen 3 takes 790, because two states do not fit 16 registers.
+So a perfect kernel would save 15% of the cryptography. The curve part is 30 fixed-base and 12 variable-base products inside libsecp256k1.
+
+| Attempt | Result |
+|---|---|
+| One compression at a time with AVX2, which has 10% fewer instructions | Zen 3: the same for the base-16 VOLE (1,529 against 1,535 µs), and 11% slower for the binary one. We had blamed the spills, but the dependency chains cost more. Reverted |
+| All 8 independent calls of `G` line by line | Zen 5: 140 against 151 ns per 16 pads with AVX-512, and 677 against 494 with AVX2. A variant is kept for AVX-512 only. With smaller hash buffers, the fastest 6 VOLEs of 3 paired runs took 773, 710 and 707 µs against 796, 749 and 710 |
+| No second inversion for points that libsecp256k1 returns in affine form | Zen 3: rounds 1 to 3 take 1,285 instead of 1,334 µs, and a five-holder signature 362 instead of 399. Kept |
+| Fewer worker threads | 5% less CPU, and 7 ms more latency: [hot-key.md](hot-key.md). Not kept |
+| AES for the trees and columns | Not built. By count it saves 18% of the nodes' CPU on Zen 3, but the security argument would need an ideal cipher |
+| Fewer copies of a response | Not built. A signature allocates 1.2 MB, and the removable copies are under 1% |
+
+A profile of five-holder signatures on 48 nodes had one outlier: 10% went to a gauge that counted 1,000 triple seeds in every turn of the event loop.
+Earlier profiles had used 5 nodes, which have 6 seeds. What remains is flat, with 29% in the kernel.
