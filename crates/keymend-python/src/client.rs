@@ -175,6 +175,26 @@ impl Client {
         })
     }
 
+    fn get_or_create_key(
+        &self,
+        namespace: &Bound<PyAny>,
+        name: &Bound<PyAny>,
+        scheme: &Bound<PyAny>,
+    ) -> PyResult<Call> {
+        let (namespace, name) = (parse_text("namespace", namespace)?, parse_text("name", name)?);
+        let scheme = parse_text("scheme", scheme)?;
+        self.start_call(|client| async move {
+            client.get_or_create_key(namespace, &name, scheme).await.map(Key)
+        })
+    }
+
+    fn get_key_by_name(&self, namespace: &Bound<PyAny>, name: &Bound<PyAny>) -> PyResult<Call> {
+        let (namespace, name) = (parse_text("namespace", namespace)?, parse_text("name", name)?);
+        self.start_call(
+            |client| async move { client.get_key_by_name(namespace, &name).await.map(Key) },
+        )
+    }
+
     fn get_key(&self, key_id: &Bound<PyAny>) -> PyResult<Call> {
         let key_id = parse_text("key_id", key_id)?;
         self.start_call(|client| async move { client.get_key(key_id).await.map(Key) })

@@ -5,7 +5,7 @@ use keymend_crypto::derivation::{self, derive_target};
 use keymend_crypto::{Curve, PointBytes, ecdsa};
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyTuple, PyType};
+use pyo3::types::{PyDict, PyTuple, PyType};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 
@@ -23,7 +23,13 @@ impl<'py> IntoPyObject<'py> for Key {
     fn into_pyobject(self, py: Python<'py>) -> PyResult<Self::Output> {
         static CLASS: PyOnceLock<Py<PyType>> = PyOnceLock::new();
         let (record, descriptor) = (&self.0.record, &self.0.record.descriptor);
-        CLASS.import(py, "keymend.keys", "Key")?.call1((
+        let attributes = PyDict::new(py);
+        if descriptor.attributes.is_some() {
+            attributes.set_item("name", descriptor.get_name().map(ToString::to_string))?;
+            attributes.set_item("is_imported", descriptor.is_imported())?;
+            attributes.set_item("xpub_position", descriptor.get_xpub_position())?;
+        }
+        let fields = (
             record.key_id.to_string(),
             descriptor.namespace.as_str(),
             descriptor.scheme.to_string(),
@@ -32,7 +38,8 @@ impl<'py> IntoPyObject<'py> for Key {
             record.number,
             PyTuple::new(py, record.holders.map(|node_id| node_id.0))?,
             format_variant(self.0.status),
-        ))
+        );
+        CLASS.import(py, "keymend.keys", "Key")?.call(fields, Some(&attributes))
     }
 }
 
@@ -97,7 +104,9 @@ pub(crate) fn export_xpub(descriptor: &Bound<PyAny>, is_testnet: bool) -> PyResu
     if scheme == Scheme::Ed25519 {
         return Err(reject_input("scheme ed25519 has no xpub"));
     }
-    let xpub = derivation::export_xpub(&point, &chain_code, &[0; 9], &[]).map_err(reject_input)?;
+    let position = extract_array("xpub_position", &descriptor.getattr("xpub_position")?)?;
+    let xpub =
+        derivation::export_xpub(&point, &chain_code, &position, &[]).map_err(reject_input)?;
     Ok(if is_testnet { convert_to_tpub(&xpub) } else { xpub })
 }
 

@@ -1,6 +1,7 @@
 """Every operation against a local cluster. embit and cryptography check the results."""
 
 import asyncio
+import dataclasses
 import hashlib
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
@@ -63,6 +64,18 @@ def test_refresh_keeps_the_public_key(client):
     for key, new in zip(keys, refreshed, strict=True):
         assert (new.version, new.group_public_key) == (2, key.group_public_key)
         assert client.get_key(key.key_id).group_public_key == key.group_public_key
+
+
+def test_name_yields_one_key(client):
+    with pytest.raises(RefusedError, match="key_not_found"):
+        client.get_key_by_name("named", "Customer-1")
+    key = client.get_or_create_key("named", "Customer-1", "bip340")
+    assert (key.name, key.is_imported) == ("Customer-1", False)
+    assert client.get_or_create_key("named", "Customer-1", "bip340") == key
+    assert [client.get_key_by_name("named", "Customer-1"), *client.list_keys("named")] == [key, key]
+    child = dataclasses.replace(key, xpub_position=b"\3abcd" + (7).to_bytes(4))
+    exported = bip32.HDKey.from_string(child.export_xpub())
+    assert (exported.depth, exported.fingerprint, exported.child_number) == (3, b"abcd", 7)
 
 
 def test_lists_each_key_of_a_namespace_once(client):

@@ -115,6 +115,14 @@ class AsyncClient:
         """
         return await self._wait(self._native.create_keys(namespace, scheme, count))
 
+    async def get_or_create_key(self, namespace: str, name: str, scheme: Scheme) -> Key:
+        """Return the one key that has `name` in `namespace`, and create it if there is none."""
+        return await self._wait(self._native.get_or_create_key(namespace, name, scheme))
+
+    async def get_key_by_name(self, namespace: str, name: str) -> Key:
+        """Return the key that has `name` in `namespace`. Names are case-sensitive."""
+        return await self._wait(self._native.get_key_by_name(namespace, name))
+
     async def get_key(self, key_id: str) -> Key:
         """Return a settled version of the key, after verifying its certificate."""
         return await self._wait(self._native.get_key(key_id))

@@ -70,6 +70,8 @@ class Client:
     sign_prepared = _make_blocking(AsyncClient.sign_prepared)
     create_key = _make_blocking(AsyncClient.create_key)
     create_keys = _make_blocking(AsyncClient.create_keys)
+    get_or_create_key = _make_blocking(AsyncClient.get_or_create_key)
+    get_key_by_name = _make_blocking(AsyncClient.get_key_by_name)
     get_key = _make_blocking(AsyncClient.get_key)
     refresh_key = _make_blocking(AsyncClient.refresh_key)
     refresh_keys = _make_blocking(AsyncClient.refresh_keys)

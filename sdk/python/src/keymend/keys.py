@@ -70,13 +70,23 @@ class Signature:
 
 @dataclass(frozen=True)
 class KeyDescriptor:
-    """The values of a key that never change. The SDK has checked that `key_id` proves them."""
+    """The values of a key that never change. The SDK has checked that `key_id` proves them.
+
+    Attributes:
+        name: The key's name within `namespace`, if it has one.
+        is_imported: Whether the key came from outside the cluster.
+        xpub_position: The depth, parent fingerprint and child number of an imported BIP-32 key.
+    """
 
     key_id: str
     namespace: str
     scheme: Scheme
     group_public_key: bytes
     chain_code: bytes
+    _: KW_ONLY
+    name: str | None = None
+    is_imported: bool = False
+    xpub_position: bytes = bytes(9)
 
     def derive_public_key(self, derivation_path: str = "m", tweak: Taproot | None = None) -> bytes:
         """Return the key as verifiers take it: 33 bytes for ECDSA, otherwise 32."""
