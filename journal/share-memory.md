@@ -41,3 +41,9 @@ allocations, in their arenas.
 The entries stay unpacked, and **the target is missed**. Packing saves about 0.3 KB per share, or 15 MB on a node of the largest planned cluster. It
 costs both rebuild targets, which matter more. It would pay on nodes with millions of shares. A fixed layout without serde would
 probably halve its cost; that was not built.
+
+## Memory after long signing
+
+With 6,250 shares per node, steady signing levels off at 67 MB, within the target of 64 MB plus the VOLE pools' bound of 19 MB. But each
+overload raised it, to 149 MB at most, and it stayed there ([performance.md](../docs/performance.md#memory-per-share)). Whether glibc or the
+capacity of queues holds that memory is not known. `malloc_trim` cannot release locked pages inside the heap, so it was not tried.
