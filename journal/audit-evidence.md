@@ -33,3 +33,8 @@ A query verified those 10,127 requests in 0.39 s, with 1.4 s of CPU time. One re
 ## Wrong guess
 
 We tried to count a whole node's instructions under callgrind. The node does not start there, because it cannot install its signal handlers.
+
+## Model review
+
+One corrupt log could omit a row's co-signers, set its median time by repetition, and get `verified` under a client key of its own. A row now
+has the co-signers of all events and one time per log, and an unknown client is reported.

@@ -102,6 +102,15 @@ async fn query_rejects_forged_events_and_reports_a_modified_log() {
     let path = find_log_file(&workspace, &row["logged_by"][0]);
     let text = fs::read_to_string(&path).unwrap();
     let line = text.lines().find(|line| line.contains("\"c0ffee\"")).unwrap();
+    let directory = workspace.get_path("forged");
+    let write_forged_log = |pointer, value| {
+        let _ = fs::remove_dir_all(&directory);
+        let mut event = line.parse::<Value>().unwrap()["event"].take();
+        *event.pointer_mut(pointer).unwrap() = value;
+        let signer = CheckpointSigner::new([0; 32], |_| [0; 64]);
+        let mut log = AuditLog::open(&directory, AuditOptions::default(), signer).unwrap();
+        log.append_events(&vec![event.to_string(); 10]).unwrap();
+    };
     for (pointer, value) in [
         ("/request/payload/message", json!("c0ffef")),
         ("/request/expires_at_ms", json!(1)),
@@ -111,17 +120,19 @@ async fn query_rejects_forged_events_and_reports_a_modified_log() {
         ),
         ("/key_id", json!("00".repeat(40))),
     ] {
-        let mut event = line.parse::<Value>().unwrap()["event"].take();
-        event["request"]["cosignatures"] = json!("");
-        *event.pointer_mut(pointer).unwrap() = value;
-        let directory = workspace.get_path("forged");
-        let signer = CheckpointSigner::new([0; 32], |_| [0; 64]);
-        let mut log = AuditLog::open(&directory, AuditOptions::default(), signer).unwrap();
-        log.append_events(&[event.to_string()]).unwrap();
+        write_forged_log(pointer, value);
         workspace.expect_error(4, "audit query --logs forged", "has a forged event");
         assert_eq!(run_for_rows(&workspace, 4, "audit query --logs ."), std::slice::from_ref(&row));
-        fs::remove_dir_all(directory).unwrap();
     }
+    write_forged_log("/request/cosignatures", json!(""));
+    let rows = run_for_rows(&workspace, 0, "audit query --logs .");
+    assert_eq!(rows[0]["cosigners"], row["cosigners"]);
+    write_forged_log("/time_ms", json!(1));
+    assert_ne!(run_for_rows(&workspace, 0, "audit query --logs .")[0]["time_ms"], 1);
+    write_forged_log("/client", json!(cosigner));
+    let rows = run_for_rows(&workspace, 4, "audit query --logs forged");
+    assert_eq!(rows[0]["verification"], "unknown_client");
+    fs::remove_dir_all(&directory).unwrap();
 
     fs::write(&path, text.replace(line, "")).unwrap();
     workspace.expect_error(4, "audit query --logs .", "sequence number is");

@@ -16,7 +16,8 @@ use keymend_store::audit::{LogEntry, VerifyError, list_log_files, read_log};
 use parking_lot::Mutex;
 
 use super::find_checkpoint_signer;
-use super::rows::{RowSet, SignedEvent};
+use super::rows::{RowSet, SignedEvent, Verification};
+use crate::approval::UPDATE_HINT;
 use crate::commands::key::KeyListArguments;
 use crate::commands::payload::PayloadArguments;
 use crate::context::Context;
@@ -81,13 +82,13 @@ impl Arguments {
             rows: Mutex::default(),
             problems: Mutex::default(),
         };
-        let directories = Mutex::new(find_log_directories(&self.logs)?);
-        let take_directory = || directories.lock().pop_first();
+        let directories = Mutex::new(find_log_directories(&self.logs)?.into_iter().enumerate());
+        let take_directory = || directories.lock().next();
         thread::scope(|scope| {
             for _ in 0..thread::available_parallelism().map_or(1, usize::from) {
                 scope.spawn(|| {
-                    while let Some(directory) = take_directory() {
-                        query.read_directory(&directory, payload.as_ref());
+                    while let Some((index, directory)) = take_directory() {
+                        query.read_directory(index, &directory, payload.as_ref());
                     }
                 });
             }
@@ -111,7 +112,7 @@ impl Arguments {
 
 impl Query<'_> {
     /// Adds the selected events of one log. Each counts as a node's once its checkpoint follows.
-    fn read_directory(&self, directory: &Path, payload: Option<&Payload>) {
+    fn read_directory(&self, index: usize, directory: &Path, payload: Option<&Payload>) {
         let add_problem = |problem: String| self.problems.lock().extend([problem]);
         let mut unsigned_rows = Vec::new();
         let find_signer = |key: &_, message: &[u8], signature: &_| {
@@ -128,9 +129,14 @@ impl Query<'_> {
                             "{directory:?} has a forged event with request_id {request_id}"
                         ));
                     };
+                    if verification == Verification::UnknownClient {
+                        add_problem(format!(
+                            "{directory:?} names an unknown client; {UPDATE_HINT}"
+                        ));
+                    }
                     let has_arguments = self.has_selected_arguments(&event);
                     let mut rows = self.rows.lock();
-                    unsigned_rows.push(rows.add_event(event, verification, has_arguments));
+                    unsigned_rows.push(rows.add_event(index, event, verification, has_arguments));
                     is_full = rows.count_rows() > self.arguments.max_rows;
                 }
                 Ok(_) => {}

@@ -30,10 +30,12 @@ pub struct SignedEvent {
     pub request: Option<RequestEvidence>,
 }
 
-/// What the client's signature proves about an event. The order is ascending.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+/// What the client's signature proves about an event.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Verification {
+    /// The cluster file lacks the client, so anyone can have made the signature.
+    UnknownClient,
     /// The event lacks the signature.
     Unsigned,
     /// The client signed `item_hash`. Without the message, the other fields are a node's claims.
@@ -56,6 +58,9 @@ impl SignedEvent {
         state: &ClusterState,
         known_payload: Option<&Payload>,
     ) -> Option<Verification> {
+        if !state.get_clients().contains_key(&self.client) {
+            return Some(Verification::UnknownClient);
+        }
         let Some(request) = &self.request else { return Some(Verification::Unsigned) };
         if !request.verify_signatures(state.get_cluster_id(), &self.client, self.item_hash) {
             return None;
@@ -97,12 +102,14 @@ pub struct Row {
 pub type RowKey = (PublicKey, RequestId, KeyId, [u8; 32]);
 
 /// The events of one request.
+#[derive(Default)]
 struct RequestEvents {
-    verification: Verification,
-    /// The events with `verification` and distinct arguments, and whether the query selects those.
-    /// There are several only if nodes contradict each other about a message's hash.
-    variants: Vec<(SignedEvent, bool)>,
-    times_ms: Vec<u64>,
+    /// One verified event, or else those with distinct arguments, and whether the query selects each.
+    variants: Vec<(SignedEvent, Verification, bool)>,
+    /// The time of the first event by the index of its log, so that each log has one vote.
+    times_ms: BTreeMap<usize, u64>,
+    /// The union over all events, because a corrupt node can omit a co-signature.
+    cosigners: BTreeSet<PublicKey>,
     logged_by: BTreeSet<NodeId>,
 }
 
@@ -112,25 +119,28 @@ pub struct RowSet(BTreeMap<RowKey, RequestEvents>);
 impl RowSet {
     pub fn add_event(
         &mut self,
+        log_index: usize,
         event: SignedEvent,
         verification: Verification,
         is_selected: bool,
     ) -> RowKey {
         let key = (event.client, event.request_id, event.key_id, event.item_hash);
-        let events = self.0.entry(key).or_insert_with(|| RequestEvents {
-            verification,
-            variants: Vec::with_capacity(1),
-            times_ms: Vec::new(),
-            logged_by: BTreeSet::new(),
-        });
-        events.times_ms.push(event.time_ms);
-        if verification > events.verification {
-            events.verification = verification;
-            events.variants.clear();
+        let events = self.0.entry(key).or_default();
+        let is_first_in_log = !events.times_ms.contains_key(&log_index);
+        events.times_ms.entry(log_index).or_insert(event.time_ms);
+        if verification != Verification::UnknownClient {
+            let cosignatures = event.request.iter().flat_map(RequestEvidence::list_cosignatures);
+            events.cosigners.extend(cosignatures.map(|cosignature| cosignature.cosigner));
         }
-        let is_new = |(other, _): &(SignedEvent, _)| other.get_arguments() != event.get_arguments();
-        if verification == events.verification && events.variants.iter().all(is_new) {
-            events.variants.push((event, is_selected));
+        let covers_event = |(other, verification, _): &(SignedEvent, _, _)| {
+            *verification == Verification::Verified
+                || other.get_arguments() == event.get_arguments()
+        };
+        if verification == Verification::Verified {
+            events.variants = vec![(event, verification, is_selected)];
+        } else if is_first_in_log && !events.variants.iter().any(covers_event) {
+            events.variants.reserve_exact(1);
+            events.variants.push((event, verification, is_selected));
         }
         key
     }
@@ -149,24 +159,23 @@ impl RowSet {
     /// Returns the selected rows in the order of their median times.
     pub fn into_rows(self, state: &ClusterState) -> Vec<Row> {
         let mut rows = Vec::new();
-        for RequestEvents { verification, variants, mut times_ms, logged_by } in
-            self.0.into_values()
-        {
+        for events in self.0.into_values() {
+            let mut times_ms = Vec::from_iter(events.times_ms.into_values());
             times_ms.sort_unstable();
-            for (event, _) in variants.into_iter().filter(|(_, is_selected)| *is_selected) {
-                let cosignatures =
-                    event.request.iter().flat_map(RequestEvidence::list_cosignatures);
+            let time_ms = times_ms[times_ms.len() / 2];
+            let variants = events.variants.into_iter().filter(|(.., is_selected)| *is_selected);
+            for (event, verification, _) in variants {
+                let client = state.get_clients().get(&event.client);
                 rows.push(Row {
-                    client_name: state
-                        .get_clients()
-                        .get(&event.client)
-                        .map(|known| known.name.clone()),
-                    cosigners: cosignatures
-                        .map(|other| const_hex::encode(other.cosigner.0))
+                    client_name: client.map(|client| client.name.clone()),
+                    cosigners: events
+                        .cosigners
+                        .iter()
+                        .map(|key| const_hex::encode(key.0))
                         .collect(),
-                    event: SignedEvent { time_ms: times_ms[times_ms.len() / 2], ..event },
+                    event: SignedEvent { time_ms, ..event },
                     verification,
-                    logged_by: logged_by.clone(),
+                    logged_by: events.logged_by.clone(),
                 });
             }
         }
