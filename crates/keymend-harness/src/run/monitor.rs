@@ -184,9 +184,14 @@ impl Monitor {
         let reported_count = recovery.reported_count.load(Relaxed)
             + status.recovery.repaired.saturating_sub(self.listed_count);
         let known_count = reported_count + status.recovery.pending + status.recovery.blocked;
+        // A blank node stores a range before it can report it (R6), so a later fault could find every
+        // share stored. Only a blank node has a `min_share_count`.
+        let stored_count = if recovery.min_share_count > 0 { status.keys.held } else { 0 };
+        // P2: most of the counted shares are reported ones, whose durability a kill must test.
+        let count = stored_count.clamp(reported_count, reported_count + reported_count / 4);
         // Only the end of the recovery reaches the fraction 1.
-        let fraction = reported_count as f64
-            / known_count.max(recovery.min_share_count).max(reported_count + 1) as f64;
+        let fraction =
+            count as f64 / known_count.max(recovery.min_share_count).max(count + 1) as f64;
         self.set_fraction(fraction);
     }
 
