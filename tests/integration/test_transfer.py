@@ -24,7 +24,7 @@ from archive_reader import get_order, reconstruct_keys
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from eth_keys.datatypes import PublicKey
 from local_cluster import BINARY, TIMEOUT_S
-from processes import NAMESPACE, Cluster, fund_account, wait_until
+from processes import NAMESPACE, Cluster, fund_account
 from web3 import Web3
 
 KEY_COUNT = int(os.environ.get("KEYMEND_TRANSFER_KEYS", "200"))
@@ -188,8 +188,6 @@ def test_keys_survive_an_import_and_two_restores(tmp_path_factory: Any, chain: W
         imported = operator.assert_key_spends(chain, keys[0])
         operator.back_up_keys()
         operator.replace_disks(imported["holders"][:3])
-        show_command = f"key show {imported['key_id']}"
-        wait_until(lambda: operator.run_command(show_command)["status"] == "unrecoverable")
         report = operator.restore_keys(
             "lost-keys", (1, 3, 5), "backup restore enable --plan lost-keys"
         )

@@ -299,10 +299,9 @@ fn restore_does_not_replace_a_committed_refresh() {
     cluster.set_key_status(key_id, KeyStatus::Disabled);
     cluster.approve_import(&source);
     let arguments = open_and_deal(&mut cluster, &source);
-    drop_messages(
-        &mut cluster,
-        |_, _, message| matches!(get_step(message), Some(Step::Store(certificate)) if certificate.claim != Claim::Prepare),
-    );
+    drop_messages(&mut cluster, |_, _, message| {
+        matches!(get_step(message), Some(Step::Confirm(_)))
+    });
     assert!(cluster.refresh_key(holders[0], key_id).is_err());
     // Both versions have one number, so each attempt ranks higher with probability 1/2.
     assert!((0..16).all(|_| !is_prepared(&mut cluster, &arguments)));

@@ -181,7 +181,8 @@ impl ProposeArguments {
                 && (self.namespace.is_empty()
                     || self.namespace.contains(&entry.descriptor.namespace))
         });
-        let inventory = Inventory::collect_keys(context, &context.create_client()?).await?;
+        let inventory =
+            Inventory::collect_keys_after_loss(context, &context.create_client()?).await?;
         keys.retain(|(entry, _)| !inventory.has_public_key(&entry.descriptor));
         let message = "the cluster lists every archived key, and none as unrecoverable";
         ensure!(!keys.is_empty(), Failure::Refused(message.into()));

@@ -1,16 +1,17 @@
 //! What the cluster already has of the keys of an import.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use keymend_client::Client;
-use keymend_types::cluster::LayoutId;
+use keymend_types::cluster::{Holders, LayoutId};
 use keymend_types::key::{KeyDescriptor, KeyDetails};
 use keymend_types::transfer::ImportEntry;
-use keymend_types::{KeyId, Seed};
+use keymend_types::{KeyId, NodeId, Seed};
 
 use super::plan::{Plan, describe_entry};
-use crate::cluster_status::list_keys;
+use crate::cluster_status::{ClusterStatus, list_keys};
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::format_list;
@@ -19,7 +20,7 @@ use crate::output::format_list;
 #[derive(Default)]
 pub struct Inventory {
     layouts: BTreeMap<KeyId, LayoutId>,
-    unrecoverable: BTreeSet<KeyId>,
+    unrecoverable: BTreeMap<KeyId, Holders>,
     /// Each key under its seed, and under the hash of its public key.
     key_ids: BTreeMap<Seed, KeyId>,
 }
@@ -38,10 +39,40 @@ impl Inventory {
         Ok(inventory)
     }
 
+    /// Like [`Self::collect_keys`], once the listing shows every key that a node has found unrecoverable.
+    ///
+    /// Only a key's surviving holders list it, and they learn of the loss seconds after the others.
+    /// One node must not block a restore, so a lasting difference is only a warning.
+    pub async fn collect_keys_after_loss(context: &Context, client: &Client) -> Result<Self> {
+        let deadline = Instant::now() + context.get_client_options().timeout;
+        loop {
+            let is_last_attempt = Instant::now() >= deadline;
+            let statuses = ClusterStatus::fetch_status(client).await.statuses;
+            let inventory = Self::collect_keys(context, client).await?;
+            let count_listed = |node_id: &NodeId| {
+                inventory.unrecoverable.values().filter(|holders| holders.contains(node_id)).count()
+            };
+            let unlisted = statuses.iter().find(|(node_id, status)| {
+                status.recovery.pending > 0 || status.recovery.unrecoverable > count_listed(node_id)
+            });
+            match unlisted {
+                None => return Ok(inventory),
+                Some((node_id, _)) if is_last_attempt => {
+                    eprintln!(
+                        "warning: node_id {node_id} may have lost keys that this restore lacks; check \
+                         `keymend cluster status` afterwards, and restore again"
+                    );
+                    return Ok(inventory);
+                }
+                Some(_) => tokio::time::sleep(Duration::from_secs(1)).await,
+            }
+        }
+    }
+
     fn add_key(&mut self, key: &KeyDetails) {
         let key_id = key.record.key_id;
         self.layouts.insert(key_id, key.record.layout);
-        self.unrecoverable.extend(key.is_unrecoverable().then_some(key_id));
+        self.unrecoverable.extend(key.is_unrecoverable().then_some((key_id, key.record.holders)));
         let seeds = [key_id.get_seed(), key.record.descriptor.hash_public_key()];
         self.key_ids.extend(seeds.map(|seed| (seed, key_id)));
     }
@@ -49,7 +80,7 @@ impl Inventory {
     /// Returns whether the public key of `descriptor` is listed, and not as unrecoverable.
     pub fn has_public_key(&self, descriptor: &KeyDescriptor) -> bool {
         let key_id = self.key_ids.get(&descriptor.hash_public_key());
-        key_id.is_some_and(|key_id| !self.unrecoverable.contains(key_id))
+        key_id.is_some_and(|key_id| !self.unrecoverable.contains_key(key_id))
     }
 
     /// Marks the keys for which `plan` has nothing left to do.
