@@ -70,6 +70,10 @@ impl SignedEvent {
         let Some(payload) = request.payload.to_payload().or_else(find_known_payload) else {
             return Some(Verification::HashOnly);
         };
+        // A long message in place of its hash would escape a query for that message.
+        if LoggedPayload::new(&payload) != request.payload {
+            return None;
+        }
         let operation = Operation::Sign(SignArguments {
             key_id: self.key_id,
             payload,
