@@ -187,8 +187,11 @@ impl Monitor {
         // A blank node stores a range before it can report it (R6), so a later fault could find every
         // share stored. Only a blank node has a `min_share_count`.
         let stored_count = if recovery.min_share_count > 0 { status.keys.held } else { 0 };
-        // P2: most of the counted shares are reported ones, whose durability a kill must test.
-        let count = stored_count.clamp(reported_count, reported_count + reported_count / 4);
+        // P2: a kill must test reported shares. Without a rate limit, few precede the last write.
+        let count = match self.context.scenario.cluster.max_repair_rate {
+            Some(_) => stored_count.clamp(reported_count, reported_count + reported_count / 4),
+            None => stored_count.max(reported_count),
+        };
         // Only the end of the recovery reaches the fraction 1.
         let fraction =
             count as f64 / known_count.max(recovery.min_share_count).max(count + 1) as f64;
