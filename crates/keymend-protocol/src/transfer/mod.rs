@@ -178,7 +178,8 @@ pub(crate) fn find_import<'a>(
             (ErrorCode::PermissionDenied, "is approved for another client")
         }
         Some(import) if import.expires_at_ms <= context.time.unix_ms => {
-            (ErrorCode::PermissionDenied, "has expired")
+            // S7: this node's clock may be the wrong one.
+            (ErrorCode::Unavailable, "has expired")
         }
         Some(import) => return Ok(import),
     };

@@ -289,6 +289,8 @@ fn expiry_erases_the_import_keys_and_ends_the_import() {
             .all(|node_id| cluster.get_node(*node_id).count_import_keys() == 0)
     );
     assert_eq!(open_import(&mut cluster, &source), []);
+    // S7: one node's clock justifies no final error.
+    assert_eq!(get_error_code(import_key(&mut cluster, &arguments)), Some(ErrorCode::Unavailable));
     assert!(!is_prepared(&mut cluster, &arguments));
 }
 
