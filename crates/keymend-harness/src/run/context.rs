@@ -34,6 +34,7 @@ pub struct RunContext {
     pub client: Client,
     pub(super) proxy: Proxy,
     pub(super) seed: u64,
+    pub(super) max_repair_rate: Option<u32>,
     /// The number of initial keys that each node holds.
     pub(super) initial_share_counts: HashMap<NodeId, usize>,
     /// The reported fraction of each node's first recovery, once that has started.
@@ -83,6 +84,7 @@ impl RunContext {
             clock: Clock { start: Instant::now() },
             proxy,
             seed: scenario.seed,
+            max_repair_rate: scenario.cluster.max_repair_rate,
             initial_share_counts,
             progress: watch::Sender::default(),
             image_directory,

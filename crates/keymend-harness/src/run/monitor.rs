@@ -188,7 +188,7 @@ impl Monitor {
         // share stored. Only a blank node has a `min_share_count`.
         let stored_count = if recovery.min_share_count > 0 { status.keys.held } else { 0 };
         // P2: a kill must test reported shares. Without a rate limit, few precede the last write.
-        let count = match self.context.scenario.cluster.max_repair_rate {
+        let count = match self.context.max_repair_rate {
             Some(_) => stored_count.clamp(reported_count, reported_count + reported_count / 4),
             None => stored_count.max(reported_count),
         };
