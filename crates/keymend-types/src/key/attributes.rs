@@ -140,6 +140,7 @@ impl KeyDescriptor {
 #[derive(Serialize, Deserialize)]
 struct EncodedDescriptor<'a> {
     namespace: Namespace,
+    #[serde(rename = "scheme")]
     kind: KeyKind<'a>,
     creation_layout: LayoutId,
     public_key: PointBytes,
@@ -150,6 +151,7 @@ struct EncodedDescriptor<'a> {
 /// The first 3 variants encode like a [`Scheme`], so a key without attributes has the bytes that
 /// release 0.1.0 stored, and that release refuses to load any other key.
 #[derive(Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
 enum KeyKind<'a> {
     Ed25519,
     Bip340,
@@ -182,5 +184,64 @@ impl<'de> Deserialize<'de> for KeyDescriptor {
             KeyKind::WithAttributes(scheme, attributes) => (scheme, Some(attributes.into_owned())),
         };
         Ok(Self { namespace, scheme, creation_layout, public_key, chain_code, attributes })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The recovery reports of 0.2.0-alpha.1 contain this form.
+    #[test]
+    fn keeps_the_json_of_a_descriptor_without_attributes() {
+        for scheme in ["ed25519", "bip340", "ecdsa-secp256k1"] {
+            let expected = serde_json::json!({
+                "namespace": "bench",
+                "scheme": scheme,
+                "creation_layout": {
+                    "number": 1,
+                    "digest": "835229b4948112d4548b452560f94f40"
+                },
+                "public_key": [
+                    51,
+                    37,
+                    126,
+                    55,
+                    98,
+                    190,
+                    2,
+                    28,
+                    37,
+                    239,
+                    245,
+                    4,
+                    223,
+                    124,
+                    75,
+                    186,
+                    121,
+                    44,
+                    77,
+                    187,
+                    223,
+                    250,
+                    107,
+                    242,
+                    76,
+                    212,
+                    20,
+                    231,
+                    251,
+                    162,
+                    100,
+                    28,
+                    0
+                ],
+                "chain_code": "eafd26a7f99cecd15ce154ae04f54529d56c52ec6481f777c6d7b6b997bf4544"
+            });
+            let descriptor: KeyDescriptor = serde_json::from_str(&expected.to_string()).unwrap();
+            assert_eq!(descriptor.scheme.to_string(), scheme);
+            assert_eq!(serde_json::to_value(descriptor).unwrap(), expected);
+        }
     }
 }
