@@ -1,5 +1,6 @@
 """The faults. Each ends with every node ready, and records the nodes that it affected."""
 
+import json
 import random
 import resource
 import shutil
@@ -11,6 +12,7 @@ from itertools import pairwise
 from pathlib import Path
 
 from cluster import CHANGE_EXIT_CODES, Cluster
+from encoding import hash_with_label
 from history import Json
 from observer import NodeObserver
 from recorder import Recorder, wait_until
@@ -347,3 +349,14 @@ class FaultInjector:
         for entry_node_id in (node_id, *cluster.node_ids):
             cluster.send_request(entry_node_id, "/v1/cluster", old_file.read_text())
         self._send_probes(client, self._workload.keys[5:9], node_id)
+        # T6: a node that applied the enrolment before it learned of the rotation reports it as
+        # omitted, and `layout retire` is refused until the operators lift it.
+        changes = json.loads(old_file.read_text())["changes"]
+        [body] = (change["body"] for change in changes if client.public_key in change["body"])
+        digest = hash_with_label("change", body.encode())[:16].hex()
+        cluster.wait_until_ready()
+        if digest in cluster.send_request(node_id, "/v1/status")["result"]["omitted_changes"]:
+            cluster.approve_change("operator", "lift", digest)
+            # This branch depends on timing, so it must not draw from the seeded generator.
+            item = create_sign_item(random.Random(digest), self._workload.keys[5])
+            client.send_items(node_id, "sign", [item])
