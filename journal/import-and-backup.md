@@ -23,7 +23,7 @@ the decisions about key IDs, and [docs/transfer-protocol.md](../docs/transfer-pr
 | 5 of 6,000 simulated runs | Honest dealings for an earlier import key raised an alarm | An error that names the dealer, and no alarm |
 | 2 of those runs | A name's conflict was final although its rival's commit was not yet durable | Only a durable commit counts |
 | Real processes | A restored key stayed `unrecoverable` until its repair task's backoff ended | A new settled version restarts the task |
-| Real processes, 60,000 keys | Listings showed lost keys as enabled for seconds, so a restore selected too few | `restore propose` waits for the nodes' own counts |
+| An independent trial | Listings showed lost keys as enabled for a second, so a restore selected 5 of 88 | `restore propose` waits for the nodes' own counts |
 
 ## Times
 

@@ -78,7 +78,7 @@ The loss of all 5 holders' disks frees a name. Restore the lost keys before clie
 |---|---|
 | The restore was refused only after a *settled* version. A coordinator that withheld the settle certificate of a refresh could undo it (V7) | A committed refresh counts too |
 | A name that was created again before its restore had two keys, and a read returned the higher key ID | The read is a conflict that has both IDs. Refusing the restore would lose funds |
-| A second import of a key that had lost all 5 disks has number 1, so a salvaged older version erased it | A salvage leaves that version alone |
+| A second import of a key that had lost all 5 disks has number 1, so a salvaged older version erased it | A salvage replaces an imported key's settled share only on request. Guarding only version 1 missed a second import that had been refreshed |
 | A name brought back a key that had been imported without one and disabled | The holders also check the status of the public key's seed |
 
 The random simulation then found that a coordinator gave a final conflict for a rival that was only prepared. Only a settled rival is final for an import.

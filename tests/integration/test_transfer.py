@@ -120,7 +120,12 @@ class Operator:
         processes = [subprocess.Popen([*command, str(node_id)]) for node_id in node_ids]
         assert [process.wait(TIMEOUT_S) for process in processes] == [4] * len(node_ids)
 
-    def restore_keys(self, plan: str, custodians: tuple[int, ...], enabling: str) -> dict[str, Any]:
+    def restore_keys(self, plan: str, custodians: tuple[int, ...], freezes: bool) -> dict[str, Any]:
+        if freezes:
+            self.run_command(
+                f"freeze cluster --operator-key {self.cluster.directory}/operator-1.key"
+            )
+        enabling = "unfreeze --all" if freezes else f"backup restore enable --plan {plan}"
         files = f"--archive archive --plan {plan}"
         old_cluster = json.loads((self.cluster.directory.parent / "first/cluster.json").read_text())
         origin = f"--from-cluster {old_cluster['cluster_id']}"
@@ -188,16 +193,13 @@ def test_keys_survive_an_import_and_two_restores(tmp_path_factory: Any, chain: W
         imported = operator.assert_key_spends(chain, keys[0])
         operator.back_up_keys()
         operator.replace_disks(imported["holders"][:3])
-        report = operator.restore_keys(
-            "lost-keys", (1, 3, 5), "backup restore enable --plan lost-keys"
-        )
+        report = operator.restore_keys("lost-keys", (1, 3, 5), freezes=KEY_COUNT > 1000)
         print(f"{report['key_count']} keys were lost")
         assert 0 < report["signed_count"] == report["key_count"] < KEY_COUNT
         assert operator.assert_key_spends(chain, keys[0])["key_id"] == imported["key_id"]
         assert operator.run_command("import run --plan plan")["signed_count"] == KEY_COUNT
     with start_cluster(directory / "second") as operator:
-        freeze = operator.run_command("freeze cluster --operator-key second/operator-1.key")
-        report = operator.restore_keys("all-keys", (2, 3, 4), f"unfreeze {freeze['digest']}")
+        report = operator.restore_keys("all-keys", (2, 3, 4), freezes=True)
         assert report["signed_count"] == KEY_COUNT
         operator.assert_key_spends(chain, keys[0])
         listed = operator.run_lines("key list")

@@ -31,16 +31,20 @@ pub struct SalvageReport {
     pub has_set_file_aside: bool,
     /// The keys whose record in the source does not verify, with the reason.
     pub invalid_keys: BTreeMap<KeyId, String>,
+    /// The imported keys whose settled share the source would have erased.
+    pub skipped_keys: BTreeSet<KeyId>,
 }
 
 /// Merges the shares in `source`, a data directory or a share file of the same node, into the data
 /// directory of `config`, whose node must be stopped. `source` is only read.
 ///
-/// `source_key` is the sealing key of `source`, if it differs from that of `config`.
+/// `source_key` is the sealing key of `source`, if it differs from that of `config`. The settled
+/// share of an imported key is replaced only if the key is among `replaceable_keys`.
 pub fn salvage_shares(
     config: &Config,
     source: &Path,
     source_key: Option<SealingKey>,
+    replaceable_keys: &[KeyId],
 ) -> Result<SalvageReport, NodeError> {
     let (directory, file_state) = open_directory(config)?;
     let source_key = source_key.map_or_else(|| config.load_sealing_key(), Ok)?;
@@ -63,7 +67,12 @@ pub fn salvage_shares(
             }
             match verify_versions(config, &cluster, key_id, &value) {
                 Ok(versions) => {
-                    if entries.entry(key_id).or_default().merge_salvaged_versions(versions) {
+                    let entry = entries.entry(key_id).or_default();
+                    if erases_imported_share(entry, &versions)
+                        && !replaceable_keys.contains(&key_id)
+                    {
+                        report.skipped_keys.insert(key_id);
+                    } else if entry.merge_salvaged_versions(versions) {
                         salvaged_keys.insert(key_id);
                     }
                 }
@@ -90,6 +99,14 @@ pub fn salvage_shares(
     }
     store.sync_erasures()?;
     Ok(report)
+}
+
+/// P7: a second import of a lost key starts at version 1 again, so a higher version can be the lost one.
+fn erases_imported_share(entry: &KeyEntry, versions: &[HeldVersion]) -> bool {
+    entry.get_settled().is_some_and(|held| {
+        held.record.descriptor.is_imported()
+            && versions.iter().any(|version| version.certificate.is_some() && version.id > held.id)
+    })
 }
 
 /// R5, R7: returns the versions in `value` after checking their shares, records and certificates.

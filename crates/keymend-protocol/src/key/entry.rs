@@ -110,13 +110,6 @@ impl KeyEntry {
     /// T8: adds the verified `versions` of an earlier disk of this node, except the obsolete ones.
     /// Returns whether the entry has gained a share or a stronger certificate.
     pub fn merge_salvaged_versions(&mut self, versions: Vec<HeldVersion>) -> bool {
-        // P7: a second import of a lost key ranks below that key's old versions, which would erase it.
-        if self
-            .get_settled()
-            .is_some_and(|held| held.id.number == 1 && held.record.descriptor.is_imported())
-        {
-            return false;
-        }
         // V7: a node that holds the key may have dropped a prepared version on purpose.
         let accepts_prepared = self.get_floor().is_none();
         let mut has_changed = false;

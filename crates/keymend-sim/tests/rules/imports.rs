@@ -8,7 +8,7 @@ use keymend_crypto::{Scheme, SecretScalar};
 use keymend_protocol::api::{ErrorCode, KeyState, Operation, Request, RequestError};
 use keymend_protocol::cluster::{Grant, KeyStatus, Permission};
 use keymend_protocol::deal::DealMessage;
-use keymend_protocol::key::{CertifiedRecord, KeyAttributes, KeyDescriptor, KeyEntry, Stage};
+use keymend_protocol::key::{CertifiedRecord, KeyAttributes, KeyDescriptor, Stage};
 use keymend_protocol::settle::Step;
 use keymend_protocol::transfer::{
     ImportArguments, ImportEntry, ImportKeys, SignedImportKey, TransferError, TransferStep,
@@ -410,21 +410,4 @@ fn disabled_key_is_not_imported_again_under_a_name() {
     cluster.approve_import(&named);
     let arguments = open_and_deal(&mut cluster, &named);
     assert!(!is_prepared(&mut cluster, &arguments));
-}
-
-/// P7
-#[test]
-fn salvaged_version_does_not_erase_a_second_import() {
-    let (mut cluster, source) = start_with_source(Scheme::Ed25519);
-    let (arguments, key_id) = (open_and_deal(&mut cluster, &source), source.entry.key_id);
-    let holders = import_key(&mut cluster, &arguments).unwrap().record.holders;
-    refresh_and_settle(&mut cluster, key_id);
-    let salvaged = cluster.get_stored_entry(holders[0], key_id).unwrap().versions.clone();
-    holders.iter().for_each(|holder| cluster.replace_node(*holder));
-    cluster.wait_until_ready();
-    let arguments = open_and_deal(&mut cluster, &source);
-    let imported = import_key(&mut cluster, &arguments).unwrap();
-    let mut entry = KeyEntry::clone(cluster.get_stored_entry(holders[0], key_id).unwrap());
-    entry.merge_salvaged_versions(salvaged);
-    assert_eq!(entry.get_settled().unwrap().record, imported.record);
 }

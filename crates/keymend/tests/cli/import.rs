@@ -240,3 +240,42 @@ async fn refuses_ambiguous_input_without_quoting_a_secret() {
     workspace.run_command("import close --plan plan");
     assert_eq!(workspace.run_import(4, "output")["imported_count"], 0);
 }
+
+/// P7
+#[tokio::test(flavor = "multi_thread")]
+async fn salvaged_version_does_not_erase_a_second_import() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let import_key = |output: &str| {
+        workspace.open_import(&format!("scheme,public_key\n{ECDSA},{}", compute_point(5)));
+        let keys = format!("private_key\n{}", format_scalar(5));
+        workspace.run_command(&workspace.prepare_dealing(1, "private-key", &keys, output));
+        workspace.run_import(0, output);
+        workspace.run_json("key list")["key_id"].as_str().unwrap().to_owned()
+    };
+    let key_id = import_key("first");
+    let refresh_key = || drop(workspace.run_command(&format!("key refresh {key_id}")));
+    (0..4).for_each(|_| refresh_key());
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    for (source, copy) in [("node-1/data/shares", "old-shares"), ("node-1/sealing.key", "old.key")]
+    {
+        std::fs::copy(workspace.get_path(source), workspace.get_path(copy)).unwrap();
+    }
+    for node_id in cluster.get_node_ids() {
+        cluster.destroy_node(node_id).await.unwrap();
+    }
+    for node_id in cluster.get_node_ids() {
+        cluster.replace_node(node_id).await.unwrap();
+    }
+    cluster.wait_until_ready(&cluster.get_node_ids(), TIMEOUT).await.unwrap();
+    assert_eq!(import_key("second"), key_id);
+    (0..2).for_each(|_| refresh_key());
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    let salvage = "node salvage old-shares --source-sealing-key old.key --config node-1/node.toml";
+    let (report, message) = workspace.run_with_code(4, salvage);
+    assert!(report.contains("shares of 0 keys") && message.contains(&key_id), "{report} {message}");
+    assert_eq!(
+        workspace.run_json(&format!("{salvage} --replace {key_id}"))["salvaged_key_count"],
+        1
+    );
+}

@@ -20,6 +20,9 @@ pub struct Arguments {
     /// The file with the sealing key of the source [default: the sealing key in --config]
     #[arg(long, value_name = "FILE")]
     source_sealing_key: Option<PathBuf>,
+    /// Replace this node's settled shares of these imported keys. Name only keys that cannot sign
+    #[arg(long, value_delimiter = ',', value_name = "KEY_IDS")]
+    replace: Vec<keymend_types::KeyId>,
 }
 
 impl Arguments {
@@ -28,7 +31,8 @@ impl Arguments {
         let source_key =
             self.source_sealing_key.map(|path| SealingKeySource::File(path).load_key());
         let source_key = source_key.transpose().context("--source-sealing-key")?;
-        let report = salvage_shares(&config, &self.source, source_key).map_err(add_advice)?;
+        let report =
+            salvage_shares(&config, &self.source, source_key, &self.replace).map_err(add_advice)?;
         let text = format!(
             "Salvaged the shares of {} keys, of the {} keys in the source.",
             report.salvaged_key_count, report.source_key_count
@@ -49,6 +53,12 @@ impl Arguments {
             );
             return Err(Failure::Incomplete(message).into());
         }
+        let message = format!(
+            "this node has another settled version of these imported keys, which may come from a later \
+             import: {}; pass --replace only for those that cannot sign",
+            crate::output::format_list(&report.skipped_keys)
+        );
+        ensure!(report.skipped_keys.is_empty(), Failure::Incomplete(message));
         ensure!(
             report.damaged_record_count == 0,
             Failure::Incomplete(format!(
