@@ -25,6 +25,15 @@ The base-16 VOLE is the best overall: a third of the bytes and half of the packe
 The pool with the binary VOLE was worse than no pool at this load; see [Overload](#overload). The coordinator's queue and the transport also
 changed between the two commits, so only the last two columns differ in the VOLE alone.
 
+On 48 two-core machines with a zone cut off (`zone-cut-peak.toml`, d7b7e98, one run each on one cluster), the base-16 VOLE also wins. Without pools, 04cd142 had reached 2,500/s on another cluster.
+
+| Arithmetic | Figure | Pool, binary VOLE | Pool, base-16 VOLE |
+|---|---|---|---|
+| AVX-512 IFMA | Rate at the first late request | 1,722 | 5,538 |
+| | On time, of 7,018/s | 6,054 | 6,902 |
+| Libraries | Rate at the first late request | 2,983 | 4,176 |
+| | On time, of 7,018/s | 5,446 | 6,304 |
+
 ## The arithmetic
 
 One side of a base-16 VOLE needs 6,176 BLAKE3 compressions: 1,024 for the extension, 1,568 for inner nodes and 3,584 for leaves. With 16 lanes and
@@ -68,6 +77,7 @@ timeout. In an overloaded local run, 93% of the VOLEs were requested for session
 
 The reserve now follows the measured refill time, and the refills of an empty pool have the signing priority, up to 48 VOLEs on a
 local link. The table above predates these changes, and their effect on real nodes has not been measured on an idle machine.
+[zone-return.md](zone-return.md) shows how that reserve fed an overload, and what replaced it.
 
 ## The CPU of three holders, again
 

@@ -16,11 +16,28 @@ differences between these rows, are the evidence for each cause. In the last two
 | None | | 6,061; 5,953 | 5,081; 5,578 | 5.2; 6.0 |
 | A metric no longer counts all triple seeds in every turn. Under congestion, attempts leave out recovering holders | The count took 2.5 of the event loops' 12.9 cores. Urgent setups took 7.3 cores: a hedge selected a returning holder, whose setup delayed more requests | 1,517 | 2,204 | 3.7 |
 | Unpaced refills replace only what was used. Handshakes have a thread. A paced job's pause follows its measured duration | Refills took 6.5 cores instead of 1.5, because slow refills enlarged every reserve | 34 | 356 | 2.1 |
-| The reserve follows the lowest round trip. Only a standing queue makes a signer saturated | Queued heartbeats enlarged idle pools. In `slow-links.toml`, one stall had caused 2,505 refusals, and a refused request is nearly always late | 5 | 335 | 1.9 |
+| An idle reserve ignores the duration of refills, and follows the lowest round trip. Only a standing queue makes a signer saturated | Slow refills still enlarged the minimum reserve. In `slow-links.toml`, one stall had caused 2,505 refusals, and a refused request is nearly always late | 5 | 335 | 1.9 |
 | A draining pool is refilled at signing priority | The last late requests were ECDSA, while Ed25519 had recovered | 0 of 45,527 | 286 | 2.5 |
 
 Three of these were one mistake: a rule that answers delay with more work. The machine is still saturated during the rebuild, so the margin is small. A run with
 the first three rows' code, beside 6 cores of other programs of equal priority, had 16,889 late requests and 4 failed ones.
+
+I first blamed queued heartbeats for the idle pools' growth. A surviving mutation showed that a link's estimate rises by only a quarter per heartbeat, so the lowest
+round trip matters only when congestion lasts for tens of seconds.
+
+## Separate machines
+
+With the first three rows' changes, two zone rebuilds on 48 machines had no late request (maxima 220 and 162 ms). On another cluster, d7b7e98 had 327, 76 and 0, and
+a zone cut of 5 minutes had 231 within one 20 s interval. Most of the 327 came 3 s *before* the zone returned. The hottest key's holders logged waits of up to 1 s
+in their own queues. During the later zone cut, two of them had 34 to 58% of their CPU idle.
+
+The suspected cause is the window. When sessions take over 75 ms, it shrinks to 16 per coordinator. At 150 ms per session, 3 coordinators then admit 320 requests/s,
+and the key needs 345. A larger minimum has not been tested. Nor has it been excluded that fa02c90, which moves all jobs off a saturated event loop, harms two-core machines.
+
+## Requests without a quorum
+
+`small/three-disks.toml` passes on 32 cores and has late requests on 8. Requests for keys that have lost 3 shares are retried, and each attempt consumes VOLEs
+before a blank holder refuses it: 3.3 attempts and 148 KB per signature. This is not fixed.
 
 ## The harness's share in `slow-links.toml`
 
