@@ -8,6 +8,63 @@ the status fields and the causes of violations, and wrote the two P4 fixes below
 Its clients use plain HTTP, enter through any node, faulty ones included, and never retry a signature. That choice found
 all three product bugs: the SDK sends each request straight to a holder of the newest layout, and retries.
 
+## The runs for 0.2.0-alpha.2
+
+A model that had written none of the code repeated the check with release binaries of `d7b7e98`, and of `a254258`, which fixes the first two
+findings. This is a model review. The 32-core machine had load averages of 27 to 135. **No run had a wrong signature or share, a leak, or a
+key lost within the fault limits.**
+
+**The recorder** made 9 histories with about 200 faults and no violation: seeds 3303, 4398, 4403 to 4406 and 4410 at `d7b7e98`, and 3303 and 4406 at
+`a254258`. Seed 3303 had the settings with which it failed for 0.2.0-alpha.1. Seeds 4398 and 4405 began on `ae862cc` and `04cd142`, and 4406 used
+`api_thread`. The first history of 4406 has no final phase; see the findings.
+
+| Promise | Check | Observations |
+|---|---|---|
+| P1, S1 | Signatures and their nonces; unchanged public keys | 240,940; 345,466 |
+| P2 | Reported shares are on disk after a kill; stored shares are on the committed polynomial | 527,077; 135,285 |
+| P3, V5 | Files and unsealed stores without a foreign secret; current shares only | 3,925; 49,238 |
+| P4 | Requests with a quorum succeed without a retry | 203,890 |
+| P5 | Salted hashes of shares are unchanged | 106,446 |
+| P6, S7 | Outcomes of requests; blocked keys; unrecoverable keys | 401,004; 1,294; 1,660 |
+| P7 | Confirmed keys survive | 9,169 |
+| P8 | Certificates; audit events match requests | 51,022; 796,181 |
+| P10, T8, T10 | Requests of unauthorized clients, and for disabled keys; approvals; proposals | 1,577, 488; 185; 24 |
+
+**Two one-off scripts** on the recorder's client covered the new promises under load. Seeds 4411 to 4414 made each freeze and policy while 2 nodes
+were paused or down, restored 2 others to before it, and then crashed nodes or destroyed disks. Seeds 4421 to 4423, on both commits, crashed a node
+during each import, export and restore.
+
+| Promise | Check | Observations |
+|---|---|---|
+| T9 | No signature under a freeze; without the co-signers; with an invalid co-signature; after an expiry or the overlap of a rotation | 8,962; 1,405; 12,696; 6,345 |
+| T9, T6 | The same after a rotation omits the freeze or the policy; no audit log has a part for a refused request | 5,462; 9,489 |
+| P4 | Unrestricted requests with a quorum succeed meanwhile | 20,468 |
+| T4 | `audit query` without 2 nodes' logs has each signature since the last crash; each row was requested | 1,341; 21,026 |
+| I3, I4 | Each imported public key is listed once; a name gives one key | 1,800; 1,396 |
+| P3 | Files and unsealed stores without an imported key or one of its source shares | 1,818 |
+| X1 | No export without a recovery set, in the waiting period, or under a freeze | 18 |
+| X3 | Keys that lost 3 disks arrive disabled, and then sign under their IDs, at `a254258` | 320 |
+| P9 | Keys sign in a new cluster, with their public keys and names, without any old node and 2 recovery keys | 3,267 |
+
+The counts of refusals include requests to stopped nodes: 22% of those under a freeze, a policy or an expiry. The CLI of `ae862cc` created, listed,
+refreshed and signed on the new nodes, and its node refused their data directory.
+
+**A node's replacement by the runbook**, on 7 nodes at 300 signatures/s, gave the same result on both commits. The critical alert fired after 147 and
+139 s. A verified report then took 5 commands and one handover, and a zone one proposal. Wrong node IDs, mistyped keys and swapped keys were refused.
+A report that was signed again from [its specification](../docs/recovery-report.md) verified, and was rejected with one wrong share on either curve.
+None of 119,517 requests failed. The slowest took 266 and 670 ms; the second run's late requests all preceded the replacement.
+
+| Finding | Frequency | Cause |
+|---|---|---|
+| **`report verify` rejected the reports of 0.2.0-alpha.1**, and that release the new ones | Always | Key attributes had renamed the descriptor's JSON field `scheme`; the binary encoding was unchanged. Fixed in `a254258`, and checked in both directions. |
+| **A restore right after a loss omitted most lost keys**, 333 of 335, and twice reported success | 3 of 3 runs | Only the 2 surviving holders list a lost key, and they learn of the loss about 1 s after the replaced nodes. Fixed in `c41b687`; the same seeds then passed. |
+| **27 to 394 of about 5,700 signatures with a quorum took over 300 ms.** None failed | Harness seeds 4441 to 4443, at load averages above 120. Seeds 4431 to 4435 had none late | Probably CPU starvation: other programs used about 700 s of CPU per run. At 570 s the same seeds had 1, 3 and 138 late, and at 180 s seed 4443 had none. But the 5 passing runs also had 590 to 780 s, at lower load averages. Seeds 4441 and 4442 were not run on an idle machine. |
+| `layout retire` was refused for 90 s | Seed 4406 | The recorder's fault. A restored node had applied the retired operators' enrolment before it merged, and an omitted change blocks a retirement (T6). The recorder now lifts it; seed 4410 forced that order. |
+| `backup export` exits with 4 for 1 to 4 of 550 keys | 4 of 6 runs | Those keys were refreshed between the listing and the export. The command asks to be repeated, and then succeeded. |
+
+Not checked here: the brief's 48 nodes at 4,000 signatures/s, separate machines, several cells, corrupt nodes, the Python SDK, the gateway, and import
+formats other than Shamir shares. The harness's scan of frames and memory did not run, because its build timed out.
+
 ## The runs for 0.2.0-alpha.1
 
 Another model, which had written none of the code, repeated the check at `9a9a389`, with release binaries on one shared machine. This is a
