@@ -97,3 +97,6 @@ need 500 MB/s. They also need 5 client cores for the signatures alone with IFMA,
 
 A model review found that one corrupt node's short page made the predicted width tiny for good, if every later page reached the end of the cell.
 Such a page now raises the width.
+
+The gain has a cost. With the client on the nodes' machine, the p99 of 2,000 signatures/s beside a listing was 60 and 72 ms, against 9.4 and 9.8 ms with
+sequential pages. The client's share of that and the nodes' were not separated. A window that follows the nodes' load should be tried next.

@@ -106,3 +106,7 @@ So a perfect kernel would save 15% of the cryptography. The curve part is 30 fix
 
 A profile of five-holder signatures on 48 nodes had one outlier: 10% went to a gauge that counted 1,000 triple seeds in every turn of the event loop.
 Earlier profiles had used 5 nodes, which have 6 seeds. What remains is flat, with 29% in the kernel.
+
+Against ae862cc, 3 alternating runs of 8a05183 on Zen 3 took 4,926, 4,538 and 4,391 µs instead of 4,893, 5,164 and 4,791 with three holders. With five, they
+took 2,926, 2,721 and 2,624 instead of 2,920, 3,111 and 3,063. A series against 04cd142 still gave 1.19 and 0.50, so both targets are missed. The same commit took 5,020 to
+5,220 µs with three holders in that series, so the gain is no larger than the variation between machines.
