@@ -149,7 +149,10 @@ impl Monitor {
         self.publish_progress(&status);
         if self.listed_count < status.recovery.repaired {
             while !self.read_repairs().await? {
-                self.publish_progress(&status);
+                // The node can store shares faster than their reports are read.
+                if self.get_running_recovery().is_some_and(|recovery| recovery.has_trigger) {
+                    self.publish_progress(&context.client.get_node_status(node).await?);
+                }
             }
             self.publish_progress(&status);
         }
