@@ -1,4 +1,4 @@
-//! Every release must run the clusters that 0.1.0 and commit 04cd142 wrote to `tests/fixtures`.
+//! Every release must run the clusters that earlier releases wrote to `tests/fixtures`.
 
 use std::fs;
 use std::process::{Child, Command, Stdio};
@@ -11,6 +11,8 @@ const DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtur
 const FIXTURES: [&str; 2] = ["format-1", "format-1-04cd142"];
 const NODE_IDS: [u32; 5] = [1, 2, 3, 4, 5];
 const KEY_COUNT: usize = 9;
+/// The fixtures of 0.2.0-alpha.1 and 0.2.0-alpha.2, with their directory format and key count.
+const LATER_FIXTURES: [(&str, u8, usize); 2] = [("format-2", 2, 9), ("format-3", 3, 11)];
 
 /// Kills the node when dropped.
 struct NodeProcess(Child);
@@ -66,9 +68,9 @@ fn assert_fields(actual: &Value, expected: &Value) {
 }
 
 /// Checks that every key has its recorded public values, and signs under its recorded public key.
-fn check_keys(workspace: &Workspace) {
+fn check_keys(workspace: &Workspace, key_count: usize) {
     let lines = workspace.read_file("expected-keys.jsonl");
-    assert_eq!(lines.lines().count(), KEY_COUNT);
+    assert_eq!(lines.lines().count(), key_count);
     for line in lines.lines() {
         let expected: Value = line.parse().unwrap();
         let [key_id, scheme, public_key] =
@@ -100,34 +102,43 @@ fn read_directory_format(workspace: &Workspace, node_id: u32) -> u8 {
     fs::read(workspace.get_path(&format!("node-{node_id}/data/identity"))).unwrap()[8]
 }
 
-fn check_upgrade(workspace: Workspace) {
+/// Starts the nodes, and checks that they have loaded everything. Each row of `audit query` must end
+/// with `evidence`.
+fn check_loading(workspace: &Workspace, key_count: usize, evidence: &str) -> [NodeProcess; 5] {
     for node_id in NODE_IDS {
         let expected = workspace.read_file(&format!("node-{node_id}/expected-audit.json"));
-        assert_fields(&verify_audit_log(&workspace, node_id), &expected.parse().unwrap());
+        assert_fields(&verify_audit_log(workspace, node_id), &expected.parse().unwrap());
     }
     let rows = workspace.run_command("audit query --logs .");
-    assert!(!rows.is_empty() && rows.lines().all(|row| row.ends_with(" unsigned")), "{rows}");
-    let nodes = start_nodes(&workspace);
+    assert!(!rows.is_empty() && rows.lines().all(|row| row.ends_with(evidence)), "{rows}");
+    let nodes = start_nodes(workspace);
     for node_id in NODE_IDS {
         let status = workspace.run_json(&format!("node status {node_id}"));
-        assert_eq!(status["keys"]["held"], KEY_COUNT, "{status}");
+        assert_eq!(status["keys"]["held"], key_count, "{status}");
         assert_eq!(status["recovery"]["repaired"], 0, "{status}");
         assert_eq!(status["alarm_count"], 0, "{status}");
     }
-    check_keys(&workspace);
+    check_keys(workspace, key_count);
     // No cluster file enrolls this client, so the nodes have read their stored state.
     assert!(!workspace.read_file("node-1/cluster.json").contains("stored"));
     let key_list = workspace.run_command("key list --namespace default --client-key stored.key");
-    assert_eq!(key_list.lines().count(), KEY_COUNT);
+    assert_eq!(key_list.lines().count(), key_count);
 
     let proposal = workspace.run_json("proposal show enroll.proposal");
     workspace.run_command(&format!(
         "proposal approve enroll.proposal --operator-key operator-1.key --digest {}",
         proposal["digest"].as_str().unwrap()
     ));
-    workspace.run_command("proposal submit enroll.proposal");
+    // Only a proposal with an expiry, which format 1 lacks, needs a submission signature.
+    let has_expiry = workspace.read_file("enroll.proposal").contains("expires_at_ms");
+    let submitter = if has_expiry { "--operator-key operator-1.key" } else { "" };
+    workspace.run_command(&format!("proposal submit enroll.proposal {submitter}"));
     workspace.run_command("key list --namespace default --client-key proposed.key");
+    nodes
+}
 
+fn check_upgrade(workspace: Workspace) {
+    let nodes = check_loading(&workspace, KEY_COUNT, " unsigned");
     // T10: the upgrade ends with a rotation, which carries every earlier change.
     assert!(workspace.run_command("cluster status").contains("keymend operator rotate"));
     let state = keymend_api::ClusterFile::load_state(workspace.get_path("cluster.json")).unwrap();
@@ -171,8 +182,33 @@ fn check_repair_and_refresh(workspace: Workspace) {
     let [_first, _second, _third, fourth, fifth] = start_nodes(&workspace);
     // Each signature now needs both repaired shares.
     drop([fourth, fifth]);
-    check_keys(&workspace);
+    check_keys(&workspace, KEY_COUNT);
     let _restarted = [4, 5].map(|node_id| start_node(&workspace, node_id));
     workspace.run_command("cluster status --wait 5m");
     assert_eq!(workspace.run_json("key refresh --all")["refreshed"], KEY_COUNT);
+}
+
+#[test]
+fn nodes_load_directory_formats_2_and_3() {
+    for (name, format, key_count) in LATER_FIXTURES {
+        let workspace = copy_fixture(name);
+        assert_eq!(read_directory_format(&workspace, 1), format);
+        let evidence = if format == 2 { " unsigned" } else { " verified" };
+        let _nodes = check_loading(&workspace, key_count, evidence);
+        assert_eq!(workspace.run_json("key refresh --all")["refreshed"], key_count);
+    }
+}
+
+#[test]
+fn names_restrictions_and_archive_of_format_3_stay_usable() {
+    let workspace = copy_fixture("format-3");
+    let _nodes = start_nodes(&workspace);
+    for name in ["customer-1", "imported-1"] {
+        let key_id = workspace.run_json(&format!("key show default/{name}"))["key_id"].to_string();
+        assert!(workspace.read_file("expected-keys.jsonl").contains(&key_id), "{name}");
+    }
+    assert!(workspace.run_command("freeze list").contains("frozen"));
+    assert!(workspace.run_command("policy list").contains("cosigned"));
+    workspace.run_command("backup status --archive archive");
+    workspace.run_command("backup verify --archive archive --recovery-key recovery-3.key");
 }

@@ -9,13 +9,13 @@ use serde_json::Value;
 
 use crate::support::{APPROVAL, TIMEOUT, Workspace};
 
-const ECDSA: &str = "ecdsa-secp256k1";
+pub const ECDSA: &str = "ecdsa-secp256k1";
 
-fn format_scalar(value: u64) -> String {
+pub fn format_scalar(value: u64) -> String {
     const_hex::encode(Scalar::from(value).to_bytes())
 }
 
-fn compute_point(secret: u64) -> bitcoin::secp256k1::PublicKey {
+pub fn compute_point(secret: u64) -> bitcoin::secp256k1::PublicKey {
     format_scalar(secret)
         .parse::<bitcoin::secp256k1::SecretKey>()
         .unwrap()
@@ -24,7 +24,7 @@ fn compute_point(secret: u64) -> bitcoin::secp256k1::PublicKey {
 
 impl Workspace {
     /// Returns the arguments that propose `manifest` with the dealers 1 and 2.
-    fn prepare_proposal(&self, manifest: &str) -> String {
+    pub fn prepare_proposal(&self, manifest: &str) -> String {
         self.write_file("manifest.csv", manifest);
         let dealers = [1, 2].map(|number| {
             let _ = std::fs::remove_file(self.get_path(&format!("dealer-{number}.key")));
@@ -34,13 +34,13 @@ impl Workspace {
         format!("import propose manifest.csv --plan plan --dealer {}", dealers.join(" --dealer "))
     }
 
-    fn open_import(&self, manifest: &str) {
+    pub fn open_import(&self, manifest: &str) {
         self.run_command(&format!("{} {APPROVAL}", self.prepare_proposal(manifest)));
         self.run_command("import open --plan plan");
     }
 
     /// Returns the arguments with which `dealer` deals `shares` into the file `output`.
-    fn prepare_dealing(&self, dealer: u64, format: &str, shares: &str, output: &str) -> String {
+    pub fn prepare_dealing(&self, dealer: u64, format: &str, shares: &str, output: &str) -> String {
         self.write_file("shares", shares);
         let link = self.run_command("import operator-link");
         format!(
@@ -49,7 +49,7 @@ impl Workspace {
         )
     }
 
-    fn run_import(&self, expected_code: i32, files: &str) -> Value {
+    pub fn run_import(&self, expected_code: i32, files: &str) -> Value {
         let (report, _) =
             self.run_with_code(expected_code, &format!("import run --json --plan plan {files}"));
         serde_json::from_str(&report).unwrap()
