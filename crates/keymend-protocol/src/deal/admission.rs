@@ -57,9 +57,10 @@ impl Candidate {
         }
         // V7: its client may have seen a committed refresh confirmed, however long ago that was.
         let refresh = entry.get_committed().find(|held| held.record.is_refresh());
-        let pending_refresh =
-            refresh.map(|held| held.id).filter(|id| !known_refreshes.contains(&id.digest));
-        if let Some(baseline) = floor.max(pending_refresh)
+        // The dealing ID covers the plan, so a digest in it proves that the dealers dealt later.
+        let is_unnamed = |id: &VersionId| !known_refreshes.contains(&id.digest);
+        let pending_refresh = refresh.map(|held| held.id).filter(is_unnamed);
+        if let Some(baseline) = floor.filter(is_unnamed).max(pending_refresh)
             && !self.lineage.is_after(baseline)
         {
             return Err(Refusal::Stale(baseline.number));

@@ -41,7 +41,8 @@ pub struct Resharing {
     pub dealers: Quorum,
     /// The highest certified version known, if it is above `parent`. It justifies the new number.
     pub highest: Option<CertifiedRecord>,
-    /// V7: refreshes that the coordinator knows. Their digests prove that this plan is the later one.
+    /// V7: each holder's highest committed refresh and settled version, as far as the coordinator
+    /// knows them. Their digests prove that this plan is the later one.
     pub known_refreshes: Vec<RecordDigest>,
     /// What authorizes the dealing (T4).
     pub reason: Reason,

@@ -60,6 +60,14 @@ impl Task {
             + usize::from(entry.find_version(&version.digest).is_some())
     }
 
+    /// Returns whether this round shows 3 shares of a settled version that is not below `lowest`.
+    pub(super) fn has_settled_quorum(&self, lowest: VersionId, entry: &KeyEntry) -> bool {
+        self.records.range(lowest..).any(|(version, known)| {
+            known.certificate.get_stage() == Stage::Settled
+                && self.count_shares(*version, known, entry) >= THRESHOLD
+        })
+    }
+
     /// Returns a holder of `certified`, other than `own_id`, that has not answered in this round.
     pub(super) fn find_silent_holder(
         &self,
@@ -103,7 +111,12 @@ impl Task {
                 .find(|(repaired, _)| *repaired == version)
                 .map(|(_, result)| result);
             let held = entry.find_version(&version.digest);
-            if let Some(share) = held.or(repair.and_then(|result| result.as_ref().ok())) {
+            // V1: after a restore, a lower version can be the only one with 3 shares.
+            let is_premature = is_settled
+                && entry.versions.iter().any(|lower| lower.id < version)
+                && !self.has_settled_quorum(version, entry);
+            let share = held.filter(|_| !is_premature);
+            if let Some(share) = share.or(repair.and_then(|result| result.as_ref().ok())) {
                 if held.is_none_or(|held| held.get_stage() < certified.certificate.get_stage()) {
                     outcome.updates.push(HeldVersion {
                         certificate: Some(certified.certificate.clone()),

@@ -7,6 +7,7 @@ use std::time::Duration;
 use keymend_crypto::THRESHOLD;
 
 use super::Reconciler;
+use super::view::View;
 use crate::deal::{is_layout_outdated, is_stranded};
 use crate::event::{Event, ResharingSource, Stall};
 use crate::key::{CertifiedRecord, KeyEntry, Stage, VersionId};
@@ -86,7 +87,8 @@ impl Reconciler {
         }
     }
 
-    /// V7: returns each holder's highest committed refresh of `key_id`, which a plan must name.
+    /// V7: returns each holder's highest committed refresh and settled version of `key_id`, which
+    /// a plan must name.
     pub(crate) fn list_known_refreshes(
         &self,
         context: &Context,
@@ -95,7 +97,10 @@ impl Reconciler {
         let Some(task) = self.tasks.get(key_id) else { return Vec::new() };
         let mut unnamed_holders: BTreeSet<_> =
             task.views.keys().copied().chain([context.id]).collect();
-        let mut digests = Vec::new();
+        // After a restore, the only version with 3 shares can be below some holders' settled ones.
+        let floors = task.views.values().filter_map(View::get_floor);
+        let own_floor = context.keys.get_latest(key_id).and_then(KeyEntry::get_floor);
+        let mut digests: BTreeSet<_> = floors.chain(own_floor).map(|floor| floor.digest).collect();
         for (id, known) in task.records.iter().rev().filter(|(_, known)| known.record.is_refresh())
         {
             let mut holders = task.list_helpers(*id, known);
@@ -104,10 +109,10 @@ impl Reconciler {
             holders.extend(held.map(|_| context.id));
             if !unnamed_holders.is_disjoint(&holders) {
                 unnamed_holders = &unnamed_holders - &holders;
-                digests.push(id.digest);
+                digests.insert(id.digest);
             }
         }
-        digests
+        digests.into_iter().collect()
     }
 
     /// Returns whether `certified` is not known to lack the holders that it needs to settle.
@@ -153,7 +158,13 @@ impl Reconciler {
         };
         let top = top.clone();
         // A holder that has only prepared a version can help with it once it has the certificate.
-        let uncertified: Vec<_> = (task.records.iter())
+        // V1: a settle certificate erases the lower versions, of which one may have the last 3 shares.
+        let is_storable = |(version, known): &(&VersionId, &CertifiedRecord)| {
+            known.certificate.get_stage() != Stage::Settled
+                || task.has_settled_quorum(**version, entry)
+        };
+        let is_top_storable = is_storable(&(&top_id, &top));
+        let uncertified: Vec<_> = (task.records.iter().filter(is_storable))
             .flat_map(|(version, known)| {
                 task.views
                     .iter()
@@ -189,7 +200,7 @@ impl Reconciler {
             if !self.can_settle(context, &key_id, &top) {
                 let source = ResharingSource { parent, highest: top, candidates: dealers };
                 context.emit_event(Event::VersionStalled(Stall::Unsettleable(source)));
-            } else if entry.find_committed(&top_id.digest).is_some() {
+            } else if is_top_storable && entry.find_committed(&top_id.digest).is_some() {
                 context.emit_event(Event::VersionStalled(Stall::Committed(top)));
             }
         }

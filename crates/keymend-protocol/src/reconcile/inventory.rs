@@ -49,6 +49,8 @@ pub(super) struct PeerInventory {
     /// This node's and the peer's digest when the last periodic pull started.
     pulled_digests: Option<(u128, u128)>,
     pub(super) may_lack_keys: bool,
+    /// Whether the peer has completed a recovery since it started.
+    pub(super) has_completed: bool,
     /// The keys of which the peer listed neither this node's settled version nor a higher settled one,
     /// in ascending order.
     pub(super) missing_keys: Arc<Vec<KeyId>>,
@@ -143,9 +145,7 @@ impl Reconciler {
 
     /// Announces this node's digests, and repeats the pulls whose answers are overdue.
     pub(crate) fn exchange_inventories(&mut self, context: &mut Context) {
-        if self.is_blank && self.is_recovery_complete(context) {
-            self.is_blank = false;
-        }
+        let has_completed = self.update_has_completed(context);
         self.report_ranges(context, true);
         context.links.range_senders =
             self.range_pass.iter().flat_map(RangePass::list_awaited_helpers).collect();
@@ -165,12 +165,16 @@ impl Reconciler {
                 None if !inventory.is_synced => self.start_pull(context, peer),
                 _ => {}
             }
-            context.send_message(peer, ReconcileMessage::Summary { digest, may_lack_keys });
+            let summary = ReconcileMessage::Summary { digest, may_lack_keys, has_completed };
+            context.send_message(peer, summary);
         }
     }
 
     pub(super) fn may_lack_keys(&self, context: &Context) -> bool {
-        self.has_unrecovered_keys() || (self.is_blank && !self.is_recovery_complete(context))
+        self.has_unrecovered_keys()
+            || (self.is_blank
+                && !is_joining_or_leaving(context)
+                && !self.is_recovery_complete(context))
     }
 
     pub(super) fn handle_summary(
@@ -314,4 +318,13 @@ impl Reconciler {
             .chain(held)
             .all(has_quorum)
     }
+}
+
+/// R8: returns whether a layout change explains an empty store, because this is the node's first
+/// incarnation and an active layout lacks the node.
+fn is_joining_or_leaving(context: &Context) -> bool {
+    let incarnation = context.cluster.get_current_incarnation(context.id);
+    incarnation.is_some_and(|(incarnation, _)| incarnation.number == 1)
+        && (context.cluster.get_active_layouts())
+            .any(|placement| placement.find_cell(context.id).is_none())
 }

@@ -26,6 +26,7 @@ mod wait;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use keymend_crypto::THRESHOLD;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use input::{RecoveryResult, RecoveryTimer, RecoveryWrite};
@@ -53,6 +54,8 @@ pub enum ReconcileMessage {
         digest: u128,
         /// Whether the sender may lack keys because it is blank or recovering (R8).
         may_lack_keys: bool,
+        /// Whether the sender has completed a recovery since it started (R8).
+        has_completed: bool,
     },
     /// Asks for the keys in the buckets whose digests differ.
     Pull(InventoryRequest),
@@ -104,6 +107,8 @@ pub(crate) struct Reconciler {
     last_stalled_key: Option<KeyId>,
     /// Whether the node started without keys and has not completed a recovery since.
     is_blank: bool,
+    /// Whether it has completed a recovery since it started. Until then, its disk can be an old backup.
+    has_completed: bool,
     /// Whether the node has recovered all its keys since it started.
     has_recovered: bool,
     /// The value of `round_count` when a new process of a peer last connected.
@@ -180,7 +185,8 @@ impl Reconciler {
         message: ReconcileMessage,
     ) {
         match message {
-            ReconcileMessage::Summary { digest, may_lack_keys } => {
+            ReconcileMessage::Summary { digest, may_lack_keys, has_completed } => {
+                self.inventories.entry(sender).or_default().has_completed = has_completed;
                 self.handle_summary(context, sender, digest, may_lack_keys)
             }
             ReconcileMessage::Pull(request) => self.answer_pull(context, sender, &request),
@@ -203,17 +209,31 @@ impl Reconciler {
         if self.list_unheard_peers(context).nth(1).is_none() {
             return true;
         }
-        let is_silent_or_blank = |peer: &&NodeId| {
-            self.inventories
-                .get(peer)
-                .is_none_or(|inventory| !inventory.is_synced() || inventory.may_lack_keys)
+        let list_unheard_or = |is_included: fn(&inventory::PeerInventory) -> bool| {
+            let peers = context.links.get_cell_peers().iter().copied().filter(|peer| {
+                (self.inventories.get(peer))
+                    .is_none_or(|inventory| !inventory.is_synced() || is_included(inventory))
+            });
+            peers.collect::<BTreeSet<_>>()
         };
-        let silent_or_blank_peers =
-            context.links.get_cell_peers().iter().filter(is_silent_or_blank).copied().collect();
-        !context
-            .cluster
-            .get_active_layouts()
-            .any(|placement| placement.can_place_together(context.id, &silent_or_blank_peers))
+        let silent_peers = list_unheard_or(|_| false);
+        let silent_or_blank_peers = list_unheard_or(|peer| peer.may_lack_keys);
+        let silent_or_starting_peers = list_unheard_or(|peer| !peer.has_completed);
+        !context.cluster.get_active_layouts().any(|placement| {
+            // Any starting peer can run from an old backup, so it rules out no key with 3 shares.
+            // A key with fewer shares counts only if the peers show signs of a loss. Otherwise no
+            // node could complete after a restart of all nodes but 2.
+            placement.can_place_together(context.id, &silent_or_blank_peers)
+                || (placement.count_joint_holders(context.id, &silent_peers) > THRESHOLD
+                    && placement.can_place_together(context.id, &silent_or_starting_peers))
+        })
+    }
+
+    /// Returns whether this node has completed a recovery since it started.
+    fn update_has_completed(&mut self, context: &Context) -> bool {
+        self.has_completed = self.has_completed || self.is_recovery_complete(context);
+        self.is_blank &= !self.has_completed;
+        self.has_completed
     }
 
     /// Returns the cell peers whose inventory has not arrived since this node started.

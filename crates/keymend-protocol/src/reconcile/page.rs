@@ -43,6 +43,8 @@ pub struct InventoryPage {
     pub keys: Vec<(KeyId, VersionList)>,
     /// As in [`ReconcileMessage::Summary`].
     pub may_lack_keys: bool,
+    /// As in [`ReconcileMessage::Summary`].
+    pub has_completed: bool,
     /// Whether the sender has recovered all its keys since it started. If not, the page is provisional.
     pub has_recovered: bool,
 }
@@ -142,6 +144,7 @@ impl Reconciler {
             differing_buckets,
             keys: Vec::new(),
             may_lack_keys: self.may_lack_keys(context),
+            has_completed: self.update_has_completed(context),
             has_recovered: self.update_has_recovered(context),
         };
         let Some(entries) = page.take_snapshot(context.keys.get_entries()) else {

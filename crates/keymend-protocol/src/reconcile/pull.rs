@@ -153,7 +153,7 @@ impl Reconciler {
             self.handle_listing(context, peer, key_id, versions, is_first_pull);
         }
         let inventory = self.inventories.entry(peer).or_default();
-        inventory.may_lack_keys = may_lack_keys;
+        (inventory.may_lack_keys, inventory.has_completed) = (may_lack_keys, page.has_completed);
         let known = &inventory.missing_keys;
         let find_index = |bound: KeyId| known.partition_point(|key_id| *key_id < bound);
         let indexes = find_index(start)..next.map_or(known.len(), find_index);
@@ -173,6 +173,7 @@ impl Reconciler {
             (inventory.is_synced, inventory.pulled_at) = (true, context.time.monotonic);
         }
         self.report_ranges(context, false);
+        self.update_has_completed(context);
         self.request_page(context, peer);
     }
 

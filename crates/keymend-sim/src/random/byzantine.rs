@@ -258,7 +258,8 @@ impl ByzantineNodes {
 
     fn edit_reconcile_message(&mut self, message: &mut ReconcileMessage) {
         match message {
-            ReconcileMessage::Summary { digest, may_lack_keys } => {
+            ReconcileMessage::Summary { digest, may_lack_keys, has_completed } => {
+                *has_completed = self.rng.random();
                 (*digest, *may_lack_keys) = (self.rng.random_range(0..3), self.rng.random());
             }
             ReconcileMessage::Page(page) => {

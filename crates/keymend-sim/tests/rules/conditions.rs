@@ -266,7 +266,7 @@ fn two_lying_holders_cannot_hold_up_a_start_or_fail_a_key() {
             let Message::Reconcile(message) = &mut frame.message else { return Verdict::Deliver };
             match (message, lie_index) {
                 _ if !holders[..2].contains(&sender) => {}
-                (ReconcileMessage::Summary { digest, may_lack_keys }, _) => {
+                (ReconcileMessage::Summary { digest, may_lack_keys, .. }, _) => {
                     (*digest, *may_lack_keys) = (1, true);
                 }
                 (ReconcileMessage::Page(page), 1 | 2) => {

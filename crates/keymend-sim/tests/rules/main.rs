@@ -4,6 +4,7 @@
 mod audit_log;
 mod backups;
 mod commitment_round;
+mod completion;
 mod conditions;
 mod corrupt_peers;
 mod damage;
@@ -15,6 +16,7 @@ mod key_loss;
 mod limits;
 mod links;
 mod lying_peers;
+mod mixed_backups;
 mod moves;
 mod names;
 mod omissions;

@@ -141,12 +141,17 @@ impl Placement {
 
     /// Returns whether some key could have `node_id` and 4 of the `candidates` as its holders.
     pub fn can_place_together(&self, node_id: NodeId, candidates: &BTreeSet<NodeId>) -> bool {
-        self.find_cell(node_id).is_some_and(|cell| {
+        self.count_joint_holders(node_id, candidates) == HOLDER_COUNT
+    }
+
+    /// Returns the most holders that a key of `node_id` can have among `node_id` and the `candidates`.
+    pub fn count_joint_holders(&self, node_id: NodeId, candidates: &BTreeSet<NodeId>) -> usize {
+        self.find_cell(node_id).map_or(0, |cell| {
             let members = cell
                 .members
                 .iter()
                 .filter(|member| member.node_id == node_id || candidates.contains(&member.node_id));
-            count_placeable(members.map(|member| member.zone.as_str())) >= HOLDER_COUNT
+            count_placeable(members.map(|member| member.zone.as_str())).min(HOLDER_COUNT)
         })
     }
 

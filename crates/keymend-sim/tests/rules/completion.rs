@@ -1,0 +1,85 @@
+//! R8: a recovery completes unless a key could be undiscovered, whichever nodes are blank or restored.
+
+use keymend_crypto::Scheme;
+use keymend_protocol::NodeId;
+use keymend_sim::Cluster;
+
+use crate::retirement::can_retire;
+use crate::support::*;
+
+/// The 3 other holders of a key that is newer than both backups are down.
+#[test]
+fn restored_nodes_do_not_complete_each_others_recovery() {
+    let mut cluster = Cluster::with_node_count(7);
+    (0..10).for_each(|_| drop(cluster.create_key(Scheme::Ed25519)));
+    let backups: Vec<_> =
+        cluster.list_nodes().into_iter().map(|id| (id, cluster.snapshot_disk(id))).collect();
+    let key = cluster.create_key(Scheme::Ed25519);
+    let (restored, stopped) = key.record.holders.split_at(2);
+    stopped.iter().for_each(|node_id| cluster.crash_node(*node_id));
+    for (node_id, backup) in backups.iter().filter(|(node_id, _)| restored.contains(node_id)) {
+        cluster.restore_disk(*node_id, backup);
+    }
+    for _ in 0..50 {
+        cluster.run_for(SECOND / 10);
+        assert!(restored.iter().all(|node_id| !get_recovery(&cluster, *node_id).is_complete));
+    }
+    stopped.iter().for_each(|node_id| cluster.restart_node(*node_id));
+    cluster.wait_until_settled(&key);
+    cluster.wait_until_ready();
+}
+
+/// Two silent nodes cannot have 3 shares of a key.
+#[test]
+fn restarted_nodes_complete_their_recovery_with_two_nodes_down() {
+    let (mut cluster, _, _, [running @ .., first, second]) = start_with_key(5);
+    [first, second].into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    running.into_iter().for_each(|node_id| cluster.restart_node(node_id));
+    cluster.wait_until("the recoveries are complete", |cluster| {
+        running.iter().all(|node_id| get_recovery(cluster, *node_id).is_complete)
+    });
+}
+
+/// The peers that kept running would list any key that the 3 silent nodes hold with the restarted one.
+#[test]
+fn restarted_node_completes_its_recovery_with_three_nodes_down() {
+    let (mut cluster, _, _, [node, _, stopped @ ..]) = start_with_key(7);
+    cluster.run_for(2 * SECOND);
+    stopped.into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    cluster.restart_node(node);
+    cluster
+        .wait_until("the recovery is complete", |cluster| get_recovery(cluster, node).is_complete);
+}
+
+#[test]
+fn added_nodes_complete_their_recovery_with_two_nodes_down() {
+    let mut cluster = Cluster::with_node_count(6);
+    let keys: Vec<_> = (0..10).map(|_| cluster.create_key(Scheme::Ed25519)).collect();
+    let dead = [NodeId(1), NodeId(2)];
+    dead.into_iter().for_each(|node_id| cluster.destroy_node(node_id));
+    let added = [(); 3].map(|()| cluster.add_node());
+    cluster.change_layout(&added, &[]);
+    cluster.run_for(2 * SECOND);
+    cluster.change_layout(&[], &dead);
+    cluster.wait_until("nothing blocks the retirement", can_retire);
+    for key in &keys {
+        cluster.sign_with_key(added[0], key).unwrap();
+    }
+    assert!(added.iter().all(|node_id| cluster.get_node(*node_id).get_status().is_ready));
+}
+
+/// The blank nodes keep their incarnations, and the only shares of the key are on the silent holders.
+#[test]
+fn nodes_that_lost_their_stores_do_not_complete_each_others_recovery() {
+    let (mut cluster, _, key_id, [blank @ .., first, second]) = start_with_key(5);
+    cluster.list_nodes().into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    for node_id in blank {
+        cluster.corrupt_entry(node_id, key_id);
+        cluster.restart_node(node_id);
+    }
+    cluster.run_for(5 * SECOND);
+    for node_id in blank {
+        let recovery = get_recovery(&cluster, node_id);
+        assert_eq!((recovery.is_complete, recovery.unheard_peers), (false, vec![first, second]));
+    }
+}

@@ -1,0 +1,159 @@
+//! V3, P6: a key with 3 shares of one version converges, whatever the ages of the restored disks.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use keymend_crypto::{Scheme, THRESHOLD};
+use keymend_protocol::api::Operation;
+use keymend_protocol::key::Stage::{self, Committed, Prepared, Settled};
+use keymend_protocol::settle::Step;
+use keymend_protocol::{KeyId, NodeId};
+use keymend_sim::{Cluster, ClusterOptions, Disk};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use crate::support::*;
+
+/// Returns whether the holders in the newest layout have one settled version, and no other node has one.
+fn has_converged(cluster: &Cluster, key_id: KeyId) -> bool {
+    let holders = cluster.get_holders(key_id);
+    let expected =
+        cluster.get_stored_entry(holders[0], key_id).and_then(|entry| entry.get_settled());
+    cluster.list_nodes().into_iter().all(|node_id| {
+        let entry = cluster.get_stored_entry(node_id, key_id);
+        let committed = entry.into_iter().flat_map(|entry| entry.get_committed());
+        let versions: Vec<_> = committed.map(|held| (held.id, held.get_stage())).collect();
+        let has_expected = match holders.contains(&node_id) {
+            true => expected.is_some_and(|held| versions == [(held.id, Settled)]),
+            false => versions.is_empty(),
+        };
+        has_expected && get_recovery(cluster, node_id).is_complete
+    })
+}
+
+fn restore_disks(cluster: &mut Cluster, backups: &[(NodeId, Disk)]) {
+    cluster.list_nodes().into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    for node_id in cluster.list_nodes() {
+        match backups.iter().find(|(other, _)| *other == node_id) {
+            Some((_, backup)) => cluster.restore_disk(node_id, backup),
+            None => cluster.restart_node(node_id),
+        }
+    }
+}
+
+fn take_backups(cluster: &Cluster, node_ids: &[NodeId]) -> Vec<(NodeId, Disk)> {
+    node_ids.iter().map(|node_id| (*node_id, cluster.snapshot_disk(*node_id))).collect()
+}
+
+#[test]
+fn key_converges_from_backups_of_two_ages() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let mut backups = take_backups(&cluster, &holders[..3]);
+    refresh_and_settle(&mut cluster, key_id);
+    backups.extend(take_backups(&cluster, &holders[3..4]));
+    refresh_and_settle(&mut cluster, key_id);
+    restore_disks(&mut cluster, &backups);
+    cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
+    refresh_and_settle(&mut cluster, key_id);
+}
+
+#[test]
+fn key_converges_from_backups_that_replace_disks_during_a_refresh() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let backups = take_backups(&cluster, &holders[..3]);
+    refresh_and_settle(&mut cluster, key_id);
+    drop_messages(&mut cluster, |_, _, message| {
+        matches!(get_step(message), Some(Step::Confirm(_)))
+    });
+    cluster.refresh_key(holders[0], key_id).unwrap_err();
+    assert_eq!(list_versions(&cluster, holders[4], key_id), [(2, Settled), (3, Committed)]);
+    restore_disks(&mut cluster, &backups);
+    cluster.clear_frame_hook();
+    cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
+}
+
+/// Backs up all nodes before, during and after refreshes and moves. Returns the backups in order.
+fn record_history(cluster: &mut Cluster, key_id: KeyId) -> Vec<Vec<(NodeId, Disk)>> {
+    let node_ids = cluster.list_nodes();
+    cluster.run_for(SECOND / 10);
+    let mut history = vec![take_backups(cluster, &node_ids)];
+    let mut drained = Vec::new();
+    for _ in 0..3 {
+        let holder = cluster.get_holders(key_id)[cluster.get_rng().random_range(0..5)];
+        if cluster.get_rng().random_bool(0.6) {
+            let request = cluster.create_request(Operation::RefreshKey(key_id));
+            cluster.send_request(holder, request);
+        } else {
+            cluster.change_layout(&std::mem::replace(&mut drained, vec![holder]), &[holder]);
+        }
+        let is_dealt = |cluster: &Cluster| {
+            node_ids.iter().any(|node_id| list_versions(cluster, *node_id, key_id).len() > 1)
+        };
+        cluster.wait_until("a holder has prepared a version", is_dealt);
+        let delay = Duration::from_micros(cluster.get_rng().random_range(0..12_000));
+        cluster.run_for(delay);
+        history.push(take_backups(cluster, &node_ids));
+        cluster.run_for(SECOND / 10);
+        cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
+        history.push(take_backups(cluster, &node_ids));
+        if cluster.get_rng().random_bool(0.3) {
+            cluster.retire_old_layouts();
+        }
+    }
+    history
+}
+
+/// Returns whether a version of the key has 3 shares and a certificate in `backups`.
+fn has_quorum(backups: &[(NodeId, Disk)], key_id: KeyId) -> bool {
+    let mut stages = BTreeMap::<_, Vec<Stage>>::new();
+    let entries = backups.iter().filter_map(|(_, disk)| disk.entries.get(&key_id));
+    for held in entries.flat_map(|entry| &entry.versions) {
+        stages.entry(held.id).or_default().push(held.get_stage());
+    }
+    stages
+        .values()
+        .any(|stages| stages.len() >= THRESHOLD && stages.iter().any(|stage| *stage >= Committed))
+}
+
+#[test]
+fn key_with_three_shares_converges_from_backups_of_random_ages() {
+    for seed in 0..90 {
+        let mut cluster =
+            Cluster::start(ClusterOptions { seed, node_count: 7, ..Default::default() });
+        let key_id = cluster.create_key(Scheme::Ed25519).record.key_id;
+        let history = record_history(&mut cluster, key_id);
+        let backups = loop {
+            let draw_backup =
+                |index: usize| history.choose(cluster.get_rng()).unwrap()[index].clone();
+            let backups: Vec<_> = (0..history[0].len()).map(draw_backup).collect();
+            if has_quorum(&backups, key_id) {
+                break backups;
+            }
+        };
+        restore_disks(&mut cluster, &backups);
+        cluster.submit_changes(NodeId(1), &cluster.list_changes());
+        cluster.wait_until(&format!("seed {seed} has converged"), |cluster| {
+            has_converged(cluster, key_id)
+        });
+    }
+}
+
+/// V1: only version 1 has 3 shares, and one of its holders also has version 2, which has settled.
+#[test]
+fn settle_certificate_without_three_shares_erases_no_older_version() {
+    for stage in [Prepared, Committed] {
+        let (mut cluster, _, key_id, holders) = start_with_key(5);
+        let mut backups = take_backups(&cluster, &holders[..2]);
+        let request = cluster.create_request(Operation::RefreshKey(key_id));
+        cluster.send_request(holders[0], request);
+        cluster.wait_until("version 2 has the stage", |cluster| {
+            list_versions(cluster, holders[2], key_id) == [(1, Settled), (2, stage)]
+        });
+        backups.extend(take_backups(&cluster, &holders[2..3]));
+        cluster.run_for(SECOND);
+        backups.extend(take_backups(&cluster, &holders[3..4]));
+        refresh_and_settle(&mut cluster, key_id);
+        restore_disks(&mut cluster, &backups);
+        cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
+    }
+}
