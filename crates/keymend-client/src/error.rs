@@ -48,10 +48,14 @@ pub enum Error {
 
 impl Error {
     /// Returns the code of the refusal that ended the call, or of the last one before a timeout.
+    ///
+    /// S7: a timeout has no final code, because fewer than 3 holders have given it.
     pub fn get_code(&self) -> Option<ErrorCode> {
         match self {
             Self::Refused(error) => Some(error.code),
-            Self::Timeout { last_error, .. } => last_error.as_ref()?.get_code(),
+            Self::Timeout { last_error, .. } => {
+                last_error.as_ref()?.get_code().filter(|code| code.is_retryable())
+            }
             _ => None,
         }
     }

@@ -122,8 +122,7 @@ impl PageRequest<'_> {
                 Attempt::Refused
             };
             self.attempts.insert(endpoint.node_id, attempt);
-            let refusals = self.attempts.values().filter(|attempt| **attempt == Attempt::Refused);
-            if refusals.count() >= THRESHOLD {
+            if !error.is_retryable() && self.is_refusal_final() {
                 return Err(error);
             }
             // S6: each attempt makes a whole cell scan its keys.
@@ -133,6 +132,15 @@ impl PageRequest<'_> {
             last_error = Some(error);
         }
         Ok(())
+    }
+
+    /// S7: returns whether 3 nodes that could hold a key together have refused. One zone can be
+    /// outdated or corrupt.
+    fn is_refusal_final(&self) -> bool {
+        let state = self.client.get_cluster_state();
+        let refusals = self.attempts.iter().filter(|(_, attempt)| **attempt == Attempt::Refused);
+        let nodes = refusals.filter_map(|(node_id, _)| state.get_nodes().get(node_id));
+        count_placeable(nodes.map(|node| node.zone.as_str())) >= THRESHOLD
     }
 
     /// Returns false once 3 nodes that could hold a key together have answered. Until then, it

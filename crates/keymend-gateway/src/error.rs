@@ -97,6 +97,14 @@ mod tests {
                 "DependencyTimeoutException",
                 503,
             ),
+            (
+                Error::Timeout {
+                    timeout: Duration::ZERO,
+                    last_error: Some(refuse(ErrorCode::KeyDisabled).into()),
+                },
+                "DependencyTimeoutException",
+                503,
+            ),
             (refuse(ErrorCode::InvalidExpiry), "KMSInternalException", 500),
             (refuse(ErrorCode::PermissionDenied), "AccessDeniedException", 400),
         ] {

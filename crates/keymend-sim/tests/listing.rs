@@ -8,7 +8,7 @@ use keymend_crypto::Scheme;
 use keymend_protocol::api::{ErrorCode, KeyPage, Operation, RequestError, Response};
 use keymend_protocol::cluster::{KeyStatus, KeyStatusRecord, Record};
 use keymend_protocol::key::{KeyDetails, KeyRecord};
-use keymend_protocol::list::ListMessage;
+use keymend_protocol::list::{Cursor, ListMessage};
 use keymend_protocol::message::Message;
 use keymend_protocol::{KeyId, NodeId};
 use keymend_sim::{Cluster, ClusterOptions, Verdict};
@@ -292,12 +292,27 @@ fn refuses_a_malformed_cursor() {
         .ok()
         .and_then(|page| page.next_cursor)
         .expect("a key follows");
-    let unknown_layout = [&[9], &cursor[1..]].concat();
-    for cursor in [&cursor[1..], &unknown_layout] {
+    let mut unknown_cell = cursor.to_vec();
+    unknown_cell[cursor.len() - size_of::<KeyId>() - 1] = 9;
+    for cursor in [&cursor[1..], &unknown_cell] {
         let error = read_page(&mut cluster, cursor, 1).expect_err("the cursor is invalid");
         assert_eq!(error.code, ErrorCode::InvalidRequest);
         assert!(error.message.starts_with("cursor"));
     }
+}
+
+/// S7: the node can have missed the layout.
+#[test]
+fn cursor_of_an_unknown_layout_gets_a_retryable_error() {
+    let (mut cluster, _) = start_cluster(6, 1, 2);
+    cluster.partition_nodes(&[ENTRY_NODE]);
+    let layout = cluster.get_cluster_state().propose_layout(&[], &[NodeId(6)]);
+    let change = cluster.sign_records(vec![layout.expect("5 nodes remain")]);
+    cluster.submit_changes(NodeId(2), &[change]);
+    let state = cluster.get_node(NodeId(2)).get_cluster_state();
+    let cursor = Cursor::decode(state, &[]).expect("a layout exists").encode();
+    let error = read_page(&mut cluster, &cursor, 1).expect_err("the layout is unknown");
+    assert_eq!(error.code, ErrorCode::Unavailable);
 }
 
 /// L4: the new cell has answered before the keys arrived, and the old one no longer counts.

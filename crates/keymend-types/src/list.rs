@@ -78,10 +78,17 @@ impl Filter {
         namespace: Option<Namespace>,
         cursor: Cursor,
     ) -> Result<Self, RequestError> {
-        let placement = cluster
-            .get_layout(cursor.layout)
-            .filter(|placement| cursor.cell_offset < placement.get_layout().cells.len())
-            .ok_or_else(|| reject_cursor(&cursor.encode()))?;
+        // S7: the cursor can come from a node that has a newer cluster state.
+        let placement = cluster.get_layout(cursor.layout).ok_or_else(|| {
+            let number = cursor.layout.number;
+            let message = format!(
+                "cursor names an unknown layout {number}: the cluster state is outdated, or the cursor is of another cluster"
+            );
+            RequestError::new(ErrorCode::Unavailable, message)
+        })?;
+        if cursor.cell_offset >= placement.get_layout().cells.len() {
+            return Err(reject_cursor(&cursor.encode()));
+        }
         Ok(Self { namespace, cursor, placement: placement.clone() })
     }
 

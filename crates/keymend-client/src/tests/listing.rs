@@ -128,3 +128,23 @@ async fn one_page_with_a_tiny_frontier_does_not_prolong_a_scan() {
         assert!(page_count < 10);
     }
 }
+
+/// S7: a zone that has missed the client's enrolment refuses it.
+#[tokio::test]
+async fn refusals_of_one_zone_do_not_end_a_listing() {
+    let cluster = MockCluster::start().await;
+    let shared = std::sync::Arc::downgrade(&cluster.shared);
+    cluster.set_script(move |arrival_index, _, response| {
+        let log = shared.upgrade().unwrap().log.lock().clone();
+        let is_outdated = |node_id| get_zone(node_id) == "zone-0";
+        let refusal_count = log.iter().filter(|(node_id, _)| is_outdated(*node_id)).count();
+        match is_outdated(log[arrival_index].0) {
+            true => super::signing::refuse(ErrorCode::Unauthenticated),
+            // The client then asks every node of the zone.
+            false if refusal_count < 3 => super::signing::refuse(ErrorCode::Unavailable),
+            false => Reply::Answer(response),
+        }
+    });
+    let page = cluster.create_client().list_keys(None, Bytes::new(), 1).await;
+    assert_eq!(page.map(|page| page.keys.len()), Ok(1));
+}
