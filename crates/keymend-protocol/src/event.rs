@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::api::Request;
-use crate::key::{CertifiedRecord, KeyEntry, KeyRecord};
+use crate::key::{CertifiedRecord, KeyDetails, KeyEntry, KeyRecord};
 use crate::route::{AuthorizedRequest, Requester};
 use crate::{BootId, KeyId, NodeId};
 
@@ -30,6 +30,8 @@ pub(crate) enum Event {
     RequestAuthorized(Box<AuthorizedRequest>),
     /// This node's versions cannot serve `request`, but those of another holder may.
     RequestUnserved { requester: Requester, request: Box<Request> },
+    /// A holder has answered a forwarded read with `key`. Its status is unconfirmed.
+    KeyFound { requester: Requester, key: KeyDetails },
     /// The settle certificate of a version that the node held has become durable.
     VersionSettled(Arc<KeyRecord>),
     /// `sender`, which can be this node, has a reason to think that this node's entry is outdated.

@@ -110,9 +110,8 @@ impl Frame {
             Message::Sign(message) => message.get_priority(),
             Message::Route(message) => message.get_priority(),
             Message::Reconcile(message) => message.get_priority(),
-            Message::List(_) | Message::Deal(_) | Message::Settle(_) | Message::Repair(_) => {
-                Priority::Background
-            }
+            Message::List(message) => message.get_priority(),
+            Message::Deal(_) | Message::Settle(_) | Message::Repair(_) => Priority::Background,
         }
     }
 }

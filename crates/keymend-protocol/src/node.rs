@@ -124,6 +124,7 @@ impl Node {
                     self.lifecycle.start_waiting_dealings(context, reconciler)
                 }
                 Timer::Listing(listing_id) => self.listings.finish_listing(context, listing_id),
+                Timer::Poll(poll_id) => self.listings.polls.repeat_requests(context, poll_id),
                 Timer::Link(timer) => link::handle_timer(context, timer),
                 Timer::Sweep(timer) => {
                     self.sweep.handle_timer(context, reconciler, &self.lifecycle, timer)
@@ -356,6 +357,9 @@ impl Node {
             Event::RequestUnserved { requester, request } => {
                 self.routes.reroute_request(context, reconciler, requester, *request)
             }
+            Event::KeyFound { requester, key } => {
+                self.listings.polls.confirm_key(context, requester, key)
+            }
             Event::KeySuspected { sender, key_id } => {
                 reconciler.check_key_for(context, sender, key_id)
             }
@@ -469,7 +473,12 @@ impl Node {
                 return self.lifecycle.transfers.serve_request(context, requester, request);
             }
             Service::KeyDetails(certified) => {
-                Ok(Response::Key(health::describe_key(context, reconciler, certified)))
+                let key = health::describe_key(context, reconciler, certified);
+                // S7: an entry node polls the holders itself.
+                if matches!(requester.origin, Origin::Client(_)) {
+                    return self.listings.polls.confirm_key(context, requester, key);
+                }
+                Ok(Response::Key(key))
             }
             Service::NameConflict(_, [first, second]) => {
                 let message = format!("the name has two keys, key_id {first} and key_id {second}");

@@ -1,5 +1,7 @@
 //! What a node reports about itself: its status, and its state per key.
 
+use std::ops::Bound;
+
 use bytes::Bytes;
 
 use crate::api::{
@@ -257,15 +259,9 @@ impl NodeView<'_> {
         } else {
             KeyId(cursor.try_into().map_err(invalid_cursor)?)
         };
-        let mut stored =
-            self.context.keys.get_entries().range(start..).map(|(key_id, _)| *key_id).peekable();
-        let mut unrecovered = self.reconciler.list_task_keys(start).peekable();
         let mut keys = Vec::new();
-        for scanned_count in 0.. {
-            let Some(key_id) = stored.peek().into_iter().chain(unrecovered.peek()).min().copied()
-            else {
-                break;
-            };
+        let key_ids = self.reconciler.list_known_keys(self.context, Bound::Included(start));
+        for (scanned_count, key_id) in key_ids.enumerate() {
             if keys.len() >= limit || scanned_count >= self.context.limits.inspection_scanned_keys {
                 return Ok(InspectionPage {
                     report_part: None,
@@ -274,8 +270,6 @@ impl NodeView<'_> {
                     is_last: false,
                 });
             }
-            stored.next_if_eq(&key_id);
-            unrecovered.next_if_eq(&key_id);
             keys.extend(self.matches_filter(filter, &key_id).then(|| report_key(&key_id)));
         }
         Ok(InspectionPage { report_part: None, keys, next_cursor: Bytes::new(), is_last: true })

@@ -23,6 +23,8 @@ pub(crate) enum Timer {
     WaitingDealings,
     /// The listing with this ID accepts no further scan.
     Listing(u64),
+    /// The status poll with this ID asks its holders again.
+    Poll(u64),
     Link(LinkTimer),
     Sweep(SweepTimer),
     /// The state of a holder may have changed.

@@ -97,7 +97,8 @@ pub(crate) fn is_key_at_risk(
 /// Returns whether this node, or each of 3 other holders, has failed to repair `key_id` for good
 /// or is removed.
 ///
-/// The answer can be seconds old. A request fails only on 3 holders' answers to it (S7).
+/// This is a hint for routing, and errs in both directions. An error or a status needs 3 holders'
+/// answers to the request (S7).
 pub(crate) fn is_key_unrecoverable(
     context: &Context,
     reconciler: &Reconciler,
@@ -122,13 +123,15 @@ pub(crate) fn is_key_unrecoverable(
             .is_some_and(|record| record.holders.iter().filter(has_lost_share).count() >= THRESHOLD)
 }
 
-/// Adds the key's status, as this node sees it, to `certified`.
+/// Adds the operators' status to `certified`, or `unrecoverable` if this node knows the key only as lost.
 pub(crate) fn describe_key(
     context: &Context,
     reconciler: &Reconciler,
     certified: CertifiedRecord,
 ) -> KeyDetails {
-    let is_unrecoverable = is_key_unrecoverable(context, reconciler, &certified.record.key_id);
+    let key_id = &certified.record.key_id;
+    let is_unrecoverable =
+        reconciler.is_unrecoverable(key_id) && context.find_settled(key_id).is_none();
     KeyDetails::new(certified, &context.cluster, is_unrecoverable)
 }
 

@@ -6,7 +6,7 @@ use keymend_crypto::THRESHOLD;
 
 use super::Frontier;
 use crate::cluster::ClusterState;
-use crate::key::{CertifiedRecord, Stage};
+use crate::key::{CertifiedRecord, KeyDetails, Stage};
 use crate::{KeyId, NodeId};
 
 /// The distinct reports of each key. Holders can differ in their version or their certificate.
@@ -20,10 +20,17 @@ pub(super) struct Candidate {
     pub(super) sender: NodeId,
     /// How many holders of `key` reported it.
     holder_count: usize,
+    /// How many of them have stored it, with their shares.
+    share_count: usize,
     is_verified: bool,
 }
 
 impl Candidate {
+    /// V2, S7: returns whether the scans have shown all that a poll would.
+    pub(super) fn is_confirmed(&self) -> bool {
+        self.share_count >= THRESHOLD
+    }
+
     /// One of 3 holders is correct, and has verified the certificate before storing it.
     fn is_genuine(&self) -> bool {
         self.is_verified || self.holder_count >= THRESHOLD
@@ -40,12 +47,23 @@ impl Candidates {
     }
 
     /// Adds the only report of `sender` about a key.
-    pub(super) fn insert_report(&mut self, sender: NodeId, key: CertifiedRecord) {
+    pub(super) fn insert_report(&mut self, sender: NodeId, key: KeyDetails) {
         let holder_count = usize::from(key.record.holders.contains(&sender));
+        let share_count = if key.is_unrecoverable() { 0 } else { holder_count };
+        let key = key.certified;
         let candidates = self.0.entry(key.record.key_id).or_default();
         match candidates.iter_mut().find(|candidate| candidate.key == key) {
-            Some(candidate) => candidate.holder_count += holder_count,
-            None => candidates.push(Candidate { key, sender, holder_count, is_verified: false }),
+            Some(candidate) => {
+                candidate.holder_count += holder_count;
+                candidate.share_count += share_count;
+            }
+            None => candidates.push(Candidate {
+                key,
+                sender,
+                holder_count,
+                share_count,
+                is_verified: false,
+            }),
         }
     }
 
@@ -73,10 +91,13 @@ impl Candidates {
         }
     }
 
-    /// Returns one genuine report of each key, in the order of the key IDs.
-    pub(super) fn into_genuine(self) -> impl Iterator<Item = CertifiedRecord> {
-        (self.0.into_values())
-            .filter_map(|candidates| candidates.into_iter().find(Candidate::is_genuine))
-            .map(|candidate| candidate.key)
+    /// Returns one genuine report of each key, in the order of the key IDs: a confirmed one, or else
+    /// that of the highest version.
+    pub(super) fn into_genuine(self) -> impl Iterator<Item = Candidate> {
+        self.0.into_values().filter_map(|candidates| {
+            candidates.into_iter().filter(Candidate::is_genuine).max_by_key(|candidate| {
+                (candidate.is_confirmed(), candidate.key.record.layout, candidate.key.record.number)
+            })
+        })
     }
 }

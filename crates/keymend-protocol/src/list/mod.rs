@@ -5,9 +5,11 @@
 //! cost of a page depends on neither the number of cells nor the number of keys.
 //!
 //! Each key comes with its settle certificate, which the client verifies (P8). The entry node drops
-//! forged reports first, so that they cannot make the client reject the page.
+//! forged reports first, so that they cannot make the client reject the page. A key that fewer
+//! than 3 scans show with a share gets its status from a [`poll`], like a key that is read.
 
 mod candidates;
+mod poll;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -20,7 +22,11 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use self::candidates::{Candidate, Candidates};
-use crate::api::{ErrorCode, Operation, Request, RequestError, Response, WaitList, WaitReason};
+pub use self::poll::Holding;
+use self::poll::Polls;
+use crate::api::{
+    ErrorCode, MAX_PAGE_SIZE, Operation, Request, RequestError, Response, WaitList, WaitReason,
+};
 use crate::cluster::{ClusterState, LayoutId, count_placeable};
 use crate::conclusion::Conclusion;
 use crate::key::{CertifiedRecord, HeldVersion, KeyDetails, KeyEntry};
@@ -37,7 +43,7 @@ const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a page that is already complete waits for the remaining nodes.
 const GRACE_PERIOD: Duration = Duration::from_millis(50);
 
-/// A message of a listing.
+/// A message of a listing, or of a poll for statuses.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ListMessage {
     /// Asks for the receiver's next keys after the request's cursor.
@@ -58,6 +64,31 @@ pub enum ListMessage {
         /// `None` if the sender refuses, or may lack keys that it should hold.
         scan: Option<Scan>,
     },
+    /// Asks what the receiver has of some keys.
+    HoldingRequest {
+        /// Chosen by the entry node.
+        poll_id: u64,
+        /// At most the keys of one page.
+        key_ids: Vec<KeyId>,
+    },
+    /// The answer.
+    HoldingResponse {
+        /// Echoes the request.
+        poll_id: u64,
+        /// One for each of the keys.
+        holdings: Vec<Holding>,
+    },
+}
+
+impl ListMessage {
+    /// R9: a read has the priority of a signature, and a page does not.
+    pub(crate) fn get_priority(&self) -> Priority {
+        match self {
+            Self::HoldingRequest { key_ids, .. } if key_ids.len() == 1 => Priority::Signing,
+            Self::HoldingResponse { holdings, .. } if holdings.len() == 1 => Priority::Signing,
+            _ => Priority::Background,
+        }
+    }
 }
 
 /// The matching keys of one node, from the cursor to `frontier`.
@@ -71,6 +102,7 @@ pub struct Scan {
 #[derive(Default)]
 pub(crate) struct Listings {
     open: BTreeMap<u64, Listing>,
+    pub(crate) polls: Polls,
 }
 
 /// A page for which this node is the entry node.
@@ -82,10 +114,6 @@ struct Listing {
     awaited: BTreeSet<NodeId>,
     frontiers: BTreeMap<NodeId, Frontier>,
     candidates: Candidates,
-    /// The keys that one of their holders has reported as unrecoverable.
-    unrecoverable: BTreeSet<KeyId>,
-    /// How many holders have listed each key with another status.
-    refutation_counts: BTreeMap<KeyId, usize>,
     /// The layouts that were active at the start.
     layouts: Vec<LayoutId>,
     timer: TimerId,
@@ -128,13 +156,7 @@ impl Listing {
         if is_valid {
             for key in keys {
                 if !cluster.is_key_destroyed(&key.record.key_id, self.started_at_ms) {
-                    let is_holder = key.record.holders.contains(&sender);
-                    if is_holder && key.is_unrecoverable() {
-                        self.unrecoverable.insert(key.record.key_id);
-                    } else if is_holder {
-                        *self.refutation_counts.entry(key.record.key_id).or_default() += 1;
-                    }
-                    self.candidates.insert_report(sender, key.certified);
+                    self.candidates.insert_report(sender, key);
                 }
             }
             self.frontiers.insert(sender, frontier);
@@ -145,6 +167,7 @@ impl Listing {
     /// Returns the highest frontier up to which at least 3 holders of every key have reported.
     ///
     /// A confirmed key is settled on 3 of its 5 holders (V2), so one of those 3 has reported it.
+    /// A holder that has lost its share reports the key once it has found it unrecoverable.
     /// Up to 2 holders that report a low frontier cannot slow the listing down.
     fn find_frontier(&self, context: &Context) -> Option<Frontier> {
         let cluster = &context.cluster;
@@ -199,6 +222,15 @@ impl Listings {
             ListMessage::ScanResponse { listing_id, scan } => {
                 self.merge_scan(context, sender, listing_id, scan);
             }
+            ListMessage::HoldingRequest { poll_id, key_ids } => {
+                let holdings = (key_ids.into_iter().take(MAX_PAGE_SIZE as usize))
+                    .map(|key_id| Holding::new(context, reconciler, key_id))
+                    .collect();
+                context.send_message(sender, ListMessage::HoldingResponse { poll_id, holdings });
+            }
+            ListMessage::HoldingResponse { poll_id, holdings } => {
+                self.polls.merge_holdings(context, sender, poll_id, holdings);
+            }
         }
     }
 
@@ -210,7 +242,7 @@ impl Listings {
     ) -> Result<(), RequestError> {
         let (namespace, cursor, limit) = authorize_listing(context, request)?;
         // S6
-        if self.open.len() >= context.limits.open_listings {
+        if self.open.len() + self.polls.count_pages() >= context.limits.open_listings {
             let message = format!(
                 "node_id {} has {} open listings",
                 context.id, context.limits.open_listings
@@ -244,8 +276,6 @@ impl Listings {
             awaited,
             frontiers: BTreeMap::new(),
             candidates: Candidates::default(),
-            unrecoverable: BTreeSet::new(),
-            refutation_counts: BTreeMap::new(),
             layouts: context
                 .cluster
                 .get_active_layouts()
@@ -349,30 +379,25 @@ impl Listings {
         let Some(listing) = self.open.remove(&listing_id) else { return };
         context.cancel_timer(listing.timer);
         let requester = listing.requester;
-        let describe_key = |key: CertifiedRecord| {
-            // S7: only the last 2 holders list a lost key, so their report stands unless 3 refute it.
-            let is_unrecoverable = listing.unrecoverable.contains(&key.record.key_id)
-                && listing.refutation_counts.get(&key.record.key_id) < Some(&THRESHOLD);
-            KeyDetails::new(key, &context.cluster, is_unrecoverable)
+        let Some(frontier) = frontier else {
+            let message = format!(
+                "cannot list cell_id {}: more than 2 holders of some keys are silent or recovering, or a layout is omitted or was just retired",
+                listing.filter.get_cell_id()
+            );
+            let error = RequestError::new(ErrorCode::Unavailable, message);
+            return context.send_response(requester, Err(error));
         };
-        let result = match frontier {
-            Some(frontier) => Ok(Response::KeyPage(listing.filter.build_page(
-                listing.candidates.into_genuine().map(describe_key),
-                frontier,
-                listing.limit,
-            ))),
-            None => Err(RequestError::new(
-                ErrorCode::Unavailable,
-                format!(
-                    "cannot list cell_id {}: more than 2 holders of some keys are silent or recovering, or a layout is omitted or was just retired",
-                    listing.filter.get_cell_id()
-                ),
-            )),
-        };
-        context.send_response(requester, result);
+        let mut confirmed = BTreeSet::new();
+        let keys = listing.candidates.into_genuine().map(|report| {
+            confirmed.extend(report.is_confirmed().then_some(report.key.record.key_id));
+            KeyDetails::new(report.key, &context.cluster, false)
+        });
+        let page = listing.filter.build_page(keys, frontier, listing.limit);
+        self.polls.confirm_keys(context, requester, Response::KeyPage(page), &confirmed);
     }
 
     pub(crate) fn collect_waits(&self, waits: &mut WaitList) {
+        self.polls.collect_waits(waits);
         for listing in self.open.values() {
             let reason = match listing.phase {
                 Phase::Scanning | Phase::GracePeriod => WaitReason::Scans,
@@ -418,9 +443,10 @@ fn scan_keys(
     }
     let start = cursor.after.map_or(Bound::Unbounded, Bound::Excluded);
     let mut keys = Vec::new();
-    let entries = context.keys.get_entries().range((start, Bound::Unbounded));
-    for (scanned_count, (&key_id, entry)) in (1..).zip(entries) {
-        let key = find_settled_record(entry).filter(|key| filter.is_match(&key.record));
+    for (scanned_count, key_id) in (1..).zip(reconciler.list_known_keys(context, start)) {
+        let key = (context.keys.get_entry(&key_id).and_then(find_settled_record))
+            .or_else(|| reconciler.find_lost_record(&key_id).cloned())
+            .filter(|key| filter.is_match(&key.record));
         keys.extend(key.map(|key| health::describe_key(context, reconciler, key)));
         if keys.len() >= max_key_count.min(context.limits.listing_keys_per_scan)
             || scanned_count == context.limits.listing_scanned_keys

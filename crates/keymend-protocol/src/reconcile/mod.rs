@@ -11,6 +11,7 @@ mod follow_up;
 mod input;
 mod invariant;
 mod inventory;
+mod known_keys;
 mod listing;
 mod page;
 mod pull;

@@ -3,11 +3,12 @@
 use keymend_crypto::THRESHOLD;
 
 use super::forward::Route;
-use super::{Answer, Routes, RoutingResult, find_used_key, is_dealing};
+use super::{Answer, Routes, RoutingResult, is_dealing};
 use crate::api::{ErrorCode, Operation, RequestError, Response};
 use crate::attempts::{Cause, Token};
 use crate::cluster::{ClusterState, Holders, has_quorum};
 use crate::conclusion::Conclusion;
+use crate::event::Event;
 use crate::key::{KeyDetails, Stage};
 use crate::{Context, KeyId, NodeId, Priority, Seed};
 
@@ -25,32 +26,24 @@ pub(crate) struct CheckedResponse {
 impl Route {
     /// S7: once 3 holders of one layout have lost their shares, the other 2 cannot sign.
     fn find_loss_error(&self) -> Option<RequestError> {
-        let key_id = find_used_key(&self.request.item.operation)?;
         let node_ids = self.placements.iter().find_map(|holders| {
             let lost = self.unrecoverable.iter().filter(|node_id| holders.contains(node_id));
             let node_ids: Vec<_> = lost.map(NodeId::to_string).collect();
             (node_ids.len() >= THRESHOLD).then(|| node_ids.join(", "))
         })?;
+        let key = (self.request.item.operation.get_key_id())
+            .map_or("the key of this request_id or name".into(), |id| format!("key_id {id}"));
         let message = format!(
-            "key_id {key_id} is unrecoverable: holders {node_ids} have lost their shares, and fewer than {THRESHOLD} remain"
+            "{key} is unrecoverable: holders {node_ids} have lost their shares, and fewer than {THRESHOLD} remain"
         );
         Some(RequestError::new(ErrorCode::KeyUnrecoverable, message))
     }
 
-    /// S7: records the verified `key` from `holder`, and returns whether it ends the request.
+    /// I4: records the verified `key` from `holder`, and returns whether it ends the search.
     fn admit_key(&mut self, cluster: &ClusterState, holder: NodeId, key: &KeyDetails) -> bool {
         let operation = &self.request.item.operation;
-        if matches!(operation, Operation::GetNamedKey { .. } | Operation::CreateNamedKey { .. })
-            && !self.name_votes.admit_key(cluster, key, Some(holder))
-        {
-            return false;
-        }
-        if operation.is_key_read() && key.is_unrecoverable() {
-            self.loss_report = Some(key.clone());
-            return false;
-        }
-        self.refuting_holders.insert(holder);
-        self.loss_report.is_none() || self.refuting_holders.len() >= THRESHOLD
+        !matches!(operation, Operation::GetNamedKey { .. } | Operation::CreateNamedKey { .. })
+            || self.name_votes.admit_key(cluster, key, Some(holder))
     }
 }
 
@@ -127,17 +120,8 @@ impl Routes {
         let key_id = operation.get_key_id().copied().unwrap_or(KeyId::new(seed, [0; 24]));
         let mut holders = context.cluster.list_possible_former_holders(&key_id, &route.absent);
         if holders.is_empty() {
-            let message = match operation {
-                Operation::GetNamedKey { namespace, name } => {
-                    format!("namespace {namespace} has no key with the name {name}")
-                }
-                _ => format!("key_id {key_id} does not exist"),
-            };
-            return self.finish_route(
-                context,
-                route_id,
-                Err(RequestError::new(ErrorCode::KeyNotFound, message)),
-            );
+            let error = create_absence_error(context, operation, key_id);
+            return self.finish_route(context, route_id, Err(error));
         }
         holders.retain(|holder| {
             *holder != context.id
@@ -210,6 +194,7 @@ impl Routes {
         }
         let Some(route) = self.forwarded.get_mut(&route_id) else { return };
         route.verifying_count -= 1;
+        let is_read = route.request.item.operation.is_key_read();
         let Some(mut response) = response else {
             return self.ask_holders(context, route_id, Cause::Failure);
         };
@@ -220,15 +205,19 @@ impl Routes {
             }
         }
         token.into_iter().for_each(|token| self.budget.refund_token(token));
-        self.finish_route(context, route_id, Ok(response));
+        match response {
+            Response::Key(key) if is_read => {
+                if let Some(route) = self.remove_route(context, route_id) {
+                    context.emit_event(Event::KeyFound { requester: route.requester, key });
+                }
+            }
+            response => self.finish_route(context, route_id, Ok(response)),
+        }
     }
 
-    /// Returns an unrefuted `loss_report`, or a retryable error, because fewer than 3 holders agree.
+    /// Returns a retryable error, because fewer than 3 holders agree.
     pub(super) fn fail_route(&mut self, context: &mut Context, route_id: u64) {
         let Some(route) = self.forwarded.get(&route_id) else { return };
-        if let Some(key) = route.loss_report.clone() {
-            return self.finish_route(context, route_id, Ok(Response::Key(key)));
-        }
         let message = route
             .errors
             .last()
@@ -242,4 +231,23 @@ impl Routes {
         );
         self.finish_route(context, route_id, Err(error));
     }
+}
+
+/// Returns the error for an `operation` whose key no holder has. For a name, `key_id` has its seed only.
+fn create_absence_error(context: &Context, operation: &Operation, key_id: KeyId) -> RequestError {
+    let Operation::GetNamedKey { namespace, name } = operation else {
+        return RequestError::new(
+            ErrorCode::KeyNotFound,
+            format!("key_id {key_id} does not exist"),
+        );
+    };
+    // I4: a destroyed key keeps its name.
+    let statuses = context.cluster.get_key_statuses().range(key_id..);
+    let mut key_ids = statuses.take_while(|(other, _)| other.get_seed() == key_id.get_seed());
+    let refusal =
+        key_ids.find_map(|(other, _)| context.check_key_status(&Operation::GetKey(*other)).err());
+    refusal.unwrap_or_else(|| {
+        let message = format!("namespace {namespace} has no key with the name {name}");
+        RequestError::new(ErrorCode::KeyNotFound, message)
+    })
 }

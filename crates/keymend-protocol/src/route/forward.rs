@@ -11,7 +11,7 @@ use crate::api::{ErrorCode, Operation, Request, RequestError, Response};
 use crate::attempts::{Cause, Situation, Token, plan_attempts};
 use crate::cluster::Holders;
 use crate::conclusion::Conclusion;
-use crate::key::{KeyDetails, NameVotes};
+use crate::key::NameVotes;
 use crate::link::HEARTBEAT_INTERVAL;
 use crate::schedule::{Timer, TimerId};
 use crate::sign::SignMessage;
@@ -39,7 +39,7 @@ impl From<RoutingTimer> for Timer {
 }
 
 pub(super) struct Route {
-    requester: Requester,
+    pub(super) requester: Requester,
     pub(super) request: Request,
     /// The holders in each active layout.
     pub(super) placements: Vec<Holders>,
@@ -53,10 +53,6 @@ pub(super) struct Route {
     /// Whether the holders in retired layouts have been added to `untried`.
     pub(super) includes_retired_layouts: bool,
     pub(super) unrecoverable: BTreeSet<NodeId>,
-    /// A holder's answer to a read with the status `unrecoverable`. It stands unless 3 refute it.
-    pub(super) loss_report: Option<KeyDetails>,
-    /// The holders that served the key with another status after `loss_report`.
-    pub(super) refuting_holders: BTreeSet<NodeId>,
     pub(super) name_votes: NameVotes,
     pub(super) errors: Vec<RequestError>,
     hedge_timer: Option<TimerId>,
@@ -158,9 +154,7 @@ impl Routes {
             absent: select_own_id(matches!(own_answer, Answer::Absent)),
             includes_retired_layouts: false,
             unrecoverable: select_own_id(matches!(own_answer, Answer::Unrecoverable)),
-            loss_report: None,
             name_votes: NameVotes::default(),
-            refuting_holders: BTreeSet::new(),
             errors: Vec::new(),
             hedge_timer: None,
         };
@@ -296,14 +290,19 @@ impl Routes {
         }
     }
 
+    pub(super) fn remove_route(&mut self, context: &mut Context, route_id: u64) -> Option<Route> {
+        let route = self.forwarded.remove(&route_id)?;
+        route.hedge_timer.into_iter().for_each(|timer| context.cancel_timer(timer));
+        Some(route)
+    }
+
     pub(super) fn finish_route(
         &mut self,
         context: &mut Context,
         route_id: u64,
         result: Result<Response, RequestError>,
     ) {
-        let Some(route) = self.forwarded.remove(&route_id) else { return };
-        route.hedge_timer.into_iter().for_each(|timer| context.cancel_timer(timer));
+        let Some(route) = self.remove_route(context, route_id) else { return };
         if let Err(error) = &result
             && error.code.is_retryable()
         {

@@ -1,10 +1,10 @@
 //! Which subsystem serves a request, and the authorization of those that have none of their own.
 
-use super::{Requester, Routes, RoutingResult, find_used_key};
+use super::{Requester, Routes, RoutingResult, find_key_by_seed, find_used_key};
 use crate::api::{ErrorCode, InspectFilter, Operation, Request, RequestError};
 use crate::event::Event;
 use crate::health::is_key_unrecoverable;
-use crate::key::CertifiedRecord;
+use crate::key::{CertifiedRecord, HeldVersion};
 use crate::reconcile::Reconciler;
 use crate::{Context, KeyId, Namespace, Priority, Seed};
 
@@ -23,7 +23,7 @@ pub(crate) enum Service {
     Dealing(Namespace),
     /// It takes a step of an import or a backup in this namespace.
     Transfer(Namespace),
-    /// It returns this settled version.
+    /// It returns this settled version, with the status that the holders confirm.
     KeyDetails(CertifiedRecord),
     /// I4: it names both keys of a name that was created again before its lost key was restored.
     NameConflict(Namespace, [KeyId; 2]),
@@ -46,8 +46,8 @@ pub(crate) fn select_handler(
 ) -> Handler {
     let operation = &request.item.operation;
     // The holders that lost their shares must confirm it.
-    if find_used_key(operation)
-        .is_some_and(|key_id| is_key_unrecoverable(context, reconciler, key_id))
+    if find_used_key(context, reconciler, request)
+        .is_some_and(|key_id| is_key_unrecoverable(context, reconciler, &key_id))
     {
         return Handler::OtherHolder;
     }
@@ -66,10 +66,11 @@ pub(crate) fn select_handler(
         Operation::Transfer { namespace, .. } => Some(Service::Transfer(*namespace)),
         Operation::RefreshKey(key_id) => (context.find_settled(key_id))
             .map(|version| Service::Dealing(version.record.descriptor.namespace)),
-        Operation::GetKey(key_id) => (context.find_settled(key_id))
-            .and_then(|version| version.to_certified().map(Service::KeyDetails)),
+        Operation::GetKey(key_id) => {
+            find_record(context, reconciler, key_id).map(Service::KeyDetails)
+        }
         Operation::GetNamedKey { namespace, name } => {
-            select_named_key(context, name.derive_seed(*namespace))
+            select_named_key(context, reconciler, name.derive_seed(*namespace))
         }
         Operation::InspectKeys { filter: InspectFilter::Report, cursor, salt, .. } => {
             Some(Service::Report { cursor: cursor.clone(), challenge: salt.unwrap_or_default() })
@@ -79,9 +80,19 @@ pub(crate) fn select_handler(
     service.map_or(Handler::OtherHolder, Handler::Authorized)
 }
 
-fn select_named_key(context: &Context, seed: Seed) -> Option<Service> {
-    let key_id = context.keys.find_by_seed(seed, None)?;
-    let key = context.find_settled(&key_id)?.to_certified()?;
+/// Returns this node's settled version of `key_id`, or else the one that it has failed to repair.
+fn find_record(
+    context: &Context,
+    reconciler: &Reconciler,
+    key_id: &KeyId,
+) -> Option<CertifiedRecord> {
+    (context.find_settled(key_id).and_then(HeldVersion::to_certified))
+        .or_else(|| reconciler.find_lost_record(key_id).cloned())
+}
+
+fn select_named_key(context: &Context, reconciler: &Reconciler, seed: Seed) -> Option<Service> {
+    let key_id = find_key_by_seed(context, reconciler, seed)?;
+    let key = find_record(context, reconciler, &key_id)?;
     let other = context.keys.find_by_seed(seed, Some(key_id));
     Some(match other.filter(|other| context.find_settled(other).is_some()) {
         Some(other) => Service::NameConflict(key.record.descriptor.namespace, [key_id, other]),

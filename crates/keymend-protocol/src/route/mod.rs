@@ -178,7 +178,7 @@ impl Routes {
         request: Request,
     ) {
         let key_id = request.item.operation.get_key_id();
-        let used_key_id = find_used_key(&request.item.operation);
+        let used_key_id = find_used_key(context, reconciler, &request);
         let is_absent = match &request.item.operation {
             Operation::GetNamedKey { namespace, name } => {
                 is_seed_absent(context, reconciler, name.derive_seed(*namespace))
@@ -188,7 +188,7 @@ impl Routes {
         };
         let answer = if is_absent {
             Answer::Absent
-        } else if used_key_id.is_some_and(|key_id| reconciler.is_unrecoverable(key_id)) {
+        } else if used_key_id.is_some_and(|key_id| reconciler.is_unrecoverable(&key_id)) {
             Answer::Unrecoverable
         } else {
             Answer::Unable
@@ -214,9 +214,22 @@ fn is_seed_absent(context: &Context, reconciler: &Reconciler, seed: Seed) -> boo
         && health::is_certainly_absent(context, reconciler, &lowest_key_id)
 }
 
-/// Returns the key of which `operation` needs 3 shares. A read needs one holder's record only.
-fn find_used_key(operation: &Operation) -> Option<&KeyId> {
-    operation.get_key_id().filter(|_| !matches!(operation, Operation::GetKey(_)))
+/// Returns the key of which `request` needs 3 shares. A repeated creation confirms its key again.
+fn find_used_key(context: &Context, reconciler: &Reconciler, request: &Request) -> Option<KeyId> {
+    match &request.item.operation {
+        Operation::CreateKey { .. } | Operation::CreateNamedKey { .. } => {
+            find_key_by_seed(context, reconciler, request.get_placement_seed()?)
+        }
+        Operation::GetKey(_) => None,
+        operation => operation.get_key_id().copied(),
+    }
+}
+
+/// Returns the key with `seed` that has settled on this node, or else one that it has found lost.
+fn find_key_by_seed(context: &Context, reconciler: &Reconciler, seed: Seed) -> Option<KeyId> {
+    let stored = context.keys.find_by_seed(seed, None);
+    (stored.filter(|key_id| context.find_settled(key_id).is_some()))
+        .or_else(|| reconciler.find_lost_key(seed))
 }
 
 fn is_dealing(operation: &Operation) -> bool {

@@ -13,6 +13,7 @@ mod governance;
 mod holder_counts;
 mod imports;
 mod key_loss;
+mod key_statuses;
 mod limits;
 mod links;
 mod lying_peers;

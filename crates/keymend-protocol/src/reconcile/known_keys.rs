@@ -1,0 +1,39 @@
+//! What reads, listings and reports take from the tasks: the keys of which the node stores nothing.
+
+use std::ops::Bound::{self, Unbounded};
+
+use super::Reconciler;
+use crate::key::{CertifiedRecord, Stage};
+use crate::{Context, KeyId, Seed};
+
+impl Reconciler {
+    /// Returns the keys from `start` that have an entry or a task, in ascending order.
+    pub(crate) fn list_known_keys(
+        &self,
+        context: &Context,
+        start: Bound<KeyId>,
+    ) -> impl Iterator<Item = KeyId> {
+        let stored = context.keys.get_entries().range((start, Unbounded));
+        let mut stored = stored.map(|(key_id, _)| *key_id).peekable();
+        let mut tasks = self.tasks.range((start, Unbounded)).map(|(key_id, _)| *key_id).peekable();
+        std::iter::from_fn(move || {
+            let key_id = *stored.peek().into_iter().chain(tasks.peek()).min()?;
+            stored.next_if_eq(&key_id);
+            tasks.next_if_eq(&key_id);
+            Some(key_id)
+        })
+    }
+
+    /// Returns the highest settled version of `key_id`, if this node has found the key unrecoverable.
+    pub(crate) fn find_lost_record(&self, key_id: &KeyId) -> Option<&CertifiedRecord> {
+        let task = self.tasks.get(key_id).filter(|_| self.is_unrecoverable(key_id))?;
+        task.records.values().rfind(|known| known.certificate.get_stage() == Stage::Settled)
+    }
+
+    /// Returns a key with `seed` that this node has found unrecoverable.
+    pub(crate) fn find_lost_key(&self, seed: Seed) -> Option<KeyId> {
+        self.list_task_keys(KeyId::new(seed, [0; 24]))
+            .take_while(|key_id| key_id.get_seed() == seed)
+            .find(|key_id| self.is_unrecoverable(key_id))
+    }
+}

@@ -1,0 +1,229 @@
+//! V2, S7: a read or a listing returns a key only with a status on which 3 holders agree now.
+
+use keymend_crypto::Scheme;
+use keymend_protocol::api::{ErrorCode, Operation, Response};
+use keymend_protocol::cluster::KeyStatus;
+use keymend_protocol::key::EffectiveStatus::{self, Enabled, Unrecoverable};
+use keymend_protocol::key::Stage;
+use keymend_protocol::list::{Holding, ListMessage};
+use keymend_protocol::message::Message;
+use keymend_protocol::reconcile::ReconcileMessage;
+use keymend_protocol::settle::Step;
+use keymend_protocol::{KeyId, NodeId};
+use keymend_sim::Cluster;
+
+use crate::names::{build_creation, build_read, create_named_key};
+use crate::support::*;
+
+type Statuses = Result<Vec<EffectiveStatus>, ErrorCode>;
+
+/// Returns the statuses in the answer of `node_id` to `operation`.
+fn read_statuses(cluster: &mut Cluster, node_id: NodeId, operation: Operation) -> Statuses {
+    let request = cluster.create_request(operation);
+    match cluster.execute_request(node_id, request).map_err(|error| error.code)? {
+        Response::Key(key) => Ok(vec![key.status]),
+        Response::KeyPage(page) => Ok(page.keys.iter().map(|key| key.status).collect()),
+        response => panic!("expected keys, got {response:?}"),
+    }
+}
+
+fn build_listing() -> Operation {
+    Operation::ListKeys { namespace: None, cursor: Default::default(), limit: 100 }
+}
+
+/// Asserts that every running node answers a read by ID, one by name and a listing with `expected`.
+#[track_caller]
+fn assert_statuses(cluster: &mut Cluster, key_id: KeyId, expected: &[Statuses]) {
+    for node_id in cluster.list_running_nodes() {
+        for operation in [Operation::GetKey(key_id), build_read(), build_listing()] {
+            let statuses = read_statuses(cluster, node_id, operation.clone());
+            assert!(expected.contains(&statuses), "node_id {node_id}, {operation:?}: {statuses:?}");
+        }
+    }
+}
+
+fn replace_nodes(cluster: &mut Cluster, node_ids: &[NodeId]) {
+    node_ids.iter().for_each(|node_id| cluster.destroy_node(*node_id));
+    node_ids.iter().for_each(|node_id| cluster.replace_node(*node_id));
+}
+
+/// Returns a cluster whose named key has lost the shares of its first 3 holders.
+fn start_with_lost_key() -> (Cluster, KeyId, [NodeId; 5]) {
+    let mut cluster = Cluster::with_node_count(6);
+    let key = create_named_key(&mut cluster);
+    replace_nodes(&mut cluster, &key.record.holders[..3]);
+    cluster.run_for(10 * SECOND);
+    (cluster, key.record.key_id, key.record.holders)
+}
+
+/// Returns a cluster in which only the first `settled_count` nodes have the settle certificate.
+fn start_with_partly_settled_key(settled_count: u32) -> (Cluster, KeyId) {
+    let mut cluster = Cluster::with_node_count(5);
+    drop_messages(&mut cluster, move |_, recipient, message| match get_step(message) {
+        Some(Step::Store(certificate)) => {
+            certificate.get_stage() == Stage::Settled && recipient.0 > settled_count
+        }
+        _ => matches!(message, Message::Reconcile(_)),
+    });
+    let request = cluster.create_request(build_creation(Scheme::Ed25519));
+    cluster.send_request(NodeId(1), request);
+    cluster.run_for(SECOND / 2);
+    let key_id = *cluster.get_disk(NodeId(1)).entries.keys().next().unwrap();
+    assert_eq!(list_versions(&cluster, NodeId(1), key_id), [(1, Stage::Settled)]);
+    assert_eq!(list_versions(&cluster, NodeId(4), key_id), [(1, Stage::Committed)]);
+    (cluster, key_id)
+}
+
+#[test]
+fn key_is_not_shown_while_two_holders_have_its_settle_certificate() {
+    let (mut cluster, key_id) = start_with_partly_settled_key(2);
+    for operation in [Operation::GetKey(key_id), build_read(), build_listing()] {
+        assert_eq!(read_statuses(&mut cluster, NodeId(1), operation), Err(ErrorCode::Unavailable));
+    }
+}
+
+#[test]
+fn read_with_three_live_holders_stores_the_certificate_that_two_of_them_lack() {
+    for is_listing in [false, true] {
+        let (mut cluster, key_id) = start_with_partly_settled_key(3);
+        [1, 2].into_iter().for_each(|node_id| cluster.crash_node(NodeId(node_id)));
+        drop_messages(&mut cluster, |_, _, message| matches!(message, Message::Reconcile(_)));
+        let operation = if is_listing { build_listing() } else { build_read() };
+        assert_eq!(read_statuses(&mut cluster, NodeId(3), operation), Ok(vec![Enabled]));
+        for node_id in [4, 5] {
+            assert_eq!(list_versions(&cluster, NodeId(node_id), key_id), [(1, Stage::Settled)]);
+        }
+    }
+}
+
+#[test]
+fn lost_key_is_unrecoverable_by_id_name_and_creation_request() {
+    let (mut cluster, key_id, _) = start_with_lost_key();
+    assert_statuses(&mut cluster, key_id, &[Ok(vec![Unrecoverable])]);
+    for node_id in cluster.list_nodes() {
+        let result = read_statuses(&mut cluster, node_id, build_creation(Scheme::Ed25519));
+        assert_eq!(result, Err(ErrorCode::KeyUnrecoverable), "node_id {node_id}");
+    }
+}
+
+#[test]
+fn lost_key_is_never_enabled_or_omitted_while_holders_are_down() {
+    for offsets in [0..1, 0..2, 2..4, 3..5] {
+        let (mut cluster, key_id, holders) = start_with_lost_key();
+        holders[offsets].iter().for_each(|holder| cluster.crash_node(*holder));
+        for _ in 0..3 {
+            let expected = [Ok(vec![Unrecoverable]), Err(ErrorCode::Unavailable)];
+            assert_statuses(&mut cluster, key_id, &expected);
+            cluster.run_for(10 * SECOND);
+        }
+    }
+}
+
+#[test]
+fn key_whose_shares_belong_to_two_versions_is_unrecoverable() {
+    let mut cluster = Cluster::with_node_count(5);
+    let key_id = create_named_key(&mut cluster).record.key_id;
+    let backups = [1, 2].map(|node_id| (NodeId(node_id), cluster.snapshot_disk(NodeId(node_id))));
+    refresh_and_settle(&mut cluster, key_id);
+    backups.iter().for_each(|(node_id, backup)| cluster.restore_disk(*node_id, backup));
+    replace_nodes(&mut cluster, &[NodeId(3)]);
+    cluster.run_for(10 * SECOND);
+    assert_statuses(&mut cluster, key_id, &[Ok(vec![Unrecoverable])]);
+}
+
+#[test]
+fn two_holders_cannot_make_a_key_unrecoverable_while_a_third_is_down() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    cluster.crash_node(holders[2]);
+    record_messages(&mut cluster, move |sender, _, message| match message {
+        Message::List(ListMessage::HoldingResponse { holdings, .. })
+            if holders[..2].contains(&sender) =>
+        {
+            holdings[0] = Holding { key_id, versions: vec![], floor: None, is_unrecoverable: true };
+            Some(())
+        }
+        _ => None,
+    });
+    let statuses = read_statuses(&mut cluster, holders[4], Operation::GetKey(key_id));
+    assert_eq!(statuses, Err(ErrorCode::Unavailable));
+}
+
+/// One replacement's key is `blocked` whenever an answer to its periodic query is late.
+#[test]
+fn lost_key_is_never_enabled_while_a_replacement_reports_an_incomplete_recovery() {
+    let (mut cluster, key_id, holders) = start_with_lost_key();
+    drop_messages(&mut cluster, move |sender, recipient, message| {
+        (sender, recipient) == (holders[1], holders[0]) && matches!(message, Message::Reconcile(_))
+    });
+    cluster
+        .wait_until("the key is blocked", |cluster| !get_recovery(cluster, holders[0]).is_complete);
+    cluster.run_for(2 * SECOND);
+    assert_statuses(&mut cluster, key_id, &[Ok(vec![Unrecoverable]), Err(ErrorCode::Unavailable)]);
+}
+
+#[test]
+fn listing_has_the_lost_keys_after_the_end_of_the_survivors_scans() {
+    let mut cluster = Cluster::with_node_count(5);
+    (0..5).for_each(|_| drop(cluster.create_key(Scheme::Ed25519)));
+    replace_nodes(&mut cluster, &[1, 2, 3].map(NodeId));
+    cluster.run_for(10 * SECOND);
+    record_messages(&mut cluster, |_, recipient, message| match message {
+        Message::List(ListMessage::ScanRequest { max_key_count, .. }) if recipient.0 > 3 => {
+            Some(std::mem::replace(max_key_count, 2))
+        }
+        _ => None,
+    });
+    assert_eq!(read_statuses(&mut cluster, NodeId(1), build_listing()), Ok(vec![Unrecoverable; 5]));
+}
+
+/// L4: only the former holder's forwarding record shows that the key has existed.
+#[test]
+fn moved_key_that_has_lost_all_shares_is_listed_as_unrecoverable() {
+    let (mut cluster, _, key_id, [former, ..]) = start_with_key(5);
+    let added = cluster.add_node();
+    cluster.change_layout(&[added], &[former]);
+    cluster
+        .wait_until("the key has moved", |cluster| list_shares(cluster, former, key_id).is_empty());
+    let holders = cluster.get_holders(key_id);
+    replace_nodes(&mut cluster, &holders);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(read_statuses(&mut cluster, former, build_listing()), Ok(vec![Unrecoverable]));
+}
+
+/// The former holder keeps its obsolete share, and 3 of the other holders have lost another key.
+#[test]
+fn former_holder_reports_no_healthy_key_as_unrecoverable() {
+    let (mut cluster, _, _, holders @ [.., former]) = start_with_key(5);
+    replace_nodes(&mut cluster, &holders[..3]);
+    cluster.run_for(10 * SECOND);
+    let key_id = cluster.create_key(Scheme::Ed25519).record.key_id;
+    cluster.crash_node(former);
+    let added = cluster.add_node();
+    cluster.change_layout(&[added], &[former]);
+    cluster.wait_until("the key has moved", |cluster| {
+        let floor = |holder| cluster.get_stored_entry(holder, key_id)?.get_floor();
+        cluster.get_holders(key_id).into_iter().all(|id| floor(id).is_some_and(|id| id.number > 1))
+    });
+    drop_messages(&mut cluster, move |_, recipient, message| {
+        recipient == former && matches!(message, Message::Reconcile(ReconcileMessage::View(_)))
+    });
+    cluster.restart_node(former);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(read_statuses(&mut cluster, former, Operation::GetKey(key_id)), Ok(vec![Enabled]));
+}
+
+/// I4
+#[test]
+fn name_of_a_destroyed_key_is_not_reported_as_free() {
+    let mut cluster = Cluster::with_node_count(6);
+    let key = create_named_key(&mut cluster);
+    let key_id = key.record.key_id;
+    cluster.set_key_status(key_id, KeyStatus::PendingDestruction { not_before_ms: 0 });
+    cluster.set_key_status(key_id, KeyStatus::Destroyed);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(list_shares(&cluster, key.record.holders[0], key_id).len(), 0);
+    for node_id in cluster.list_nodes() {
+        let result = read_statuses(&mut cluster, node_id, build_read());
+        assert_eq!(result, Err(ErrorCode::KeyDisabled), "node_id {node_id}");
+    }
+}
