@@ -9,6 +9,7 @@ use keymend_crypto::identity::SigningKey;
 use keymend_types::ClusterId;
 use keymend_types::cluster::{ChangeError, ClusterState, SignedChange};
 use keymend_types::encoding::parse_hex_array;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use utoipa::ToSchema;
@@ -30,6 +31,22 @@ pub struct ClusterFile {
     pub changes: Vec<SignedChange>,
 }
 
+/// T6: the field of a cluster file with its changes that a rotation has omitted, until the operators
+/// adopt or lift them. The file may have the only copy.
+#[derive(Default, Serialize, Deserialize)]
+struct OmittedChanges {
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    omitted_changes: Vec<SignedChange>,
+}
+
+#[derive(Serialize)]
+struct FileContent<'a> {
+    #[serde(flatten)]
+    file: &'a ClusterFile,
+    #[serde(flatten)]
+    omitted: OmittedChanges,
+}
+
 impl ClusterFile {
     /// Copies every change of `state`.
     pub fn from_state(state: &ClusterState) -> Self {
@@ -46,25 +63,21 @@ impl ClusterFile {
 
     /// Reads the file at `path`. [`Self::to_state`] verifies it.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, FileError> {
-        let path = path.as_ref();
-        Self::load_unlocked(path).or_else(|_| {
-            // A writer that cannot replace the file may be overwriting it.
-            let _lock = fs::File::open(path).and_then(|file| file.lock_shared().map(|()| file));
-            Self::load_unlocked(path)
-        })
+        load_json(path.as_ref())
     }
 
-    fn load_unlocked(path: &Path) -> Result<Self, FileError> {
-        serde_json::from_str(strip_byte_order_mark(&read_text(path)?))
-            .map_err(|source| FileError::MalformedCluster { path: path.into(), source })
+    /// T6: reads the changes of the file at `path` that a rotation has omitted. Nothing verifies them.
+    pub fn load_omitted_changes(path: impl AsRef<Path>) -> Result<Vec<SignedChange>, FileError> {
+        Ok(load_json::<OmittedChanges>(path.as_ref())?.omitted_changes)
     }
 
     fn verify_loaded(&self, path: &Path) -> Result<ClusterState, FileError> {
         self.to_state().map_err(|source| FileError::InvalidCluster { path: path.into(), source })
     }
 
-    fn encode_text(&self) -> String {
-        serde_json::to_string_pretty(self).expect("the file has only string keys") + "\n"
+    fn encode_text(&self, omitted_changes: Vec<SignedChange>) -> String {
+        let content = FileContent { file: self, omitted: OmittedChanges { omitted_changes } };
+        serde_json::to_string_pretty(&content).expect("the file has only string keys") + "\n"
     }
 
     /// Reads and verifies the file at `path`.
@@ -74,7 +87,11 @@ impl ClusterFile {
 
     /// Replaces the file at `path` atomically and durably.
     pub fn save(&self, path: impl AsRef<Path>) -> Result<(), FileError> {
-        write_file(path.as_ref(), &[self.encode_text().as_bytes()], WriteMode::ReplacePublic)
+        write_file(
+            path.as_ref(),
+            &[self.encode_text(Vec::new()).as_bytes()],
+            WriteMode::ReplacePublic,
+        )
     }
 
     /// Adds the changes of `state` to the file at `path`, and keeps those of concurrent writers (T6).
@@ -82,7 +99,7 @@ impl ClusterFile {
         let describe_error = |source| FileError::Write { path: path.as_ref().into(), source };
         let path = fs::canonicalize(&path).map_err(describe_error)?;
         let file = LockedFile::open(&path).map_err(describe_error)?;
-        let mut previous = Self::load_unlocked(&path)?;
+        let mut previous: Self = load_unlocked(&path)?;
         let mut stored = previous.verify_loaded(&path)?;
         // C3: a later release may share the file, and accept changes that this one skips.
         previous
@@ -92,11 +109,29 @@ impl ClusterFile {
         if !outcome.accepted.is_empty() {
             let mut merged = Self::from_state(&stored);
             merged.changes.extend(previous.changes);
-            file.write_json(&merged.encode_text())?;
+            let earlier = load_unlocked::<OmittedChanges>(&path)?.omitted_changes;
+            let candidates =
+                stored.list_omitted_changes().map(|(_, change)| change).chain(&earlier);
+            let restricted = stored.replace_omissions(candidates);
+            let omitted = restricted.list_omitted_changes().map(|(_, change)| change.clone());
+            file.write_json(&merged.encode_text(omitted.collect()))?;
         }
         let refusal = outcome.refused.pop();
         refusal.map_or(Ok(()), |(_, source)| Err(FileError::ConflictingCluster { path, source }))
     }
+}
+
+fn load_json<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
+    load_unlocked(path).or_else(|_| {
+        // A writer that cannot replace the file may be overwriting it.
+        let _lock = fs::File::open(path).and_then(|file| file.lock_shared().map(|()| file));
+        load_unlocked(path)
+    })
+}
+
+fn load_unlocked<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
+    serde_json::from_str(strip_byte_order_mark(&read_text(path)?))
+        .map_err(|source| FileError::MalformedCluster { path: path.into(), source })
 }
 
 /// Reads a private key: an Ed25519 seed as 64 hex digits. Blank lines and `#` comments are ignored.

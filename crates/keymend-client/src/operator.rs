@@ -14,7 +14,7 @@ use keymend_crypto::identity::PublicKey;
 use keymend_types::api::{
     InspectFilter, InspectionPage, KeyPresence, KeyReport, NodeStatus, Operation, Response,
 };
-use keymend_types::cluster::{ClusterState, MergeOutcome, SignedChange, has_quorum};
+use keymend_types::cluster::{ChangeError, ClusterState, MergeOutcome, SignedChange, has_quorum};
 use keymend_types::{ChangeDigest, KeyId, NodeId};
 
 use crate::client::build_item;
@@ -249,6 +249,10 @@ impl Client {
     ) -> Result<()> {
         let (state, send_request) =
             (self.get_cluster_state(), |request| self.call_node(node_id, request));
+        // T6: a rotation that was merged meanwhile has omitted the change, so no page would have it.
+        if !digests.iter().all(|digest| state.get_changes().contains_key(digest)) {
+            return Err(ChangeError::OutdatedProposal { current: state.get_operator_link() }.into());
+        }
         match upload_changes(&state, |digest| digests.contains(digest), send_request).await {
             // The node may lack the rotation that authorizes the changes.
             Err(Error::Refused(_)) => upload_changes(&state, |_| true, send_request).await,

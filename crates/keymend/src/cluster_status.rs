@@ -13,6 +13,11 @@ use keymend_protocol::cluster::{ClusterState, NodeRecord};
 use keymend_protocol::key::KeyDetails;
 use keymend_protocol::{Namespace, NodeId};
 
+use crate::state_download::StateDownloads;
+
+/// Bounds the status queries of one call while the cluster state keeps changing.
+const MAX_QUERY_COUNT: usize = 3;
+
 /// Bounds the wait for a silent node. A status needs no other node, so a live one answers at once.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -24,32 +29,34 @@ pub const NO_NODES_MESSAGE: &str = "the cluster file lists no nodes, like the on
     init` writes; use a copy from after `layout add-nodes`";
 
 /// The status of every node that is not removed.
+#[derive(Default)]
 pub struct ClusterStatus {
     /// The nodes that answered.
     pub statuses: BTreeMap<NodeId, NodeStatus>,
     /// The error of each other node.
     pub errors: BTreeMap<NodeId, String>,
+    /// The changes that the answering nodes have.
+    pub downloads: StateDownloads,
 }
 
 impl ClusterStatus {
-    /// Queries all nodes at once, after merging the state of one that knows other changes.
+    /// Queries all nodes at once, after merging the states of those that know other changes.
     pub async fn fetch_status(client: &Client) -> Self {
-        let cluster_status = Self::query_nodes(client).await;
-        let digest = client.get_cluster_state().get_digest();
-        let other_states: BTreeMap<_, _> = cluster_status
-            .statuses
-            .iter()
-            .map(|(node_id, status)| (status.stored_state_digest, *node_id))
-            .collect();
-        let client = client.with_timeout(STATUS_TIMEOUT);
-        let node_ids =
-            other_states.iter().filter(|(other, _)| **other != digest).map(|(_, node_id)| *node_id);
-        // A node that fails here keeps its different digest, which the callers report.
-        join_all(node_ids.map(|node_id| client.fetch_cluster_state(node_id))).await;
-        if client.get_cluster_state().get_digest() == digest {
-            cluster_status
-        } else {
-            Self::query_nodes(&client).await
+        Self::fetch_selected(client, |_| true).await
+    }
+
+    /// Like [`Self::fetch_status`], for the nodes that meet `is_selected`.
+    pub async fn fetch_selected(client: &Client, is_selected: impl Fn(NodeId) -> bool) -> Self {
+        let (mut downloads, mut query_count) = (StateDownloads::default(), 0);
+        loop {
+            let digest = client.get_cluster_state().get_digest();
+            let cluster_status = Self::query_nodes(client, &is_selected).await;
+            downloads.download_missing(client, &cluster_status.statuses).await;
+            query_count += 1;
+            // A merged change can name other nodes, keys or addresses.
+            if client.get_cluster_state().get_digest() == digest || query_count == MAX_QUERY_COUNT {
+                return Self { downloads, ..cluster_status };
+            }
         }
     }
 
@@ -63,14 +70,15 @@ impl ClusterStatus {
         node_ids.iter().copied().filter(matches).collect()
     }
 
-    async fn query_nodes(client: &Client) -> Self {
+    async fn query_nodes(client: &Client, is_selected: impl Fn(NodeId) -> bool) -> Self {
         client.resolve_addresses().await;
         let client = client.with_timeout(STATUS_TIMEOUT);
-        let node_ids: Vec<_> =
+        let mut node_ids: Vec<_> =
             get_live_nodes(&client.get_cluster_state()).map(|node| node.node_id).collect();
+        node_ids.retain(|node_id| is_selected(*node_id));
         let results =
             join_all(node_ids.iter().map(|node_id| client.get_node_status(*node_id))).await;
-        let mut cluster_status = Self { statuses: BTreeMap::new(), errors: BTreeMap::new() };
+        let mut cluster_status = Self::default();
         for (node_id, result) in node_ids.into_iter().zip(results) {
             match result {
                 Ok(status) => drop(cluster_status.statuses.insert(node_id, status)),

@@ -95,15 +95,21 @@ impl Context {
         Ok(self.create_client_with(self.load_state()?, None, self.get_client_options()))
     }
 
-    /// Returns a client without a key that has merged the reachable nodes' state, and their status.
-    pub async fn create_synced_client(&self) -> Result<(Client, ClusterStatus)> {
+    /// Calls `print_list` with the merged state of the reachable nodes, which includes what they
+    /// still enforce of omitted changes (T6). Fails afterwards if the changes of a node are unknown.
+    pub async fn list_from_state(
+        &self,
+        print_list: impl FnOnce(&ClusterState) -> Result<()>,
+    ) -> Result<()> {
         let client = self.create_anonymous_client()?;
-        let cluster_status = ClusterStatus::fetch_status(&client).await;
-        if cluster_status.statuses.is_empty() {
+        let ClusterStatus { statuses, downloads, .. } = ClusterStatus::fetch_status(&client).await;
+        downloads.check_usable(statuses.len())?;
+        if statuses.is_empty() {
             self.output
                 .print_note("No node is reachable; this list comes from the cluster file alone.");
         }
-        Ok((client, cluster_status))
+        print_list(&downloads.add_omissions(&client.get_cluster_state()))?;
+        downloads.check_complete()
     }
 
     /// Returns a client that keeps the cluster file current (T6).

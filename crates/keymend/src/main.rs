@@ -13,6 +13,7 @@ mod output;
 mod parsers;
 mod private_key;
 mod risk;
+mod state_download;
 mod table_file;
 
 use std::env;

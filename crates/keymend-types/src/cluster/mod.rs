@@ -3,6 +3,7 @@
 mod body;
 mod chain;
 mod change;
+mod effect;
 mod freeze;
 mod key_risk;
 mod layout;

@@ -157,8 +157,9 @@ impl ClusterState {
     pub fn propose_key_status(&self, key_id: KeyId, status: KeyStatus) -> Record {
         let previous = self.get_key_statuses().get(&key_id);
         // T7: a destruction and a cancellation both directly follow their schedule.
-        let was_enabled = previous.is_none_or(|record| record.status == KeyStatus::Enabled);
-        let step = if was_enabled && status != KeyStatus::Enabled { RESTRICTION_STEP } else { 1 };
+        let is_unscheduled = previous.is_none_or(|record| record.status <= KeyStatus::Disabled);
+        let step =
+            if is_unscheduled && status != KeyStatus::Enabled { RESTRICTION_STEP } else { 1 };
         let sequence = previous.map_or(0, |record| record.sequence) + step;
         Record::KeyStatus(KeyStatusRecord { key_id, sequence, status })
     }

@@ -67,10 +67,9 @@ impl ClusterState {
     ) -> Result<Self, ChangeError> {
         let (mut state, refused) = Self::merge_with_genesis(cluster_id, changes)?;
         for (signed, error) in refused {
-            let (digest, mut links) = (signed.compute_digest(), state.chain.links.iter());
+            let digest = signed.compute_digest();
             // C1: only a change that this release has applied can be an omitted one.
-            if matches!(error, ChangeError::Malformed(_))
-                || !links.any(|link| link.authorize_change(&digest, signed).is_ok())
+            if matches!(error, ChangeError::Malformed(_)) || !state.was_authorized(&digest, signed)
             {
                 return Err(error);
             }
@@ -78,6 +77,33 @@ impl ClusterState {
         }
         state.update_restrictions();
         Ok(state)
+    }
+
+    /// T6: returns this state as a node has it that applied exactly `changes` before the rotations
+    /// that omit them. It ignores the valid changes, and those that no operators ever authorized.
+    pub fn replace_omissions<'a>(
+        &self,
+        changes: impl IntoIterator<Item = &'a SignedChange>,
+    ) -> Self {
+        let mut state = Self { omitted: BTreeMap::new(), ..self.clone() };
+        for signed in changes {
+            let digest = signed.compute_digest();
+            if !self.changes.contains_key(&digest)
+                && !state.omitted.contains_key(&digest)
+                && matches!(signed.parse_body(), Ok(Change::Records { cluster_id, .. }) if cluster_id == self.get_cluster_id())
+                && self.chain.get_newest_link().authorize_change(&digest, signed).is_err()
+                && self.was_authorized(&digest, signed)
+            {
+                state.omitted.insert(digest, signed.clone());
+            }
+        }
+        state.update_restrictions();
+        state
+    }
+
+    /// Returns whether the operators of any link have authorized `signed`.
+    fn was_authorized(&self, digest: &ChangeDigest, signed: &SignedChange) -> bool {
+        self.chain.links.iter().any(|link| link.authorize_change(digest, signed).is_ok())
     }
 
     /// Returns the state of the valid ones among `changes`, and the others.
@@ -161,8 +187,12 @@ impl ClusterState {
 
     /// Returns the digest of the state that has all of this one's changes except `excluded`.
     pub fn compute_digest_without(&self, excluded: &[ChangeDigest]) -> StateDigest {
-        let included = self.changes.keys().filter(|digest| !excluded.contains(digest));
-        let digests: Vec<&[u8]> = included.map(|digest| digest.0.as_slice()).collect();
+        Self::hash_digests(self.changes.keys().filter(|digest| !excluded.contains(digest)))
+    }
+
+    /// Returns the digest of a state whose changes have `digests`, which are in ascending order.
+    pub fn hash_digests<'a>(digests: impl IntoIterator<Item = &'a ChangeDigest>) -> StateDigest {
+        let digests: Vec<&[u8]> = digests.into_iter().map(|digest| digest.0.as_slice()).collect();
         StateDigest(hash_parts("keymend/1/state", &digests))
     }
 

@@ -2,13 +2,16 @@
 
 use std::collections::BTreeMap;
 
+use anyhow::{Result, ensure};
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::cluster::{
-    ClientRecord, ClusterState, Freeze, FreezeTarget, Grant, OperatorName, PolicyRecord,
+    Change, ClientRecord, ClusterState, Freeze, FreezeTarget, Grant, OperatorName, PolicyRecord,
     PolicyScope, Record,
 };
 
+use super::rotation::is_adoption;
 use super::{format_timestamp, get_unix_time_ms};
+use crate::failure::Failure;
 use crate::output::format_variant;
 
 /// Lists the permissions in each namespace.
@@ -61,6 +64,15 @@ pub(super) fn describe_freeze(freeze: &Freeze, state: &ClusterState) -> String {
         format_timestamp(freeze.frozen_at_ms),
         freeze.reason
     )
+}
+
+/// Says which client key can make requests again if `freeze` ends.
+pub(super) fn describe_revival(freeze: &Freeze, state: &ClusterState) -> Option<String> {
+    let FreezeTarget::Client(public_key) = freeze.target else { return None };
+    state.get_clients().get(&public_key)?.is_active(get_unix_time_ms()).then(|| {
+        let client = describe_target(freeze.target, state);
+        format!("The {client} is NOT REVOKED, so whoever has that key can use it again.")
+    })
 }
 
 pub(super) fn describe_client(client: &ClientRecord, state: &ClusterState) -> String {
@@ -140,6 +152,35 @@ pub(super) fn find_client_problem(
          use `keymend client rotate`",
         const_hex::encode(other.public_key.0),
     ))
+}
+
+/// Refuses the rotation of a client whose old key is frozen and would keep its permissions. That key
+/// may be stolen, and would sign again once the freeze is lifted.
+pub(super) fn check_frozen_clients(change: &Change, state: &ClusterState) -> Result<()> {
+    let Change::Records { records, .. } = change else { return Ok(()) };
+    // An adoption cannot be proposed differently. `unfreeze --all` has its own check.
+    if is_adoption(change) {
+        return Ok(());
+    }
+    let clients = records.iter().filter_map(|record| match record {
+        Record::Client(client) if !client.grants.is_empty() => Some(client),
+        _ => None,
+    });
+    let is_frozen = |client: &&ClientRecord| {
+        state.find_freeze(FreezeTarget::Client(client.public_key)).is_some()
+    };
+    for old in clients.clone().filter(is_frozen) {
+        ensure!(
+            !clients.clone().any(|new| new.name == old.name && new.public_key != old.public_key),
+            Failure::Refused(format!(
+                "the old key {} of the client {:?} is frozen, and this rotation would let it sign \
+                 again after `unfreeze`; run `keymend client rotate` again, which revokes it",
+                const_hex::encode(old.public_key.0),
+                old.name
+            ))
+        );
+    }
+    Ok(())
 }
 
 pub(super) fn find_operator_name_problem(

@@ -106,7 +106,7 @@ pub fn check_delivery<'a>(missing: impl Iterator<Item = &'a NodeId>) -> Result<(
 /// Which nodes have stored the cluster state durably.
 #[derive(Debug, Default, Serialize)]
 pub struct Delivery {
-    stored: Vec<NodeId>,
+    pub(super) stored: Vec<NodeId>,
     /// The error of each other node.
     pub not_stored: BTreeMap<NodeId, String>,
     /// Present if the change is restrictive, and a node lacks it.

@@ -10,7 +10,9 @@ use keymend_protocol::cluster::{
     Record, SignedChange, estimate_moved_fraction,
 };
 
-use super::control::{describe_client, describe_freeze, describe_operator, describe_policy};
+use super::control::{
+    describe_client, describe_freeze, describe_operator, describe_policy, describe_revival,
+};
 use super::rotation::list_omissions;
 use super::transfer::{describe_import, describe_recovery_set};
 
@@ -47,7 +49,7 @@ pub fn describe_change(change: &Change, state: &ClusterState) -> Vec<String> {
 }
 
 /// Describes a change that another one names, indented.
-fn quote_change(signed: &SignedChange, state: &ClusterState) -> Vec<String> {
+pub(super) fn quote_change(signed: &SignedChange, state: &ClusterState) -> Vec<String> {
     let mut lines = match signed.parse_body() {
         Ok(change) => describe_change(&change, state),
         Err(_) => vec!["It is malformed.".into()],
@@ -66,7 +68,7 @@ fn describe_operators(action: &str, operators: &OperatorSet, state: &ClusterStat
     [title].into_iter().chain(keys).collect()
 }
 
-fn describe_record(record: &Record, state: &ClusterState) -> Vec<String> {
+pub(super) fn describe_record(record: &Record, state: &ClusterState) -> Vec<String> {
     let line = match record {
         Record::Layout(layout) => return describe_layout(layout, state),
         Record::Import(import) => return describe_import(import),
@@ -179,7 +181,14 @@ fn describe_lift(lifted: &SignedChange, state: &ClusterState) -> Vec<String> {
              depend on its layouts, nodes or cancellations can be LOST. It said:"
         ),
     };
-    [vec![title], quote_change(lifted, state)].concat()
+    let mut lines = [vec![title], quote_change(lifted, state)].concat();
+    if let Ok(Change::Records { records, .. }) = lifted.parse_body() {
+        lines.extend(records.iter().filter_map(|record| match record {
+            Record::Freeze(freeze) => describe_revival(freeze, state),
+            _ => None,
+        }));
+    }
+    lines
 }
 
 fn describe_layout(layout: &Layout, state: &ClusterState) -> Vec<String> {

@@ -9,7 +9,7 @@ use anyhow::{Result, bail, ensure};
 use clap::Args;
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::NodeId;
-use keymend_protocol::cluster::{ClusterState, Record};
+use keymend_protocol::cluster::{Change, ClusterState, Record};
 
 use super::Session;
 use crate::cluster_status::{WaitingHost, find_waiting_hosts};
@@ -22,7 +22,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MIN_START_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The options that permit the replacement of a node for which no blank host waits.
-#[derive(Debug, Args)]
+#[derive(Clone, Copy, Debug, Args)]
 pub struct HostArguments {
     /// Replace a node although its current incarnation still answers
     #[arg(long)]
@@ -54,7 +54,8 @@ impl HostArguments {
         let mut has_printed_note = false;
         loop {
             let is_last_attempt = start.elapsed() >= timeout;
-            let session = Session::open(context, is_offline).await?;
+            let mut session = Session::open(context, is_offline).await?;
+            session.host_arguments = Some(*self);
             let records = build_records(&session.get_state())?;
             match self.find_absent_host(&session, &records).await? {
                 None => {
@@ -74,6 +75,13 @@ impl HostArguments {
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Repeats the check of [`Self::open_checked_session`] for `change`, without waiting.
+    pub(super) async fn check_hosts(&self, session: &Session<'_>, change: &Change) -> Result<()> {
+        let Change::Records { records, .. } = change else { return Ok(()) };
+        let message = self.find_absent_host(session, records).await?;
+        message.map_or(Ok(()), |message| Err(Failure::Refused(message).into()))
     }
 
     /// Describes a replacement whose host does not answer. Fails if a host contradicts one.

@@ -7,13 +7,16 @@ mod adoptions;
 mod control;
 mod delivery;
 mod description;
+mod effects;
 mod exposure;
 mod fencing;
 mod hosts;
 mod preconditions;
 mod proposal;
 mod rotation;
+mod schedule;
 mod session;
+mod submission;
 mod transfer;
 mod versions;
 mod withheld;
@@ -57,6 +60,9 @@ pub struct ApprovalArguments {
     /// The time within which the change must be submitted [default: 7d]
     #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
     expires_in: Option<Duration>,
+    /// Replaces `expires_in` for a change whose records depend on its expiry.
+    #[arg(skip)]
+    expires_at_ms: Option<u64>,
     /// Only describe the change
     #[arg(long, conflicts_with = "propose")]
     pub dry_run: bool,
@@ -121,7 +127,8 @@ impl ApprovalArguments {
     pub async fn apply_change(&self, session: &Session<'_>, change: Change) -> Result<()> {
         let state = session.get_state();
         let lifetime_ms = self.expires_in.unwrap_or(DEFAULT_PROPOSAL_LIFETIME).as_millis() as u64;
-        let mut signed = state.create_proposal(&change, get_unix_time_ms() + lifetime_ms);
+        let expires_at_ms = self.expires_at_ms.unwrap_or(get_unix_time_ms() + lifetime_ms);
+        let mut signed = state.create_proposal(&change, expires_at_ms);
         let keys = self.add_approvals(&mut signed, &state)?;
         if !self.dry_run && self.propose.is_none() {
             return session.submit_change(signed, &keys).await;

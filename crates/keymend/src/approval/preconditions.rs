@@ -11,10 +11,12 @@ use keymend_protocol::cluster::{
 };
 
 use super::control::{
-    describe_scope, find_client_problem, find_operator_name_problem, find_policy_problem,
+    check_frozen_clients, describe_scope, find_client_problem, find_operator_name_problem,
+    find_policy_problem,
 };
 use super::description::format_timestamp;
 use super::rotation::{find_adoption_problem, find_rotation_problem};
+use super::schedule::check_schedules;
 use super::transfer::{find_import_problem, find_recovery_set_problem};
 use crate::cluster_status::ClusterStatus;
 use crate::failure::Failure;
@@ -25,7 +27,7 @@ pub fn get_unix_time_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
-/// T10: refuses a proposal whose expiry has passed. A freeze has none.
+/// T10: refuses a proposal whose expiry has passed, or can follow its waiting period. A freeze has none.
 pub fn check_expiry(signed: &SignedChange) -> Result<()> {
     let expires_at_ms = signed.parse_header()?.map_or(u64::MAX, |header| header.expires_at_ms);
     let message = format!("the proposal expired at {}", format_timestamp(expires_at_ms));
@@ -33,7 +35,7 @@ pub fn check_expiry(signed: &SignedChange) -> Result<()> {
         get_unix_time_ms() < expires_at_ms || signed.parse_freeze().is_some(),
         Failure::Refused(message)
     );
-    Ok(())
+    check_schedules(signed)
 }
 
 /// Checks that `change` follows directly from `state`. This needs no network.
@@ -62,7 +64,8 @@ pub fn check_against_state(change: &Change, state: &ClusterState) -> Result<()> 
         }
         Change::Genesis { .. } => None,
     };
-    problem.map_or(Ok(()), |problem| Err(Failure::Refused(problem).into()))
+    problem.map_or(Ok(()), |problem| Err(Failure::Refused(problem)))?;
+    check_frozen_clients(change, state)
 }
 
 /// L4: checks that no key remains in the layouts that `change` retires, or on the nodes that it removes.
@@ -336,7 +339,7 @@ mod tests {
         };
         let statuses =
             state.get_nodes().keys().map(|node_id| (*node_id, build_status(*node_id))).collect();
-        (state, ClusterStatus { statuses, errors: Default::default() })
+        (state, ClusterStatus { statuses, ..ClusterStatus::default() })
     }
 
     fn can_retire(node_ids: &[u32], modify_status: fn(&mut NodeStatus)) -> bool {

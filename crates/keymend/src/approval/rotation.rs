@@ -76,6 +76,12 @@ fn list_statuses(cluster_status: Option<&ClusterStatus>) -> impl Iterator<Item =
     cluster_status.into_iter().flat_map(|cluster_status| cluster_status.statuses.values())
 }
 
+/// Returns whether `change` adopts an omitted change.
+pub(super) fn is_adoption(change: &Change) -> bool {
+    let Change::Records { records, .. } = change else { return false };
+    records.iter().any(|record| matches!(record, Record::Adopt(_)))
+}
+
 /// Returns whether `change` adopts a change that 3 nodes, and so an honest one, report as omitted.
 pub(super) fn is_reported_adoption(
     change: &Change,

@@ -1,6 +1,6 @@
 //! T10: a change that only the cluster file has may have waited there while others passed it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
 use keymend_client::Client;
@@ -81,24 +81,17 @@ impl Session<'_> {
         withheld
     }
 
-    /// Returns a session with only the nodes' changes, unless one node has all of the cluster file's.
+    /// Returns a session with only the nodes' changes, unless they have all of the cluster file's.
     async fn open_node_session(&self) -> Option<Self> {
-        let statuses = &self.cluster_status.as_ref()?.statuses;
-        let mut unread_states: BTreeSet<_> =
-            statuses.values().map(|status| status.stored_state_digest).collect();
-        if unread_states.contains(&self.initial_state.get_digest()) {
+        let ClusterStatus { statuses, downloads, .. } = self.cluster_status.as_ref()?;
+        let own_digest = self.initial_state.get_digest();
+        if statuses.values().any(|status| status.stored_state_digest == own_digest) {
             return None;
         }
         let mut state = copy_genesis(&self.initial_state);
-        for (node_id, status) in statuses {
-            if unread_states.contains(&status.stored_state_digest)
-                && let Ok(file) = self.client.fetch_cluster_state(*node_id).await
-                && let Ok(node_state) = file.to_state()
-            {
-                // A node that sends another state than it reported does not speak for its peers.
-                unread_states.remove(&node_state.get_digest());
-                state.merge_changes(&file.changes);
-            }
+        state.merge_changes(&downloads.changes);
+        if state.get_digest() == own_digest {
+            return None;
         }
         let client = Client::new(state, None, self.context.get_client_options());
         let cluster_status = ClusterStatus::fetch_status(&client).await;

@@ -112,12 +112,16 @@ impl Command {
             Self::Rotate { rotation, mut approval } => {
                 // A later submission would leave too little time to deploy the new key.
                 approval.limit_lifetime(rotation.overlap / 2);
-                approval.apply_records(context, |state| rotation.propose_records(state)).await
+                let session = approval.open_session(context).await?;
+                let (state, restricted) = (session.get_state(), session.get_restricted_state());
+                let clients = rotation.propose_clients(&restricted)?;
+                let records = clients.map(|client| state.propose_client_record(client));
+                approval.apply_change(&session, session.build_change(records.into())).await
             }
             Self::Revoke { client, approval } => {
                 approval.apply_records(context, |state| propose_revocation(state, &client)).await
             }
-            Self::List => list_clients(context).await,
+            Self::List => context.list_from_state(|state| list_clients(context, state)).await,
         }
     }
 }
@@ -199,7 +203,8 @@ impl ExpiryArguments {
 }
 
 impl Rotation {
-    fn propose_records(&self, state: &ClusterState) -> Result<Vec<Record>> {
+    /// Returns the records of the new and the old key, which still need their sequence numbers.
+    fn propose_clients(&self, state: &ClusterState) -> Result<[ClientRecord; 2]> {
         let (public_key, now_ms) = (self.public_key, get_unix_time_ms());
         let clients = select_clients(state, &self.client)?;
         let old = match clients.as_slice() {
@@ -225,12 +230,11 @@ impl Rotation {
             let expiry_ms = old.get_expiry_ms().min(now_ms + self.overlap.as_millis() as u64);
             ClientRecord { expires_at_ms: Some(expiry_ms), ..old.clone() }
         };
-        Ok([new, old].map(|client| state.propose_client_record(client)).into())
+        Ok([new, old])
     }
 }
 
-async fn list_clients(context: &Context) -> Result<()> {
-    let state = context.create_synced_client().await?.0.get_cluster_state();
+fn list_clients(context: &Context, state: &ClusterState) -> Result<()> {
     let (mut objects, mut rows) = (Vec::new(), Vec::new());
     for client in state.get_clients().values() {
         let status = match state.find_freeze(FreezeTarget::Client(client.public_key)) {

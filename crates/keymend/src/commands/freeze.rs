@@ -5,7 +5,6 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, Result, ensure};
 use clap::{Args, Subcommand};
-use futures_util::future::join_all;
 use keymend_client::Client;
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::cluster::{ClusterState, Freeze, FreezeTarget, PolicyScope, SignedChange};
@@ -18,7 +17,6 @@ use crate::approval::{
     ApprovalArguments, Session, describe_operator, describe_target, format_timestamp,
     get_unix_time_ms,
 };
-use crate::cluster_status::ClusterStatus;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::format_titled_table;
@@ -66,23 +64,26 @@ enum Command {
 impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
         if matches!(self.command, Command::List) {
-            return print_freezes(context).await;
+            return context.list_from_state(|state| print_freezes(context, state)).await;
         }
         ensure!(self.reason.len() <= MAX_REASON_BYTES, "--reason exceeds {MAX_REASON_BYTES} bytes");
         let key_path = self.operator_key.as_ref().context("a freeze needs one --operator-key")?;
-        let (key, file_state) = (PrivateKey::load_operator_key(key_path)?, context.load_state()?);
-        let mut changes = Vec::new();
+        let (key, mut changes) = (PrivateKey::load_operator_key(key_path)?, Vec::new());
         // Opening a session waits for silent nodes, so the freeze goes to the others meanwhile. If
         // the cluster file is too old for that, only the session delivers one.
-        if !self.offline
-            && let Ok(targets) = self.list_targets(&file_state, &key)
-        {
-            for target in targets {
-                changes.push(self.sign_freeze(&file_state, &key, target)?);
+        if !self.offline {
+            let client = Client::new(context.load_state()?, None, context.get_client_options());
+            // In an outdated file, the name can belong to another client.
+            let is_name = matches!(&self.command, Command::Client { client } if parse_public_key(client).is_err());
+            let is_current = !is_name || client.sync_cluster_state().await.is_ok();
+            let state = client.get_cluster_state();
+            if is_current && let Ok(targets) = self.list_targets(&state, &key) {
+                for target in targets {
+                    changes.push(self.sign_freeze(&state, &key, target)?);
+                }
+                let changes = changes.clone();
+                tokio::spawn(async move { client.submit_changes(changes).await });
             }
-            let client = Client::new(file_state, None, context.get_client_options());
-            let changes = changes.clone();
-            tokio::spawn(async move { client.submit_changes(changes).await });
         }
         let session = Session::open(context, self.offline).await?;
         let mut result = Ok(());
@@ -161,7 +162,8 @@ pub struct UnfreezeArguments {
 impl UnfreezeArguments {
     pub async fn run(self, context: &Context) -> Result<()> {
         let session = self.approval.open_session(context).await?;
-        let mut freezes = collect_freezes(&session.client, session.cluster_status.as_ref()).await;
+        let state = session.get_restricted_state();
+        let mut freezes = collect_freezes(&state);
         for digest in &self.digests {
             let message = format!("change {digest} is not a freeze that is in force");
             ensure!(freezes.contains_key(digest), Failure::Refused(message));
@@ -170,6 +172,11 @@ impl UnfreezeArguments {
             self.all || self.frozen_by == Some(freeze.operator) || self.digests.contains(digest)
         });
         ensure!(!freezes.is_empty(), Failure::Refused("no such freeze is in force".into()));
+        if self.all {
+            freezes
+                .iter()
+                .try_for_each(|(digest, (freeze, _))| check_unreplaced(digest, freeze, &state))?;
+        }
         if freezes.len() > MAX_LIFT_COUNT {
             let freeze_count = freezes.len();
             context.output.print_note(format_args!(
@@ -185,34 +192,45 @@ impl UnfreezeArguments {
     }
 }
 
-/// Returns the freezes of the client's state, and those that nodes keep after an omission (T6).
-async fn collect_freezes(
-    client: &Client,
-    cluster_status: Option<&ClusterStatus>,
-) -> BTreeMap<ChangeDigest, (Freeze, SignedChange)> {
-    let statuses = cluster_status.into_iter().flat_map(|cluster_status| &cluster_status.statuses);
-    let reporters = statuses.filter(|(_, status)| !status.omitted_changes.is_empty());
-    let answers =
-        join_all(reporters.map(|(node_id, _)| client.fetch_omitted_changes(*node_id))).await;
-    let omitted = (answers.into_iter().flatten().flatten())
-        .filter_map(|signed| Some((signed.compute_digest(), (signed.parse_freeze()?, signed))));
-    let state = client.get_cluster_state();
-    let valid = state.list_freezes().filter_map(|(digest, freeze)| {
-        Some((*digest, (freeze.clone(), state.get_changes().get(digest)?.clone())))
+/// Refuses to lift the freeze of a client key that only the overlap of a rotation keeps active.
+fn check_unreplaced(digest: &ChangeDigest, freeze: &Freeze, state: &ClusterState) -> Result<()> {
+    let FreezeTarget::Client(public_key) = freeze.target else { return Ok(()) };
+    let list_active =
+        || state.get_clients().values().filter(|client| client.is_active(get_unix_time_ms()));
+    let is_replaced = list_active().filter(|old| old.public_key == public_key).any(|old| {
+        list_active().any(|new| {
+            new.name == old.name
+                && state.find_freeze(FreezeTarget::Client(new.public_key)).is_none()
+        })
     });
-    omitted.chain(valid).collect()
+    ensure!(
+        !is_replaced,
+        Failure::Refused(format!(
+            "the frozen {} has a successor, but is not revoked and would sign again; run `keymend \
+             client revoke {}` first, or lift that freeze by its digest {digest}",
+            describe_target(freeze.target, state),
+            const_hex::encode(public_key.0)
+        ))
+    );
+    Ok(())
 }
 
-async fn print_freezes(context: &Context) -> Result<()> {
-    let (client, cluster_status) = context.create_synced_client().await?;
-    let (state, mut objects, mut rows) = (client.get_cluster_state(), Vec::new(), Vec::new());
-    for (digest, (freeze, _)) in collect_freezes(&client, Some(&cluster_status)).await {
+/// Returns the freezes in force with their changes, be those valid or omitted (T6).
+fn collect_freezes(state: &ClusterState) -> BTreeMap<ChangeDigest, (&Freeze, &SignedChange)> {
+    let omitted: BTreeMap<_, _> = state.list_omitted_changes().collect();
+    let get_change = |digest| state.get_changes().get(digest).unwrap_or_else(|| omitted[digest]);
+    state.list_freezes().map(|(digest, freeze)| (*digest, (freeze, get_change(digest)))).collect()
+}
+
+fn print_freezes(context: &Context, state: &ClusterState) -> Result<()> {
+    let (mut objects, mut rows) = (Vec::new(), Vec::new());
+    for (digest, (freeze, _)) in collect_freezes(state) {
         objects.push_mut(json!(freeze))["digest"] = json!(digest);
         rows.push([
             digest.to_string(),
             format_timestamp(freeze.frozen_at_ms),
-            describe_target(freeze.target, &state),
-            describe_operator(&freeze.operator, &state),
+            describe_target(freeze.target, state),
+            describe_operator(&freeze.operator, state),
             freeze.reason.escape_debug().to_string(),
         ]);
     }

@@ -30,7 +30,7 @@ pub struct OmissionArguments {
 impl OmissionArguments {
     pub async fn adopt_change(self, context: &Context) -> Result<()> {
         let session = self.approval.open_session(context).await?;
-        let omitted = self.find_change(&session).await?;
+        let omitted = self.find_change(&session)?;
         check_own_version(&omitted)?;
         let adoption = omitted.propose_adoption()?;
         // T8 applies to an adopted approval as to any other.
@@ -44,7 +44,7 @@ impl OmissionArguments {
 
     pub async fn lift_change(self, context: &Context) -> Result<()> {
         let session = self.approval.open_session(context).await?;
-        let (state, omitted) = (session.get_state(), self.find_change(&session).await?);
+        let (state, omitted) = (session.get_state(), self.find_change(&session)?);
         let protects_keys = |record: &Record| match record {
             Record::Layout(_) | Record::Incarnation(_) => true,
             Record::KeyStatus(record) => {
@@ -68,7 +68,7 @@ impl OmissionArguments {
     }
 
     /// The digest authenticates the body, so any source will do.
-    async fn find_change(&self, session: &Session<'_>) -> Result<SignedChange> {
+    fn find_change(&self, session: &Session<'_>) -> Result<SignedChange> {
         let (state, digest) = (session.get_state(), self.digest);
         ensure!(
             !state.get_changes().contains_key(&digest),
@@ -78,18 +78,14 @@ impl OmissionArguments {
             changes.into_iter().find(|change| change.compute_digest() == digest)
         };
         if let Some(path) = &self.from_file {
-            return select_change(ClusterFile::load(path)?.changes)
+            let omitted = ClusterFile::load_omitted_changes(path)?;
+            return select_change([ClusterFile::load(path)?.changes, omitted].concat())
                 .ok_or_else(|| anyhow::anyhow!("--from-file {path:?} lacks the change {digest}"));
         }
-        let statuses =
-            session.cluster_status.iter().flat_map(|cluster_status| &cluster_status.statuses);
-        for (node_id, _) in statuses.filter(|(_, status)| status.omitted_changes.contains(&digest))
-        {
-            let changes = session.client.fetch_omitted_changes(*node_id).await;
-            if let Some(change) = changes.ok().and_then(select_change) {
-                return Ok(change);
-            }
+        if let Some(change) = select_change(session.get_restricted_state().list_stored_changes()) {
+            return Ok(change);
         }
+        session.check_downloads()?;
         bail!(Failure::Refused(format!(
             "no reachable node has the omitted change {digest}; check the digest, or pass --from-file"
         )))

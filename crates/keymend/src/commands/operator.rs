@@ -75,7 +75,7 @@ impl Command {
                 key.sign_message(b"keymend/1/key-check\0")?;
                 print_public_key(context, key.get_public_key())
             }
-            Self::List => list_operators(context).await,
+            Self::List => context.list_from_state(|state| list_operators(context, state)).await,
             Self::Name { operators, approval } => {
                 let propose_names = |state: &ClusterState| {
                     let records = operators
@@ -103,8 +103,7 @@ fn parse_named_key(text: &str) -> Result<(String, PublicKey)> {
     Ok((parse_label(name)?, parse_public_key(public_key)?))
 }
 
-async fn list_operators(context: &Context) -> Result<()> {
-    let state = context.create_synced_client().await?.0.get_cluster_state();
+fn list_operators(context: &Context, state: &ClusterState) -> Result<()> {
     let (threshold, keys) =
         (state.get_operators().get_threshold(), state.get_operators().get_keys());
     let operators = keys.iter().map(|key| (state.get_operator_name(key), const_hex::encode(key.0)));

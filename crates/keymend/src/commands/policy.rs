@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::api::{KeyPresence, MAX_COSIGNATURE_COUNT};
-use keymend_protocol::cluster::{CosignerSet, PolicyScope};
+use keymend_protocol::cluster::{ClusterState, CosignerSet, PolicyScope};
 use keymend_protocol::{KeyId, Namespace};
 use serde_json::json;
 
@@ -82,7 +82,7 @@ impl Command {
                     })
                     .await
             }
-            Self::List => list_policies(context).await,
+            Self::List => context.list_from_state(|state| list_policies(context, state)).await,
         }
     }
 }
@@ -130,8 +130,7 @@ pub async fn check_scope_exists(
     Ok(())
 }
 
-async fn list_policies(context: &Context) -> Result<()> {
-    let state = context.create_synced_client().await?.0.get_cluster_state();
+fn list_policies(context: &Context, state: &ClusterState) -> Result<()> {
     let policies: Vec<_> = state.list_policies().collect();
     let rows = policies.iter().map(|policy| {
         let keys = policy.cosigners.get_keys().iter().map(|key| const_hex::encode(key.0));

@@ -30,7 +30,8 @@ struct Operator {
 
 /// Prints each valid change, oldest first, with its effects on the changes before it.
 pub async fn print_history(context: &Context, is_offline: bool) -> Result<()> {
-    let state = Session::open(context, is_offline).await?.get_state();
+    let session = Session::open(context, is_offline).await?;
+    let state = session.get_state();
     let operator_keys = list_operator_keys(&state);
     let describe_operator = |key: PublicKey| {
         let name = state.get_operator_name(&key).map(String::from);
@@ -60,7 +61,7 @@ pub async fn print_history(context: &Context, is_offline: bool) -> Result<()> {
         })?;
         earlier_state.merge_changes(std::slice::from_ref(signed));
     }
-    Ok(())
+    session.check_downloads()
 }
 
 /// Returns the present and the retired operators. Anyone can add another signature to a change.

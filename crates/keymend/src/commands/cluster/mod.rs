@@ -70,18 +70,22 @@ async fn sync_cluster(context: &Context, discards_withheld: bool) -> Result<()> 
     let delivery = session.deliver_state(&withheld).await;
     context.output.print_report(&delivery)?;
     context.save_state(&session.get_state())?;
-    match withheld.exclude_from(&session.get_state()) {
-        Some(state) if discards_withheld => {
-            // The client must not add the changes again afterwards.
-            session.client.update_cluster_file().await;
-            ClusterFile::from_state(&state).save(&context.cluster)?;
-            context.output.print_note(format_args!("Discarded. {}.", withheld.describe_reasons()));
-            // The nodes that those changes fenced are reachable only now.
-            return Box::pin(sync_cluster(context, false)).await;
-        }
-        _ => withheld.require_none()?,
+    let checks = [withheld.require_none(), session.check_dropped_changes(None)];
+    if discards_withheld && checks.iter().any(Result::is_err) {
+        // A node whose changes are unknown may have them.
+        session.check_downloads()?;
+        // The client must not add the changes again afterwards.
+        session.client.update_cluster_file().await;
+        let state = session.get_state();
+        let kept = withheld.exclude_from(&state);
+        ClusterFile::from_state(kept.as_ref().unwrap_or(&state)).save(&context.cluster)?;
+        context.output.print_note(format_args!("Discarded. {}.", withheld.describe_reasons()));
+        // The nodes that those changes fenced are reachable only now.
+        return Box::pin(sync_cluster(context, false)).await;
     }
-    check_delivery(delivery.not_stored.keys())
+    checks.into_iter().collect::<Result<()>>()?;
+    check_delivery(delivery.not_stored.keys())?;
+    session.check_downloads()
 }
 
 fn create_cluster(context: &Context, operators: OperatorArguments) -> Result<()> {

@@ -21,7 +21,7 @@ use keymend_protocol::{KeyId, Namespace};
 use serde::Serialize;
 
 pub use self::key_list::KeyListArguments;
-use crate::approval::{ApprovalArguments, Session, get_unix_time_ms};
+use crate::approval::{ApprovalArguments, Session};
 use crate::cluster_status::list_keys;
 use crate::context::Context;
 use crate::failure::Failure;
@@ -61,7 +61,7 @@ pub enum Command {
     Enable(StatusArguments),
     /// Disable keys, and start the waiting period that precedes their destruction
     ScheduleDestruction {
-        /// The time until `key destroy` is accepted
+        /// The time from the expiry of this change until `key destroy` is accepted
         #[arg(long, default_value = "30d", value_parser = parse_period, value_name = "DURATION")]
         waiting_period: Duration,
         #[command(flatten)]
@@ -92,19 +92,25 @@ impl Command {
             }
             Self::Show(arguments) => arguments.run(context).await,
             Self::Refresh(arguments) => arguments.run(context).await,
-            Self::Disable(keys) => keys.set_status(context, KeyStatus::Disabled).await,
-            Self::Enable(keys) => keys.set_status(context, KeyStatus::Enabled).await,
+            Self::Disable(keys) => keys.set_status(context, |_| KeyStatus::Disabled).await,
+            Self::Enable(keys) => keys.set_status(context, |_| KeyStatus::Enabled).await,
             Self::ScheduleDestruction { waiting_period, keys } => {
-                let not_before_ms = get_unix_time_ms() + waiting_period.as_millis() as u64;
-                keys.set_status(context, KeyStatus::PendingDestruction { not_before_ms }).await
+                keys.set_status(context, |approval| KeyStatus::PendingDestruction {
+                    not_before_ms: approval.plan_schedule(waiting_period),
+                })
+                .await
             }
-            Self::Destroy(keys) => keys.set_status(context, KeyStatus::Destroyed).await,
+            Self::Destroy(keys) => keys.set_status(context, |_| KeyStatus::Destroyed).await,
         }
     }
 }
 
 impl StatusArguments {
-    async fn set_status(self, context: &Context, status: KeyStatus) -> Result<()> {
+    async fn set_status(
+        mut self,
+        context: &Context,
+        build_status: impl FnOnce(&mut ApprovalArguments) -> KeyStatus,
+    ) -> Result<()> {
         let key_ids = self.keys.read_key_ids()?;
         let session = self.approval.open_session(context).await?;
         let state = session.get_state();
@@ -112,6 +118,7 @@ impl StatusArguments {
         let new_ids = key_ids.iter().filter(|id| !state.get_key_statuses().contains_key(id));
         let checks = stream::iter(new_ids).map(|key_id| self.confirm_key(&session, *key_id));
         checks.buffered(CONCURRENT_CHECK_COUNT).try_collect::<()>().await?;
+        let status = build_status(&mut self.approval);
         let records = key_ids.iter().map(|key_id| state.propose_key_status(*key_id, status));
         self.approval.apply_change(&session, session.build_change(records.collect())).await
     }
