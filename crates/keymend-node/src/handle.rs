@@ -36,6 +36,7 @@ pub(crate) enum Command {
     SubmitRequests(Vec<ClientRequest>, AttemptHint, oneshot::Sender<BatchResults>),
     RefuseRequest(Box<Request>, oneshot::Sender<RequestError>),
     GetStatus(oneshot::Sender<NodeStatus>),
+    AnnounceStop,
     GetKeyPresence(KeyId, oneshot::Sender<KeyPresence>),
     GetClusterSnapshot(oneshot::Sender<Arc<ClusterState>>),
     GetOmittedChanges(oneshot::Sender<Vec<SignedChange>>),
@@ -96,6 +97,11 @@ impl NodeHandle {
     /// Returns the node's status.
     pub async fn get_status(&self) -> Result<NodeStatus, RequestError> {
         self.call_node(Command::GetStatus).await
+    }
+
+    /// Makes every later status and heartbeat say that the node is stopping.
+    pub(crate) fn announce_stop(&self) {
+        self.events.send_event(Event::Command(Command::AnnounceStop));
     }
 
     /// Returns whether `key_id` exists, as this node sees it.

@@ -277,6 +277,11 @@ impl Node {
         self.health.set_audit_stalled(&mut self.context, &self.reconciler, is_stalled);
     }
 
+    /// R10: from now on the node is not ready, and counts as no key's holder. It still serves.
+    pub fn announce_stop(&mut self) {
+        self.health.announce_stop(&mut self.context, &self.reconciler);
+    }
+
     /// Counts and logs an alarm for a fault that the driver has detected.
     pub fn raise_alarm(&mut self, alarm: Alarm) {
         self.context.raise_alarm(alarm);

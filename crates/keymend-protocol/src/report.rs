@@ -62,6 +62,7 @@ impl NodeView<'_> {
                 .map(|incarnation| incarnation.number),
             state: self.context.state,
             is_ready: self.health.is_ready(self.context, self.reconciler, self.signing),
+            is_stopping: self.health.is_stopping,
             faults: self.health.list_faults(self.context),
             clock_offset_ms: self.context.clock_offset_ms,
             startup: link::get_startup_status(self.context),

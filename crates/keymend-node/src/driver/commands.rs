@@ -64,6 +64,7 @@ impl Driver {
                     ..self.node.get_status()
                 }));
             }
+            Command::AnnounceStop => self.node.announce_stop(),
             Command::GetKeyPresence(key_id, reply) => {
                 let _ = reply.send(self.node.get_key_presence(&key_id));
             }

@@ -65,7 +65,8 @@ fn serve_node(config: &Config) -> Result<(), NodeError> {
         // Until this returns, a stop signal ends the process at once, even if the disk stalls.
         let server = NodeServer::open(config)?;
         let (drain, delay) = (server.drain.clone(), config.get_shutdown_delay());
-        let drain = async move { drain.wait_for_load_balancers(delay).await };
+        let node = server.get_handle();
+        let drain = async move { drain.wait_for_load_balancers(&node, delay).await };
         let stop_signal = signals::register_stop_signals(drain).map_err(create_error)?;
         let status =
             format!("node_id {} with the public key {}", config.node_id, server.public_key);

@@ -7,6 +7,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use crate::NodeHandle;
+
 /// No load balancer relies on an older check.
 const MAX_CHECK_AGE: Duration = Duration::from_secs(60);
 
@@ -27,7 +29,8 @@ impl Drain {
     }
 
     /// Fails `/readyz`, and waits for `delay` if a load balancer may regard the node as ready.
-    pub async fn wait_for_load_balancers(&self, delay: Duration) {
+    pub async fn wait_for_load_balancers(&self, node: &NodeHandle, delay: Duration) {
+        node.announce_stop();
         self.has_started.store(true, Relaxed);
         if self.reported_ready_at.lock().is_some_and(|time| time.elapsed() < MAX_CHECK_AGE) {
             tracing::info!(?delay, "node draining; a second signal stops it at once");

@@ -44,8 +44,7 @@ async fn check_liveness(event_loop: Handle) -> &'static str {
 }
 
 async fn check_readiness(State((node, _, drain)): HealthState) -> Result<&'static str, Failure> {
-    let reason = get_status(&node).await?.describe_unreadiness();
-    if let Some(reason) = reason.or(drain.has_started().then(|| "the node is stopping".into())) {
+    if let Some(reason) = get_status(&node).await?.describe_unreadiness() {
         return Err(create_failure(&reason));
     }
     drain.record_readiness();

@@ -59,7 +59,12 @@ impl Health {
         }
     }
 
-    /// Returns whether this node has started and has no fault.
+    pub(crate) fn announce_stop(&mut self, context: &mut Context, reconciler: &Reconciler) {
+        self.is_stopping = true;
+        self.announce_condition(context, reconciler);
+    }
+
+    /// Returns whether this node has started, is not stopping and has no fault.
     ///
     /// The start is latched, because a peer that restarts or joins reopens setups and the recovery.
     pub(crate) fn is_ready(
@@ -69,6 +74,7 @@ impl Health {
         signing: &Planner,
     ) -> bool {
         context.state == NodeState::Serving
+            && !self.is_stopping
             && self.has_started(context, reconciler, signing)
             && !signing.has_startup_backlog(context)
             && self.list_faults(context).is_empty()
@@ -114,7 +120,8 @@ impl Health {
             ShareState::Complete
         };
         let is_serving = context.state == NodeState::Serving;
-        let condition = Condition { is_serving, shares, faults: self.list_faults(context) };
+        let faults = self.list_faults(context);
+        let condition = Condition { is_serving, is_stopping: self.is_stopping, shares, faults };
         if condition != context.condition {
             context.condition = condition;
             link::broadcast_heartbeat(context);

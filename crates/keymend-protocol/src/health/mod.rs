@@ -29,6 +29,8 @@ use crate::api::NodeFault;
 pub struct Condition {
     /// Whether the node serves requests.
     pub is_serving: bool,
+    /// Whether the node has received a stop signal.
+    pub is_stopping: bool,
     /// Whether the node has its shares.
     pub shares: ShareState,
     /// The node's faults.
@@ -49,7 +51,9 @@ pub enum ShareState {
 
 impl Condition {
     fn can_sign(&self) -> bool {
-        self.is_serving && !self.faults.iter().any(|fault| fault.prevents_signing())
+        self.is_serving
+            && !self.is_stopping
+            && !self.faults.iter().any(|fault| fault.prevents_signing())
     }
 }
 
@@ -67,6 +71,7 @@ pub(crate) struct PeerReport {
 pub(crate) struct Health {
     store: condition::StoreState,
     is_audit_stalled: bool,
+    pub(crate) is_stopping: bool,
     /// Whether this process has ever had its shares and enough signing setups.
     has_started: bool,
     counts: counts::HolderCounts,

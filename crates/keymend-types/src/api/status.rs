@@ -32,9 +32,12 @@ pub struct NodeStatus {
     pub incarnation: Option<u64>,
     /// Whether the node serves requests.
     pub state: NodeState,
-    /// Whether the node serves requests, has started with its settled shares, and has no fault.
-    /// Its peers' faults do not affect this.
+    /// Whether the node serves requests, has started with its settled shares, is not stopping and
+    /// has no fault. Its peers' faults do not affect this.
     pub is_ready: bool,
+    /// Whether the node has received a stop signal. It still serves, but counts as no key's holder.
+    #[serde(default)]
+    pub is_stopping: bool,
     /// What the node has found wrong with itself (D3). It recovers from each fault by itself.
     #[serde(default)]
     pub faults: BTreeSet<NodeFault>,
@@ -89,9 +92,10 @@ impl NodeStatus {
         self.state == NodeState::Serving && self.faults.is_empty()
     }
 
-    /// Returns whether the node says of itself that it can sign with the shares that it has.
+    /// Returns whether the node says of itself that it can go on signing with the shares that it has.
     pub fn can_sign(&self) -> bool {
         self.state == NodeState::Serving
+            && !self.is_stopping
             && !self.faults.iter().any(|fault| fault.prevents_signing())
     }
 
@@ -107,6 +111,7 @@ impl NodeStatus {
         let RecoveryStatus { is_complete, pending, blocked, unheard_peers, .. } = &self.recovery;
         let phase = match self.state {
             _ if self.is_ready => return None,
+            _ if self.is_stopping => Some("the node is stopping".into()),
             NodeState::AwaitingApproval => Some("state is awaiting_approval".into()),
             NodeState::Merging => {
                 Some(self.startup.as_ref().map_or("state is merging".into(), |startup| {

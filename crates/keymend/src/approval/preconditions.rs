@@ -319,6 +319,7 @@ mod tests {
             incarnation: Some(1),
             state: NodeState::Serving,
             is_ready: true,
+            is_stopping: false,
             faults: Default::default(),
             clock_offset_ms: 0,
             startup: None,

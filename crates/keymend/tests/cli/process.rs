@@ -119,6 +119,14 @@ async fn terminated_node_fails_its_readiness_check_while_it_still_serves() {
     assert!(head.contains("connection: close") && head.contains("keymend-warming-up"), "{head}");
     // A creation needs all 5 nodes.
     workspace.run_command("key create --scheme ed25519");
+    workspace.expect_error(1, "cluster can-stop 2,3", "cannot be stopped safely");
+    workspace.run_command("cluster can-stop 1,2");
+    workspace.expect_error(1, "cluster status --check", "not healthy");
+    wait_until("the key has 4 verified holders", || {
+        let report = workspace.run_json("cluster status");
+        assert_eq!(report["problems"]["1"][0], "not ready: the node is stopping");
+        report["keys_by_holder_count"] == serde_json::json!([0, 0, 0, 0, 1, 0])
+    });
     node.send_signal(Signal::TERM);
     assert_eq!(node.wait_for_exit_code(), Some(0));
 }
