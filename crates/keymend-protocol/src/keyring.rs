@@ -129,11 +129,11 @@ impl Context {
         owner: impl Into<WriteOwner>,
     ) {
         let mut entry = self.keys.get_latest(&key_id).cloned().unwrap_or_default();
-        let is_destroyed = self.is_key_destroyed(&key_id);
-        if !is_destroyed {
-            change(&mut entry);
-        } else if self.has_agreeing_majority() {
+        let is_destroyed = self.can_erase_key(&key_id);
+        if is_destroyed {
             entry = KeyEntry::default();
+        } else {
+            change(&mut entry);
         }
         let entry = Arc::new(entry);
         let written = EntryWrite { key_id, entry: entry.clone(), is_destroyed };

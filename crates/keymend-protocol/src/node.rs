@@ -348,7 +348,6 @@ impl Node {
                 if context.state == NodeState::UpgradeRequired {
                     self.health.announce_condition(context, reconciler);
                 }
-                sweep::erase_destroyed_keys(context);
                 self.lifecycle.transfers.observe_recovery_set(context);
             }
             // The answers to the requests that the closed links have ended come first.

@@ -126,7 +126,7 @@ impl NodeView<'_> {
     /// may erase its damaged records.
     pub(crate) fn can_erase_damage(&self, key_id: &KeyId) -> bool {
         if self.context.is_key_destroyed(key_id) {
-            return self.context.has_agreeing_majority();
+            return self.context.can_erase_key(key_id);
         }
         // A key that no peer lists has no task either, so the state alone proves nothing.
         let state = self.reconciler.get_key_state(self.context, key_id);
@@ -142,6 +142,7 @@ impl NodeView<'_> {
         self.lifecycle.dealings.collect_waits(&mut waits);
         self.lifecycle.settlements.collect_waits(None, &mut waits);
         self.reconciler.collect_waits(&mut waits);
+        self.sweep.collect_waits(&mut waits);
         waits.0
     }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use keymend_crypto::verify_share;
 
+use crate::api::{WaitList, WaitReason};
 use crate::backlog::{MoveBacklog, is_misplaced};
 use crate::cluster::LayoutId;
 use crate::event::{Event, ResharingSource};
@@ -44,6 +45,10 @@ pub(crate) struct Sweep {
     move_queue: VecDeque<KeyId>,
     move_limiter: RateLimiter,
     scrubbed_until: Option<KeyId>,
+    /// T7: the destroyed keys that the latest pass could not erase.
+    unerased_key_count: usize,
+    /// The peers that had not confirmed their destruction.
+    erasure_blockers: BTreeSet<NodeId>,
 }
 
 pub(crate) enum SweepTimer {
@@ -93,10 +98,30 @@ impl Sweep {
                 is_queueing_moves: self.move_queue.is_empty(),
             });
             self.backlog.set_target(context.cluster.get_newest_layout());
-            erase_destroyed_keys(context);
+            self.erase_destroyed_keys(context);
             self.scrub_shares(context);
             self.sweep_slice(context, reconciler, KeyId::MIN);
         }
+    }
+
+    /// T7: erases the shares of the destroyed keys that all their holders have confirmed.
+    fn erase_destroyed_keys(&mut self, context: &mut Context) {
+        let key_ids = context.cluster.get_key_statuses().keys().copied();
+        let destroyed = key_ids.filter(|key_id| context.is_key_destroyed(key_id));
+        let is_stored =
+            |key_id: &KeyId| context.keys.get_latest(key_id).is_some_and(|entry| !entry.is_empty());
+        let (confirmed, unconfirmed): (Vec<_>, Vec<_>) =
+            destroyed.filter(is_stored).partition(|key_id| context.can_erase_key(key_id));
+        confirmed.into_iter().for_each(|key_id| context.rewrite_key(key_id));
+        self.unerased_key_count = unconfirmed.len();
+        self.erasure_blockers =
+            unconfirmed.iter().flat_map(|key_id| context.list_erasure_blockers(key_id)).collect();
+        context.request_erasure_answers(&self.erasure_blockers);
+    }
+
+    pub(crate) fn collect_waits(&self, waits: &mut WaitList) {
+        let blockers = self.erasure_blockers.iter().copied();
+        waits.add_waiters(WaitReason::Erasure, self.unerased_key_count, blockers);
     }
 
     /// L4: counts the keys that await a move at this instant, writes in flight included.
@@ -348,21 +373,5 @@ impl Context {
     pub(crate) fn is_placed_here(&self, key_id: &KeyId) -> bool {
         let mut layouts = self.cluster.get_active_layouts();
         layouts.any(|placement| placement.select_holders(key_id.get_seed()).contains(&self.id))
-    }
-}
-
-/// Erases the shares of the keys that the operators have destroyed.
-///
-/// T7: a node that is cut off from the majority of its cell may lack a cancellation.
-pub(crate) fn erase_destroyed_keys(context: &mut Context) {
-    if !context.has_agreeing_majority() {
-        return;
-    }
-    let key_ids = context.cluster.get_key_statuses().keys().copied();
-    let destroyed = key_ids.filter(|key_id| context.is_key_destroyed(key_id));
-    let is_stored =
-        |key_id: &KeyId| context.keys.get_latest(key_id).is_some_and(|entry| !entry.is_empty());
-    for key_id in destroyed.filter(is_stored).collect::<Vec<_>>() {
-        context.rewrite_key(key_id);
     }
 }

@@ -74,7 +74,7 @@ define_rare_states!(
     LayoutRetired,
     /// A proposal that another change had passed reached a node (T7).
     OutdatedProposalSubmitted,
-    /// A holder erased a key, because a majority of its cell lacked the cancellation (T7).
+    /// A holder erased a key, because its destruction reached every holder before the cancellation (T7).
     CancellationMissed,
     /// The operators replaced a dead holder that a retirement blocker named (V3).
     UndecidedCreationResolved,

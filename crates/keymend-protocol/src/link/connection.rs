@@ -8,6 +8,7 @@ use rand::RngExt;
 use super::dial::{
     dial_permanent_peers, dial_replacement_links, record_dial_failure, schedule_dial,
 };
+use super::erasure::ErasureAnswer;
 use super::gossip::{compare_cluster_state, deliver_when_merged};
 use super::input::LinkTimer;
 use super::process::Challenge;
@@ -187,7 +188,7 @@ fn handle_heartbeat(context: &mut Context, link_id: LinkId, heartbeat: &Heartbea
     }
     link.introduction.take_if(|_| heartbeat.echo_us.is_some());
     link.last_heartbeat = Some((heartbeat.sent_us, now));
-    link.sync.erasure_tag = heartbeat.erasure_tag;
+    link.sync.erasure_answer = ErasureAnswer::from_heartbeat(heartbeat);
     let has_changed = link.is_authenticated && link.report.condition != heartbeat.condition;
     let clock_offset_ms = heartbeat.echo_us.map(|echo_us| {
         measure_clock_offset(context.time.unix_ms, heartbeat.unix_ms, now - Instant(echo_us))

@@ -150,13 +150,16 @@ fn needs_link(context: &Context, node_id: NodeId) -> bool {
 fn dial_substitutes(context: &mut Context) {
     let peers = context.links.gossip_peers.iter();
     let substitutes: Vec<_> = peers.filter_map(|peer| find_substitute(context, *peer)).collect();
-    for node_id in substitutes {
-        let is_responsive = context.is_responsive(node_id);
-        let peer = context.links.peers.entry(node_id).or_default();
-        peer.last_used_at = context.time.monotonic;
-        if !is_responsive && !std::mem::replace(&mut peer.dialer.is_active, true) {
-            dial_node(context, node_id);
-        }
+    substitutes.into_iter().for_each(|node_id| keep_on_demand_link(context, node_id));
+}
+
+/// Dials `node_id` unless it is responsive, and keeps its link from closing as idle.
+pub(super) fn keep_on_demand_link(context: &mut Context, node_id: NodeId) {
+    let is_responsive = context.is_responsive(node_id);
+    let peer = context.links.peers.entry(node_id).or_default();
+    peer.last_used_at = context.time.monotonic;
+    if !is_responsive && !std::mem::replace(&mut peer.dialer.is_active, true) {
+        dial_node(context, node_id);
     }
 }
 

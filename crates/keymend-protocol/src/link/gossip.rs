@@ -7,6 +7,7 @@ use rand::seq::IndexedRandom;
 
 use super::connection::review_link;
 use super::dial::{dial_permanent_peers, select_permanent_peers};
+use super::erasure::ErasureAnswer;
 use super::input::LinkTimer;
 use super::pull::Transfer;
 use super::pull::request_changes;
@@ -88,8 +89,8 @@ impl Gossip {
 pub(super) struct LinkSync {
     /// The tag of the latest frame.
     pub(super) announced_tag: Option<u64>,
-    /// The `erasure_tag` of the latest heartbeat.
-    pub(super) erasure_tag: Option<u64>,
+    /// T7: from the latest heartbeat.
+    pub(super) erasure_answer: Option<ErasureAnswer>,
     /// The tag of the latest answer to a request.
     pub(super) merged_tag: Option<u64>,
     /// Everything that the other end knew at this local time is merged.
@@ -349,9 +350,11 @@ pub(crate) fn get_startup_status(context: &Context) -> Option<StartupStatus> {
 
 /// T3: only an authenticated link counts, and only once all of its state is merged.
 fn count_merges(context: &Context) -> Vec<CellMerge> {
-    context.count_peers(|sync| {
+    let links = context.links.links.values().filter(|Link { sync, .. }| {
         sync.announced_tag.is_some_and(|tag| sync.is_merged(&context.gossip, tag))
-    })
+    });
+    let merged_peers = links.filter_map(Link::get_sender).collect();
+    startup::count_merges(&context.cluster, context.id, &merged_peers)
 }
 
 /// T3: starts to serve once a majority or the operators vouch for the node's state.
@@ -402,20 +405,4 @@ pub(super) fn is_small(changes: &[SignedChange]) -> bool {
 
 fn compute_tag(digest: StateDigest) -> u64 {
     u128::from_le_bytes(digest.0) as u64
-}
-
-impl Context {
-    /// T7: returns whether a majority of each cell of this node has announced exactly its state. That
-    /// state then contains every cancellation that a majority had stored before its newest change.
-    ///
-    /// A node in no active layout holds no key that another node needs.
-    pub(crate) fn has_agreeing_majority(&self) -> bool {
-        let cells = self.count_peers(|sync| sync.erasure_tag == Some(self.gossip.tag));
-        self.links.cell_peers.is_empty() || startup::has_majorities(&cells)
-    }
-
-    fn count_peers(&self, is_counted: impl Fn(&LinkSync) -> bool) -> Vec<CellMerge> {
-        let links = self.links.links.values().filter(|link| is_counted(&link.sync));
-        startup::count_merges(&self.cluster, self.id, &links.filter_map(Link::get_sender).collect())
-    }
 }

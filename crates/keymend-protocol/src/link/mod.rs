@@ -8,6 +8,7 @@
 
 mod connection;
 mod dial;
+mod erasure;
 mod gossip;
 mod input;
 mod page;

@@ -44,11 +44,8 @@ impl Reconciler {
 
     /// Continues a task whose query or repair has ended.
     pub(super) fn advance_task(&mut self, context: &mut Context, key_id: KeyId) {
-        if context.is_key_destroyed(&key_id) {
-            // T7: without a majority, this node may lack a cancellation and still need its share.
-            let is_final = context.has_agreeing_majority();
-            let state = if is_final { KeyState::Moved } else { KeyState::Pending };
-            return self.finish_task_round(context, key_id, Some(state), !is_final);
+        if context.can_erase_key(&key_id) {
+            return self.finish_task_round(context, key_id, Some(KeyState::Moved), false);
         }
         let entry = context.keys.get_latest(&key_id).cloned().unwrap_or_default();
         let Some(task) = self.tasks.get_mut(&key_id) else { return };
@@ -232,6 +229,9 @@ impl Reconciler {
             has_heard_holders,
             awaited_holder,
         });
+        // T7: other holders can have erased the key already. The task stays, for a cancellation.
+        let is_erased = state == KeyState::Unrecoverable && context.is_key_destroyed(&key_id);
+        let state = if is_erased { KeyState::Moved } else { state };
         self.update_task(key_id, |task| task.concluded_state_tag = task.queried_state_tag);
         // T3: a starting node neither settles nor deals. Its tick takes the key up once it serves.
         let has_follow_up = context.state == NodeState::Serving

@@ -208,9 +208,7 @@ impl Reconciler {
         key_id: KeyId,
         source: Source,
     ) -> bool {
-        if self.has_task(&key_id)
-            || (context.is_key_destroyed(&key_id) && context.has_agreeing_majority())
-        {
+        if self.has_task(&key_id) || context.can_erase_key(&key_id) {
             return false;
         }
         let was_recovered = self.has_heard_holders(context, &key_id);

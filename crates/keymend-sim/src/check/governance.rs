@@ -10,6 +10,9 @@ use super::{Checker, Protection};
 use crate::node_set::NodeSet;
 use crate::{Cluster, MachineId, RareState};
 
+/// T7: a cancellation that reaches a holder this long after the destruction stops the erasure.
+const MAX_ANSWER_AGE: Duration = Duration::from_secs(5);
+
 /// The operators' mistakes so far.
 #[derive(Default)]
 pub(crate) struct Mistakes {
@@ -26,7 +29,7 @@ struct Cancellations {
     changes: BTreeMap<u64, SignedChange>,
     /// When each node last had a destruction while its disk lacked the cancellation.
     uninformed_at: BTreeMap<NodeId, Duration>,
-    /// The nodes that did so while each of their cells had an uninformed or Byzantine majority.
+    /// The nodes that did so just after every honest holder, and a majority of each of their cells.
     may_erase: NodeSet,
     /// When a node last handled an input while the key was not enabled in its state.
     last_disabled_at: Option<Duration>,
@@ -84,15 +87,24 @@ impl Mistakes {
                 continue;
             }
             key.uninformed_at.insert(node_id, cluster.get_time());
-            let uninformed: NodeSet = key.uninformed_at.keys().copied().collect();
+            let uninformed = key.uninformed_at.iter();
+            let uninformed: NodeSet = uninformed
+                .filter(|(_, time)| cluster.get_time() - **time <= MAX_ANSWER_AGE)
+                .map(|(node_id, _)| *node_id)
+                .collect();
             let has_majority = |cell: &Cell| {
                 let members = cell.members.iter().map(|member| member.node_id);
                 let members: NodeSet =
                     members.filter(|member| !state.is_removed(*member)).collect();
                 2 * (members & (uninformed | byzantine)).len() > members.len()
             };
-            let layouts = state.get_active_layouts();
-            if layouts.filter_map(|placement| placement.find_cell(node_id)).all(has_majority) {
+            let has_missed_cancellation =
+                |holder| state.is_removed(holder) || (uninformed | byzantine).contains(holder);
+            if state.get_active_layouts().all(|placement| {
+                placement.find_cell(node_id).is_none_or(has_majority)
+                    && (placement.select_holders(key_id.get_seed()).into_iter())
+                        .all(has_missed_cancellation)
+            }) {
                 key.may_erase.insert(node_id);
             }
         }

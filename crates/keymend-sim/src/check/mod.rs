@@ -94,7 +94,7 @@ enum Protection {
     #[default]
     Pending,
     Active,
-    /// A majority of a cell lacked the cancellation of its destruction, and a holder erased it (T7).
+    /// Its destruction reached every holder before the cancellation, and a holder erased it (T7).
     Destroyed,
 }
 

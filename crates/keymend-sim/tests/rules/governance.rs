@@ -2,7 +2,7 @@
 
 use keymend_crypto::Scheme;
 use keymend_crypto::identity::SigningKey;
-use keymend_protocol::api::{ErrorCode, KeyPresence, KeyState, NodeState};
+use keymend_protocol::api::{ErrorCode, KeyPresence, KeyState, NodeState, Wait, WaitReason};
 use keymend_protocol::cluster::{
     Cell, Change, ChangeError, ClusterState, KeyStatus, Layout, OperatorSet, Record, SignedChange,
 };
@@ -97,19 +97,113 @@ fn minority_that_lacks_a_cancellation_erases_nothing() {
     }
 }
 
-/// T7
+/// T7: the last case has a majority of the cell and 4 holders without the cancellation.
 #[test]
-fn holders_that_see_a_destruction_before_its_cancellation_repair_their_shares() {
-    let (mut cluster, key, key_id, holders) = start_with_key(9);
-    let shares = list_all_shares(&cluster, key_id);
-    let mut majority = cluster.list_nodes();
-    majority.retain(|node_id| !holders[2..].contains(node_id));
-    destroy_in_partition(&mut cluster, key_id, &majority);
-    assert_eq!(list_all_shares(&cluster, key_id).concat().len(), 3);
+fn cancellation_on_one_holder_prevents_every_erasure() {
+    for (node_count, informed_count) in [(5, 2), (5, 1), (9, 3), (9, 1)] {
+        let (mut cluster, key, key_id, holders) = start_with_key(node_count);
+        let shares = list_all_shares(&cluster, key_id);
+        let mut majority = cluster.list_nodes();
+        majority.retain(|node_id| !holders[..informed_count].contains(node_id));
+        destroy_in_partition(&mut cluster, key_id, &majority);
+        assert_eq!(list_all_shares(&cluster, key_id), shares, "node_count {node_count}");
 
-    cluster.heal_partitions();
-    cluster.wait_until("the shares return", |cluster| list_all_shares(cluster, key_id) == shares);
-    cluster.sign_with_key(holders[0], &key).unwrap();
+        cluster.heal_partitions();
+        cluster.run_for(10 * SECOND);
+        cluster.sign_with_key(holders[4], &key).unwrap();
+    }
+}
+
+/// T7: all holders have agreed on the destruction before its waiting period ends. A holder's
+/// clock that is ahead, or a heartbeat from before the cancellation, does not complete it.
+#[test]
+fn cancellation_in_the_last_seconds_of_the_waiting_period_prevents_the_erasure() {
+    for skew_ms in [0, 3_600_000] {
+        let (mut cluster, key, key_id, holders) = start_with_key(5);
+        let shares = list_all_shares(&cluster, key_id);
+        let not_before_ms = cluster.get_unix_ms() + 6_000;
+        cluster.set_key_status(key_id, KeyStatus::PendingDestruction { not_before_ms });
+        holders[1..].iter().for_each(|holder| cluster.set_clock_skew(*holder, skew_ms));
+        cluster.set_key_status(key_id, KeyStatus::Destroyed);
+        cluster.run_for(4 * SECOND);
+        cluster.partition_nodes(&holders[..1]);
+        let record = cluster.get_cluster_state().propose_key_status(key_id, KeyStatus::Enabled);
+        let cancellation = cluster.sign_records(vec![record]);
+        cluster.submit_changes(holders[0], &[cancellation]);
+        cluster.run_for(30 * SECOND);
+        assert_eq!(list_all_shares(&cluster, key_id), shares, "skew_ms {skew_ms}");
+
+        holders.iter().for_each(|holder| cluster.set_clock_skew(*holder, 0));
+        cluster.heal_partitions();
+        cluster.run_for(10 * SECOND);
+        cluster.sign_with_key(holders[4], &key).unwrap();
+    }
+}
+
+/// T7: the paused holders have received a heartbeat that agrees, and handle it after the pause.
+#[test]
+fn heartbeat_from_before_a_pause_permits_no_erasure() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let shares = list_all_shares(&cluster, key_id);
+    cluster.schedule_destruction(key_id);
+    let record = cluster.get_cluster_state().propose_key_status(key_id, KeyStatus::Enabled);
+    cluster.pause_node(holders[1]);
+    cluster.set_key_status(key_id, KeyStatus::Destroyed);
+    cluster.run_for(2 * SECOND);
+    cluster.pause_node(holders[0]);
+    cluster.run_for(8 * SECOND);
+    cluster.resume_node(holders[1]);
+    cluster.run_for(SECOND / 10);
+    cluster.partition_nodes(&holders[..1]);
+    cluster.resume_node(holders[0]);
+    let cancellation = cluster.sign_records(vec![record]);
+    cluster.submit_changes(holders[0], &[cancellation]);
+    cluster.run_for(30 * SECOND);
+    assert_eq!(list_all_shares(&cluster, key_id), shares);
+}
+
+/// T7, P7: a key whose erasure waits for a holder is repaired, and the status names that holder.
+#[test]
+fn erasure_waits_for_a_dead_holder_until_it_is_replaced() {
+    let (mut cluster, _, key_id, holders) = start_with_key(7);
+    let shares = list_shares(&cluster, holders[1], key_id);
+    cluster.destroy_node(holders[0]);
+    cluster.schedule_destruction(key_id);
+    cluster.set_key_status(key_id, KeyStatus::Destroyed);
+    cluster.replace_node(holders[1]);
+    cluster.run_for(30 * SECOND);
+    assert_eq!(list_shares(&cluster, holders[1], key_id), shares);
+    assert!(get_recovery(&cluster, holders[1]).is_complete);
+    let waits = cluster.get_node(holders[1]).get_status().waits;
+    let expected = Wait { reason: WaitReason::Erasure, count: 1, node_ids: [holders[0]].into() };
+    assert!(waits.contains(&expected), "{waits:?}");
+
+    cluster.replace_node(holders[0]);
+    cluster.run_for(30 * SECOND);
+    assert!(list_all_shares(&cluster, key_id).concat().is_empty());
+    assert_eq!(cluster.get_node(holders[1]).get_status().waits, []);
+}
+
+/// T7: the new holders share no cell with the old one, so they dial it for its answer.
+#[test]
+fn erasure_waits_for_a_holder_in_another_cell() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let added = [(); 5].map(|()| cluster.add_node());
+    cluster.crash_node(holders[0]);
+    let members = added.iter().map(|node_id| cluster.create_member(*node_id)).collect();
+    let layout = Layout { number: 2, cells: vec![Cell { cell_id: 0, members }] };
+    cluster.publish_records(vec![Record::Layout(layout)]);
+    cluster.run_for(30 * SECOND);
+    let shares = list_all_shares(&cluster, key_id);
+    assert_eq!(list_shares(&cluster, added[0], key_id).len(), 1);
+    cluster.schedule_destruction(key_id);
+    cluster.set_key_status(key_id, KeyStatus::Destroyed);
+    cluster.run_for(30 * SECOND);
+    assert_eq!(list_all_shares(&cluster, key_id), shares);
+
+    cluster.restart_node(holders[0]);
+    cluster.run_for(30 * SECOND);
+    assert!(list_all_shares(&cluster, key_id).concat().is_empty());
 }
 
 /// T7

@@ -94,6 +94,9 @@ pub enum WaitReason {
     /// The result of a repair is not durable yet.
     #[error("a write to the store")]
     Write,
+    /// A destroyed key keeps its shares until every holder has the destruction (T7).
+    #[error("holders to confirm a destruction")]
+    Erasure,
     /// A value that only a later release knows (C3).
     #[error("something that is unknown to this release")]
     #[serde(other)]
