@@ -64,6 +64,8 @@ define_rare_states!(
     VersionNumberShared,
     /// A prepared share was dropped without a higher settled version.
     PreparedShareDropped,
+    /// A holder erased an abandoned creation to free its seed (V3).
+    AbandonedCreationErased,
     /// A holder erased its share of a key that moved away (V1).
     KeyMovedAway,
     /// A move had no holder in common with the previous version.
@@ -105,7 +107,8 @@ define_rare_states!(
 /// These count how often a check makes an exception. Fewer than 1 seed in 10,000 reaches each, so a
 /// run does not require them.
 /// Only the seeds from [`crate::FIRST_IMPORT_SEED`] on have imported and named keys.
-const OPTIONAL_STATES: [RareState; 5] = [
+const OPTIONAL_STATES: [RareState; 6] = [
+    RareState::AbandonedCreationErased,
     RareState::KeyImported,
     RareState::NamedKeyCreated,
     RareState::ConfirmedWithThreeFaultyHolders,

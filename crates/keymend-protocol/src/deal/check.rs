@@ -9,12 +9,12 @@ use super::admission::{Candidate, Lineage};
 use super::import::check_unfinished;
 use super::plan::{get_creation_arguments, get_creation_seed};
 use super::seed::{check_parent_active, check_seed_unreserved, get_key_range};
-use super::{Plan, Purpose, Reason, Resharing};
+use super::{Plan, Purpose, Reason, Resharing, has_competing_creation};
 use crate::api::{ErrorCode, Operation, Request, RequestError};
 use crate::authorize::SignatureCheck;
 use crate::cluster::{Holders, LayoutId, Placement};
 use crate::conclusion::Conclusion;
-use crate::key::{CertificateCheck, HeldVersion};
+use crate::key::{CertificateCheck, HeldVersion, KeyEntry, Stage};
 use crate::lifecycle::Lifecycle;
 use crate::reconcile::Reconciler;
 use crate::settle::Waiters;
@@ -141,6 +141,7 @@ impl Lifecycle {
         let Some(key_id) = context.keys.find_by_seed(seed, retried) else {
             return check_seed_unreserved(seed, retried, &context.cluster);
         };
+        self.release_creation(context, reconciler, key_id)?;
         // Before the client's next retry, that creation has then settled or been dropped.
         let held = context.keys.get_entry(&key_id).and_then(|entry| entry.versions.first());
         if let Some(held) = held.filter(|held| held.certificate.is_none())
@@ -249,6 +250,15 @@ impl Lifecycle {
             }
             Purpose::Reshare(resharing) => {
                 check_parent_active(&resharing.parent, &context.cluster)?;
+                // L2: the dealers can have released an unsettled creation since they dealt.
+                let mut versions = [&resharing.parent].into_iter().chain(&resharing.highest);
+                let has_settled = versions
+                    .any(|known| known.certificate.get_stage() == Stage::Settled)
+                    || context.keys.get_latest(&key_id).and_then(KeyEntry::get_floor).is_some()
+                    || reconciler.has_seen_settlement(&key_id);
+                if !has_settled && has_competing_creation(context, &version.record) {
+                    return Err(create_concurrency_error(context));
+                }
                 let lineage = Lineage {
                     parent: resharing.parent.record.compute_version_id(),
                     highest: resharing.get_highest().compute_version_id(),

@@ -10,7 +10,7 @@ use rand::seq::IteratorRandom;
 
 use super::check::{check_seed_history, create_version_conflict};
 use super::plan::get_creation_seed;
-use super::seed::get_key_range;
+use super::seed::{check_seed_of_erased_key, get_key_range};
 use super::{DealMessage, Plan, Purpose, Reason, Resharing};
 use crate::api::{ErrorCode, Operation, Request, RequestError, Requirement, WaitList, WaitReason};
 use crate::cluster::Holders;
@@ -126,8 +126,10 @@ impl Lifecycle {
         let seed = get_creation_seed(&request);
         check_seed_history(context, seed)?;
         let Some(key_id) = context.keys.find_by_seed(seed, None) else {
+            check_seed_of_erased_key(context, reconciler, seed)?;
             return self.start_dealing(context, Purpose::Create(request.into()), Some(requester));
         };
+        self.release_creation(context, reconciler, key_id)?;
         let entries = context.keys.get_entries().range(get_key_range(seed));
         if entries.filter(|(_, entry)| entry.get_floor().is_some()).count() > 1 {
             let message =

@@ -11,6 +11,7 @@ mod coordinator;
 mod import;
 mod participant;
 mod plan;
+mod release;
 mod seed;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 pub use commitment::{DealingHash, compute_dealing_hash};
 pub(crate) use participant::{Assignment, CombinedShare};
 pub use plan::{Plan, Purpose, Reason, Resharing};
+pub(crate) use release::has_competing_creation;
 pub(crate) use seed::{is_layout_outdated, is_stranded};
 
 use self::participant::Participation;

@@ -8,7 +8,8 @@ use crate::api::{ErrorCode, RequestError};
 use crate::backlog::is_misplaced;
 use crate::cluster::{ClusterState, Holders, LayoutId, Placement};
 use crate::key::{CertifiedRecord, Stage};
-use crate::{Context, DealingId, KeyId, NodeId, Seed};
+use crate::reconcile::Reconciler;
+use crate::{Context, DealingId, KeyId, NodeId, Seed, health};
 
 /// Returns whether `certified` is unsettled, and a retirement has left its holders in no active layout.
 ///
@@ -58,6 +59,26 @@ pub(super) fn check_seed_unreserved(
     let message =
         format!("this request_id, name or public key has key_id {key_id}, which a holder lacks");
     Err(RequestError::new(ErrorCode::Unavailable, message))
+}
+
+/// Gives the final error for a `seed` that a status reserves, if no holder has its key any more.
+pub(super) fn check_seed_of_erased_key(
+    context: &Context,
+    reconciler: &Reconciler,
+    seed: Seed,
+) -> Result<(), RequestError> {
+    let Some(key_id) = context.cluster.list_keys_with_status(get_key_range(seed)).next() else {
+        return Ok(());
+    };
+    // This node compares inventories only with the holders of its own layouts.
+    let is_holder = (context.cluster.get_active_layouts())
+        .all(|placement| placement.select_holders(seed).contains(&context.id));
+    if is_holder && health::is_certainly_absent(context, reconciler, &key_id) {
+        let message =
+            format!("this request_id or name has key_id {key_id}, whose shares are erased");
+        return Err(RequestError::new(ErrorCode::CreationConflict, message));
+    }
+    Ok(())
 }
 
 /// Returns the range of the key IDs with `seed`.

@@ -128,7 +128,9 @@ impl Task {
                 }
                 continue;
             }
-            let candidates = self.list_helpers(version, certified);
+            let mut candidates = self.list_helpers(version, certified);
+            // L2: a holder can have released a creation since an earlier round.
+            candidates.retain(|holder| self.views[holder].is_fresh || self.has_settled_record());
             if repair.is_none() && candidates.len() >= THRESHOLD {
                 return Decision::Repair(RepairOrder {
                     version,

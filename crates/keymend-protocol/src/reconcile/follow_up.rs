@@ -26,6 +26,8 @@ const STAGGER: Duration = Duration::from_millis(300);
 pub(super) struct UnsettledKey {
     /// When the entry last changed.
     changed_at: Instant,
+    /// The start of [`PREPARED_TIMEOUT`]: `changed_at`, or when a share last had to be kept.
+    kept_at: Instant,
     /// The highest committed version, if it is unsettled, and since when it has been the highest.
     /// Further prepared shares do not reset that time, or repeated dealings would hide a stall.
     committed: Option<(VersionId, Instant)>,
@@ -47,7 +49,7 @@ impl Reconciler {
         let committed = (entry.get_committed().next())
             .filter(|top| top.get_stage() == Stage::Committed)
             .map(|top| previous.filter(|(id, _)| *id == top.id).unwrap_or((top.id, now)));
-        self.unsettled.insert(key_id, UnsettledKey { changed_at: now, committed });
+        self.unsettled.insert(key_id, UnsettledKey { changed_at: now, kept_at: now, committed });
     }
 
     /// Takes up the keys whose rounds have stalled, for example because their coordinator crashed.
@@ -59,7 +61,8 @@ impl Reconciler {
             }
             let age = now - key.changed_at;
             age.checked_sub(timeout).is_some_and(|overdue| {
-                age > PREPARED_TIMEOUT || overdue.as_secs() % PREPARED_RETRY_SECONDS == 0
+                now - key.kept_at > PREPARED_TIMEOUT
+                    || overdue.as_secs() % PREPARED_RETRY_SECONDS == 0
             })
         };
         let Self { unsettled, last_stalled_key, .. } = &*self;
@@ -74,7 +77,12 @@ impl Reconciler {
             else {
                 continue;
             };
-            if age > PREPARED_TIMEOUT && !context.keys.is_writing(&key_id) {
+            let is_needed = self.has_needed_prepared_share(context, &key_id);
+            let Some(key) = self.unsettled.get_mut(&key_id) else { continue };
+            if is_needed {
+                key.kept_at = now;
+            }
+            if now - key.kept_at > PREPARED_TIMEOUT && !context.keys.is_writing(&key_id) {
                 context.write_entry(
                     key_id,
                     |entry| entry.drop_prepared_versions(0),
@@ -85,6 +93,20 @@ impl Reconciler {
             }
             self.check_key(context, key_id);
         }
+    }
+
+    /// V3: returns whether a certificate of a prepared share is known, or a silent holder can have
+    /// that of a creation. Unlike a resharing, a creation has no older version to be dealt from again.
+    fn has_needed_prepared_share(&self, context: &Context, key_id: &KeyId) -> bool {
+        let versions = context.keys.get_entry(key_id).into_iter().flat_map(|entry| &entry.versions);
+        versions.filter(|held| held.certificate.is_none()).any(|held| {
+            let is_silent = |holder: &NodeId| !context.is_responsive(*holder);
+            // L4: a drained holder may never return.
+            self.tasks.get(key_id).is_some_and(|task| task.records.contains_key(&held.id))
+                || (held.id.number == 1
+                    && !context.needs_move(&held.record)
+                    && held.record.holders.iter().any(is_silent))
+        })
     }
 
     /// V7: returns each holder's highest committed refresh and settled version of `key_id`, which

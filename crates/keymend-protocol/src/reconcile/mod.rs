@@ -17,6 +17,7 @@ mod page;
 mod pull;
 mod queue;
 mod ranges;
+mod release;
 mod round;
 mod settled_shares;
 mod task;
@@ -32,6 +33,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use input::{RecoveryResult, RecoveryTimer, RecoveryWrite};
 pub use page::{InventoryPage, InventoryRequest};
+pub(crate) use release::Release;
 pub use view::KeyView;
 
 use crate::api::KeyState;
@@ -255,10 +257,6 @@ impl Reconciler {
             None if entry.is_some_and(|entry| entry.versions.is_empty()) => KeyState::Moved,
             None => KeyState::Recovered,
         }
-    }
-
-    pub(crate) fn is_abandoned(&self, context: &Context, key_id: &KeyId) -> bool {
-        self.get_key_state(context, key_id) == KeyState::Abandoned
     }
 
     /// L4: an abandoned creation can still settle until its holders know a newer layout, so only

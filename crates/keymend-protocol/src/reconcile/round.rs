@@ -8,7 +8,7 @@ use rand::RngExt;
 use super::decide::{Decision, Outcome, RoundEvidence, classify_key};
 use super::task::{Phase, Task};
 use super::view::View;
-use super::{Reconciler, RecoveryTimer, RecoveryWrite};
+use super::{Reconciler, RecoveryTimer, RecoveryWrite, Release};
 use crate::api::{BlockReason, KeyState, NodeState};
 use crate::event::Event;
 use crate::key::{CertifiedRecord, HeldVersion, KeyEntry, Stage, VersionId};
@@ -67,8 +67,13 @@ impl Reconciler {
                 || entry.get_floor() == Some(*version)
         });
         let decision = task.decide_next_step(context.id, &entry);
+        let gains_share = matches!(decision, Decision::Repair(_)) || !task.repairs.is_empty();
+        let is_barred = gains_share && task.may_be_released(context);
         self.update_task(key_id, |task| task.is_settled |= task.has_settled_record());
         match decision {
+            _ if is_barred => {
+                self.finish_task_round(context, key_id, Some(KeyState::Pending), true)
+            }
             Decision::Repair(order) => {
                 self.update_task(key_id, |task| {
                     task.has_verified_gap = true;
@@ -232,7 +237,11 @@ impl Reconciler {
         // T7: other holders can have erased the key already. The task stays, for a cancellation.
         let is_erased = state == KeyState::Unrecoverable && context.is_key_destroyed(&key_id);
         let state = if is_erased { KeyState::Moved } else { state };
-        self.update_task(key_id, |task| task.concluded_state_tag = task.queried_state_tag);
+        let release = is_abandoned.then(|| self.decide_release(context, task, &entry));
+        self.update_task(key_id, |task| {
+            task.concluded_state_tag = task.queried_state_tag;
+            task.release = release.unwrap_or(Release::Undecided);
+        });
         // T3: a starting node neither settles nor deals. Its tick takes the key up once it serves.
         let has_follow_up = context.state == NodeState::Serving
             && self.advance_unsettled_key(context, key_id, &entry);

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use super::Reconciler;
+use super::{Reconciler, Release};
 use keymend_crypto::THRESHOLD;
 
 use super::listing::InventoryClaim;
@@ -48,6 +48,8 @@ pub(super) struct Task {
     pub(super) queried_state_tag: u64,
     /// The value of `queried_state_tag` in the latest round that reached a conclusion.
     pub(super) concluded_state_tag: u64,
+    /// What that round has shown about the seed, if the creation is abandoned.
+    pub(super) release: Release,
     /// The results of this round's repairs.
     pub(super) repairs: Vec<(VersionId, Result<HeldVersion, BlockReason>)>,
     /// Whether a repaired share is stored and the key has not yet been reported `recovered`.
@@ -111,6 +113,7 @@ impl Task {
             has_new_record: false,
             queried_state_tag: 0,
             concluded_state_tag: 0,
+            release: Release::Undecided,
             repairs: Vec::new(),
             has_unreported_repair: false,
             failed_helpers: None,

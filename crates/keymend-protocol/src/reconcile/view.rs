@@ -37,6 +37,8 @@ pub struct KeyView {
     pub records: Vec<CertifiedRecord>,
     /// The known versions that the holder lacks although it has recovered the key (R6).
     pub denied: Vec<VersionId>,
+    /// Whether the holder's recovery is complete, and has found no lost share of any key (V3).
+    pub is_store_intact: bool,
 }
 
 /// A [`KeyView`] without the claims that have no valid certificate.
@@ -45,6 +47,7 @@ pub(super) struct View {
     pub(super) versions: VersionList,
     pub(super) successor: Option<VersionId>,
     pub(super) denied: Vec<VersionId>,
+    pub(super) is_store_intact: bool,
     /// Whether this is an answer to the current round.
     pub(super) is_fresh: bool,
 }
@@ -196,6 +199,7 @@ impl Reconciler {
                 .map(|(version, _)| *version)
                 .filter(|version| has_recovered && is_lacking(version))
                 .collect(),
+            is_store_intact: self.is_store_intact(context),
         };
         context.send_message(sender, ReconcileMessage::View(view));
     }
@@ -250,7 +254,7 @@ impl Reconciler {
         view: KeyView,
         records: Vec<CertifiedRecord>,
     ) {
-        let KeyView { key_id, round, mut versions, successor, denied, .. } = view;
+        let KeyView { key_id, round, mut versions, successor, denied, is_store_intact, .. } = view;
         let Some(task) = self.tasks.get_mut(&key_id) else { return };
         let Phase::Querying(query) = &mut task.phase else { return };
         if query.round != round || !query.awaited.remove(&holder) {
@@ -263,7 +267,8 @@ impl Reconciler {
         };
         versions.retain(|(version, stage)| *stage == Stage::Prepared || is_proved(version, *stage));
         let successor = successor.filter(|version| is_proved(version, Stage::Settled));
-        task.views.insert(holder, View { versions, successor, denied, is_fresh: true });
+        let view = View { versions, successor, denied, is_store_intact, is_fresh: true };
+        task.views.insert(holder, view);
         let fresh_count = task.views.values().filter(|view| view.is_fresh).count();
         if !task.records.is_empty() {
             self.confirm_task(key_id);

@@ -103,10 +103,10 @@ fn select_named_key(context: &Context, reconciler: &Reconciler, seed: Seed) -> O
 /// A node that is still repairing the key of this seed would turn a retry into a conflict.
 fn can_coordinate_creation(context: &Context, reconciler: &Reconciler, request: &Request) -> bool {
     let Some(seed) = request.get_placement_seed() else { return false };
-    let is_repairing =
-        reconciler.list_task_keys(KeyId::new(seed, [0; 24])).next().is_some_and(|key_id| {
-            key_id.get_seed() == seed && context.keys.get_entry(&key_id).is_none()
-        });
+    let is_repairing = reconciler
+        .list_seed_tasks(seed)
+        .next()
+        .is_some_and(|key_id| context.keys.get_entry(&key_id).is_none());
     let newest = context.cluster.get_newest_layout();
     !is_repairing
         && newest.is_some_and(|placement| placement.select_holders(seed).contains(&context.id))

@@ -208,9 +208,8 @@ impl Routes {
 /// S7: returns whether this node knows that no key with `seed` exists among its holders.
 fn is_seed_absent(context: &Context, reconciler: &Reconciler, seed: Seed) -> bool {
     let lowest_key_id = KeyId::new(seed, [0; 24]);
-    let next_task = reconciler.list_task_keys(lowest_key_id).next();
     context.keys.find_by_seed(seed, None).is_none()
-        && next_task.is_none_or(|key_id| key_id.get_seed() != seed)
+        && reconciler.list_seed_tasks(seed).next().is_none()
         && health::is_certainly_absent(context, reconciler, &lowest_key_id)
 }
 

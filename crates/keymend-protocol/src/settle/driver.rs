@@ -11,7 +11,8 @@ use super::{Acknowledgement, SettleMessage, Step};
 use crate::api::{ErrorCode, RequestError, Response, WaitList, WaitReason};
 use crate::flow::RequestStamp;
 use crate::key::{
-    Certificate, CertificateCheck, CertifiedRecord, Claim, Endorsement, KeyRecord, Stage, VersionId,
+    Certificate, CertificateCheck, CertifiedRecord, Claim, Endorsement, KeyEntry, KeyRecord, Stage,
+    VersionId,
 };
 use crate::keyring::WriteOwner;
 use crate::lifecycle::{Lifecycle, LifecycleResult};
@@ -230,7 +231,7 @@ impl Lifecycle {
                 if version.number == 1 && reconciler.is_recovery_complete(context) {
                     // Another attempt of an import has the same key ID.
                     let is_final = !settlement.record.descriptor.is_imported();
-                    if is_final && reconciler.is_abandoned(context, &key_id) {
+                    if is_final && self.is_seed_blocked(reconciler, &key_id) {
                         code = ErrorCode::CreationConflict;
                     } else if is_unprepared {
                         // L2: prepared shares do not last, so they justify no final error. Dropping
@@ -281,6 +282,10 @@ impl Lifecycle {
     /// P6: repeats the requests that may have been lost, and ends the settlements that cannot finish.
     pub(crate) fn expire_settlements(&mut self, context: &mut Context, reconciler: &Reconciler) {
         let (now, timeout) = (context.get_now(), self.dealings.timeout.get());
+        self.settlements.confirmed_creations.retain(|key_id| {
+            !context.can_erase_key(key_id)
+                && context.keys.get_entry(key_id).and_then(KeyEntry::get_floor).is_none()
+        });
         for id in self.settlements.driven.keys().copied().collect::<Vec<_>>() {
             let Some(settlement) = self.settlements.driven.get(&id) else { continue };
             let elapsed = now - settlement.round_started_at;

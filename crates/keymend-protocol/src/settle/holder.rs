@@ -64,6 +64,9 @@ impl Lifecycle {
         };
         match decide_confirmation(state) {
             Confirmation::Sign => {
+                if reply_to.version.number == 1 {
+                    self.settlements.confirmed_creations.insert(reply_to.key_id);
+                }
                 let claim = get_settle_claim(&all);
                 sign_claim(context, reply_to, claim);
             }

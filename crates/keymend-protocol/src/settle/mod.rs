@@ -8,7 +8,7 @@ mod driver;
 mod holder;
 mod stall;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use keymend_crypto::HOLDER_COUNT;
@@ -67,6 +67,8 @@ pub enum Step {
 pub(crate) struct Settlements {
     driven: BTreeMap<(KeyId, VersionId), driver::Settlement>,
     acknowledgement_key: Zeroizing<[u8; 32]>,
+    /// The creations whose settle claim this process has signed, until it has their certificate.
+    confirmed_creations: BTreeSet<KeyId>,
 }
 
 fn create_acknowledgement_key(entropy: &EntropySource) -> Zeroizing<[u8; 32]> {
@@ -75,7 +77,15 @@ fn create_acknowledgement_key(entropy: &EntropySource) -> Zeroizing<[u8; 32]> {
 
 impl Settlements {
     pub(crate) fn new(entropy: &EntropySource) -> Self {
-        Self { driven: BTreeMap::new(), acknowledgement_key: create_acknowledgement_key(entropy) }
+        Self {
+            driven: BTreeMap::new(),
+            acknowledgement_key: create_acknowledgement_key(entropy),
+            confirmed_creations: BTreeSet::new(),
+        }
+    }
+
+    pub(crate) fn has_confirmed_creation(&self, key_id: &KeyId) -> bool {
+        self.confirmed_creations.contains(key_id)
     }
 
     pub(crate) fn count_sessions(&self) -> usize {

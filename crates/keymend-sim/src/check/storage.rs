@@ -59,13 +59,20 @@ impl Checker {
             old.versions.iter().filter(|version| new.find_version(&version.id.digest).is_none())
         {
             let is_obsolete = highest > Some(version.id) || is_forwarding_record_dropped;
+            // V3: no disk has ever had a settle certificate of an abandoned creation.
+            let is_abandoned = version.id.number == 1
+                && new.is_empty()
+                && self.keys[&key_id].confirmed.is_none()
+                && self.get_version_history(version.id, &version.record).settled_by.is_empty();
+            let is_prepared = version.get_stage() == Stage::Prepared;
             require!(
-                is_obsolete || version.get_stage() == Stage::Prepared,
+                is_obsolete || is_prepared || is_abandoned,
                 "V1",
                 "node_id {node_id} erased version {} of key_id {key_id} and has no higher one",
                 version.id.number
             );
-            self.coverage.mark_if(RareState::PreparedShareDropped, !is_obsolete);
+            self.coverage.mark_if(RareState::PreparedShareDropped, !is_obsolete && is_prepared);
+            self.coverage.mark_if(RareState::AbandonedCreationErased, !is_obsolete && !is_prepared);
         }
         let is_repaired = |version: &&HeldVersion| old.find_version(&version.id.digest).is_none();
         self.coverage.mark_if(

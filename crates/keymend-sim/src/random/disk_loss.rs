@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use keymend_protocol::NodeId;
+use keymend_protocol::key::HeldVersion;
 use rand::RngExt;
 
 use super::interceptor::{Filter, FrameKind, Trigger};
@@ -165,6 +166,11 @@ impl Simulation {
             Filter { senders, recipients: NodeSet::ALL - exempt, kinds: vec![kind], verdict },
             delay,
         );
+        if self.profile.stalls_creations && self.rng.random_bool(0.4) {
+            return self.schedule(delay / 8, move |simulation| {
+                simulation.drop_prepared_creations(NodeSet::ALL - exempt - senders)
+            });
+        }
         match self.rng.random_range(0..8) {
             0 => self.pause_node(sender, delay),
             1 => self.stop_node(sender, delay),
@@ -178,6 +184,33 @@ impl Simulation {
             self.schedule(wait, move |simulation| match simulation.rng.random_range(0..12) {
                 0 => simulation.restart_cluster(),
                 _ => simulation.lose_disk(candidates),
+            });
+        }
+    }
+
+    /// Restarts `node_ids` without the creations that they have only prepared, as after their timeout.
+    /// The client repeats its request while the other holders find the creation abandoned.
+    fn drop_prepared_creations(&mut self, node_ids: NodeSet) {
+        note!(self, "nodes {node_ids:?} drop their prepared creations");
+        for node_id in (node_ids & self.list_running_nodes()).iter() {
+            self.cluster.cut_power(node_id);
+            let entries = self.cluster.get_disk(node_id).entries.iter();
+            let prepared = entries.filter(|(_, entry)| {
+                let is_prepared =
+                    |held: &HeldVersion| held.id.number == 1 && held.certificate.is_none();
+                entry.successor.is_none() && entry.versions.iter().all(is_prepared)
+            });
+            for key_id in prepared.map(|(key_id, _)| *key_id).collect::<Vec<_>>() {
+                self.cluster.corrupt_entry(node_id, key_id);
+            }
+            self.start_node(node_id);
+        }
+        let Some(request) = self.dealing_requests.last().cloned() else { return };
+        for _ in 0..8 {
+            let (request, delay) =
+                (request.clone(), self.rng.random_range(MAX_STALL..3 * MAX_STALL));
+            self.schedule(delay, move |simulation| {
+                simulation.send_request(NodeSet::ALL, request);
             });
         }
     }

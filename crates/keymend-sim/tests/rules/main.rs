@@ -12,6 +12,7 @@ mod dealing_errors;
 mod governance;
 mod holder_counts;
 mod imports;
+mod interrupted_names;
 mod key_loss;
 mod key_statuses;
 mod limits;

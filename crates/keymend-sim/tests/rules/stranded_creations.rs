@@ -281,6 +281,7 @@ fn late_cancellation_of_a_destruction_does_not_free_the_seed() {
     assert_eq!(cluster.get_cluster_state().get_key_status(&key_id), KeyStatus::Enabled);
     let error = cluster.execute_key_request(holders[0], request).unwrap_err();
     assert!(error.message.contains(&key_id.to_string()), "{error}");
+    assert_eq!(error.code, ErrorCode::CreationConflict);
     assert!(list_settled_keys(&cluster).is_empty());
 }
 

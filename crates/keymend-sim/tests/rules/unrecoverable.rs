@@ -172,10 +172,10 @@ fn creation_with_one_share_and_one_dead_holder_does_not_block_a_retirement() {
     let request = cluster.create_key_request(Scheme::Ed25519);
     assert!(cluster.execute_request(survivor, request).is_err());
     let key_id = *cluster.get_disk(survivor).entries.keys().next().unwrap();
-    cluster.destroy_node(dead);
     cluster.wait_until("only the coordinator has a share", |cluster| {
         (2..5).all(|node_id| list_versions(cluster, NodeId(node_id), key_id).is_empty())
     });
+    cluster.destroy_node(dead);
     assert_eq!(list_versions(&cluster, survivor, key_id), [(1, Stage::Committed)]);
     cluster.clear_frame_hook();
     let added = cluster.add_node();

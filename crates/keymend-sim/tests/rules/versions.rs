@@ -213,7 +213,6 @@ fn version_with_two_shares_left_is_superseded() {
 #[test]
 fn creation_that_cannot_settle_is_abandoned_and_blocks_nothing() {
     let mut cluster = Cluster::with_node_count(5);
-    let backups = [1, 2, 3].map(|id| (NodeId(id), cluster.snapshot_disk(NodeId(id))));
     drop_messages(&mut cluster, |_, _, message| {
         matches!(get_step(message), Some(Step::Confirm(_)))
     });
@@ -221,7 +220,8 @@ fn creation_that_cannot_settle_is_abandoned_and_blocks_nothing() {
     cluster.send_request(NodeId(1), request.clone());
     cluster.run_for(SECOND / 2);
     let key_id = *cluster.get_disk(NodeId(1)).entries.keys().next().unwrap();
-    backups.iter().for_each(|(node_id, backup)| cluster.restore_disk(*node_id, backup));
+    (1..=3).for_each(|id| cluster.destroy_node(NodeId(id)));
+    (1..=3).for_each(|id| cluster.replace_node(NodeId(id)));
     cluster.clear_frame_hook();
     cluster.run_for(10 * SECOND);
     for node_id in cluster.list_nodes() {

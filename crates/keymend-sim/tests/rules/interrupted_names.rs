@@ -1,0 +1,161 @@
+//! I4, L2, V3: an interrupted creation neither blocks its name nor gives it a second key.
+
+use std::collections::BTreeSet;
+
+use keymend_crypto::Scheme;
+use keymend_protocol::api::{ErrorCode, KeyState, RequestError};
+use keymend_protocol::key::CertifiedRecord;
+use keymend_protocol::key::Stage::{self, Committed, Prepared};
+use keymend_protocol::settle::Step;
+use keymend_protocol::{KeyId, NodeId};
+use keymend_sim::Cluster;
+
+use crate::names::{build_creation, build_read, execute_operation};
+use crate::seed_reuse::list_settled_keys;
+use crate::support::*;
+
+const NODES: [NodeId; 5] = [NodeId(1), NodeId(2), NodeId(3), NodeId(4), NodeId(5)];
+
+/// Starts a named creation whose certificate of `stage` only `recipients` receive, and returns its key.
+fn interrupt_creation(cluster: &mut Cluster, stage: Stage, recipients: &'static [NodeId]) -> KeyId {
+    drop_messages(cluster, move |_, recipient, message| {
+        !recipients.contains(&recipient)
+            && matches!(get_step(message), Some(Step::Store(stored)) if stored.get_stage() == stage)
+    });
+    let request = cluster.create_request(build_creation(Scheme::Ed25519));
+    let seed = request.get_placement_seed().unwrap();
+    cluster.send_request(recipients[0], request);
+    cluster.run_for(SECOND / 10);
+    let mut key_ids = cluster.get_disk(recipients[0]).entries.keys();
+    *key_ids.find(|key_id| key_id.get_seed() == seed).unwrap()
+}
+
+/// Restarts all nodes, after those in `lacking` have lost their entries of `key_id`.
+fn restart_without_key(cluster: &mut Cluster, lacking: &[NodeId], key_id: KeyId) {
+    NODES.into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    cluster.clear_frame_hook();
+    lacking.iter().for_each(|node_id| cluster.corrupt_entry(*node_id, key_id));
+    NODES.into_iter().for_each(|node_id| cluster.restart_node(node_id));
+    cluster.run_for(10 * SECOND);
+}
+
+/// Repeats the creation through `entry_node` after retryable errors, at most 4 times.
+fn create_name(cluster: &mut Cluster, entry_node: NodeId) -> Result<CertifiedRecord, RequestError> {
+    let mut result = execute_operation(cluster, entry_node, build_creation(Scheme::Ed25519));
+    for _ in 0..4 {
+        if result.as_ref().is_err_and(|error| error.code.is_retryable()) {
+            cluster.run_for(SECOND / 10);
+            result = execute_operation(cluster, entry_node, build_creation(Scheme::Ed25519));
+        }
+    }
+    result
+}
+
+fn assert_shares_are_kept(cluster: &mut Cluster, key_id: KeyId) {
+    for entry_node in NODES {
+        let read = execute_operation(cluster, entry_node, build_read());
+        assert_ne!(get_error_code(read), Some(ErrorCode::KeyNotFound));
+        create_name(cluster, entry_node).unwrap_err();
+    }
+    for holder in &NODES[3..] {
+        assert_eq!(list_versions(cluster, *holder, key_id), [(1, Committed)]);
+    }
+}
+
+#[test]
+fn prepared_creation_waits_for_holders_that_restart_late() {
+    let mut cluster = Cluster::with_node_count(5);
+    let key_id = interrupt_creation(&mut cluster, Committed, &NODES[3..]);
+    NODES.into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    cluster.clear_frame_hook();
+    NODES[..3].iter().for_each(|node_id| cluster.restart_node(*node_id));
+    cluster.run_for(200 * SECOND);
+    assert_eq!(list_versions(&cluster, NODES[0], key_id), [(1, Prepared)]);
+    NODES[3..].iter().for_each(|node_id| cluster.restart_node(*node_id));
+    cluster.run_for(10 * SECOND);
+    assert_eq!(create_name(&mut cluster, NODES[0]).unwrap().record.key_id, key_id);
+}
+
+/// Releases up to 0.2.0-alpha.2 left this state after such a restart.
+#[test]
+fn abandoned_creation_frees_its_name() {
+    for entry_node in [NODES[0], NODES[4]] {
+        let mut cluster = Cluster::with_node_count(5);
+        let abandoned_id = interrupt_creation(&mut cluster, Committed, &NODES[3..]);
+        restart_without_key(&mut cluster, &NODES[..3], abandoned_id);
+        assert_eq!(get_key_state(&cluster, NODES[4], abandoned_id), KeyState::Abandoned);
+        let read = execute_operation(&mut cluster, entry_node, build_read());
+        assert_eq!(get_error_code(read), Some(ErrorCode::KeyNotFound));
+        let key = create_name(&mut cluster, entry_node).unwrap();
+        cluster.run_for(30 * SECOND);
+        for node_id in NODES {
+            let read = execute_operation(&mut cluster, node_id, build_read()).unwrap();
+            assert_eq!(read.record, key.record);
+            assert_eq!(
+                Vec::from_iter(cluster.get_disk(node_id).entries.keys()),
+                [&key.record.key_id]
+            );
+            assert_eq!(get_recovery(&cluster, node_id).abandoned, 0);
+        }
+    }
+}
+
+/// Three shares of the first creation return, as if 2 corrupt holders had delayed a contribution.
+#[test]
+fn released_creation_does_not_settle_beside_the_key_of_its_name() {
+    let mut cluster = Cluster::with_node_count(5);
+    let abandoned_id = interrupt_creation(&mut cluster, Committed, &NODES[2..]);
+    let backups = NODES.map(|node_id| cluster.snapshot_disk(node_id));
+    restart_without_key(&mut cluster, &NODES[..3], abandoned_id);
+    let key = create_name(&mut cluster, NODES[0]).unwrap();
+    cluster.wait_until_settled(&key);
+    for (node_id, backup) in NODES.into_iter().zip(backups).skip(2) {
+        let mut disk = cluster.snapshot_disk(node_id);
+        disk.entries.extend(backup.entries);
+        cluster.restore_disk(node_id, &disk);
+    }
+    cluster.run_for(60 * SECOND);
+    assert_eq!(list_settled_keys(&cluster), BTreeSet::from([key.record.key_id]));
+    assert_eq!(list_versions(&cluster, NODES[0], abandoned_id), []);
+}
+
+/// In this test and the next two, the 3 holders that had the settle certificate lose the key.
+#[test]
+fn confirmed_key_keeps_its_name_after_three_replacements() {
+    let mut cluster = Cluster::with_node_count(5);
+    let key_id = interrupt_creation(&mut cluster, Stage::Settled, &NODES[..3]);
+    NODES[..3].iter().for_each(|node_id| cluster.destroy_node(*node_id));
+    NODES[..3].iter().for_each(|node_id| cluster.replace_node(*node_id));
+    cluster.run_for(SECOND);
+    restart_without_key(&mut cluster, &[], key_id);
+    assert_shares_are_kept(&mut cluster, key_id);
+    let error = create_name(&mut cluster, NODES[4]).unwrap_err();
+    assert_eq!(error.code, ErrorCode::CreationConflict);
+}
+
+#[test]
+fn confirmed_key_keeps_its_name_while_its_holders_lack_other_keys() {
+    let mut cluster = Cluster::with_node_count(5);
+    let other_id = cluster.create_key(Scheme::Ed25519).record.key_id;
+    let key_id = interrupt_creation(&mut cluster, Stage::Settled, &NODES[..3]);
+    NODES[..3].iter().for_each(|node_id| cluster.corrupt_entry(*node_id, other_id));
+    restart_without_key(&mut cluster, &NODES[..3], key_id);
+    assert_shares_are_kept(&mut cluster, key_id);
+}
+
+#[test]
+fn holder_keeps_a_creation_that_it_has_confirmed() {
+    let mut cluster = Cluster::with_node_count(5);
+    let key_id = interrupt_creation(&mut cluster, Stage::Settled, &NODES[..3]);
+    for node_id in &NODES[..3] {
+        cluster.crash_node(*node_id);
+        cluster.corrupt_entry(*node_id, key_id);
+    }
+    cluster.clear_frame_hook();
+    NODES[..3].iter().for_each(|node_id| cluster.restart_node(*node_id));
+    cluster.run_for(10 * SECOND);
+    for entry_node in NODES {
+        create_name(&mut cluster, entry_node).unwrap_err();
+    }
+    assert_eq!(list_versions(&cluster, NODES[4], key_id), [(1, Committed)]);
+}
