@@ -11,9 +11,14 @@ were bounded, the replacements' empty scans reached the end, and the cursor skip
 **Fix.** A holder also lists the keys that it has found unrecoverable, with the certificate from its task. A node with a `pending` or `blocked` key
 scans nothing, as before. So each scan again has every key of its node. The same run now has all 3,008 keys as `unrecoverable` in every listing.
 
+One case remained, found by reading: 4 replacements complete their recovery without the fifth holder, and never learn of its keys.
+So a replacement that has not heard every peer says so in its scan, unless it has the inventory marker. A page fails if such nodes
+and silent ones can be all 5 holders of a key. `can-stop` has the same rule.
+
 Ending the page at the shortest scan was rejected: it does not help while the survivors are silent, and lets one corrupt node slow a listing down.
 
 **Cost.** Each page of lost keys needs a [poll](bug-status-without-holders.md).
 
-**Tests.** `listing_has_the_lost_keys_after_the_end_of_the_survivors_scans` and `lost_key_is_never_enabled_or_omitted_while_holders_are_down`.
+**Tests.** `listing_has_the_lost_keys_after_the_end_of_the_survivors_scans`, `listing_fails_while_a_silent_node_may_have_the_last_share_of_a_key` and
+`lost_key_is_never_enabled_or_omitted_while_holders_are_down`.
 A first test with 40 keys and pages of 10 passed without the fix, because no scan ended within a page.

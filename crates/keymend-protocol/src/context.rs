@@ -49,6 +49,8 @@ pub(crate) struct Context {
     pub(crate) rng: ChaCha12Rng,
     pub(crate) entropy: EntropySource,
     pub(crate) is_audit_available: bool,
+    /// R8: whether this replacement has ever heard all cell peers and repaired all its keys.
+    pub(crate) has_complete_inventory: bool,
     pub(crate) alarm_count: u64,
     pub(crate) last_alarm_at: Option<Instant>,
     pub(crate) audit_budget: AuditBudget,
@@ -94,6 +96,7 @@ impl Context {
             time,
             started_at: time.monotonic,
             is_audit_available: true,
+            has_complete_inventory: false,
             alarm_count: 0,
             last_alarm_at: None,
             audit_budget: AuditBudget::default(),

@@ -277,6 +277,12 @@ impl Node {
         self.health.set_audit_stalled(&mut self.context, &self.reconciler, is_stalled);
     }
 
+    /// R8: notes that this replacement has once heard all cell peers and repaired all its keys.
+    /// The driver stores that across restarts.
+    pub fn mark_inventory_complete(&mut self) {
+        self.context.has_complete_inventory = true;
+    }
+
     /// R10: from now on the node is not ready, and counts as no key's holder. It still serves.
     pub fn announce_stop(&mut self) {
         self.health.announce_stop(&mut self.context, &self.reconciler);
@@ -474,10 +480,7 @@ impl Node {
                 return self.lifecycle.coordinate_dealing(context, reconciler, requester, request);
             }
             Service::Transfer(_) => {
-                return self
-                    .lifecycle
-                    .transfers
-                    .serve_request(context, reconciler, requester, request);
+                return self.lifecycle.transfers.serve_request(context, requester, request);
             }
             Service::KeyDetails(certified) => {
                 let key = health::describe_key(context, reconciler, certified);

@@ -85,7 +85,7 @@ impl NodeView<'_> {
             // Only the driver knows the volume.
             audit_remaining_days: None,
             retained_damage: 0,
-            has_complete_inventory: false,
+            has_complete_inventory: self.context.has_complete_inventory,
             alarm_age_ms: self
                 .context
                 .last_alarm_at

@@ -60,7 +60,6 @@ impl Driver {
                 drop(reply.send(NodeStatus {
                     audit_remaining_days,
                     retained_damage,
-                    has_complete_inventory: self.services.inventory_marker.is_set(),
                     ..self.node.get_status()
                 }));
             }

@@ -348,5 +348,8 @@ impl Driver {
             self.services.inventory_marker.update_marker(&status);
             status
         });
+        if self.services.inventory_marker.is_set() {
+            self.node.mark_inventory_complete();
+        }
     }
 }

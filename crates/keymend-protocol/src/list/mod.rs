@@ -97,6 +97,8 @@ pub struct Scan {
     /// In ascending order of their IDs.
     pub keys: Vec<KeyDetails>,
     frontier: Frontier,
+    /// Whether the sender may have lost a key whose last shares are on peers that it has not heard.
+    may_overlook_keys: bool,
 }
 
 #[derive(Default)]
@@ -113,6 +115,8 @@ struct Listing {
     started_at_ms: u64,
     awaited: BTreeSet<NodeId>,
     frontiers: BTreeMap<NodeId, Frontier>,
+    /// The nodes whose scan has `may_overlook_keys`.
+    uninformed: BTreeSet<NodeId>,
     candidates: Candidates,
     /// The layouts that were active at the start.
     layouts: Vec<LayoutId>,
@@ -145,7 +149,7 @@ impl Listing {
         scan: Scan,
         max_key_count: usize,
     ) -> bool {
-        let Scan { keys, frontier } = scan;
+        let Scan { keys, frontier, may_overlook_keys } = scan;
         let is_valid_key = |key: &KeyDetails| {
             self.filter.is_match(&key.record) && self.candidates.is_plausible(cluster, key)
         };
@@ -160,6 +164,7 @@ impl Listing {
                 }
             }
             self.frontiers.insert(sender, frontier);
+            self.uninformed.extend(may_overlook_keys.then_some(sender));
         }
         is_valid
     }
@@ -167,7 +172,8 @@ impl Listing {
     /// Returns the highest frontier up to which at least 3 holders of every key have reported.
     ///
     /// A confirmed key is settled on 3 of its 5 holders (V2), so one of those 3 has reported it.
-    /// A holder that has lost its share reports the key once it has found it unrecoverable.
+    /// A holder that has lost its share reports the key once it has found it unrecoverable, so
+    /// one holder of every key must also have reported that is not `uninformed`.
     /// Up to 2 holders that report a low frontier cannot slow the listing down.
     fn find_frontier(&self, context: &Context) -> Option<Frontier> {
         let cluster = &context.cluster;
@@ -181,10 +187,14 @@ impl Listing {
         let cells = self.filter.find_source_cells(cluster);
         let is_covered = |frontier: &Frontier| {
             cells.iter().all(|cell| {
-                let lagging = (cell.members.iter())
-                    .filter(|member| self.frontiers.get(&member.node_id) < Some(frontier));
-                count_placeable(lagging.map(|member| member.zone.as_str()))
-                    <= HOLDER_COUNT - THRESHOLD
+                let count_holders = |is_included: &dyn Fn(&NodeId) -> bool| {
+                    let members = cell.members.iter().filter(|member| is_included(&member.node_id));
+                    count_placeable(members.map(|member| member.zone.as_str()))
+                };
+                let is_lagging = |node_id: &NodeId| self.frontiers.get(node_id) < Some(frontier);
+                count_holders(&is_lagging) <= HOLDER_COUNT - THRESHOLD
+                    && count_holders(&|id| is_lagging(id) || self.uninformed.contains(id))
+                        < HOLDER_COUNT
             })
         };
         let mut frontiers: Vec<Frontier> = self.frontiers.values().copied().collect();
@@ -275,6 +285,7 @@ impl Listings {
             started_at_ms: context.time.unix_ms,
             awaited,
             frontiers: BTreeMap::new(),
+            uninformed: BTreeSet::new(),
             candidates: Candidates::default(),
             layouts: context
                 .cluster
@@ -381,7 +392,7 @@ impl Listings {
         let requester = listing.requester;
         let Some(frontier) = frontier else {
             let message = format!(
-                "cannot list cell_id {}: more than 2 holders of some keys are silent or recovering, or a layout is omitted or was just retired",
+                "cannot list cell_id {}: more than 2 holders of some keys are silent or recovering, or all 5 are silent or replaced, or a layout is omitted or was just retired",
                 listing.filter.get_cell_id()
             );
             let error = RequestError::new(ErrorCode::Unavailable, message);
@@ -441,6 +452,10 @@ fn scan_keys(
     {
         return None;
     }
+    let incarnation = context.cluster.get_current_incarnation(context.id);
+    let may_overlook_keys = incarnation.is_some_and(|(incarnation, _)| incarnation.number > 1)
+        && !context.has_complete_inventory
+        && reconciler.list_unheard_peers(context).next().is_some();
     let start = cursor.after.map_or(Bound::Unbounded, Bound::Excluded);
     let mut keys = Vec::new();
     for (scanned_count, key_id) in (1..).zip(reconciler.list_known_keys(context, start)) {
@@ -451,8 +466,8 @@ fn scan_keys(
         if keys.len() >= max_key_count.min(context.limits.listing_keys_per_scan)
             || scanned_count == context.limits.listing_scanned_keys
         {
-            return Some(Scan { keys, frontier: Frontier::Key(key_id) });
+            return Some(Scan { keys, frontier: Frontier::Key(key_id), may_overlook_keys });
         }
     }
-    Some(Scan { keys, frontier: Frontier::End })
+    Some(Scan { keys, frontier: Frontier::End, may_overlook_keys })
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use keymend_crypto::THRESHOLD;
 use keymend_protocol::api::{ErrorCode, Operation, Request, Response};
-use keymend_protocol::key::{CertifiedRecord, KeyRecord, Stage};
+use keymend_protocol::key::{CertifiedRecord, KeyDetails, KeyRecord, Stage};
 use keymend_protocol::{KeyId, NodeId, RequestHandle, Seed};
 
 use super::{CheckResult, Checker, Protection, require};
@@ -106,6 +106,11 @@ impl Checker {
             .iter()
             .any(|(key_id, key)| key_id.get_seed() == key_seed && key.is_destroyed());
         let is_confirmed = *is_confirmed && !is_destroyed;
+        if let Ok(Response::Key(key)) = &reply.result
+            && operation.is_key_read()
+        {
+            self.check_status(key)?;
+        }
         match (&operation, &reply.result) {
             (Operation::Sign(arguments), Ok(Response::Signature(output))) => {
                 let key = self.keys.get(&arguments.key_id);
@@ -224,6 +229,25 @@ impl Checker {
                 error.code
             ),
         }
+        Ok(())
+    }
+
+    /// V2, S7: a read or a listing shows only a key that 3 nodes have settled, and none as lost while P7 protects it.
+    pub(crate) fn check_status(&self, key: &KeyDetails) -> CheckResult {
+        let key_id = key.record.key_id;
+        let history = self.keys.get(&key_id);
+        let versions = history.into_iter().flat_map(|history| history.versions.values());
+        let settled_by = versions.fold(self.byzantine, |all, version| all | version.settled_by);
+        require!(
+            settled_by.len() >= THRESHOLD || key.is_unrecoverable(),
+            "V2",
+            "key_id {key_id} was shown when only nodes {settled_by:?} had settled it"
+        );
+        require!(
+            !(key.is_unrecoverable() && history.is_some_and(|history| history.is_protected())),
+            "S7",
+            "key_id {key_id} was shown as unrecoverable"
+        );
         Ok(())
     }
 

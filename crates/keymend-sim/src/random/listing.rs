@@ -51,6 +51,7 @@ impl Simulation {
             }
             Some(Some(reply)) => {
                 if let Ok(Response::KeyPage(page)) = &reply.result {
+                    page.keys.iter().try_for_each(|key| self.checker.check_status(key))?;
                     listing.listed.extend(page.keys.iter().map(|key| key.record.key_id));
                     listing.page_count += 1;
                     let Some(cursor) = &page.next_cursor else {

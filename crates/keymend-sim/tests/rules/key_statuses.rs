@@ -176,6 +176,37 @@ fn listing_has_the_lost_keys_after_the_end_of_the_survivors_scans() {
     assert_eq!(read_statuses(&mut cluster, NodeId(1), build_listing()), Ok(vec![Unrecoverable; 5]));
 }
 
+/// R8: the replacements complete their recovery without the one silent peer.
+#[test]
+fn listing_fails_while_a_silent_node_may_have_the_last_share_of_a_key() {
+    let (mut cluster, _, _, holders @ [.., survivor]) = start_with_key(5);
+    cluster.crash_node(survivor);
+    replace_nodes(&mut cluster, &holders[..4]);
+    cluster.run_for(10 * SECOND);
+    assert!(holders[..4].iter().all(|holder| get_recovery(&cluster, *holder).is_complete));
+    assert_eq!(
+        read_statuses(&mut cluster, holders[0], build_listing()),
+        Err(ErrorCode::Unavailable)
+    );
+    cluster.restart_node(survivor);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(read_statuses(&mut cluster, holders[0], build_listing()), Ok(vec![Unrecoverable]));
+}
+
+#[test]
+fn replacements_that_once_had_all_their_keys_list_them_while_a_node_is_down() {
+    let (mut cluster, _, _, holders @ [.., silent]) = start_with_key(5);
+    for holder in &holders[..4] {
+        cluster.replace_node(*holder);
+        cluster.run_for(5 * SECOND);
+    }
+    cluster.crash_node(silent);
+    holders[..4].iter().for_each(|holder| cluster.restart_node(*holder));
+    cluster.run_for(10 * SECOND);
+    cluster.with_node(holders[1], |node| node.mark_inventory_complete());
+    assert_eq!(read_statuses(&mut cluster, holders[0], build_listing()), Ok(vec![Enabled]));
+}
+
 /// L4: only the former holder's forwarding record shows that the key has existed.
 #[test]
 fn moved_key_that_has_lost_all_shares_is_listed_as_unrecoverable() {

@@ -1,7 +1,5 @@
 //! Files and arguments as users write them.
 
-mod secrets;
-
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 

@@ -29,6 +29,5 @@ mod prompts;
 mod proposals;
 mod replacement;
 mod report;
-mod restore;
 mod stale_state;
 mod support;

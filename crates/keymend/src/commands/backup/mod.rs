@@ -3,12 +3,9 @@
 mod archive;
 mod coverage;
 mod export;
-mod node_state;
 mod receipt;
 mod restore;
-mod selection;
 mod status;
-mod target;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
