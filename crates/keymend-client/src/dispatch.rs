@@ -7,7 +7,7 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
-use keymend_types::api::{AttemptHint, ErrorCode, Operation, Request, Response};
+use keymend_types::api::{AttemptHint, ErrorCode, Operation, Request, RequestError, Response};
 use keymend_types::attempts::{Cause, Situation, Token, plan_attempts};
 use keymend_types::cluster::has_quorum;
 use keymend_types::{NodeId, Seed};
@@ -17,7 +17,8 @@ use tokio::time::{Instant, sleep_until};
 use crate::cluster::View;
 use crate::endpoint::{Endpoint, PACKET_COST_US, Reachability, Reservation};
 use crate::exchange::{decode_results, encode_requests};
-use crate::{Client, Error, Result};
+use crate::key_votes::KeyVotes;
+use crate::{Client, Error, Key, Result};
 
 /// A request in flight probes its node after this long without any answer from that node.
 const CHECK_INTERVAL: Duration = Duration::from_millis(15);
@@ -70,6 +71,7 @@ struct Dispatch<'a> {
     refusers: Vec<NodeId>,
     /// The nodes that answered a request which is not hedged with `unavailable`.
     failed: Vec<NodeId>,
+    key_votes: KeyVotes,
     last_error: Option<Error>,
     retry_at: Option<Instant>,
     refusal_count: u32,
@@ -97,6 +99,9 @@ impl Client {
         match first_attempt {
             Some(SentAttempt { node, result, .. }) => {
                 dispatch.track_attempt(OpenAttempt { node, started, token: None }, result)
+            }
+            None if request.item.operation.is_key_read() => {
+                (0..THRESHOLD).try_for_each(|_| dispatch.start_retry(started))?
             }
             None => dispatch.start_retry(started)?,
         }
@@ -163,6 +168,7 @@ impl<'a> Dispatch<'a> {
             tried: Vec::new(),
             refusers: Vec::new(),
             failed: Vec::new(),
+            key_votes: KeyVotes::default(),
             last_error: None,
             retry_at: None,
             refusal_count: 0,
@@ -283,7 +289,13 @@ impl<'a> Dispatch<'a> {
 
     fn select_untried_endpoint(&self, now: Instant) -> Option<Arc<Endpoint>> {
         let view = self.client.shared.cluster.get_view();
-        select_endpoint(&view, self.request.get_placement_seed(), &self.tried, &[], now)
+        select_endpoint(&view, self.request.get_placement_seed(), &self.tried, &[], now).or_else(
+            || {
+                // A read that one node has answered needs more, which may all be non-holders.
+                let has_votes = !self.key_votes.is_empty();
+                has_votes.then(|| select_other_endpoint(&view, &self.tried, now)).flatten()
+            },
+        )
     }
 
     fn is_late(&self, now: Instant) -> bool {
@@ -399,6 +411,19 @@ impl<'a> Dispatch<'a> {
         })
     }
 
+    /// S7: returns the result of a read once 3 nodes agree. Until then, it keeps enough attempts open.
+    fn count_vote(&mut self, node_id: NodeId, key: Key, now: Instant) -> Option<Key> {
+        let result = self.key_votes.add_vote(&self.client.get_cluster_state(), node_id, key);
+        if let Err(missing_count) = result {
+            let message = format!("fewer than {THRESHOLD} nodes agree on the key and its status");
+            self.last_error = Some(RequestError::new(ErrorCode::Unavailable, message).into());
+            if self.in_flight.len() < missing_count {
+                self.retry_at = Some(now);
+            }
+        }
+        result.ok()
+    }
+
     fn finish_attempt(
         &mut self,
         node_id: NodeId,
@@ -423,7 +448,12 @@ impl<'a> Dispatch<'a> {
                     .iter()
                     .filter(|earlier| started - earlier.started >= self.hedge_delay);
                 overtaken.for_each(|earlier| earlier.node.0.apply_penalty());
-                return Ok(Some(response));
+                return Ok(match response {
+                    Response::Key(key) if self.request.item.operation.is_key_read() => {
+                        self.count_vote(node_id, key, now).map(Response::Key)
+                    }
+                    response => Some(response),
+                });
             }
             Err(error) if self.is_hedged && error.get_code() == Some(ErrorCode::Overloaded) => {
                 self.last_error = Some(error);
@@ -510,14 +540,18 @@ pub(crate) fn select_endpoint(
             _ => unresponsive_holder = unresponsive_holder.or(best.map(|(_, endpoint)| endpoint)),
         }
     }
-    let is_candidate = |endpoint: &Arc<Endpoint>| {
-        !tried.contains(&endpoint.node_id)
-            && endpoint.compute_rank(now).0 == Reachability::Responsive
-    };
     (tried.len() < NODES_PER_PASS)
-        .then(|| view.shuffle_endpoints().into_iter().find(is_candidate))
+        .then(|| select_other_endpoint(view, tried, now))
         .flatten()
         .or_else(|| unresponsive_holder.cloned())
+}
+
+/// Returns a random responsive node outside `tried`.
+fn select_other_endpoint(view: &View, tried: &[NodeId], now: Instant) -> Option<Arc<Endpoint>> {
+    view.shuffle_endpoints().into_iter().find(|endpoint| {
+        !tried.contains(&endpoint.node_id)
+            && endpoint.compute_rank(now).0 == Reachability::Responsive
+    })
 }
 
 #[cfg(test)]

@@ -36,6 +36,7 @@ mod endpoint;
 mod error;
 mod exchange;
 mod key_scan;
+mod key_votes;
 mod listing;
 mod names;
 mod operator;

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 use crate::client::build_item;
 use crate::endpoint::{Endpoint, Reachability};
 use crate::exchange::{decode_results, encode_requests};
+use crate::key_votes::count_independent;
 use crate::verify::require;
 use crate::{Client, EffectiveStatus, Error, Key, Result};
 
@@ -134,13 +135,11 @@ impl PageRequest<'_> {
         Ok(())
     }
 
-    /// S7: returns whether 3 nodes that could hold a key together have refused. One zone can be
-    /// outdated or corrupt.
+    /// S7: returns whether 3 nodes that could hold a key together have refused.
     fn is_refusal_final(&self) -> bool {
-        let state = self.client.get_cluster_state();
         let refusals = self.attempts.iter().filter(|(_, attempt)| **attempt == Attempt::Refused);
-        let nodes = refusals.filter_map(|(node_id, _)| state.get_nodes().get(node_id));
-        count_placeable(nodes.map(|node| node.zone.as_str())) >= THRESHOLD
+        let node_ids = refusals.map(|(node_id, _)| *node_id);
+        count_independent(&self.client.get_cluster_state(), node_ids) >= THRESHOLD
     }
 
     /// Returns false once 3 nodes that could hold a key together have answered. Until then, it

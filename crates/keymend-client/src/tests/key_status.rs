@@ -71,3 +71,22 @@ async fn false_status_in_a_later_page_does_not_enable_a_disabled_key() {
         assert_eq!(page.keys[0].status, EffectiveStatus::Disabled, "honest_index {honest_index}");
     }
 }
+
+/// S7: the first 2 holders give a false status.
+#[tokio::test]
+async fn two_nodes_cannot_decide_the_status_of_a_read() {
+    use EffectiveStatus::{Disabled, Enabled, Unrecoverable};
+    let cluster = MockCluster::start().await;
+    let key_id = cluster.build_arguments(1, b"").0.key_id;
+    for (false_status, expected) in
+        [(Enabled, Unrecoverable), (Enabled, Disabled), (Unrecoverable, Enabled)]
+    {
+        cluster.set_script(move |index, _, mut response| {
+            if let Response::Key(key) = &mut response {
+                key.status = if index < 2 { false_status } else { expected };
+            }
+            Reply::Answer(response)
+        });
+        assert_eq!(cluster.create_client().get_key(key_id).await.unwrap().status, expected);
+    }
+}
