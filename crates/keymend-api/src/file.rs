@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use ed25519::pkcs8::{DecodePrivateKey, KeypairBytes};
 use keymend_crypto::identity::SigningKey;
 use keymend_types::ClusterId;
 use keymend_types::cluster::{ChangeError, ClusterState, SignedChange};
@@ -16,6 +17,7 @@ use utoipa::ToSchema;
 use zeroize::Zeroizing;
 
 use crate::locked_file::LockedFile;
+use crate::{extract_pem_block, quote_path};
 
 /// The start of every private key file that keymend writes.
 pub const KEY_FILE_HEADER: &str = "# keymend private key";
@@ -134,13 +136,18 @@ fn load_unlocked<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
         .map_err(|source| FileError::MalformedCluster { path: path.into(), source })
 }
 
-/// Reads a private key: an Ed25519 seed as 64 hex digits. Blank lines and `#` comments are ignored.
+/// Reads a private key: an Ed25519 seed as 64 hex digits, or PKCS #8 in PEM. Blank lines and `#` comments are ignored.
 pub fn read_key_file(path: impl AsRef<Path>) -> Result<SigningKey, FileError> {
     parse_key_file(path.as_ref(), &Zeroizing::new(read_text(path.as_ref())?))
 }
 
 /// Parses `text`, which is the content of the private key file at `path`.
 pub fn parse_key_file(path: &Path, text: &str) -> Result<SigningKey, FileError> {
+    if let Some(block) = extract_pem_block(text, "PRIVATE KEY") {
+        let pair = KeypairBytes::from_pkcs8_pem(&block);
+        let key = pair.map(|pair| SigningKey::from_seed(&pair.secret_key));
+        return key.map_err(|_| FileError::MalformedKey { path: path.into() });
+    }
     let mut lines = strip_byte_order_mark(text)
         .split(['\r', '\n'])
         .map(str::trim)
@@ -203,7 +210,7 @@ pub fn write_file(path: &Path, parts: &[&[u8]], mode: WriteMode) -> Result<(), F
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the variants")]
 pub enum FileError {
-    #[error("cannot read {path:?}")]
+    #[error("cannot read {}", quote_path(path))]
     Read { path: PathBuf, source: io::Error },
     #[error("cannot write {path:?}")]
     Write { path: PathBuf, source: io::Error },
@@ -213,6 +220,8 @@ pub enum FileError {
     InvalidCluster { path: PathBuf, source: ChangeError },
     #[error("cluster file {path:?} conflicts with the state of this process")]
     ConflictingCluster { path: PathBuf, source: ChangeError },
-    #[error("{path:?} is not a private key file; expected one line of 64 hex digits")]
+    #[error(
+        "{path:?} is not a private key file; expected one line of 64 hex digits, or an unencrypted Ed25519 key in PEM"
+    )]
     MalformedKey { path: PathBuf },
 }

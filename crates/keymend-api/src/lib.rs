@@ -35,8 +35,9 @@ pub use response::{
 };
 pub use state_page::{ClusterPage, ClusterQuery, STATE_PAGE_BYTES, UploadPage, UploadReceipt};
 pub use text::{
-    Hex, TweakName, format_authorization, format_derivation_path, format_entity_tag,
-    parse_authorization, parse_derivation_path, parse_hex, parse_tweak, quote_value,
+    Hex, TweakName, describe_program, extract_pem_block, format_authorization,
+    format_derivation_path, format_entity_tag, parse_authorization, parse_derivation_path,
+    parse_hex, parse_tweak, quote_path, quote_value,
 };
 pub use transfer::{TransferBody, TransferOutputBody};
 

@@ -1,15 +1,17 @@
 //! Text forms of bytes, derivation paths, tweaks and the `Authorization` header.
 
 use std::fmt;
+use std::path::Path;
 
 use bytes::Bytes;
 use keymend_crypto::derivation::Tweak;
 use keymend_crypto::identity::{PublicKey, Signature};
-use keymend_types::StateDigest;
 use keymend_types::api::{Authorization, ErrorCode, RequestError};
 use keymend_types::encoding::parse_hex_array;
+use keymend_types::{StateDigest, redact_secrets};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::ToSchema;
+use zeroize::Zeroizing;
 
 /// BIP-32 encodes the depth in one byte.
 const MAX_PATH_LENGTH: usize = 255;
@@ -191,12 +193,31 @@ pub fn format_entity_tag(digest: StateDigest) -> String {
     format!("\"{digest}\"")
 }
 
-/// Quotes and escapes the start of `text` for an error message.
+/// Quotes and escapes the start of `text` for an error message, without what could be a secret.
 pub fn quote_value(text: &str) -> String {
     match text.char_indices().nth(MAX_QUOTED_CHARACTERS) {
-        Some((end, _)) => format!("{:?}...", &text[..end]),
-        None => format!("{text:?}"),
+        Some((end, _)) => format!("{:?}...", redact_secrets(&text[..end])),
+        None => format!("{:?}", redact_secrets(text)),
     }
+}
+
+/// Quotes `path` for an error message. Unless it exists, it may be a key instead of the key's path.
+pub fn quote_path(path: &Path) -> String {
+    let text = path.to_string_lossy();
+    format!("{:?}", if path.exists() { text } else { redact_secrets(&text).into() })
+}
+
+/// Returns the first word of `command` for a message. The other words can be a token or a PIN.
+pub fn describe_program(command: &[String]) -> &str {
+    command.first().and_then(|program| program.split_whitespace().next()).unwrap_or_default()
+}
+
+/// Returns the first PEM block of `text` with `label`, without the padding of its lines.
+pub fn extract_pem_block(text: &str, label: &str) -> Option<Zeroizing<String>> {
+    let block = &text[text.find(&format!("-----BEGIN {label}-----"))?..];
+    let block = block.split_inclusive(&format!("-----END {label}-----")).next()?;
+    let lines = block.split(['\r', '\n']).map(str::trim).filter(|line| !line.is_empty());
+    Some(Zeroizing::new(lines.collect::<Vec<_>>().join("\n")))
 }
 
 /// Returns an `invalid_request` error.

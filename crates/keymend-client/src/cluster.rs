@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use http::HeaderValue;
 use keymend_api::{Resolver, format_entity_tag};
 use keymend_types::NodeId;
@@ -13,7 +14,7 @@ use keymend_types::cluster::{ClusterState, MergeOutcome, SignedChange};
 use parking_lot::{Mutex, RwLock};
 use rand::seq::SliceRandom;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::pages::{Download, download_state};
 use crate::connection::{HttpRequest, HttpResponse};
@@ -64,7 +65,7 @@ impl View {
 }
 
 impl Cluster {
-    /// Starts a task that merges a connected node's state every `sync_interval` and after errors.
+    /// Starts a task that merges nodes' state every `sync_interval` and after errors.
     pub(crate) fn new(
         state: ClusterState,
         options: &ClientOptions,
@@ -128,9 +129,16 @@ impl Cluster {
         let _ = file.start_save(self.get_state()).await;
     }
 
-    /// Merges the valid changes of `endpoint`.
+    /// Merges the valid changes of `endpoint`. Concurrent callers share a download that starts after their call.
     pub(crate) async fn sync_with(self: &Arc<Self>, endpoint: &Arc<Endpoint>) -> Result<()> {
-        self.fetch_changes(endpoint.node_id, |request| endpoint.send_direct(request)).await
+        let called_at = Instant::now();
+        let mut synced_at = endpoint.synced_at.lock().await;
+        if synced_at.is_none_or(|synced_at| synced_at <= called_at) {
+            let started_at = Instant::now();
+            self.fetch_changes(endpoint.node_id, |request| endpoint.send_direct(request)).await?;
+            *synced_at = Some(started_at);
+        }
+        Ok(())
     }
 
     /// Merges the valid changes of `node_id`, which `send_request` reaches.
@@ -169,14 +177,25 @@ impl Drop for Cluster {
 }
 
 async fn run_sync(cluster: Weak<Cluster>, requests: Arc<Notify>, interval: Duration) {
+    let mut due_at = Instant::now().checked_add(interval);
     loop {
-        let _ = timeout(interval, requests.notified()).await;
-        let Some(cluster) = cluster.upgrade() else { return };
-        if let Some(endpoint) = cluster.get_view().shuffle_endpoints().first() {
-            // The next fetch picks another node, so a failure needs no handling.
-            let send_request = |request| endpoint.send_direct(request);
-            let _ = cluster.fetch_pages(endpoint.node_id, SYNC_TIMEOUT, send_request).await;
+        let delay = due_at.map_or(interval, |due_at| due_at - Instant::now());
+        let _ = timeout(delay, requests.notified()).await;
+        let is_periodic = due_at.is_some_and(|due_at| due_at <= Instant::now());
+        if is_periodic {
+            due_at = Instant::now().checked_add(interval);
         }
+        let Some(cluster) = cluster.upgrade() else { return };
+        // The connected nodes can all be cut off from the others, so a periodic fetch also asks the
+        // least preferred one: a random node without a responsive connection, if there is any.
+        let endpoints = cluster.get_view().shuffle_endpoints();
+        let fetches = endpoints.first().into_iter().chain(endpoints.last().filter(|_| is_periodic));
+        // The next fetch picks other nodes, so a failure needs no handling.
+        join_all(fetches.map(|endpoint| {
+            let send_request = |request| endpoint.send_direct(request);
+            cluster.fetch_pages(endpoint.node_id, SYNC_TIMEOUT, send_request)
+        }))
+        .await;
         drop(cluster);
         sleep(MIN_SYNC_INTERVAL).await;
     }

@@ -48,6 +48,8 @@ const MIN_DISTANT_SAMPLE_COUNT: u64 = 8;
 /// One node's connection and health.
 pub(crate) struct Endpoint {
     pub(crate) node_id: NodeId,
+    /// The start of the last complete download of the node's cluster state. It is locked during one.
+    pub(crate) synced_at: tokio::sync::Mutex<Option<Instant>>,
     cluster: Weak<Cluster>,
     health: Mutex<Health>,
     probe_progress: Notify,
@@ -145,7 +147,13 @@ impl Health {
 
 impl Endpoint {
     pub(crate) fn new(node_id: NodeId, cluster: Weak<Cluster>) -> Self {
-        Self { node_id, cluster, health: Mutex::default(), probe_progress: Notify::new() }
+        Self {
+            node_id,
+            synced_at: Default::default(),
+            cluster,
+            health: Mutex::default(),
+            probe_progress: Notify::new(),
+        }
     }
 
     /// Orders nodes for routing, lowest first. The random term spreads a hot key over its holders.

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, thread};
 
-use keymend_protocol::{EcdsaMode, Limits, NodeId};
+use keymend_protocol::{EcdsaMode, Limits, NodeId, redact_secrets};
 use keymend_store::audit::{AUDIT_DIRECTORY_NAME, AuditOptions};
 use serde::{Deserialize, Serialize};
 
@@ -209,8 +209,9 @@ impl Config {
         let path = path.as_ref();
         let text = fs::read_to_string(path)
             .map_err(|cause| NodeError::from_file("config file", path, cause))?;
-        let mut config: Self = toml::from_str(&text)
-            .map_err(|cause| NodeError::from_file("config file", path, cause))?;
+        let mut config: Self = toml::from_str(&text).map_err(|error| {
+            NodeError::from_file("config file", path, describe_toml_error(&text, error))
+        })?;
         if config.audit.archive_command.as_ref().is_some_and(Vec::is_empty) {
             return Err(NodeError::InvalidConfig("audit.archive_command is empty".into()));
         }
@@ -267,8 +268,15 @@ impl Config {
     fn resolve_paths(&mut self, base_directory: &Path) -> Result<(), NodeError> {
         let key_file = match &mut self.sealing_key {
             SealingKeySource::File(path) => Some(path),
-            SealingKeySource::Credential(_) | SealingKeySource::Command(_) => None,
+            SealingKeySource::Credential(_) => None,
+            SealingKeySource::Command(command) => {
+                resolve_program(command, base_directory);
+                None
+            }
         };
+        if let Some(command) = &mut self.audit.archive_command {
+            resolve_program(command, base_directory);
+        }
         for (parameter, path) in [
             ("cluster_file", Some(&mut self.cluster_file)),
             ("data_directory", Some(&mut self.data_directory)),
@@ -287,9 +295,48 @@ impl Config {
     }
 }
 
+/// A program without a `/` is searched in `PATH`.
+fn resolve_program(command: &mut [String], base_directory: &Path) {
+    if let Some(program) = command.first_mut().filter(|program| program.contains('/')) {
+        *program = base_directory.join(&program).to_string_lossy().into();
+    }
+}
+
+/// Names the line and the setting. It omits the value, which can be a key or contain a token.
+fn describe_toml_error(text: &str, mut error: toml::de::Error) -> String {
+    let offset = error.span().map_or(0, |span| span.start);
+    let line_number = 1 + text.bytes().take(offset).filter(|byte| *byte == b'\n').count();
+    // Without its input, the error names the setting instead of quoting the line.
+    error.set_input(None);
+    let message = error.to_string().replace('\n', " ");
+    let message = match message.rsplit_once(", expected ") {
+        Some((start, expected)) if !start.starts_with("unknown field") => {
+            format!("expected {expected}")
+        }
+        _ => message,
+    };
+    format!("line {line_number}: {}", redact_secrets(message.trim_end()))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn resolves_relative_programs_from_the_directory_of_the_file() {
+        let address = SocketAddr::from(([127, 0, 0, 1], 0));
+        for (program, expected) in
+            [("./a", "/etc/./a"), ("b/a", "/etc/b/a"), ("/a", "/a"), ("a", "a")]
+        {
+            let build_command = |program: &str| vec![program.to_owned(), "./argument".to_owned()];
+            let key = SealingKeySource::Command(build_command(program));
+            let mut config = Config::new(NodeId(1), "c".into(), "d".into(), address, address, key);
+            config.audit.archive_command = Some(build_command(program));
+            config.resolve_paths(Path::new("/etc")).unwrap();
+            assert_eq!(config.sealing_key, SealingKeySource::Command(build_command(expected)));
+            assert_eq!(config.audit.archive_command, Some(build_command(expected)));
+        }
+    }
 
     #[test]
     fn accepts_a_latency_target_only_within_its_range() {

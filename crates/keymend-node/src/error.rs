@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use keymend_protocol::cluster::ChangeError;
 use keymend_protocol::key::EntryError;
-use keymend_protocol::{KeyId, NodeId};
+use keymend_protocol::{KeyId, NodeId, redact_secrets};
 use keymend_store::StoreError;
 
 /// Why a node refused to start or stopped. Each message includes its cause.
@@ -82,7 +82,13 @@ pub enum NodeError {
 
 impl NodeError {
     pub(crate) fn from_file(parameter: &'static str, path: &Path, cause: impl Display) -> Self {
-        Self::File { parameter, path: path.to_owned(), cause: cause.to_string() }
+        // A path that does not exist may be a key instead of the key's path.
+        let path = if path.exists() {
+            path.into()
+        } else {
+            redact_secrets(&path.to_string_lossy()).into()
+        };
+        Self::File { parameter, path, cause: cause.to_string() }
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 use std::{env, fs, thread};
 
-use keymend_api::ClusterFile;
+use keymend_api::{ClusterFile, describe_program, quote_value};
 use keymend_crypto::identity::{PublicKey, SigningKey};
 use keymend_protocol::cluster::ClusterState;
 use keymend_store::{DataDirectory, SealingKey, StoreError};
@@ -85,14 +85,21 @@ impl SealingKeySource {
             Self::Credential(name) => {
                 let directory = env::var_os("CREDENTIALS_DIRECTORY").ok_or_else(|| {
                     NodeError::SealingKey(format!(
-                        "credential {name:?} needs the variable CREDENTIALS_DIRECTORY, which \
-                         systemd sets for a unit with LoadCredential= or LoadCredentialEncrypted="
+                        "credential {} needs the variable CREDENTIALS_DIRECTORY, which \
+                         systemd sets for a unit with LoadCredential= or LoadCredentialEncrypted=",
+                        quote_value(name)
                     ))
                 })?;
                 read_key_file("sealing_key.credential", &Path::new(&directory).join(name))
             }
-            Self::Command(command) => run_key_command(command, KEY_COMMAND_TIMEOUT)
-                .map_err(|cause| NodeError::SealingKey(format!("command {command:?}: {cause}"))),
+            Self::Command(command) => {
+                run_key_command(command, KEY_COMMAND_TIMEOUT).map_err(|cause| {
+                    NodeError::SealingKey(format!(
+                        "command {:?}: {cause}",
+                        describe_program(command)
+                    ))
+                })
+            }
         }
     }
 }
@@ -106,7 +113,11 @@ fn read_key_file(parameter: &'static str, path: &Path) -> Result<SealingKey, Nod
 
 fn run_key_command(command: &[String], timeout: Duration) -> Result<SealingKey, Box<dyn Error>> {
     let (program, arguments) = command.split_first().ok_or("expected a program name")?;
-    tracing::info!(program, ?timeout, "waiting for sealing_key.command");
+    tracing::info!(
+        program = describe_program(command),
+        ?timeout,
+        "waiting for sealing_key.command"
+    );
     let child = Command::new(program)
         .args(arguments)
         .stdin(Stdio::null())

@@ -480,7 +480,10 @@ impl Node {
                 return self.lifecycle.coordinate_dealing(context, reconciler, requester, request);
             }
             Service::Transfer(_) => {
-                return self.lifecycle.transfers.serve_request(context, requester, request);
+                return self
+                    .lifecycle
+                    .transfers
+                    .serve_request(context, reconciler, requester, request);
             }
             Service::KeyDetails(certified) => {
                 let key = health::describe_key(context, reconciler, certified);

@@ -180,7 +180,8 @@ fn derive_rare_messages(message: &Message) -> Vec<Message> {
             refusals.into_iter().chain(others).map(Message::from).collect()
         }
         Message::Deal(DealMessage::Prepared { dealing_id, ref record, .. }) => vec![
-            DealMessage::CheckSeed(dealing_id, record.layout, record.origin).into(),
+            DealMessage::CheckSeed(dealing_id, record.layout, record.origin, Some(record.key_id))
+                .into(),
             DealMessage::SeedChecked(dealing_id, Ok(())).into(),
             DealMessage::Refused(dealing_id, error).into(),
         ],

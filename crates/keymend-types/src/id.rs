@@ -217,6 +217,6 @@ pub struct ParseError {
 
 impl ParseError {
     pub(crate) fn new(text: &str, expected: String) -> Self {
-        Self { text: text.chars().take(160).collect(), expected }
+        Self { text: crate::redact_secrets(&text.chars().take(160).collect::<String>()), expected }
     }
 }

@@ -12,6 +12,7 @@ pub mod key;
 pub mod list;
 pub mod merkle;
 pub mod recovery_report;
+mod redaction;
 pub mod transfer;
 mod version;
 
@@ -19,4 +20,5 @@ pub use id::{
     BootId, ChangeDigest, ClusterId, DealingId, ImportId, IncarnationDigest, KeyId, LayoutDigest,
     Namespace, NodeId, ParseError, RecordDigest, RecoverySetId, RequestId, Seed, StateDigest,
 };
+pub use redaction::redact_secrets;
 pub use version::{VERSION, Version};

@@ -30,7 +30,13 @@ pub struct Context {
     #[arg(long, global = true, env = "KEYMEND_CLUSTER", default_value = CLUSTER_FILE_NAME, value_name = "FILE")]
     pub cluster: PathBuf,
     /// The client's private key [default: client.key beside the cluster file]
-    #[arg(long, global = true, env = "KEYMEND_CLIENT_KEY", value_name = "FILE")]
+    #[arg(
+        long,
+        global = true,
+        env = "KEYMEND_CLIENT_KEY",
+        hide_env_values = true,
+        value_name = "FILE"
+    )]
     client_key: Option<PathBuf>,
     /// The timeout of each request, retries included
     #[arg(long, global = true, default_value = "10s", value_parser = parse_duration, value_name = "DURATION")]

@@ -22,6 +22,7 @@ use std::process::ExitCode;
 use anyhow::anyhow;
 use clap::Parser;
 use keymend_api::KEY_FILE_HEADER;
+use keymend_types::redact_secrets;
 
 use crate::commands::Command;
 use crate::context::Context;
@@ -45,7 +46,14 @@ fn main() -> ExitCode {
         );
         return failure::report_error(&error, Output { json: false });
     }
-    let Cli { command, context } = Cli::parse();
+    let Cli { command, context } = match Cli::try_parse() {
+        Ok(cli) => cli,
+        Err(error) if !error.use_stderr() => error.exit(),
+        Err(error) => {
+            eprint!("{}", redact_secrets(&error.to_string()));
+            return ExitCode::from(error.exit_code() as u8);
+        }
+    };
     match command.run(&context) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => failure::report_error(&error, context.output),

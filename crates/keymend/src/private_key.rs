@@ -7,12 +7,18 @@ use std::{env, fs};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use ed25519::pkcs8::KeypairBytes;
-use keymend_api::{KEY_FILE_HEADER, WriteMode, parse_key_file, write_file};
+use keymend_api::{
+    KEY_FILE_HEADER, WriteMode, describe_program, extract_pem_block, parse_key_file, quote_path,
+    write_file,
+};
 use keymend_crypto::identity::{PublicKey, Signature, SigningKey};
 use keymend_protocol::cluster::{Approval, SignedChange, SubmissionSignature};
 use keymend_protocol::encoding::{hex_array, parse_hex_array};
 use pkcs8::pkcs5::{pbes2, scrypt};
-use pkcs8::{DecodePrivateKey, EncodePrivateKey, LineEnding, PrivateKeyInfoRef};
+use pkcs8::{
+    DecodePrivateKey, Document, EncodePrivateKey, EncryptedPrivateKeyInfoRef, LineEnding,
+    PrivateKeyInfoRef,
+};
 use serde::Deserialize;
 use zeroize::Zeroizing;
 
@@ -51,14 +57,14 @@ impl PrivateKey {
 
     /// Reads a key file of any format, and asks for the passphrase of an encrypted one.
     pub fn load_file(path: &Path) -> Result<Self> {
-        let text = fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
-        let text = Zeroizing::new(text);
+        let text = fs::read_to_string(path).map(Zeroizing::new);
+        let text = text.with_context(|| format!("cannot read {}", quote_path(path)))?;
         let text = text.trim_start_matches('\u{feff}').trim();
         if text.starts_with('{') {
             return SigningCommand::parse_file(path, text).map(Self::External);
         }
-        Ok(Self::Local(match text.find("-----BEGIN ") {
-            Some(start) => decode_pem(path, &text[start..])?,
+        Ok(Self::Local(match extract_pem_block(text, ENCRYPTED_LABEL) {
+            Some(block) => decrypt_pem(path, &block)?,
             None => parse_key_file(path, text)?,
         }))
     }
@@ -90,16 +96,24 @@ impl PrivateKey {
     pub fn sign_message(&self, message: &[u8]) -> Result<Signature> {
         match self {
             Self::Local(key) => Ok(key.sign_message(message)),
-            Self::External(signer) => (signer.request_signature(message))
-                .with_context(|| format!("the signing command {:?} failed", signer.command)),
+            Self::External(signer) => (signer.request_signature(message)).with_context(|| {
+                format!("the signing command {:?} failed", describe_program(&signer.command))
+            }),
         }
     }
 }
 
 impl SigningCommand {
     fn parse_file(path: &Path, text: &str) -> Result<Self> {
-        let signer: Self = serde_json::from_str(text)
-            .with_context(|| format!("{path:?} does not describe a signing command"))?;
+        // The parser's message can quote the command, which can contain a PIN.
+        let signer: Self = serde_json::from_str(text).map_err(|error| {
+            anyhow!(
+                "{path:?} does not describe a signing command: error in line {}, column {}; expected \
+                 JSON with only public_key, 64 hex digits, and command, an array of strings",
+                error.line(),
+                error.column()
+            )
+        })?;
         ensure!(!signer.command.is_empty(), "the command in {path:?} is empty");
         Ok(Self { working_directory: std::path::absolute(path)?.with_file_name(""), ..signer })
     }
@@ -131,17 +145,25 @@ impl SigningCommand {
     }
 }
 
-fn decode_pem(path: &Path, text: &str) -> Result<SigningKey> {
-    let pair = if text.contains(ENCRYPTED_LABEL) {
-        let passphrase = read_passphrase(&format!("Passphrase of {path:?}: "))?;
-        KeypairBytes::from_pkcs8_encrypted_pem(text, passphrase).map_err(|_| {
-            anyhow!("the passphrase is wrong, or {path:?} is not an encrypted Ed25519 key")
-        })
-    } else {
-        KeypairBytes::from_pkcs8_pem(text)
-            .map_err(|_| anyhow!("{path:?} is not an Ed25519 private key in PKCS #8 format"))
+fn decrypt_pem(path: &Path, block: &str) -> Result<SigningKey> {
+    let describe_cipher = || {
+        anyhow!(
+            "{path:?} is damaged or has an unsupported encryption; convert it with `openssl pkey -aes256`"
+        )
     };
-    Ok(SigningKey::from_seed(&pair?.secret_key))
+    let (_, document) = Document::from_pem(block).map_err(|_| describe_cipher())?;
+    let encrypted =
+        EncryptedPrivateKeyInfoRef::try_from(document.as_bytes()).map_err(|_| describe_cipher())?;
+    let passphrase = read_passphrase(&format!("Passphrase of {path:?}: "))?;
+    let decrypted = encrypted.decrypt(passphrase).map_err(|error| match error {
+        pkcs8::Error::EncryptedPrivateKey(pkcs8::pkcs5::Error::UnsupportedAlgorithm { .. }) => {
+            describe_cipher()
+        }
+        _ => anyhow!("the passphrase is wrong, or {path:?} is damaged"),
+    })?;
+    let pair = KeypairBytes::from_pkcs8_der(decrypted.as_bytes())
+        .map_err(|_| anyhow!("{path:?} is not an Ed25519 private key"))?;
+    Ok(SigningKey::from_seed(&pair.secret_key))
 }
 
 /// Asks for a passphrase, and writes `key` to a new file as encrypted PKCS #8 (RFC 5958, RFC 7914).
@@ -172,7 +194,8 @@ fn read_passphrase(prompt: &str) -> Result<Zeroizing<String>> {
         });
     };
     let text = fs::read_to_string(&path).map(Zeroizing::new);
-    let text = text.with_context(|| format!("{PASSPHRASE_VARIABLE}: cannot read {path:?}"))?;
+    let text =
+        text.with_context(|| format!("cannot read the file that {PASSPHRASE_VARIABLE} names"))?;
     let first_line = text.trim_start_matches('\u{feff}').lines().next().unwrap_or_default();
     Ok(Zeroizing::new(first_line.into()))
 }

@@ -4,8 +4,9 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use csv::{ReaderBuilder, StringRecord};
-use keymend_api::quote_value;
+use csv::{Reader, ReaderBuilder, StringRecord};
+use keymend_api::{quote_path, quote_value};
+use keymend_types::redact_secrets;
 
 const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
 
@@ -36,7 +37,9 @@ impl Row<'_> {
             .and_then(|index| self.record.get(index))
             .map(str::trim)
             .filter(|value| !value.is_empty());
-        value.map(parse).transpose().map_err(|error| error.into().context(column.to_owned()))
+        value.map(parse).transpose().map_err(|error| {
+            anyhow!("{column}: {}", redact_secrets(&format!("{:#}", error.into())))
+        })
     }
 
     /// Parses the value in `column`.
@@ -55,8 +58,8 @@ pub fn read_table<T>(
     schema: &Schema,
     parse_row: impl Fn(&Row) -> Result<T>,
 ) -> Result<Vec<T>> {
-    let text =
-        fs::read_to_string(path).with_context(|| format!("cannot read {path:?} as UTF-8 text"))?;
+    let text = fs::read_to_string(path)
+        .with_context(|| format!("cannot read {} as UTF-8 text", quote_path(path)))?;
     parse_table(&text, schema, parse_row).with_context(|| format!("{path:?}"))
 }
 
@@ -67,20 +70,10 @@ pub fn parse_table<T>(
     parse_row: impl Fn(&Row) -> Result<T>,
 ) -> Result<Vec<T>> {
     // The CSV reader ends a comment only at a line feed.
-    let text = uncomment_header(&text.trim_start_matches('\u{feff}').replace('\r', "\n"), schema);
-    // Skipping such a row as a comment would pair each later result with the wrong row.
-    let is_error_value = |line: &&str| matches!(line.as_bytes(), [b'#', b'A'..=b'Z', ..]);
-    if let Some(line) = text.lines().find(is_error_value) {
-        bail!(
-            "line {} starts like a spreadsheet error such as #N/A; in a comment, add a space after #",
-            // The other columns can be secrets.
-            quote_value(line.split([',', ';', '\t']).next().unwrap_or_default())
-        );
-    }
+    let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n");
+    let text = uncomment_header(&text, schema);
     let find_header = |delimiter| {
-        let mut builder = ReaderBuilder::new();
-        builder.delimiter(delimiter).has_headers(false).flexible(true).comment(Some(b'#'));
-        let mut records = builder.from_reader(text.as_bytes()).into_records();
+        let mut records = create_reader(&text, delimiter, Some(b'#')).into_records();
         let mut titles = Vec::new();
         loop {
             let record = records.next()?.ok()?;
@@ -96,9 +89,22 @@ pub fn parse_table<T>(
         bail!("expected a header row with the columns {}", schema.required.join(","));
     };
     check_columns(&columns, schema)?;
+    let is_data = |record: &StringRecord| parse_row(&Row { columns: &columns, record }).is_ok();
     // Sorting a file can move its header down.
-    let is_data = |record| parse_row(&Row { columns: &columns, record }).is_ok();
     ensure!(!titles.iter().any(is_data), "a row of data precedes the header row");
+    let header_end = records.reader().position().line();
+    for (line_number, line) in list_comment_lines(&text, delimiter) {
+        let record = create_reader(line, delimiter, None).into_records().next();
+        let record = record.transpose()?.unwrap_or_default();
+        let is_title = line_number < header_end && record.len() < columns.len();
+        let is_comment = line.trim_end() == "#" || line.starts_with("# ") || is_title;
+        ensure!(
+            is_comment && !is_data(&record),
+            "line {line_number} starts with #, but can be a row or a spreadsheet error such as #N/A. \
+             Put its first value in double quotes to use it, or delete it. A comment starts with \
+             # and a space, and is no valid row"
+        );
+    }
     let mut values = Vec::new();
     for record in records {
         let record = record?;
@@ -134,6 +140,30 @@ pub fn parse_table<T>(
     Ok(values)
 }
 
+fn create_reader(text: &str, delimiter: u8, comment: Option<u8>) -> Reader<&[u8]> {
+    let mut builder = ReaderBuilder::new();
+    builder.delimiter(delimiter).has_headers(false).flexible(true).comment(comment);
+    builder.from_reader(text.as_bytes())
+}
+
+/// Returns the number and the content of each line that the CSV reader skips as a comment.
+fn list_comment_lines(text: &str, delimiter: u8) -> Vec<(u64, &str)> {
+    let (mut reader, mut record) =
+        (create_reader(text, delimiter, Some(b'#')), StringRecord::new());
+    let (mut comments, mut offset, mut line_number) = (Vec::new(), 0, 1);
+    loop {
+        let lines = (line_number..).zip(text[offset..].lines());
+        let skipped = lines.take_while(|(_, line)| line.is_empty() || line.starts_with('#'));
+        comments.extend(skipped.filter(|(_, line)| !line.is_empty()));
+        if !matches!(reader.read_record(&mut record), Ok(true)) {
+            return comments;
+        }
+        let end = reader.position().byte() as usize;
+        line_number += text[offset..end].matches('\n').count() as u64;
+        offset = end;
+    }
+}
+
 /// Makes a header of a line that starts with `#`, if no other line names the required columns.
 fn uncomment_header(text: &str, schema: &Schema) -> String {
     let is_header = |line: &&str| {
@@ -152,7 +182,8 @@ fn uncomment_header(text: &str, schema: &Schema) -> String {
         replacement = if is_column { format!("\"#\"{rest}") } else { rest.to_owned() };
         **header = &replacement;
     }
-    lines.join("\n")
+    // The CSV reader returns an empty row for a last comment without a line feed.
+    lines.join("\n") + "\n"
 }
 
 fn normalize_name(name: &str) -> String {
@@ -166,11 +197,12 @@ fn check_columns(columns: &[String], Schema { required, optional }: &Schema) -> 
         bail!("the header row lacks the column {missing}");
     }
     for (index, column) in columns.iter().enumerate().filter(|(_, column)| !column.is_empty()) {
-        ensure!(!columns[..index].contains(column), "the header row repeats the column {column:?}");
+        let name = quote_value(column);
+        ensure!(!columns[..index].contains(column), "the header row repeats the column {name}");
         let known = [*required, *optional].concat();
         ensure!(
             optional.is_empty() || known.contains(&column.as_str()),
-            "unknown column {column:?}; expected {}",
+            "unknown column {name}; expected {}",
             known.join(", ")
         );
     }
@@ -204,6 +236,26 @@ mod tests {
     }
 
     #[test]
+    fn skips_no_row_that_could_be_data() {
+        let schema = Schema { required: &["node_id"], optional: &[] };
+        let parse_ids = |text: &str| {
+            parse_table(text, &schema, |row| row.parse_required("node_id", str::parse::<u32>))
+        };
+        for row in ["#4712,2", "# 4712,2", "#,2", "#¡REF!,2", "#Н/Д,#Н/Д", "########", "#a"] {
+            for (text, line_number) in [
+                (format!("ticket,node_id\r\na,1\r\n\r\n{row}\r\nb,3\r\n"), 4),
+                (format!("ticket,node_id\na,1\n# comment\n{row}"), 4),
+                (format!("{row},2\nticket,node_id\na,1\n"), 1),
+            ] {
+                let message = format!("{:#}", parse_ids(&text).unwrap_err());
+                assert!(message.starts_with(&format!("line {line_number} ")), "{text}: {message}");
+            }
+        }
+        let text = "#title\nticket,node_id\n\"#4712\",1\n#\n# a \"comment\n\"b\n\",2\n# a,b\n";
+        assert_eq!(parse_ids(text).unwrap(), [1, 2]);
+    }
+
+    #[test]
     fn names_the_cause_of_a_rejection() {
         for (text, expected) in [
             ("1,a\n", "expected a header row with the columns node_id"),
@@ -213,7 +265,10 @@ mod tests {
             ("node_id,zone,Zone\n1,a,b", "repeats the column \"zone\""),
             ("node_id,zone\n1,a\nx,b", "row 2 below the header: node_id: invalid digit"),
             ("node_id,zone\n1,a,b", "column 3 has a value but no name"),
-            ("node_id,zone\n1,a\n#N/A,b", "starts like a spreadsheet error"),
+            (
+                "node_id,zone\n1,a\n#N/A,b",
+                "line 3 starts with #, but can be a row or a spreadsheet error",
+            ),
             ("node_id,zone\n1,\"a\n2,b\n", "column 2 contains further rows"),
             ("node_id,zone\n1,\"a\n2,\"b\"\n3,c", "column 2 contains further rows"),
             ("node_id,zone\n,a", "node_id is empty"),

@@ -168,3 +168,42 @@ fn unknown_key_status_is_not_resolved_to_enabled() {
     key.status = EffectiveStatus::Unknown;
     assert_eq!(key.resolve_status(&state).status, EffectiveStatus::Unknown);
 }
+
+/// T6
+#[tokio::test]
+async fn learns_a_change_that_its_only_connected_node_lacks() {
+    let cluster = MockCluster::start().await;
+    let (state, sync_interval) = (cluster.get_state(), Duration::from_millis(10));
+    let client =
+        Client::new(state.clone(), None, ClientOptions { sync_interval, ..Default::default() });
+    let list_connected = || {
+        let endpoints = client.shared.cluster.get_view().shuffle_endpoints();
+        Vec::from_iter(endpoints.iter().filter(|node| node.is_connected()).map(|node| node.node_id))
+    };
+    wait_until(async || !list_connected().is_empty()).await;
+    let outdated = list_connected().into_iter().map(|node_id| (node_id, state.clone()));
+    cluster.shared.outdated_states.lock().extend(outdated.take(2));
+    let change = approve_records(state.get_cluster_id(), vec![build_layout(2)]);
+    cluster.shared.state.lock().merge_changes(&[change]);
+    wait_until(async || client.get_cluster_state().get_digest() != state.get_digest()).await;
+}
+
+#[tokio::test]
+async fn concurrent_reads_share_one_download_of_a_missed_change() {
+    let cluster = MockCluster::start().await;
+    let options = ClientOptions {
+        sync_interval: Duration::from_hours(1),
+        timeout: Duration::from_secs(30),
+        ..Default::default()
+    };
+    let (state, key_id) = (cluster.get_state(), cluster.build_arguments(1, b"").0.key_id);
+    let client = Client::new(state.clone(), Some(derive_key("client", 1)), options);
+    client.connect_all().await;
+    let record = state.propose_key_status(key_id, keymend_types::cluster::KeyStatus::Disabled);
+    let change = approve_records(state.get_cluster_id(), vec![record]);
+    cluster.shared.state.lock().merge_changes(&[change]);
+    let keys = futures_util::future::join_all((0..200).map(|_| client.get_key(key_id))).await;
+    assert!(keys.into_iter().all(|key| key.unwrap().status == crate::EffectiveStatus::Disabled));
+    let download_count = cluster.shared.state_requests.lock().len();
+    assert!(download_count <= 2 * NODE_COUNT as usize, "{download_count} downloads");
+}

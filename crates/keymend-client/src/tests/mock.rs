@@ -60,6 +60,10 @@ pub(crate) struct MockCluster {
 pub(super) struct Shared {
     /// The state that all mock nodes serve.
     pub(super) state: Mutex<ClusterState>,
+    /// The nodes that have missed changes, with the state that each serves instead.
+    pub(super) outdated_states: Mutex<BTreeMap<NodeId, ClusterState>>,
+    /// The node of every request for the cluster state.
+    pub(super) state_requests: Mutex<Vec<NodeId>>,
     /// Every item that a node has received, in order of arrival.
     pub(super) log: Mutex<Vec<(NodeId, Request)>>,
     /// The hint of every signing request.
@@ -84,6 +88,8 @@ impl MockCluster {
             listeners.iter().map(|listener| listener.local_addr().unwrap().to_string()).collect();
         let shared = Arc::new(Shared {
             state: Mutex::new(build_state(&addresses)),
+            outdated_states: Mutex::default(),
+            state_requests: Mutex::default(),
             log: Mutex::default(),
             hints: Mutex::default(),
             paused: watch::Sender::default(),
@@ -293,7 +299,10 @@ async fn execute_read<T: ResponseBody + Serialize>(
 
 async fn get_cluster(State((node_id, shared)): MockNode) -> Vec<u8> {
     shared.wait_until_resumed(node_id).await;
-    serde_json::to_vec(&ClusterFile::from_state(&shared.state.lock())).unwrap()
+    shared.state_requests.lock().push(node_id);
+    let outdated_state = shared.outdated_states.lock().get(&node_id).cloned();
+    let state = outdated_state.unwrap_or_else(|| shared.state.lock().clone());
+    serde_json::to_vec(&ClusterFile::from_state(&state)).unwrap()
 }
 
 async fn merge_changes(State((_, shared)): MockNode, body: Bytes) {

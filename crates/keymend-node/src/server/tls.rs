@@ -1,6 +1,7 @@
 //! The certificates of the HTTPS API.
 
 use std::error::Error;
+use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -9,7 +10,7 @@ use keymend_crypto::identity::SigningKey;
 use rcgen::{CertificateParams, DnType, KeyPair, PKCS_ED25519};
 use rustls::ServerConfig;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
@@ -92,15 +93,29 @@ fn load_certificate(
     key_path: &Path,
     provider: &CryptoProvider,
 ) -> Result<CertifiedKey, NodeError> {
-    let chain: Vec<_> = CertificateDer::pem_file_iter(chain_path)
-        .and_then(Iterator::collect)
-        .map_err(|cause| NodeError::from_file("tls_certificate", chain_path, cause))?;
+    let chain: Vec<_> = read_pem_file("tls_certificate", chain_path, |text| {
+        CertificateDer::pem_slice_iter(text).collect()
+    })?;
     if chain.is_empty() {
         let message = format!("tls_certificate {chain_path:?} has no PEM certificate");
         return Err(NodeError::InvalidConfig(message));
     }
-    let key = PrivateKeyDer::from_pem_file(key_path)
-        .map_err(|cause| NodeError::from_file("tls_key", key_path, cause))?;
+    let key = read_pem_file("tls_key", key_path, PrivateKeyDer::from_pem_slice)?;
     CertifiedKey::from_der(chain, key, provider)
         .map_err(|cause| NodeError::from_file("tls_certificate", chain_path, cause))
+}
+
+/// The error omits that of `parse`, which quotes lines of the file.
+fn read_pem_file<T>(
+    parameter: &'static str,
+    path: &Path,
+    parse: impl FnOnce(&[u8]) -> Result<T, pem::Error>,
+) -> Result<T, NodeError> {
+    let bytes = fs::read(path).map_err(|cause| NodeError::from_file(parameter, path, cause))?;
+    let bytes = Zeroizing::new(bytes);
+    parse(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes)).map_err(|_| {
+        let cause =
+            "expected unencrypted PEM of that kind, with BEGIN and END on lines of their own";
+        NodeError::from_file(parameter, path, cause)
+    })
 }

@@ -18,7 +18,7 @@ use crate::key::{CertificateCheck, HeldVersion, KeyEntry, Stage};
 use crate::lifecycle::Lifecycle;
 use crate::reconcile::Reconciler;
 use crate::settle::Waiters;
-use crate::transfer::{ImportArguments, ImportEntry};
+use crate::transfer::{ImportArguments, ImportEntry, find_import};
 use crate::{Context, DealingId, KeyId, NodeId, Seed, entropy};
 
 /// The expensive checks of a plan, and what this node deals if they pass.
@@ -122,7 +122,10 @@ impl Lifecycle {
             return Ok(());
         }
         // I3: a name must not bring back a key that was imported without one and then disabled.
-        check_seed_unreserved(descriptor.hash_public_key(), Some(*key_id), &context.cluster)?;
+        // X3: a restored key arrives unable to sign.
+        if !find_import(context, request, arguments.import_id)?.is_restore {
+            check_seed_unreserved(descriptor.hash_public_key(), Some(*key_id), &context.cluster)?;
+        }
         self.check_seed_unused(context, reconciler, key_id.get_seed(), Some(*key_id))
     }
 

@@ -67,7 +67,8 @@ pub enum DealMessage {
         endorsement: Endorsement,
     },
     /// From a dealer of a creation in the given layout to the seed's holders in older ones (L2).
-    CheckSeed(DealingId, LayoutId, Seed),
+    /// An import adds its key ID.
+    CheckSeed(DealingId, LayoutId, Seed, Option<KeyId>),
     /// Answers `CheckSeed`, with `Ok` if the holder has no key with that seed.
     SeedChecked(DealingId, Result<(), RequestError>),
     /// From a participant that will not continue.
@@ -201,9 +202,15 @@ impl Lifecycle {
                 record,
                 endorsement,
             ),
-            DealMessage::CheckSeed(dealing_id, layout_id, seed) => {
-                self.answer_seed_check(context, reconciler, sender, dealing_id, layout_id, seed)
-            }
+            DealMessage::CheckSeed(dealing_id, layout_id, seed, imported) => self
+                .answer_seed_check(
+                    context,
+                    reconciler,
+                    sender,
+                    dealing_id,
+                    layout_id,
+                    (seed, imported),
+                ),
             DealMessage::SeedChecked(dealing_id, result) => {
                 self.count_seed_vote(context, sender, dealing_id, result)
             }

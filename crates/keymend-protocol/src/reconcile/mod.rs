@@ -38,7 +38,7 @@ pub use view::KeyView;
 
 use crate::api::KeyState;
 use crate::cluster::LayoutId;
-use crate::key::{Stage, VersionId};
+use crate::key::{CertifiedRecord, Stage, VersionId};
 use crate::repair::Repairs;
 use crate::{Context, IncarnationDigest, Instant, KeyId, NodeId, Priority};
 
@@ -160,6 +160,14 @@ impl Reconciler {
 
     pub(crate) fn list_unsettled_keys(&self) -> impl Iterator<Item = &KeyId> {
         self.unsettled.keys()
+    }
+
+    /// Returns the versions of `key_id` whose certificates its task has verified.
+    pub(crate) fn list_task_records(
+        &self,
+        key_id: &KeyId,
+    ) -> impl Iterator<Item = &CertifiedRecord> {
+        self.tasks.get(key_id).into_iter().flat_map(|task| task.records.values())
     }
 
     pub(crate) fn has_task(&self, key_id: &KeyId) -> bool {

@@ -61,11 +61,12 @@ impl Answers {
         // have been in another layout, whose holders could then include 3 corrupt nodes (V1).
         let hash = certified.certificate.compute_hash();
         let is_unanimous = contributions.iter().all(|answer| answer.certificate_hash == hash);
+        // I3: an imported key may never have been in its creation layout either.
+        let is_first_layout =
+            record.layout == record.descriptor.creation_layout && !record.descriptor.is_imported();
         let check = match known {
             Some(_) => Ok(None),
-            None if is_unanimous && record.layout == record.descriptor.creation_layout => {
-                record.validate(cluster).map(|()| None)
-            }
+            None if is_unanimous && is_first_layout => record.validate(cluster).map(|()| None),
             None => certified.prepare_check(cluster, prepare_key).map(Some),
         };
         let (check, values) =

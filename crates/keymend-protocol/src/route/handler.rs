@@ -103,10 +103,11 @@ fn select_named_key(context: &Context, reconciler: &Reconciler, seed: Seed) -> O
 /// A node that is still repairing the key of this seed would turn a retry into a conflict.
 fn can_coordinate_creation(context: &Context, reconciler: &Reconciler, request: &Request) -> bool {
     let Some(seed) = request.get_placement_seed() else { return false };
-    let is_repairing = reconciler
-        .list_seed_tasks(seed)
-        .next()
-        .is_some_and(|key_id| context.keys.get_entry(&key_id).is_none());
+    // X3: every holder can be repairing a lost key in vain.
+    let is_restore = matches!(&request.item.operation, Operation::ImportKey(arguments) if arguments.entry.original.is_some());
+    let lacks_entry = |key_id: KeyId| context.keys.get_entry(&key_id).is_none();
+    let is_repairing =
+        !is_restore && reconciler.list_seed_tasks(seed).next().is_some_and(lacks_entry);
     let newest = context.cluster.get_newest_layout();
     !is_repairing
         && newest.is_some_and(|placement| placement.select_holders(seed).contains(&context.id))

@@ -1,6 +1,7 @@
 //! The steps of an import or a backup that one node takes alone. It stores nothing for them.
 
 mod export;
+mod shares;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use crate::api::{ErrorCode, Operation, Request, RequestError, Response};
 use crate::entropy::Purpose;
 use crate::key::Endorsement;
 use crate::lifecycle::LifecycleResult;
+use crate::reconcile::Reconciler;
 use crate::route::Requester;
 use crate::schedule::JobResult;
 use crate::{Context, ImportId, IncarnationDigest, Priority, RecoverySetId};
@@ -49,6 +51,7 @@ impl Transfers {
     pub(crate) fn serve_request(
         &mut self,
         context: &mut Context,
+        reconciler: &Reconciler,
         requester: Requester,
         request: Request,
     ) {
@@ -69,6 +72,9 @@ impl Transfers {
             TransferStep::ExportKey(set_id, key_id, digest) => self
                 .export_key(context, requester, &request, *set_id, (*namespace, *key_id, *digest))
                 .map(|()| None),
+            TransferStep::ListShares(seeds) => {
+                shares::list_shares(context, reconciler, &request, seeds).map(Some)
+            }
         };
         match result {
             Ok(None) => {}

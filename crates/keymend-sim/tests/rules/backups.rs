@@ -398,3 +398,34 @@ fn freeze_of_the_key_the_client_or_backup_stops_its_export() {
         export_share(&mut cluster, holder, &key, set_id).unwrap();
     }
 }
+
+/// X3, T5
+#[test]
+fn former_holder_shows_a_forwarding_record_but_no_share() {
+    let (mut cluster, _, key_id, [drained, kept, ..]) = start_with_key(7);
+    cluster.change_layout(&[], &[drained]);
+    cluster.wait_until("the key has moved", |cluster| {
+        list_shares(cluster, drained, key_id).is_empty()
+    });
+    cluster.run_for(SECOND);
+    let moved = cluster.get_key(kept, key_id).unwrap();
+    let (version, holder) = (moved.record.compute_version_id(), moved.record.holders[0]);
+    let build_step = |digest| TransferStep::ListShares(vec![(key_id.get_seed(), digest)]);
+    for (node_id, omitted_digest, versions, record) in [
+        (drained, None, vec![], Some(&moved.record)),
+        (holder, None, vec![version], Some(&moved.record)),
+        (holder, Some(version.digest), vec![version], None),
+    ] {
+        let output = cluster.execute_transfer_step(node_id, build_step(omitted_digest)).unwrap();
+        let TransferOutput::Shares(keys) = output else { panic!("{output:?}") };
+        let [shown] = &keys[..] else { panic!("{keys:?}") };
+        assert_eq!(shown.versions, versions);
+        assert_eq!(shown.certified.as_ref().map(|certified| &certified.record), record);
+    }
+    let client = enroll_client(&mut cluster, "other", &[Permission::Read]);
+    let (namespace, step) = ("other".parse().unwrap(), build_step(None).into());
+    let request =
+        cluster.create_batch(&client, vec![Operation::Transfer { namespace, step }]).remove(0);
+    let result = cluster.execute_request(holder, request);
+    assert_eq!(get_error_code(result), Some(ErrorCode::PermissionDenied));
+}

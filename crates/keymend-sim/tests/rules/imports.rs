@@ -411,3 +411,45 @@ fn disabled_key_is_not_imported_again_under_a_name() {
     let arguments = open_and_deal(&mut cluster, &named);
     assert!(!is_prepared(&mut cluster, &arguments));
 }
+
+/// X3, V7
+#[test]
+fn imported_key_is_imported_again_over_its_two_survivors() {
+    let (mut cluster, source) = start_with_source(Scheme::Ed25519);
+    let arguments = open_and_deal(&mut cluster, &source);
+    let key_id = import_key(&mut cluster, &arguments).unwrap().record.key_id;
+    let lost = refresh_and_settle(&mut cluster, key_id);
+    lost.record.holders[..3].iter().for_each(|holder| cluster.replace_node(*holder));
+    cluster.wait_until_ready();
+    cluster.change_layout(&[], &[]);
+    let source = cluster.describe_key_source(ImportEntry::from_original(lost), source.dealers);
+    cluster.approve_import(&source);
+    let arguments = open_and_deal(&mut cluster, &source);
+    let key = import_key(&mut cluster, &arguments).unwrap();
+    cluster.sign_with_key(key.record.holders[0], &key).unwrap();
+    refresh_and_settle(&mut cluster, key_id);
+    assert!(!is_prepared(&mut cluster, &arguments));
+}
+
+/// L2, V7, X3
+#[test]
+fn former_holder_votes_for_a_disabled_key_unless_it_has_that_key() {
+    let (mut cluster, source) = start_with_source(Scheme::Ed25519);
+    let key_id = source.entry.key_id;
+    cluster.set_key_status(key_id, KeyStatus::Disabled);
+    let drained = cluster.get_holders(key_id)[0];
+    cluster.change_layout(&[], &[drained]);
+    let arguments = open_and_deal(&mut cluster, &source);
+    let holders = import_key(&mut cluster, &arguments).unwrap().record.holders;
+
+    // Only the former holder keeps a record of the key.
+    cluster.change_layout(&[drained], &[holders[0]]);
+    cluster.wait_until("the key has moved", |cluster| {
+        list_shares(cluster, holders[0], key_id).is_empty()
+    });
+    cluster.get_holders(key_id).iter().for_each(|holder| cluster.replace_node(*holder));
+    cluster.wait_until_ready();
+    let arguments = open_and_deal(&mut cluster, &source);
+    assert!(import_key(&mut cluster, &arguments).is_err());
+    assert!(list_digests(&cluster, key_id).is_empty());
+}

@@ -90,7 +90,8 @@ pub fn drop_prepared_creation(cluster: &mut Cluster, corrupt: NodeId, recipients
     for recipient in recipients {
         let (&key_id, entry) = cluster.get_disk(*recipient).entries.iter().next().unwrap();
         let version = entry.versions[0].id;
-        let check = DealMessage::CheckSeed(DealingId([0; 32]), version.layout, key_id.get_seed());
+        let check =
+            DealMessage::CheckSeed(DealingId([0; 32]), version.layout, key_id.get_seed(), None);
         let step = Step::Refused(RequestError::new(ErrorCode::VersionConflict, "denied"));
         assert!(cluster.inject_message(corrupt, *recipient, check));
         assert!(cluster.inject_message(

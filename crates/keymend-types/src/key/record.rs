@@ -18,7 +18,7 @@ pub struct KeyDescriptor {
     pub namespace: Namespace,
     /// The only scheme in which the key signs.
     pub scheme: Scheme,
-    /// The layout of the first version.
+    /// The layout of the first version. That of an imported key can be an older one.
     pub creation_layout: LayoutId,
     /// The group public key.
     pub public_key: PointBytes,

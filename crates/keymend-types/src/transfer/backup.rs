@@ -139,8 +139,10 @@ impl RecoverySet {
 
     /// Returns the index of `custodian`.
     pub fn find_index(&self, custodian: &RecoveryPublicKey) -> Option<ShareIndex> {
+        // The set's ID does not cover `signature`, so nothing detects its damage in an archive.
+        let get_keys = |key: &RecoveryPublicKey| (key.signing_key, key.encryption_key);
         let mut members = ShareIndex::ALL.into_iter().zip(&self.custodians);
-        members.find_map(|(index, member)| (member == custodian).then_some(index))
+        members.find(|(_, member)| get_keys(member) == get_keys(custodian)).map(|(index, _)| index)
     }
 }
 

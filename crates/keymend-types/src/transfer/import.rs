@@ -92,7 +92,7 @@ pub struct ImportEntry {
     pub key_id: KeyId,
     /// The values that `key_id` proves.
     pub descriptor: KeyDescriptor,
-    /// X3: a settled version of the key, if it returns to its own cluster.
+    /// X3: a settled version of the key, if this cluster has had it.
     pub original: Option<CertifiedRecord>,
 }
 
@@ -281,7 +281,7 @@ impl ImportArguments {
         let is_proven = match original {
             None => descriptor.is_imported(),
             Some(CertifiedRecord { record, certificate }) => {
-                import.is_restore
+                (import.is_restore || descriptor.is_imported())
                     && certificate.get_stage() == Stage::Settled
                     && record.key_id == *key_id
                     && record.layout < import.layout

@@ -3,6 +3,7 @@
 //! `docs/transfer-protocol.md` describes the protocols.
 
 mod backup;
+mod hold;
 mod import;
 
 use keymend_crypto::encryption::EncryptionKey;
@@ -12,14 +13,18 @@ use serde::{Deserialize, Serialize};
 pub use self::backup::{
     BackupDealing, RecoveryKey, RecoveryPublicKey, RecoverySet, RecoveryTimestamp,
 };
+pub use self::hold::RestoreDisabling;
 pub use self::import::{
     Dealer, Import, ImportArguments, ImportEntry, ImportKeys, MAX_DEALER_COUNT, SignedImportKey,
     SourceDealing, build_key_tree,
 };
 use crate::cluster::{ClusterState, Permission};
 use crate::encoding::ByteArray;
-use crate::key::{Endorsement, RecordError};
-use crate::{ImportId, KeyId, NodeId, RecordDigest, RecoverySetId};
+use crate::key::{CertifiedRecord, Endorsement, RecordError, VersionId};
+use crate::{ImportId, KeyId, NodeId, RecordDigest, RecoverySetId, Seed};
+
+/// The most seeds of one [`TransferStep::ListShares`].
+pub const MAX_LISTED_SEED_COUNT: usize = 128;
 
 /// A request that one node answers from its own state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +37,9 @@ pub enum TransferStep {
     OpenBackup(RecoverySetId, Vec<RecoveryTimestamp>),
     /// Deals the node's share of one version. Yields [`TransferOutput::Dealing`].
     ExportKey(RecoverySetId, KeyId, RecordDigest),
+    /// Yields [`TransferOutput::Shares`] for the keys with these seeds, without the record of the
+    /// version beside a seed. It needs the permission in all namespaces.
+    ListShares(Vec<(Seed, Option<RecordDigest>)>),
 }
 
 impl TransferStep {
@@ -40,6 +48,7 @@ impl TransferStep {
         match self {
             Self::OpenImport(_) | Self::CloseImport(_) => Permission::Create,
             Self::OpenBackup(..) | Self::ExportKey(..) => Permission::Export,
+            Self::ListShares(_) => Permission::Read,
         }
     }
 }
@@ -56,6 +65,19 @@ pub enum TransferOutput {
     Timestamp(RecoveryTimestamp),
     /// The node's dealing to the custodians.
     Dealing(BackupDealing),
+    /// What the node stores of each key.
+    Shares(Vec<StoredShares>),
+}
+
+/// What one node stores durably of one key. It is unverified, and contains no secret.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredShares {
+    /// The key.
+    pub key_id: KeyId,
+    /// The versions of which the node has a committed share.
+    pub versions: Vec<VersionId>,
+    /// The highest settled version that the node knows, or else its highest committed one.
+    pub certified: Option<CertifiedRecord>,
 }
 
 /// Why a part of an import or a backup is invalid. No variant contains a secret.

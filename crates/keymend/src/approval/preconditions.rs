@@ -17,7 +17,7 @@ use super::control::{
 use super::description::format_timestamp;
 use super::rotation::{find_adoption_problem, find_rotation_problem};
 use super::schedule::check_schedules;
-use super::transfer::{find_import_problem, find_recovery_set_problem};
+use super::transfer::{find_import_problem, find_recovery_set_problem, is_restore_hold};
 use crate::cluster_status::ClusterStatus;
 use crate::failure::Failure;
 use crate::output::format_list;
@@ -169,6 +169,7 @@ fn find_problem(record: &Record, records: &[Record], state: &ClusterState) -> Op
         Record::Client(client) => {
             (state.propose_client_record(client.clone()), format!("client {:?}", client.name))
         }
+        Record::KeyStatus(key) if is_restore_hold(key, records, state) => return None,
         Record::KeyStatus(key) => {
             (state.propose_key_status(key.key_id, key.status), format!("key {}", key.key_id))
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keymend_types::cluster::{Change, ClusterState, Record};
+use keymend_types::cluster::{Change, ClusterState, KeyStatus, KeyStatusRecord, Record};
 use keymend_types::transfer::{Import, RecoverySet};
 
 use super::description::format_timestamp;
@@ -53,6 +53,17 @@ pub(super) fn find_import_problem(import: &Import, state: &ClusterState) -> Opti
     (!is_current).then(|| {
         "a node or the layout has changed since the import was proposed; propose it again".into()
     })
+}
+
+/// X3: returns whether `key`, one of `records`, is the next hold of the restore that they approve.
+pub(super) fn is_restore_hold(
+    key: &KeyStatusRecord,
+    records: &[Record],
+    state: &ClusterState,
+) -> bool {
+    matches!(records.first(), Some(Record::Import(import)) if import.is_restore)
+        && state.get_key_status(&key.key_id) <= KeyStatus::Disabled
+        && state.propose_restore_hold(key.key_id) == Record::KeyStatus(*key)
 }
 
 /// X1: a recovery key serves one set, so that its destruction ends only that set's archives.

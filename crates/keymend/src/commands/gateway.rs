@@ -58,7 +58,7 @@ impl Arguments {
         // A core dump would contain the client key.
         set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
         let secret = fs::read_to_string(&secret_file).map(Zeroizing::new);
-        let secret = secret.with_context(|| format!("--secret-file {secret_file:?}"))?;
+        let secret = secret.context("cannot read the file that --secret-file names")?;
         let access_key = AccessKey::new(&access_key_id, &secret)
             .with_context(|| format!("--access-key-id or --secret-file {secret_file:?}"))?;
         let client = context.create_client()?;

@@ -12,7 +12,7 @@ use crate::support::{APPROVAL, TIMEOUT, Workspace, wait_until};
 
 impl Workspace {
     /// Writes the keys `1.key` to `5.key`, and returns the arguments that approve them.
-    fn prepare_recovery_set(&self) -> String {
+    pub fn prepare_recovery_set(&self) -> String {
         let keys =
             [1, 2, 3, 4, 5].map(|number| self.run_command(&format!("backup keygen {number}.key")));
         format!("backup enable {APPROVAL} --custodian {}", keys.join(" --custodian "))
@@ -26,9 +26,16 @@ impl Workspace {
         self.run_command(&format!(
             "backup restore propose {files} --from-cluster {cluster_id} {APPROVAL}"
         ));
+        self.deal_plan(directory);
+    }
+
+    /// Like [`Self::deal_archive`], for an approved plan.
+    pub fn deal_plan(&self, directory: &Path) {
+        let files = format!("--archive {}/archive --plan plan", directory.display());
         self.run_command(&format!("backup restore open {files}"));
         let link = self.run_command("import operator-link");
         for number in [1, 2, 5] {
+            let _ = fs::remove_file(self.get_path(&number.to_string()));
             let options = format!(
                 "--recovery-key {}/{number}.key --operator-link {link}",
                 directory.display()
@@ -192,7 +199,7 @@ async fn custodian_deals_no_archived_key_into_another_namespace() {
     let dealing = format!(
         "backup restore deal {files} --recovery-key 1.key --operator-link {link} --output 1"
     );
-    workspace.run_command(&format!("backup restore open {files}"));
+    workspace.run_with_code(4, &format!("backup restore open {files}"));
     workspace.expect_error(1, &dealing, "not a restore");
 
     let state = ClusterFile::load_state(workspace.get_path("cluster.json")).unwrap();
@@ -207,7 +214,7 @@ async fn custodian_deals_no_archived_key_into_another_namespace() {
     workspace.write_file("plan", plan);
     let change = cluster.sign_records(vec![Record::Import(import.into())]).await.unwrap();
     cluster.create_client(Default::default()).submit_changes(vec![change]).await.unwrap();
-    workspace.run_command(&format!("backup restore open {files}"));
+    workspace.run_with_code(4, &format!("backup restore open {files}"));
     let (report, _) = workspace.run_with_code(4, &dealing);
     assert!(report.contains("unlike the archive") && report.contains("Dealt 0 of 1"), "{report}");
 }
@@ -218,15 +225,17 @@ async fn restore_refuses_a_cluster_that_lacks_changes_of_its_archive() {
     let workspace = Workspace::new();
     let _cluster = workspace.start_cluster(5).await;
     workspace.run_command(&(workspace.prepare_recovery_set() + " --waiting-period 1ms"));
+    let key_id = workspace.run_command("key create --scheme ed25519");
     workspace.run_command("backup export --archive archive");
-    workspace.run_command(&format!(
-        "layout set-rate 7 --offline --cluster archive/cluster.json {APPROVAL}"
-    ));
-    workspace.expect_error(
-        1,
-        "backup restore propose --archive archive --plan plan --dry-run",
-        "lacks changes",
-    );
+    // An export of 0.2.0-alpha.2 could archive a change that was discarded afterwards.
+    let disabling = format!("key disable {key_id} --allow-unconfirmed");
+    for (change, expected) in [("layout set-rate 7", "1 are intact"), (&disabling, "lacks changes")]
+    {
+        workspace
+            .run_command(&format!("{change} --offline --cluster archive/cluster.json {APPROVAL}"));
+        let proposal = "backup restore propose --archive archive --plan plan --dry-run";
+        workspace.expect_error(1, proposal, expected);
+    }
     workspace.run_command(&format!("backup disable {APPROVAL}"));
     workspace.expect_error(1, "backup status --archive archive", "no longer the cluster's");
 }

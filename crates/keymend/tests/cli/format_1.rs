@@ -212,3 +212,31 @@ fn names_restrictions_and_archive_of_format_3_stay_usable() {
     workspace.run_command("backup status --archive archive");
     workspace.run_command("backup verify --archive archive --recovery-key recovery-3.key");
 }
+
+#[test]
+fn plans_of_format_3_can_be_finished() {
+    let workspace = copy_fixture("format-3");
+    let _nodes = start_nodes(&workspace);
+    let link = format!("--operator-link {}", workspace.run_command("import operator-link"));
+    workspace.run_command("import open --plan import-2.plan");
+    workspace.run_command(&format!(
+        "import deal import-2.csv --format private-key --dealer-key dealer-2.key \
+         --plan import-2.plan {link} --output import-2.dealings"
+    ));
+    let report = workspace.run_json("import run --plan import-2.plan import-2.dealings");
+    assert_eq!(report["signed_count"], 1);
+
+    let mut copy = Command::new("cp");
+    copy.args(["-R", &format!("{DIRECTORY}/backup-1")]).arg(workspace.get_directory());
+    assert!(copy.status().unwrap().success());
+    let files = "--archive backup-1/archive --plan restore.plan";
+    workspace.run_command(&format!("backup restore open {files}"));
+    for number in [1, 2, 5] {
+        workspace.run_command(&format!(
+            "backup restore deal {files} --recovery-key backup-1/{number}.key {link} --output {number}"
+        ));
+    }
+    workspace.run_command("backup restore run --plan restore.plan 1 2 5");
+    workspace.run_command(&format!("backup restore enable --plan restore.plan {APPROVAL}"));
+    assert_eq!(workspace.run_json("backup restore run --plan restore.plan")["signed_count"], 1);
+}

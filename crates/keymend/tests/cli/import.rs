@@ -157,7 +157,7 @@ async fn wrong_share_or_restarted_holder_fails_only_its_own_keys() {
     cluster.restart_node(restarted).await.unwrap();
     cluster.wait_until_ready(&cluster.get_node_ids(), TIMEOUT).await.unwrap();
     let report = workspace.run_import(4, "1a 2a");
-    assert_eq!(report["signed_count"], 60 - failed_count);
+    assert_eq!(report["signed_count"], 60 - failed_count, "{report:#}");
     let failures = report["failures"].as_array().unwrap().iter().map(Value::to_string);
     let mismatches: Vec<_> =
         failures.filter(|text| text.contains("a share is wrong or missing")).collect();
@@ -278,4 +278,45 @@ async fn salvaged_version_does_not_erase_a_second_import() {
         workspace.run_json(&format!("{salvage} --replace {key_id}"))["salvaged_key_count"],
         1
     );
+}
+
+/// P10, I3
+#[tokio::test(flavor = "multi_thread")]
+async fn second_import_keeps_the_ids_and_restrictions_of_lost_keys() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let get_name = |secret| format!("key-{secret}");
+    workspace.import_secrets(0, &[1, 2, 3, 4], get_name);
+    let get_key_id = |secret| {
+        let key = workspace.run_json(&format!("key show default/key-{secret} --ignore-status"));
+        key["key_id"].as_str().unwrap().to_owned()
+    };
+    let key_ids = [1, 2, 3].map(get_key_id);
+    let cosigner = workspace.run_command("cosigner keygen cosigner.key");
+    workspace
+        .run_command(&format!("policy set --key {} --cosigner {cosigner} {APPROVAL}", key_ids[0]));
+    workspace.run_command(&format!("freeze key {} --operator-key operator-1.key", key_ids[1]));
+    workspace.add_node(&cluster).await;
+    for lost_count in [6, 4] {
+        workspace.lose_disks(&cluster, 1..=lost_count).await;
+        let report = workspace.import_secrets(4, &[1, 2, 3], get_name);
+        assert_eq!([1, 2, 3].map(get_key_id), key_ids, "lost_count {lost_count}");
+        let counts = ["imported_count", "policy_count", "disabled_count", "signed_count"];
+        assert_eq!(counts.map(|name| &report[name]), [3, 1, 1, 1], "lost_count {lost_count}");
+    }
+    workspace.run_command(&format!("unfreeze --all {APPROVAL}"));
+    assert_eq!(workspace.run_import(0, "")["policy_count"], 1);
+}
+
+/// L2
+#[tokio::test(flavor = "multi_thread")]
+async fn import_names_the_silent_former_holder_and_the_remedy() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(7).await;
+    let rows = (1..=30).map(|secret| format!("{ECDSA},{}\n", compute_point(secret)));
+    workspace.open_import(&format!("scheme,public_key\n{}", String::from_iter(rows)));
+    cluster.destroy_node(NodeId(7)).await.unwrap();
+    workspace.run_command(&format!("layout drain 7 {APPROVAL}"));
+    let (report, _) = workspace.run_with_code(4, "import open --plan plan");
+    assert!(report.contains("nodes 7 are silent") && report.contains("layout retire"), "{report}");
 }

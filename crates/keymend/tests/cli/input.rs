@@ -1,5 +1,7 @@
 //! Files and arguments as users write them.
 
+mod secrets;
+
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 

@@ -1,5 +1,7 @@
 //! The commands of a client.
 
+mod refresh_progress;
+
 use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
 use std::time::Duration;

@@ -29,5 +29,6 @@ mod prompts;
 mod proposals;
 mod replacement;
 mod report;
+mod restore;
 mod stale_state;
 mod support;

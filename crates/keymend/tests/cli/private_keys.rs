@@ -114,3 +114,32 @@ fn signing_command_must_print_a_valid_signature() {
         workspace.expect_error(2, check, expected);
     }
 }
+
+#[test]
+fn pem_files_may_have_other_text_and_padded_lines() {
+    let workspace = Workspace::new();
+    for options in ["", " -aes256 -pass pass:word"] {
+        run_openssl(&workspace, &format!("genpkey -algorithm ed25519 -out key.pem{options}"));
+        let public_key = read_public_key(&workspace, "-in key.pem -passin pass:word");
+        let public_pem = run_openssl(&workspace, "pkey -in key.pem -passin pass:word -pubout");
+        let (pem, public_pem) =
+            (workspace.read_file("key.pem"), String::from_utf8(public_pem).unwrap());
+        for text in [
+            format!("{pem}{public_pem}"),
+            format!("{public_pem}{pem}a note\n"),
+            format!("\u{feff}{}", pem.replace('\n', " \r\n")),
+        ] {
+            workspace.write_file("variant.pem", &text);
+            let (output, _) =
+                run_with_passphrase(&workspace, "word", 0, "operator public-key variant.pem");
+            assert_eq!(output, public_key, "{text}");
+            if options.is_empty() {
+                let client_key = keymend_api::read_key_file(workspace.get_path("variant.pem"));
+                assert_eq!(const_hex::encode(client_key.unwrap().get_public_key().0), public_key);
+            }
+        }
+    }
+    run_openssl(&workspace, "genpkey -algorithm ed25519 -out des.pem -des3 -pass pass:word");
+    let (_, message) = run_with_passphrase(&workspace, "word", 2, "operator public-key des.pem");
+    assert!(message.contains("unsupported encryption"), "{message}");
+}

@@ -1,6 +1,7 @@
 //! The archive: a directory whose format `docs/backup-format.md` specifies. It never changes.
 
-use std::fs;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, bail, ensure};
@@ -10,23 +11,30 @@ use keymend_crypto::HOLDER_COUNT;
 use keymend_types::cluster::ClusterState;
 use keymend_types::key::CertifiedRecord;
 use keymend_types::transfer::{BackupDealing, RecoverySet, RecoveryTimestamp};
-use keymend_types::{ClusterId, RecoverySetId};
+use keymend_types::{ClusterId, KeyId, RecoverySetId};
+use rayon::iter::Either;
 use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use crate::failure::Failure;
 use crate::output::Output;
 
 const FORMAT: u32 = 1;
 const HEADER_FILE_NAME: &str = "archive.json";
 const CLUSTER_FILE_NAME: &str = "cluster.json";
+const INDEX_FILE_NAME: &str = "index.json";
+const LOCK_FILE_NAME: &str = "export.lock";
 const TIMESTAMP_FILE_NAME: &str = "timestamps.json";
 const SEGMENT_DIRECTORY_NAME: &str = "keys";
 const SEGMENT_SUFFIX: &str = ".jsonl.zst";
 
 /// The SHA-256 hash of a segment file, in hex. It is also the file's name.
 pub type SegmentId = String;
+
+/// The keys of each segment that an export has written or read.
+pub type Index = BTreeMap<SegmentId, Vec<KeyId>>;
 
 #[derive(Debug, Args)]
 pub struct ArchiveArguments {
@@ -58,7 +66,7 @@ pub struct ArchivedKey<K = CertifiedRecord> {
 /// The results for the readable segments.
 pub struct Segments<T> {
     pub results: Vec<T>,
-    pub damaged_count: usize,
+    pub damaged: BTreeMap<SegmentId, anyhow::Error>,
 }
 
 impl ArchiveArguments {
@@ -74,12 +82,18 @@ impl ArchiveArguments {
         Ok(Archive { directory, header })
     }
 
-    /// Opens or creates the archive of `set`, and adds the changes of `state` to it.
-    pub fn prepare_archive(&self, state: &ClusterState, set: &RecoverySet) -> Result<Archive> {
+    /// Opens or creates the archive of `set`, and adds the changes of `state` to it. The returned file
+    /// excludes other exports.
+    pub fn prepare_archive(
+        &self,
+        state: &ClusterState,
+        set: &RecoverySet,
+    ) -> Result<(Archive, File)> {
+        create_directory(&self.archive)?;
+        let lock = lock_file(&self.archive.join(LOCK_FILE_NAME))?;
         let (cluster_id, recovery_set_id) = (state.get_cluster_id(), set.compute_id());
         let header_path = self.archive.join(HEADER_FILE_NAME);
         if !header_path.exists() {
-            create_directory(&self.archive)?;
             let header =
                 Header { format: FORMAT, cluster_id, recovery_set_id, recovery_set: set.clone() };
             write_json(&header_path, &header, WriteMode::CreatePublic)?;
@@ -93,7 +107,7 @@ impl ArchiveArguments {
         );
         create_directory(&self.archive.join(SEGMENT_DIRECTORY_NAME))?;
         archive.merge_state(state)?;
-        Ok(archive)
+        Ok((archive, lock))
     }
 }
 
@@ -109,13 +123,28 @@ impl Archive {
 
     /// Returns the cluster state as of the last export.
     pub fn load_state(&self) -> Result<ClusterState> {
-        let state = ClusterFile::load_state(self.directory.join(CLUSTER_FILE_NAME))?;
+        let state = ClusterFile::load_state(self.directory.join(CLUSTER_FILE_NAME))
+            .context("the archive needs the newest cluster file of its cluster")?;
         ensure!(
             state.get_cluster_id() == self.header.cluster_id,
             "{CLUSTER_FILE_NAME} in {:?} belongs to another cluster than the archive",
             self.directory
         );
         Ok(state)
+    }
+
+    /// The archives of 0.2.0-alpha.2 have no index until their next export.
+    pub fn load_index(&self) -> Result<Index> {
+        let path = self.directory.join(INDEX_FILE_NAME);
+        if path.exists() { read_json(&path) } else { Ok(Index::new()) }
+    }
+
+    pub fn save_index(&self, index: &Index) -> Result<()> {
+        write_json(&self.directory.join(INDEX_FILE_NAME), index, WriteMode::ReplacePublic)
+    }
+
+    pub fn get_segment_path(&self, segment_id: &SegmentId) -> PathBuf {
+        self.directory.join(SEGMENT_DIRECTORY_NAME).join(format!("{segment_id}{SEGMENT_SUFFIX}"))
     }
 
     /// Losing these only repeats a waiting period, so an unreadable file counts as empty.
@@ -128,19 +157,19 @@ impl Archive {
     }
 
     /// Adds `keys` atomically and durably.
-    pub fn write_segment(&self, keys: &[ArchivedKey<KeyBody>]) -> Result<()> {
+    pub fn write_segment(&self, keys: &[ArchivedKey<KeyBody>]) -> Result<SegmentId> {
         let mut text = Vec::new();
         for key in keys {
             serde_json::to_writer(&mut text, key)?;
             text.push(b'\n');
         }
         let bytes = zstd::encode_all(&text[..], 1)?;
-        let name = const_hex::encode(Sha256::digest(&bytes)) + SEGMENT_SUFFIX;
-        let path = self.directory.join(SEGMENT_DIRECTORY_NAME).join(name);
-        Ok(write_file(&path, &[&bytes], WriteMode::CreatePublic)?)
+        let segment_id = const_hex::encode(Sha256::digest(&bytes));
+        write_file(&self.get_segment_path(&segment_id), &[&bytes], WriteMode::CreatePublic)?;
+        Ok(segment_id)
     }
 
-    /// Applies `process_segment` to each segment, in parallel. Warns of those that are damaged.
+    /// Applies `process_segment` to each segment that is not damaged, in parallel.
     pub fn map_segments<T: Send>(
         &self,
         output: Output,
@@ -148,7 +177,7 @@ impl Archive {
         process_segment: impl Fn(SegmentId, Vec<ArchivedKey>) -> T + Sync,
     ) -> Result<Segments<T>> {
         let directory = self.directory.join(SEGMENT_DIRECTORY_NAME);
-        let mut segment_ids = Vec::new();
+        let mut segment_ids = BTreeSet::new();
         for entry in
             fs::read_dir(&directory).with_context(|| format!("cannot read {directory:?}"))?
         {
@@ -157,19 +186,27 @@ impl Archive {
             let segment_id = name.strip_suffix(SEGMENT_SUFFIX).filter(|id| !id.starts_with('.'));
             segment_ids.extend(segment_id.map(String::from));
         }
-        segment_ids.sort_unstable();
         let progress = output.start_progress(label, segment_ids.len());
-        let process_file = |segment_id: &SegmentId| {
-            let path = directory.join(format!("{segment_id}{SEGMENT_SUFFIX}"));
-            let keys = read_segment(&path, segment_id).inspect_err(|error| {
-                progress.suspend(|| eprintln!("warning: {path:?} is damaged: {error:#}"))
-            });
-            let result = keys.ok().map(|keys| process_segment(segment_id.clone(), keys));
+        let process_file = |segment_id: SegmentId| {
+            let result = match read_segment(&self.get_segment_path(&segment_id), &segment_id) {
+                Ok(keys) => Either::Left(process_segment(segment_id, keys)),
+                Err(error) => Either::Right((segment_id, error)),
+            };
             progress.inc(1);
             result
         };
-        let results: Vec<_> = segment_ids.par_iter().filter_map(process_file).collect();
-        Ok(Segments { damaged_count: segment_ids.len() - results.len(), results })
+        let (results, damaged) = segment_ids.into_par_iter().partition_map(process_file);
+        Ok(Segments { results, damaged })
+    }
+}
+
+fn lock_file(path: &Path) -> Result<File> {
+    let file = File::create(path).with_context(|| format!("cannot write {path:?}"))?;
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => {
+            bail!(Failure::Unavailable(format!("another export has locked {path:?}")))
+        }
+        result => result.map(|()| file).with_context(|| format!("cannot lock {path:?}")),
     }
 }
 
@@ -190,7 +227,7 @@ fn read_segment(path: &Path, segment_id: &str) -> Result<Vec<ArchivedKey>> {
 fn create_directory(path: &Path) -> Result<()> {
     let create = || {
         fs::create_dir_all(path)?;
-        fs::File::open(path.join(".."))?.sync_all()
+        File::open(path.join(".."))?.sync_all()
     };
     create().with_context(|| format!("cannot create {path:?}"))
 }

@@ -1,15 +1,17 @@
-//! Which keys an archive has, and which of their dealings the custodians' receipts support.
+//! Which keys an archive has, and which it should have, and which of their dealings the custodians'
+//! receipts support. Every command judges an archive by this one reader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use keymend_crypto::{HOLDER_COUNT, Quorum, ShareIndex, THRESHOLD};
+use keymend_crypto::{HOLDER_COUNT, Quorum, THRESHOLD};
 use keymend_types::KeyId;
-use keymend_types::cluster::ClusterState;
+use keymend_types::cluster::{ClusterState, KeyStatus};
 use keymend_types::key::CertifiedRecord;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::archive::{Archive, ArchivedKey, SegmentId};
+use super::archive::{Archive, ArchivedKey, Index, SegmentId};
 use super::receipt::{InvalidDealings, Receipt};
 use crate::output::Output;
 
@@ -36,60 +38,94 @@ pub struct CoveredKey {
 }
 
 pub struct Coverage {
+    /// P8: the keys whose certificates verify.
     pub keys: BTreeMap<KeyId, CoveredKey>,
+    /// Why each other key that was exported and is not destroyed cannot be restored.
+    pub unusable_keys: BTreeMap<KeyId, String>,
+    /// The damaged or missing segments whose keys the index does not name.
+    pub unknown_segments: BTreeSet<SegmentId>,
     pub damaged_segment_count: usize,
+    /// The stored index, and the keys of all readable segments.
+    pub index: Index,
+    index_error: Option<String>,
 }
 
 impl Coverage {
-    pub fn read_archive(archive: &Archive, output: Output) -> Result<Self> {
-        Self::read_selected_keys(archive, output, |_| true)
+    /// `state` is that of the archive's cluster.
+    pub fn read_archive(archive: &Archive, state: &ClusterState, output: Output) -> Result<Self> {
+        let receipts = Receipt::load_all(archive).collect::<Result<Vec<_>>>()?;
+        Self::read_with_receipts(archive, state, &receipts, output)
     }
 
-    /// P8: warns of the keys whose certificates do not verify in `state`, and leaves them out.
-    pub fn read_certified_keys(
+    pub fn read_with_receipts(
         archive: &Archive,
-        output: Output,
         state: &ClusterState,
-    ) -> Result<Self> {
-        Self::read_selected_keys(archive, output, |key| {
-            let warn =
-                |error: &_| eprintln!("warning: skipped key_id {}: {error}", key.record.key_id);
-            key.verify(state).inspect_err(warn).is_ok()
-        })
-    }
-
-    fn read_selected_keys(
-        archive: &Archive,
+        receipts: &[Receipt],
         output: Output,
-        is_selected: impl Fn(&CertifiedRecord) -> bool + Sync,
     ) -> Result<Self> {
-        let receipts =
-            ShareIndex::ALL.map(|custodian| Receipt::load(archive, custodian).transpose());
-        let receipts: Vec<_> = receipts.into_iter().flatten().collect::<Result<_>>()?;
+        // An export writes a segment before it names it.
+        let (mut index, index_error) = match archive.load_index() {
+            Ok(index) => (index, None),
+            Err(error) => (Index::new(), Some(format!("{error:#}"))),
+        };
         let rate_segment = |segment_id: SegmentId, keys: Vec<ArchivedKey>| {
             let reports: Vec<_> =
                 receipts.iter().filter_map(|receipt| receipt.segments.get(&segment_id)).collect();
-            let rate_key = |ArchivedKey { key, .. }: ArchivedKey| {
+            let rate_key = |ArchivedKey { key, .. }: &ArchivedKey| {
                 let (support, holders) = select_dealings(key.record.key_id, &reports);
                 let dealings = ArchivedDealings { segment_id: segment_id.clone(), holders };
-                CoveredKey { key, dealings, support }
+                (CoveredKey { key: key.clone(), dealings, support }, key.verify(state))
             };
-            // Collecting in place would keep the memory of the dealings.
-            let mut rated = Vec::with_capacity(keys.len());
-            rated.extend(
-                keys.into_iter().filter(|archived| is_selected(&archived.key)).map(rate_key),
-            );
-            rated
+            (segment_id.clone(), keys.par_iter().map(rate_key).collect::<Vec<_>>())
         };
         let segments = archive.map_segments(output, "reading", rate_segment)?;
-        let mut keys = BTreeMap::<KeyId, CoveredKey>::new();
-        for covered in segments.results.into_iter().flatten() {
-            let key_id = covered.key.record.key_id;
-            if keys.get(&key_id).is_none_or(|other| other.support < covered.support) {
-                keys.insert(key_id, covered);
+        for (segment_id, error) in &segments.damaged {
+            eprintln!("warning: {:?} is damaged: {error:#}", archive.get_segment_path(segment_id));
+        }
+        let (mut keys, mut unusable_keys) = (BTreeMap::<_, CoveredKey>::new(), BTreeMap::new());
+        for (segment_id, rated) in segments.results {
+            index.insert(
+                segment_id,
+                rated.iter().map(|(rated, _)| rated.key.record.key_id).collect(),
+            );
+            for (covered, result) in rated {
+                let key_id = covered.key.record.key_id;
+                if let Err(error) = result {
+                    let problem = format!("the archive's cluster.json may be outdated: {error}");
+                    unusable_keys.insert(key_id, problem);
+                } else if keys.get(&key_id).is_none_or(|other| other.support < covered.support) {
+                    keys.insert(key_id, covered);
+                }
             }
         }
-        Ok(Self { keys, damaged_segment_count: segments.damaged_count })
+        for (segment_id, key_ids) in &index {
+            for key_id in key_ids.iter().filter(|key_id| !keys.contains_key(key_id)) {
+                unusable_keys.entry(*key_id).or_insert_with(|| describe_loss(segment_id));
+            }
+        }
+        unusable_keys.retain(|key_id, _| {
+            !keys.contains_key(key_id) && state.get_key_status(key_id) != KeyStatus::Destroyed
+        });
+        let named = receipts.iter().flat_map(|receipt| receipt.segments.keys());
+        let unknown = named.chain(segments.damaged.keys()).filter(|id| !index.contains_key(*id));
+        Ok(Self {
+            keys,
+            unusable_keys,
+            unknown_segments: unknown.cloned().collect(),
+            damaged_segment_count: segments.damaged.len(),
+            index,
+            index_error,
+        })
+    }
+
+    /// Names everything that the archive has lost. It is complete only if there is nothing.
+    pub fn list_gaps(&self) -> Vec<String> {
+        let keys = self.unusable_keys.iter();
+        let keys = keys.map(|(key_id, problem)| format!("archived key_id {key_id}: {problem}"));
+        let segments = self.unknown_segments.iter();
+        let segments =
+            segments.map(|segment_id| format!("unknown keys: {}", describe_loss(segment_id)));
+        self.index_error.iter().cloned().chain(segments).chain(keys).collect()
     }
 
     /// Returns whether the archive has `key_id`, and the receipts leave it 3 custodians.
@@ -106,6 +142,10 @@ impl Coverage {
     pub fn is_verified(&self, key_id: &KeyId) -> bool {
         self.keys.get(key_id).is_some_and(|key| key.support.confirmed_count == HOLDER_COUNT)
     }
+}
+
+fn describe_loss(segment_id: &SegmentId) -> String {
+    format!("segment {segment_id} is missing or damaged")
 }
 
 /// `reports` has the findings of each custodian that has checked the key's segment.
@@ -126,6 +166,8 @@ fn select_dealings(key_id: KeyId, reports: &[&InvalidDealings]) -> (Support, Quo
 
 #[cfg(test)]
 mod tests {
+    use keymend_crypto::ShareIndex;
+
     use super::*;
 
     /// P9

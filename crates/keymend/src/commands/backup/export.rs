@@ -1,6 +1,8 @@
 //! `keymend backup export`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use clap::Args;
@@ -9,6 +11,7 @@ use futures_util::{StreamExt, stream};
 use keymend_api::KeyBody;
 use keymend_client::Client;
 use keymend_crypto::ShareIndex;
+use keymend_types::api::ErrorCode;
 use keymend_types::cluster::{ClusterState, Permission};
 use keymend_types::key::KeyDetails;
 use keymend_types::transfer::{BackupDealing, TransferOutput, TransferStep};
@@ -16,11 +19,12 @@ use keymend_types::{KeyId, Namespace, NodeId, RecoverySetId};
 use rayon::prelude::*;
 use serde_json::json;
 
-use super::archive::{Archive, ArchiveArguments, ArchivedKey};
+use super::archive::{Archive, ArchiveArguments, ArchivedKey, Index};
 use super::coverage::Coverage;
+use super::node_state::NodeState;
 use crate::approval::{format_timestamp, get_unix_time_ms};
 use crate::cluster_status::list_keys;
-use crate::commands::import::session::{ask_all_nodes, connect_client};
+use crate::commands::import::session::ask_all_nodes;
 use crate::commands::key::DEFAULT_NAMESPACE;
 use crate::context::Context;
 use crate::failure::Failure;
@@ -30,6 +34,10 @@ use crate::output::format_list;
 const SEGMENT_KEY_COUNT: usize = 1024;
 /// Keeps a request small enough for a node to decode it between two signatures.
 const STEPS_PER_REQUEST: usize = 32;
+/// A refresh or a move can replace a version between its listing and its export.
+const MAX_ATTEMPT_COUNT: u32 = 8;
+/// Lets the other holders store a settle certificate that one of them has. Each retry doubles it.
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Args)]
 pub struct Arguments {
@@ -41,12 +49,15 @@ type Answers = BTreeMap<(KeyId, NodeId), keymend_client::Result<TransferOutput>>
 
 impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let client = connect_client(context).await?;
-        let state = client.get_cluster_state();
+        let client = context.create_client()?;
+        let state = NodeState::fetch_state(&client).await?.state;
         let Some(set) = state.get_recovery_set() else {
             bail!(Failure::Refused("backup is off; see `keymend backup enable`".into()));
         };
         let mut scopes = context.list_granted_scopes(&client, Permission::Export)?;
+        let is_unrestricted = scopes.contains(&None)
+            || (set.namespaces.as_ref())
+                .is_some_and(|names| names.iter().all(|name| scopes.contains(&Some(*name))));
         if let Some(namespaces) = &set.namespaces {
             let covered = namespaces.iter().copied().map(Some);
             scopes =
@@ -57,16 +68,27 @@ impl Arguments {
                 "the client has the permission export in no namespace of the recovery set";
             bail!(Failure::Refused(message.into()));
         };
-        let archive = self.archive.prepare_archive(&state, set)?;
+        let (archive, _lock) = self.archive.prepare_archive(&state, set)?;
         let namespace = scope.map_or_else(|| DEFAULT_NAMESPACE.parse(), Ok)?;
         exchange_timestamps(&client, &archive, namespace).await?;
-        let coverage = Coverage::read_archive(&archive, context.output)?;
+        let coverage = Coverage::read_archive(&archive, &archive.load_state()?, context.output)?;
         let (key_count, keys) = list_missing_keys(context, &client, scopes, &coverage).await?;
-        // The listing can have taught the client a layout or an incarnation.
-        archive.merge_state(&client.get_cluster_state())?;
-        let failures = export_keys(context, &client, &archive, &keys).await?;
+        let (mut index, missing_count) = (coverage.index, keys.len());
+        let failures = export_keys(context, &client, &archive, &mut index, keys).await?;
+        if is_unrestricted && failures.is_empty() {
+            for segment_id in &coverage.unknown_segments {
+                eprintln!(
+                    "warning: the keys of segment {segment_id} are unknown. The archive again has \
+                     all that the cluster lists; keep a copy of that segment for any lost ones"
+                );
+                index.insert(segment_id.clone(), Vec::new());
+            }
+        }
+        archive.save_index(&index)?;
+        let nodes = NodeState::fetch_state(&client).await?;
+        archive.merge_state(&nodes.state)?;
         let (exported_count, archived_count) =
-            (keys.len() - failures.len(), key_count - failures.len());
+            (missing_count - failures.len(), key_count - failures.len());
         context.output.print_result(
             &json!({
                 "exported_count": exported_count,
@@ -85,7 +107,7 @@ impl Arguments {
             format_list(BTreeSet::from_iter(failures.values()))
         );
         ensure!(failures.is_empty(), Failure::Incomplete(message));
-        Ok(())
+        nodes.describe_omissions().map_or(Ok(()), |message| bail!(Failure::Incomplete(message)))
     }
 }
 
@@ -137,13 +159,54 @@ async fn list_missing_keys(
     Ok((key_count, missing))
 }
 
-/// Returns why each of `keys` that is still not archived has failed.
+/// Adds the new segments to `index`. Returns why each of `keys` that is still not archived has failed.
 async fn export_keys(
     context: &Context,
     client: &Client,
     archive: &Archive,
-    keys: &[KeyDetails],
+    index: &mut Index,
+    mut keys: Vec<KeyDetails>,
 ) -> Result<BTreeMap<KeyId, String>> {
+    let (mut failures, mut outdated) = (BTreeMap::new(), Vec::new());
+    for attempt in 0..MAX_ATTEMPT_COUNT {
+        if !outdated.is_empty() {
+            tokio::time::sleep(FIRST_RETRY_DELAY * 2u32.pow(attempt - 1)).await;
+            let read_key = async |old: KeyDetails| (client.get_key(old.record.key_id).await, old);
+            let mut reads =
+                stream::iter(take(&mut outdated)).map(read_key).buffered(STEPS_PER_REQUEST);
+            while let Some((result, old)) = reads.next().await {
+                match result {
+                    Ok(key) if key.record == old.record => outdated.push(old),
+                    result => keys.extend(result),
+                }
+            }
+        }
+        if keys.is_empty() {
+            continue;
+        }
+        // A listing or a read can have taught the client a layout or an incarnation.
+        archive.merge_state(&NodeState::fetch_state(client).await?.state)?;
+        let mut errors = export_versions(context, client, archive, index, &keys).await?;
+        for key in take(&mut keys) {
+            let key_id = key.record.key_id;
+            failures.remove(&key_id);
+            let Some(error) = errors.remove(&key_id) else { continue };
+            let code = error.downcast_ref().and_then(keymend_client::Error::get_code);
+            outdated.extend((code == Some(ErrorCode::VersionConflict)).then_some(key));
+            failures.insert(key_id, error.to_string());
+        }
+    }
+    Ok(failures)
+}
+
+/// Exports exactly the versions in `keys`, and returns the error of each that has failed.
+async fn export_versions(
+    context: &Context,
+    client: &Client,
+    archive: &Archive,
+    index: &mut Index,
+    keys: &[KeyDetails],
+) -> Result<BTreeMap<KeyId, anyhow::Error>> {
     let (state, set_id) = (client.get_cluster_state(), archive.header.recovery_set_id);
     let progress = context.output.start_progress("exporting", keys.len());
     // The nodes deal the next segment while this process verifies and writes one.
@@ -154,15 +217,18 @@ async fn export_keys(
     while let Some(result) = requests.next().await {
         let (keys, answers) = result?;
         let verify_key = |key| verify_answers(&state, set_id, key, &answers);
-        let mut segment = Vec::new();
+        let (mut segment, mut key_ids) = (Vec::new(), Vec::new());
         for (key, result) in keys.iter().zip(keys.par_iter().map(verify_key).collect::<Vec<_>>()) {
             match result {
-                Ok(archived) => segment.push(archived),
-                Err(error) => drop(failures.insert(key.record.key_id, error.to_string())),
+                Ok(archived) => {
+                    segment.push(archived);
+                    key_ids.push(key.record.key_id);
+                }
+                Err(error) => drop(failures.insert(key.record.key_id, error)),
             }
         }
         if !segment.is_empty() {
-            archive.write_segment(&segment)?;
+            index.insert(archive.write_segment(&segment)?, key_ids);
         }
         progress.inc(keys.len() as u64);
     }

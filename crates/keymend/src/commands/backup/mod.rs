@@ -3,9 +3,12 @@
 mod archive;
 mod coverage;
 mod export;
+mod node_state;
 mod receipt;
 mod restore;
+mod selection;
 mod status;
+mod target;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::archive::{Archive, ArchiveArguments, ArchivedKey, SegmentId, read_json, write_json};
+use super::coverage::Coverage;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::format_list;
@@ -44,8 +45,14 @@ fn get_receipt_path(archive: &Archive, custodian: ShareIndex) -> PathBuf {
 }
 
 impl Receipt {
-    /// Reads and verifies the receipt of `custodian`, if `archive` has one.
-    pub fn load(archive: &Archive, custodian: ShareIndex) -> Result<Option<Self>> {
+    /// Reads and verifies each receipt that `archive` has.
+    pub fn load_all(archive: &Archive) -> impl Iterator<Item = Result<Self>> {
+        ShareIndex::ALL
+            .into_iter()
+            .filter_map(|custodian| Self::load(archive, custodian).transpose())
+    }
+
+    fn load(archive: &Archive, custodian: ShareIndex) -> Result<Option<Self>> {
         let path = get_receipt_path(archive, custodian);
         let signer = archive.header.recovery_set.custodians.get(custodian.to_offset());
         let Some(signer) = signer.filter(|_| path.exists()) else { return Ok(None) };
@@ -83,6 +90,9 @@ impl Arguments {
     pub fn run(self, context: &Context) -> Result<()> {
         let (archive, custodian, key) = self.open_archive()?;
         let state = archive.load_state()?;
+        // An invalid receipt must not prevent the drill that replaces it.
+        let receipts: Vec<_> = Receipt::load_all(&archive).flatten().collect();
+        let coverage = Coverage::read_with_receipts(&archive, &state, &receipts, context.output)?;
         let verify_segment = |segment_id, keys: Vec<ArchivedKey>| {
             let list_invalid =
                 |archived| list_invalid_dealings(&archive, &state, archived, (custodian, &key));
@@ -90,14 +100,21 @@ impl Arguments {
             (keys.len(), (segment_id, invalid))
         };
         let verified = archive.map_segments(context.output, "verifying", verify_segment)?;
-        let (key_counts, segments): (Vec<_>, BTreeMap<_, _>) = verified.results.into_iter().unzip();
+        let (key_counts, mut segments): (Vec<_>, BTreeMap<_, _>) =
+            verified.results.into_iter().unzip();
+        let invalid = Vec::from_iter(segments.values().flatten().copied());
+        // The earlier receipt can be the only evidence of a segment that this copy lacks.
+        if let Ok(Some(earlier)) = Receipt::load(&archive, custodian) {
+            for (segment_id, findings) in earlier.segments {
+                segments.entry(segment_id).or_insert(findings);
+            }
+        }
         let signature = key.get_signing_key().sign_message(&build_message(&archive, &segments));
         let (receipt, path) =
             (Receipt { segments, signature }, get_receipt_path(&archive, custodian));
         write_json(&path, &receipt, WriteMode::ReplacePublic)?;
-        let (key_count, damaged_count) = (key_counts.iter().sum::<usize>(), verified.damaged_count);
-        let (invalid, cluster_id) =
-            (Vec::from_iter(receipt.segments.values().flatten()), archive.header.cluster_id);
+        let (key_count, damaged_count) = (key_counts.iter().sum::<usize>(), verified.damaged.len());
+        let (gaps, cluster_id) = (coverage.list_gaps(), archive.header.cluster_id);
         context.output.print_result(
             &json!({
                 "cluster_id": cluster_id,
@@ -105,6 +122,7 @@ impl Arguments {
                 "key_count": key_count,
                 "invalid_dealings": invalid,
                 "damaged_segment_count": damaged_count,
+                "gaps": gaps,
                 "receipt": path,
             }),
             format_args!(
@@ -116,10 +134,14 @@ impl Arguments {
         let names =
             invalid.iter().map(|(key_id, holder)| format!("index {holder} of key_id {key_id}"));
         let message = format!(
-            "{damaged_count} segments are damaged; invalid dealings: {}",
-            format_list(names)
+            "{damaged_count} segments are damaged; invalid dealings: {}; gaps in this copy: {}",
+            format_list(names),
+            format_list(&gaps)
         );
-        ensure!(damaged_count == 0 && invalid.is_empty(), Failure::Refused(message));
+        ensure!(
+            damaged_count == 0 && invalid.is_empty() && gaps.is_empty(),
+            Failure::Refused(message)
+        );
         Ok(())
     }
 }

@@ -6,8 +6,8 @@ use anyhow::{Context as _, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
 use keymend_crypto::Quorum;
 use keymend_crypto::transfer::{combine_backup, encode_identifier};
-use keymend_types::cluster::{ClusterState, KeyStatus, Layout, LayoutId, Placement, Record};
-use keymend_types::key::{CertifiedRecord, KeyDescriptor, KeyRecord};
+use keymend_types::cluster::{Change, ClusterState, KeyStatus, Record, SignedChange};
+use keymend_types::key::{CertifiedRecord, KeyRecord};
 use keymend_types::transfer::ImportEntry;
 use keymend_types::{ClusterId, Namespace};
 use rayon::prelude::*;
@@ -15,17 +15,17 @@ use rayon::prelude::*;
 use super::archive::{Archive, ArchiveArguments, ArchivedKey};
 use super::coverage::{Coverage, CoveredKey};
 use super::receipt;
+use super::selection::Selection;
+use super::target::{EntryChecker, list_target_seeds};
 use crate::approval::ApprovalArguments;
 use crate::commands::import::deal::DealingArguments;
-use crate::commands::import::inventory::Inventory;
-use crate::commands::import::plan::{EntryDetails, PlanArguments};
+use crate::commands::import::inventory::{Condition, Inventory};
+use crate::commands::import::plan::{Plan, PlanArguments};
 use crate::commands::import::propose::ProposalArguments;
 use crate::commands::import::{run, session};
 use crate::context::Context;
 use crate::failure::Failure;
-
-/// Each status record stays in every copy of the cluster state.
-const MAX_DISABLED_KEY_COUNT: usize = 1000;
+use crate::output::format_list;
 
 #[derive(Debug, Subcommand)]
 pub enum Command {
@@ -47,7 +47,7 @@ pub enum Command {
     },
     /// Send the dealings to the holders, and sign a challenge with every enabled key
     Run(run::Arguments),
-    /// Enable the keys that the restore has disabled, after a review of the clients and policies
+    /// Enable the arrived keys that only the restore has disabled, after a review of the clients and policies
     Enable {
         #[command(flatten)]
         file: PlanArguments,
@@ -76,41 +76,12 @@ impl Command {
         match self {
             Self::Propose(arguments) => context.run_until_interrupted(arguments.run(context)),
             Self::Open { archive, file } => {
-                let mut plan = file.load_plan()?;
-                let archive = archive.open_archive()?;
-                let coverage = Coverage::read_certified_keys(
-                    &archive,
-                    context.output,
-                    &archive.load_state()?,
-                )?;
-                let covered = coverage.keys.into_values();
-                let dealings: BTreeMap<_, _> = covered
-                    .map(|covered| (covered.key.record.descriptor.public_key, covered.dealings))
-                    .collect();
-                for (entry, details) in plan.entries.iter().zip(&mut plan.details) {
-                    details.archived = dealings.get(&entry.descriptor.public_key).cloned();
-                }
-                context.run_until_interrupted(session::open_import(context, &file, plan))
+                context.run_until_interrupted(open_restore(context, &archive, &file))
             }
             Self::Deal { custodian, dealing } => deal_archived_keys(context, &custodian, &dealing),
             Self::Run(arguments) => context.run_until_interrupted(arguments.run(context)),
             Self::Enable { file, approval } => {
-                let plan = file.load_plan()?;
-                context.run_until_interrupted(approval.apply_records(context, |state| {
-                    let keys = plan.entries.iter().zip(&plan.details);
-                    let records: Vec<_> = (keys.filter(|(_, details)| details.awaits_enabling))
-                        .filter(|(entry, _)| {
-                            state.get_key_status(&entry.key_id) == KeyStatus::Disabled
-                        })
-                        .map(|(entry, _)| {
-                            state.propose_key_status(entry.key_id, KeyStatus::Enabled)
-                        })
-                        .collect();
-                    let message =
-                        "no key is disabled by this restore; a freeze must be lifted instead";
-                    ensure!(!records.is_empty(), Failure::Refused(message.into()));
-                    Ok(records)
-                }))
+                context.run_until_interrupted(enable_keys(context, &file.load_plan()?, &approval))
             }
         }
     }
@@ -121,113 +92,169 @@ impl ProposeArguments {
         let archive = self.archive.open_archive()?;
         let session = self.proposal.approval.open_session(context).await?;
         let state = session.get_state();
-        let (mut keys, mut records) = ((Vec::new(), Vec::new()), Vec::new());
-        for (entry, old_status) in self.list_lost_keys(context, &archive, &state).await? {
-            let was_enabled = old_status == KeyStatus::Enabled;
-            let can_sign = state.can_key_sign(&entry.key_id, entry.descriptor.namespace);
-            // The end of a freeze must not enable a key that the old cluster had disabled.
-            if can_sign
-                || (!was_enabled && state.get_key_status(&entry.key_id) == KeyStatus::Enabled)
-            {
-                records.push(state.propose_key_status(entry.key_id, KeyStatus::Disabled));
-            }
-            let details =
-                EntryDetails { awaits_enabling: can_sign && was_enabled, ..Default::default() };
-            keys.extend([(entry, details)]);
+        let selection = self.select_keys(context, &archive, &state).await?;
+        let Selection { entries, details, records, remarks, intact_count, destroyed_count } =
+            selection;
+        remarks.print_warnings();
+        if entries.is_empty() {
+            remarks.require_completeness()?;
         }
-        let disabled_count = keys.1.iter().filter(|details| details.awaits_enabling).count();
-        let message = format!(
-            "restored keys must arrive unable to sign, and {disabled_count} are too many to disable one \
-             by one; first run `keymend freeze` for their namespaces or the cluster"
-        );
-        ensure!(disabled_count <= MAX_DISABLED_KEY_COUNT, Failure::Refused(message));
+        let counts = format!("{intact_count} are intact, and {destroyed_count} destroyed");
+        let message = format!("the cluster lists every archived key: {counts}");
+        ensure!(!entries.is_empty(), Failure::Refused(message));
+        let note =
+            format!("The plan has {} archived keys. Of the others, {counts}.", entries.len());
+        context.output.print_note(note);
         let custodians = archive.header.recovery_set.custodians.iter();
         let dealers = custodians.map(|custodian| custodian.signing_key).collect();
-        let mut plan = self.proposal.build_plan(context, &state, keys, dealers)?;
-        plan.import.is_restore = true;
-        if archive.header.cluster_id == state.get_cluster_id() {
-            // A copy of the layout moves no key, and ranks the restored versions above all survivors.
-            let newest =
-                state.get_newest_layout().context("the cluster has no layout")?.get_layout();
-            let layout = Layout { number: newest.number + 1, ..newest.clone() };
-            plan.import.layout = Placement::new(layout.clone())?.get_id();
-            records.insert(0, Record::Layout(layout));
-        }
-        self.proposal.propose_plan(&session, &plan, records).await
+        let mut plan = self.proposal.build_plan(context, &state, (entries, details), dealers)?;
+        (plan.import.is_restore, plan.remarks) = (true, remarks);
+        self.proposal.propose_plan(&session, plan, records).await
     }
 
-    /// Returns the archived keys that the cluster lacks and that were not destroyed, each with its
-    /// status in the archive's cluster.
-    async fn list_lost_keys(
+    async fn select_keys(
         &self,
         context: &Context,
         archive: &Archive,
         state: &ClusterState,
-    ) -> Result<Vec<(ImportEntry, KeyStatus)>> {
+    ) -> Result<Selection> {
         let (cluster_id, archived_id) = (state.get_cluster_id(), archive.header.cluster_id);
         let message = format!(
             "the archive belongs to cluster_id {archived_id}; confirm that with --from-cluster"
         );
         ensure!(self.from_cluster.unwrap_or(cluster_id) == archived_id, Failure::Refused(message));
         let old_state = load_old_state(archive, state)?;
-        let layout = state.get_newest_layout().context("the cluster has no layout")?.get_id();
-        let covered = Coverage::read_certified_keys(archive, context.output, &old_state)?.keys;
-        let describe_key = |(key_id, CoveredKey { key, .. })| {
-            (build_entry(archive, key, cluster_id, layout), old_state.get_key_status(&key_id))
-        };
-        let mut keys: Vec<_> = covered.into_iter().map(describe_key).collect();
-        keys.retain(|(entry, status)| {
-            *status != KeyStatus::Destroyed
-                && (self.namespace.is_empty()
-                    || self.namespace.contains(&entry.descriptor.namespace))
-        });
-        let inventory =
-            Inventory::collect_keys_after_loss(context, &context.create_client()?).await?;
-        keys.retain(|(entry, _)| !inventory.has_public_key(&entry.descriptor));
-        let message = "the cluster lists every archived key, and none as unrecoverable";
-        ensure!(!keys.is_empty(), Failure::Refused(message.into()));
-        inventory.check_conflicts(keys.iter().map(|(entry, _)| entry))?;
-        for (entry, _) in &keys {
-            if let Some(other) = inventory.find_conflict(entry) {
-                let key_id = entry.key_id;
-                eprintln!(
-                    "warning: key_id {other} has taken the name of key_id {key_id}; use both by their IDs"
-                );
-            }
+        let mut coverage = Coverage::read_archive(archive, &old_state, context.output)?;
+        let keys: Vec<_> = coverage.keys.values().map(|covered| &covered.key).collect();
+        for namespace in &self.namespace {
+            let message = format!("the archive has no key in --namespace {namespace}");
+            let is_archived = keys.iter().any(|key| key.record.descriptor.namespace == *namespace);
+            ensure!(is_archived, Failure::Refused(message));
         }
-        Ok(keys)
+        let is_selected = |key: &&CertifiedRecord| {
+            self.namespace.is_empty() || self.namespace.contains(&key.record.descriptor.namespace)
+        };
+        let keys: Vec<_> = keys.into_iter().filter(is_selected).collect();
+        let seeds =
+            keys.iter().flat_map(|key| list_target_seeds(&key.record, archived_id == cluster_id));
+        let seeds = seeds.chain(coverage.unusable_keys.keys().map(|key_id| key_id.get_seed()));
+        let inventory = Inventory::collect_keys(context, &context.create_client()?, seeds).await?;
+        let mut selection = Selection::select_keys(&keys, (&old_state, state), &inventory)?;
+        (coverage.unusable_keys)
+            .retain(|key_id, _| inventory.get_condition(state, key_id) != Condition::Intact);
+        selection.remarks.omissions.extend(coverage.list_gaps());
+        Ok(selection)
     }
 }
 
 /// Returns the newest known state of the archive's cluster. `state` is that of the restoring cluster.
-fn load_old_state(archive: &Archive, state: &ClusterState) -> Result<ClusterState> {
+pub(super) fn load_old_state(archive: &Archive, state: &ClusterState) -> Result<ClusterState> {
     let archived_state = archive.load_state()?;
     if archive.header.cluster_id != state.get_cluster_id() {
         return Ok(archived_state);
     }
     // P10: a cluster that was rebuilt from an older cluster file lacks destructions and revocations.
-    let mut merged = state.clone();
-    merged.merge_changes(&archived_state.list_stored_changes());
-    let message = "the cluster lacks changes that the archive's cluster.json has; run `keymend cluster sync` \
-                   with a copy of that file";
-    ensure!(merged.get_digest() == state.get_digest(), Failure::Refused(message.into()));
-    Ok(merged)
+    let missing = state.clone().merge_changes(&archived_state.list_stored_changes()).accepted;
+    let missing: Vec<_> = missing.iter().filter(|signed| !is_dispensable(signed, state)).collect();
+    let message = format!(
+        "the cluster lacks changes that the archive's cluster.json has: {}. Run `keymend cluster \
+         sync` with a copy of that file or, if they were discarded, replace it with the cluster's",
+        format_list(missing.iter().map(|signed| signed.compute_digest()))
+    );
+    ensure!(missing.is_empty(), Failure::Refused(message));
+    Ok(state.clone())
 }
 
-/// Returns the entry that restores the archived `key` into `cluster_id`.
-fn build_entry(
-    archive: &Archive,
-    key: CertifiedRecord,
-    cluster_id: ClusterId,
-    creation_layout: LayoutId,
-) -> ImportEntry {
-    if archive.header.cluster_id == cluster_id {
-        return ImportEntry::from_original(key);
+/// Returns whether a restore is as safe and as complete without `signed`, which `state` lacks.
+fn is_dispensable(signed: &SignedChange, state: &ClusterState) -> bool {
+    let Ok(Change::Records { records, .. }) = signed.parse_body() else { return false };
+    records.iter().all(|record| match record {
+        // Otherwise it cancels a destruction.
+        Record::KeyStatus(key) => {
+            key.status == KeyStatus::Enabled
+                && state.get_key_status(&key.key_id) <= KeyStatus::Disabled
+        }
+        Record::MoveRate(_) | Record::OperatorName(_) | Record::Lift(_) => true,
+        _ => false,
+    })
+}
+
+/// Returns the source of `entry` among archived `keys` with its public key. If none passes the
+/// custodians' check, returns one anyway, so that they report the reason.
+fn select_source<T>(
+    checker: &EntryChecker,
+    entry: &ImportEntry,
+    keys: impl IntoIterator<Item = T>,
+    get_key: impl Fn(&T) -> &CertifiedRecord,
+) -> Option<T> {
+    keys.into_iter().max_by_key(|archived| {
+        let key = get_key(archived);
+        (checker.check_entry(key, entry).is_ok(), key.record.key_id)
+    })
+}
+
+async fn open_restore(
+    context: &Context,
+    archive: &ArchiveArguments,
+    file: &PlanArguments,
+) -> Result<()> {
+    let (mut plan, archive) = (file.load_plan()?, archive.open_archive()?);
+    let client = session::connect_client(context).await?;
+    let state = client.get_cluster_state();
+    let old_state = load_old_state(&archive, &state)?;
+    let mut sources = BTreeMap::<_, Vec<CoveredKey>>::new();
+    for covered in Coverage::read_archive(&archive, &old_state, context.output)?.keys.into_values()
+    {
+        sources.entry(covered.key.record.descriptor.public_key).or_default().push(covered);
     }
-    ImportEntry::from_descriptor(
-        cluster_id,
-        KeyDescriptor { creation_layout, ..key.record.descriptor.clone() },
-    )
+    let checker = EntryChecker::new(&old_state, &state);
+    for (entry, details) in plan.entries.iter().zip(&mut plan.details) {
+        let keys = sources.get(&entry.descriptor.public_key).into_iter().flatten();
+        let source = select_source(&checker, entry, keys, |covered| &covered.key);
+        details.archived = source.map(|covered| covered.dealings.clone());
+    }
+    session::open_import(context, &client, file, plan).await
+}
+
+/// P10: ends only the holds of `plan`, and only for the keys that have arrived.
+async fn enable_keys(context: &Context, plan: &Plan, approval: &ApprovalArguments) -> Result<()> {
+    let session = approval.open_session(context).await?;
+    let (state, import_id) = (session.get_state(), plan.import.compute_id());
+    let disablings = state.list_restore_disablings();
+    let (mut records, mut unfinished, mut disabled) = (Vec::new(), Vec::new(), Vec::new());
+    let keys = plan.entries.iter().zip(&plan.details);
+    for (ImportEntry { key_id, .. }, details) in keys.filter(|(_, details)| details.awaits_enabling)
+    {
+        if !disablings
+            .get(key_id)
+            .is_some_and(|disabling| disabling.import_ids.contains(&import_id))
+        {
+            if state.get_key_status(key_id) != KeyStatus::Enabled {
+                disabled.push(key_id);
+            }
+        } else if details.is_finished {
+            records.push(state.propose_key_status(*key_id, KeyStatus::Enabled));
+        } else {
+            unfinished.push(key_id);
+        }
+    }
+    if !disabled.is_empty() {
+        let key_ids = format_list(&disabled);
+        eprintln!("warning: these keys stay as a later change or plan has set them: {key_ids}");
+    }
+    let mut message = format!(
+        "{} keys had not arrived at the last `restore run` with this plan file, and stay disabled: {}",
+        unfinished.len(),
+        format_list(&unfinished)
+    );
+    if unfinished.is_empty() {
+        message =
+            "no key is disabled only by this restore; `keymend unfreeze` lifts a freeze".into();
+    }
+    ensure!(!records.is_empty(), Failure::Refused(message));
+    approval.apply_change(&session, session.build_change(records)).await?;
+    ensure!(unfinished.is_empty(), Failure::Incomplete(message));
+    Ok(())
 }
 
 /// The custodian's share of a key is one point of a polynomial that exists for this archive only.
@@ -240,13 +267,19 @@ fn deal_archived_keys(
     let verified = dealing.verify_plan(key.get_signing_key())?;
     ensure!(verified.plan.import.is_restore, Failure::Refused("the plan is not a restore".into()));
     let old_state = load_old_state(&archive, &verified.state)?;
-    let selections: BTreeMap<_, _> = (verified.plan.list_unfinished_entries())
-        .filter_map(|(entry, details)| {
-            Some((entry.descriptor.public_key, (entry, details.archived.as_ref()?)))
-        })
-        .collect();
+    let checker = EntryChecker::new(&old_state, &verified.state);
+    let mut selections = BTreeMap::<_, Vec<_>>::new();
+    for (entry, details) in verified.plan.list_unfinished_entries() {
+        if let Some(selected) = &details.archived {
+            selections.entry(&selected.segment_id).or_default().push((entry, selected.holders));
+        }
+    }
     let compute_share = |archived: &ArchivedKey, entry: &ImportEntry, holders: Quorum| {
-        check_entry(&archive, &old_state, &archived.key, verified.state.get_cluster_id(), entry)?;
+        checker.check_entry(&archived.key, entry)?;
+        let KeyRecord { key_id, descriptor, .. } = &*archived.key.record;
+        if descriptor.get_name() != entry.descriptor.get_name() {
+            eprintln!("warning: the plan changes the name of archived key_id {key_id}");
+        }
         let [first, second, third] = holders.get_indexes().map(|holder| {
             let (record, set_id) = (&archived.key.record, archive.header.recovery_set_id);
             archived.dealings[holder.to_offset()].decrypt_sub_share(
@@ -259,12 +292,16 @@ fn deal_archived_keys(
         anyhow::Ok(combine_backup(holders, &[first?, second?, third?])?)
     };
     let decrypt_segment = |segment_id, keys: Vec<ArchivedKey>| -> Vec<_> {
-        let decrypt_key = |archived: &ArchivedKey| {
-            let (entry, selected) = selections.get(&archived.key.record.descriptor.public_key)?;
-            (selected.segment_id == segment_id)
-                .then(|| (entry.key_id, compute_share(archived, entry, selected.holders)))
+        let mut sources = BTreeMap::<_, Vec<_>>::new();
+        for archived in &keys {
+            sources.entry(archived.key.record.descriptor.public_key).or_default().push(archived);
+        }
+        let decrypt_key = |(entry, holders): &(&ImportEntry, Quorum)| {
+            let keys = sources.get(&entry.descriptor.public_key)?;
+            let archived = select_source(&checker, entry, keys, |archived| &archived.key)?;
+            Some((entry.key_id, compute_share(archived, entry, *holders)))
         };
-        keys.par_iter().filter_map(decrypt_key).collect()
+        selections.get(&segment_id).into_par_iter().flatten().filter_map(decrypt_key).collect()
     };
     let segments = archive.map_segments(context.output, "decrypting", decrypt_segment)?;
     let shares: BTreeMap<_, _> = segments.results.into_iter().flatten().collect();
@@ -273,27 +310,4 @@ fn deal_archived_keys(
         let identifier = encode_identifier(entry.descriptor.scheme.get_curve(), index.get().into());
         Ok((Some(identifier), share.as_ref().map_err(|error| anyhow!("{error}"))?.clone()))
     })
-}
-
-/// X3: the approvers see only a Merkle root. So each custodian checks that the plan gives the archived
-/// `key` no other namespace, scheme or name, and in its own cluster no other key ID.
-fn check_entry(
-    archive: &Archive,
-    old_state: &ClusterState,
-    key: &CertifiedRecord,
-    cluster_id: ClusterId,
-    entry: &ImportEntry,
-) -> Result<()> {
-    let KeyRecord { key_id, descriptor, .. } = &*key.record;
-    descriptor.verify_key_id(archive.header.cluster_id, key_id)?;
-    ensure!(
-        old_state.get_key_status(key_id) != KeyStatus::Destroyed,
-        "key_id {key_id} is destroyed"
-    );
-    let expected = build_entry(archive, key.clone(), cluster_id, entry.descriptor.creation_layout);
-    ensure!(
-        expected.key_id == entry.key_id,
-        "the plan describes key_id {key_id} unlike the archive"
-    );
-    Ok(())
 }

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use clap::Args;
 use keymend_api::{WriteMode, write_file};
+use keymend_types::cluster::{ClusterState, FreezeTarget, KeyStatus};
 use keymend_types::key::KeyDetails;
 use keymend_types::transfer::RecoverySet;
 use keymend_types::{KeyId, Namespace};
@@ -14,9 +15,11 @@ use serde::Serialize;
 
 use super::archive::ArchiveArguments;
 use super::coverage::Coverage;
+use super::node_state::NodeState;
+use super::restore::load_old_state;
+use super::target::Restrictions;
 use crate::approval::get_unix_time_ms;
 use crate::cluster_status::list_keys;
-use crate::commands::import::session::connect_client;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::{format_fields, format_list};
@@ -40,18 +43,29 @@ struct Report {
     unverified_count: usize,
     unarchived_key_ids: Vec<KeyId>,
     damaged_segment_count: usize,
+    /// What a restore would lack, besides the keys that were never exported.
+    gaps: Vec<String>,
     /// Whether the archive's recovery set has ended, so that its keys may have been destroyed.
     is_replaced: bool,
 }
 
 impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let (archive, client) = (self.archive.open_archive()?, connect_client(context).await?);
-        let current_id = client.get_cluster_state().get_recovery_set().map(RecoverySet::compute_id);
+        let (archive, client) = (self.archive.open_archive()?, context.create_client()?);
+        let nodes = NodeState::fetch_state(&client).await?;
+        let (archived_state, archived_id) = (archive.load_state()?, archive.header.cluster_id);
+        let message = format!("the archive belongs to another cluster, cluster_id {archived_id}");
+        ensure!(archived_id == nodes.state.get_cluster_id(), Failure::Refused(message));
+        let current_id = nodes.state.get_recovery_set().map(RecoverySet::compute_id);
         let is_replaced = current_id != Some(archive.header.recovery_set_id);
-        let coverage = Coverage::read_archive(&archive, context.output)?;
+        let coverage = Coverage::read_archive(&archive, &archived_state, context.output)?;
+        let mut gaps = coverage.list_gaps();
+        gaps.extend(load_old_state(&archive, &nodes.state).err().map(|error| error.to_string()));
+        gaps.extend(describe_missing_restrictions(&coverage, &archived_state, &nodes.state));
+        gaps.extend(nodes.describe_omissions());
         let mut report = Report {
             is_replaced,
+            gaps,
             damaged_segment_count: coverage.damaged_segment_count,
             ..Report::default()
         };
@@ -76,6 +90,11 @@ impl Arguments {
                 report.unverified_count,
             ),
             ("damaged_segments", "The archive's unreadable files", report.damaged_segment_count),
+            (
+                "gaps",
+                "The exported keys and restrictions that a restore would lack",
+                report.gaps.len(),
+            ),
             ("replaced", "1 if the archive's recovery set has ended", is_replaced.into()),
         ];
         if let Some(path) = &self.metrics_file {
@@ -97,6 +116,39 @@ impl Arguments {
         ensure!(unarchived.is_empty(), Failure::Refused(message));
         let message = "the archive's recovery set is no longer the cluster's";
         ensure!(!is_replaced, Failure::Refused(message.into()));
+        let message = format!("the archive has gaps: {}", format_list(&report.gaps));
+        ensure!(report.gaps.is_empty(), Failure::Refused(message));
         Ok(())
     }
+}
+
+/// P10: names the archived keys that a new cluster would restrict less than `state` does.
+fn describe_missing_restrictions(
+    coverage: &Coverage,
+    archived_state: &ClusterState,
+    state: &ClusterState,
+) -> Option<String> {
+    let states = [archived_state, state].map(|state| (state, state.list_restore_holds()));
+    let is_outdated = |key_id: &&KeyId| {
+        let namespace = coverage.keys[*key_id].key.record.descriptor.namespace;
+        let [archived, current] = states.each_ref().map(|(state, holds)| {
+            let mut restrictions = Restrictions::default();
+            restrictions.add_keys(state, holds, [**key_id]);
+            let targets = [FreezeTarget::Cluster, FreezeTarget::Namespace(namespace)];
+            restrictions.is_stopped |=
+                targets.iter().any(|target| state.find_freeze(*target).is_some());
+            (state.get_key_status(key_id) == KeyStatus::Destroyed, restrictions)
+        });
+        archived.0 != current.0
+            || (current.1.is_stopped && !archived.1.is_stopped)
+            || current.1.policies.iter().any(|policy| !archived.1.policies.contains(policy))
+    };
+    let key_ids: Vec<_> = coverage.keys.keys().filter(is_outdated).collect();
+    (!key_ids.is_empty()).then(|| {
+        format!(
+            "its cluster.json is outdated for the status, freeze or policy of the key IDs {}; run \
+             `keymend backup export`",
+            format_list(key_ids)
+        )
+    })
 }

@@ -1,33 +1,64 @@
 //! What the cluster already has of the keys of an import.
+//!
+//! A listing shows which keys exist. Only the holders' own answers show whether a key is intact: a
+//! lost key can be listed by a former holder, or by survivors that have yet to learn of the loss.
 
-use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
+use futures_util::future::join_all;
 use keymend_client::Client;
-use keymend_types::cluster::{Holders, LayoutId};
-use keymend_types::key::{KeyDescriptor, KeyDetails};
-use keymend_types::transfer::ImportEntry;
-use keymend_types::{KeyId, NodeId, Seed};
+use keymend_crypto::THRESHOLD;
+use keymend_types::cluster::ClusterState;
+use keymend_types::key::{CertifiedRecord, KeyDescriptor, KeyDetails, Stage, VersionId};
+use keymend_types::transfer::{
+    ImportEntry, MAX_LISTED_SEED_COUNT, StoredShares, TransferOutput, TransferStep,
+};
+use keymend_types::{KeyId, NodeId, RecordDigest, Seed};
+use rayon::prelude::*;
 
-use super::plan::{Plan, describe_entry};
-use crate::cluster_status::{ClusterStatus, list_keys};
+use super::identity::select_by_seed;
+use crate::cluster_status::list_keys;
+use crate::commands::key::DEFAULT_NAMESPACE;
 use crate::context::Context;
-use crate::failure::Failure;
 use crate::output::format_list;
 
 /// The keys of the cluster.
 #[derive(Default)]
 pub struct Inventory {
-    layouts: BTreeMap<KeyId, LayoutId>,
-    unrecoverable: BTreeMap<KeyId, Holders>,
-    /// Each key under its seed, and under the hash of its public key.
-    key_ids: BTreeMap<Seed, KeyId>,
+    /// The keys of which a node has shown a valid certificate.
+    pub key_ids: BTreeSet<KeyId>,
+    /// Each of them with the hash of its public key.
+    public_keys: BTreeSet<(Seed, KeyId)>,
+    /// The highest settled version of each key.
+    settled_versions: BTreeMap<KeyId, VersionId>,
+    /// The highest settled record that a holder has sent. Every key that is not intact has one.
+    originals: BTreeMap<KeyId, CertifiedRecord>,
+    /// The holders that have shown a committed share.
+    shares: BTreeMap<KeyId, BTreeSet<(VersionId, NodeId)>>,
+    /// The error of each node whose answer is missing.
+    node_errors: BTreeMap<NodeId, String>,
+}
+
+/// What the holders' answers show about one key.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Condition {
+    /// 3 holders have their shares of its highest settled version, or of a later one.
+    Intact,
+    /// It lacks them, or the cluster has never had it.
+    Missing,
+    /// That depends on holders that have not answered, for this reason.
+    Unknown(String),
 }
 
 impl Inventory {
-    /// Lists all namespaces, because any of them can have a public key of the import (I3).
-    pub async fn collect_keys(context: &Context, client: &Client) -> Result<Self> {
+    /// Lists all namespaces, because any of them can have a public key of the import (I3). Then asks
+    /// the holders of `seeds` for their shares.
+    pub async fn collect_keys(
+        context: &Context,
+        client: &Client,
+        seeds: impl IntoIterator<Item = Seed>,
+    ) -> Result<Self> {
         let (mut inventory, progress) =
             (Self::default(), context.output.start_counter("listing keys"));
         let add_page = |keys: Vec<KeyDetails>| {
@@ -36,83 +67,143 @@ impl Inventory {
             Ok(true)
         };
         list_keys(client, None, add_page).await?;
+        let find_listed_version = |seed: Seed| {
+            let key_id = select_by_seed(&inventory.key_ids, seed).next();
+            (seed, key_id.and_then(|key_id| Some(inventory.settled_versions.get(&key_id)?.digest)))
+        };
+        let mut queries: BTreeMap<_, _> = seeds.into_iter().map(find_listed_version).collect();
+        inventory.query_holders(client, &queries).await?;
+        // The second answers have all records, and the shares of a key that was moving meanwhile.
+        let state = client.get_cluster_state();
+        queries.retain(|seed, omitted_digest| {
+            *omitted_digest = None;
+            let mut key_ids = select_by_seed(&inventory.key_ids, *seed);
+            key_ids.any(|key_id| inventory.get_condition(&state, &key_id) != Condition::Intact)
+        });
+        inventory.query_holders(client, &queries).await?;
         Ok(inventory)
     }
 
-    /// Like [`Self::collect_keys`], once the listing shows every key that a node has found unrecoverable.
-    ///
-    /// Only a key's surviving holders list it, and they learn of the loss seconds after the others.
-    /// One node must not block a restore, so a lasting difference is only a warning.
-    pub async fn collect_keys_after_loss(context: &Context, client: &Client) -> Result<Self> {
-        let deadline = Instant::now() + context.get_client_options().timeout;
-        loop {
-            let is_last_attempt = Instant::now() >= deadline;
-            let statuses = ClusterStatus::fetch_status(client).await.statuses;
-            let inventory = Self::collect_keys(context, client).await?;
-            let count_listed = |node_id: &NodeId| {
-                inventory.unrecoverable.values().filter(|holders| holders.contains(node_id)).count()
-            };
-            let unlisted = statuses.iter().find(|(node_id, status)| {
-                status.recovery.pending > 0 || status.recovery.unrecoverable > count_listed(node_id)
-            });
-            match unlisted {
-                None => return Ok(inventory),
-                Some((node_id, _)) if is_last_attempt => {
-                    eprintln!(
-                        "warning: node_id {node_id} may have lost keys that this restore lacks; check \
-                         `keymend cluster status` afterwards, and restore again"
-                    );
-                    return Ok(inventory);
-                }
-                Some(_) => tokio::time::sleep(Duration::from_secs(1)).await,
+    async fn query_holders(
+        &mut self,
+        client: &Client,
+        queries: &BTreeMap<Seed, Option<RecordDigest>>,
+    ) -> Result<()> {
+        let (state, namespace) = (client.get_cluster_state(), DEFAULT_NAMESPACE.parse()?);
+        let mut node_queries = BTreeMap::<NodeId, Vec<_>>::new();
+        for (seed, omitted_digest) in queries {
+            for holder in list_possible_holders(&state, *seed) {
+                node_queries.entry(holder).or_default().push((*seed, *omitted_digest));
             }
         }
+        let query_node = async |(node_id, seeds): (NodeId, Vec<_>)| {
+            let mut keys = Vec::new();
+            for chunk in seeds.chunks(MAX_LISTED_SEED_COUNT) {
+                let step = (namespace, TransferStep::ListShares(chunk.to_vec()));
+                let results = client.execute_transfer_steps(node_id, vec![step]).await;
+                match results.and_then(|mut results| results.swap_remove(0)) {
+                    Ok(TransferOutput::Shares(page)) => keys.extend(page),
+                    Ok(_) => return (node_id, keys, Some("it sent another result".into())),
+                    Err(error) => return (node_id, keys, Some(error.to_string())),
+                }
+            }
+            (node_id, keys, None)
+        };
+        for (node_id, keys, error) in join_all(node_queries.into_iter().map(query_node)).await {
+            self.add_answer(&client.get_cluster_state(), node_id, keys);
+            self.node_errors.extend(error.map(|error| (node_id, error)));
+        }
+        Ok(())
     }
 
-    fn add_key(&mut self, key: &KeyDetails) {
-        let key_id = key.record.key_id;
-        self.layouts.insert(key_id, key.record.layout);
-        self.unrecoverable.extend(key.is_unrecoverable().then_some((key_id, key.record.holders)));
-        let seeds = [key_id.get_seed(), key.record.descriptor.hash_public_key()];
-        self.key_ids.extend(seeds.map(|seed| (seed, key_id)));
-    }
-
-    /// Returns whether the public key of `descriptor` is listed, and not as unrecoverable.
-    pub fn has_public_key(&self, descriptor: &KeyDescriptor) -> bool {
-        let key_id = self.key_ids.get(&descriptor.hash_public_key());
-        key_id.is_some_and(|key_id| !self.unrecoverable.contains_key(key_id))
-    }
-
-    /// Marks the keys for which `plan` has nothing left to do.
-    pub fn mark_finished_keys(&self, plan: &mut Plan) {
-        for (entry, details) in plan.entries.iter().zip(&mut plan.details) {
-            details.is_finished = (self.layouts.get(&entry.key_id))
-                .is_some_and(|layout| entry.original.is_none() || *layout >= plan.import.layout);
+    fn add_answer(&mut self, state: &ClusterState, node_id: NodeId, keys: Vec<StoredShares>) {
+        let records: Vec<_> = (keys.par_iter().filter_map(|key| key.certified.as_ref()))
+            .filter(|certified| self.originals.get(&certified.record.key_id) != Some(certified))
+            .filter(|certified| certified.verify(state).is_ok())
+            .collect();
+        for certified in records {
+            self.add_key(certified);
+            let (key_id, version) =
+                (certified.record.key_id, certified.record.compute_version_id());
+            let known = self.originals.get(&key_id).map(|known| known.record.compute_version_id());
+            if certified.certificate.get_stage() == Stage::Settled && Some(version) > known {
+                self.originals.insert(key_id, certified.clone());
+            }
+        }
+        for StoredShares { key_id, versions, .. } in keys {
+            let is_holder =
+                |version: &VersionId| list_holders(state, &key_id, version).contains(&node_id);
+            let shares = versions.into_iter().filter(is_holder).map(|version| (version, node_id));
+            self.shares.entry(key_id).or_default().extend(shares);
         }
     }
 
-    /// I3, I4: returns another key with the public key or the name of `entry`.
-    pub fn find_conflict(&self, entry: &ImportEntry) -> Option<KeyId> {
-        let seeds = [entry.descriptor.hash_public_key(), entry.key_id.get_seed()];
-        let mut others = seeds.into_iter().filter_map(|seed| self.key_ids.get(&seed).copied());
-        others.find(|other| *other != entry.key_id)
+    /// The caller has verified `key`.
+    fn add_key(&mut self, key: &CertifiedRecord) {
+        let (key_id, version) = (key.record.key_id, key.record.compute_version_id());
+        self.key_ids.insert(key_id);
+        self.public_keys.insert((key.record.descriptor.hash_public_key(), key_id));
+        if key.certificate.get_stage() == Stage::Settled {
+            let highest = self.settled_versions.entry(key_id).or_insert(version);
+            *highest = version.max(*highest);
+        }
     }
 
-    /// Refuses `entries` if any of them has a conflict, unless it returns to its own cluster (P9).
-    pub fn check_conflicts<'a>(
-        &self,
-        entries: impl IntoIterator<Item = &'a ImportEntry>,
-    ) -> Result<()> {
-        let describe_conflict = |entry: &ImportEntry| {
-            let key_id = self.find_conflict(entry).filter(|_| entry.original.is_none())?;
-            Some(format!("{} as key_id {key_id}", describe_entry(entry)))
-        };
-        let conflicts: Vec<_> = entries.into_iter().filter_map(describe_conflict).collect();
-        let message = format!(
-            "the cluster already has the public key or the name of {}",
-            format_list(&conflicts)
-        );
-        ensure!(conflicts.is_empty(), Failure::Refused(message));
-        Ok(())
+    /// Returns the condition of `key_id`, whose seed the holders were asked for.
+    pub fn get_condition(&self, state: &ClusterState, key_id: &KeyId) -> Condition {
+        let Some(settled) = self.settled_versions.get(key_id) else { return Condition::Missing };
+        let shares = || self.shares.get(key_id).into_iter().flatten();
+        let count_shares = |version| shares().filter(|(shown, _)| shown == version).count();
+        if shares().any(|(version, _)| version >= settled && count_shares(version) >= THRESHOLD) {
+            return Condition::Intact;
+        }
+        // An import needs the holders in the newest layout anyway. No other node can hold it up.
+        let newest =
+            state.get_newest_layout().map(|layout| layout.select_holders(key_id.get_seed()));
+        let silent_holders: Vec<_> = (list_holders(state, key_id, settled).into_iter())
+            .filter(|holder| newest.is_some_and(|newest| newest.contains(holder)))
+            .filter(|holder| !shares().any(|share| *share == (*settled, *holder)))
+            .filter_map(|holder| Some(format!("{holder} ({})", self.node_errors.get(&holder)?)))
+            .collect();
+        if count_shares(settled) + silent_holders.len() < THRESHOLD {
+            return Condition::Missing;
+        }
+        let nodes = format_list(silent_holders);
+        Condition::Unknown(format!("whether it is intact depends on the silent nodes {nodes}"))
     }
+
+    /// Returns the highest settled version of `key_id`.
+    pub fn find_settled_version(&self, key_id: &KeyId) -> Option<VersionId> {
+        self.settled_versions.get(key_id).copied()
+    }
+
+    /// X3: returns the record with which an import replaces the remains of the lost `key_id`.
+    pub fn find_original(&self, key_id: &KeyId) -> Option<CertifiedRecord> {
+        self.originals.get(key_id).cloned()
+    }
+
+    /// Returns the keys with the public key of `descriptor`.
+    pub fn list_duplicates(&self, descriptor: &KeyDescriptor) -> impl Iterator<Item = KeyId> {
+        let hash = descriptor.hash_public_key();
+        let keys = self.public_keys.range((hash, KeyId::MIN)..=(hash, KeyId([0xff; 40])));
+        keys.map(|(_, key_id)| *key_id)
+    }
+
+    /// I3, I4: returns another key with the seed of `entry`, or with its public key unless that
+    /// is restored (P9). A key that has settled in this cluster has won its seed.
+    pub fn find_conflict(&self, entry: &ImportEntry, is_restore: bool) -> Option<KeyId> {
+        let duplicates = self.list_duplicates(&entry.descriptor).filter(|_| !is_restore);
+        let mut others = select_by_seed(&self.key_ids, entry.key_id.get_seed()).chain(duplicates);
+        others.find(|other| *other != entry.key_id && entry.original.is_none())
+    }
+}
+
+/// Returns the holders of `seed` in all active layouts.
+pub fn list_possible_holders(state: &ClusterState, seed: Seed) -> BTreeSet<NodeId> {
+    state.get_active_layouts().flat_map(|layout| layout.select_holders(seed)).collect()
+}
+
+fn list_holders(state: &ClusterState, key_id: &KeyId, version: &VersionId) -> Vec<NodeId> {
+    let layout = state.get_layout(version.layout).into_iter();
+    layout.flat_map(|layout| layout.select_holders(key_id.get_seed())).collect()
 }

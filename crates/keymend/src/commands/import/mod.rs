@@ -1,9 +1,11 @@
 //! `keymend import`.
 
 pub(super) mod deal;
+pub(super) mod identity;
 pub(super) mod inventory;
 mod manifest;
 pub(super) mod plan;
+mod progress;
 pub(super) mod propose;
 pub(super) mod run;
 pub(super) mod session;
@@ -42,11 +44,10 @@ impl Command {
             Self::Keygen(arguments) => arguments.run(context),
             Self::Propose(arguments) => context.run_until_interrupted(arguments.run(context)),
             Self::Check(arguments) => arguments.run(context),
-            Self::Open(file) => context.run_until_interrupted(session::open_import(
-                context,
-                &file,
-                file.load_plan()?,
-            )),
+            Self::Open(file) => context.run_until_interrupted(async {
+                let (plan, client) = (file.load_plan()?, session::connect_client(context).await?);
+                session::open_import(context, &client, &file, plan).await
+            }),
             Self::OperatorLink => {
                 let link = context.load_state()?.get_operator_link();
                 context.output.print_result(&serde_json::json!({ "operator_link": link }), link)

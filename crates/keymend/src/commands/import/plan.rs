@@ -14,18 +14,20 @@ use keymend_types::transfer::{
     Import, ImportEntry, SignedImportKey, SourceDealing, build_key_tree,
 };
 use keymend_types::{ImportId, KeyId, VERSION};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::approval::{format_timestamp, get_unix_time_ms};
 use crate::commands::backup::ArchivedDealings;
 use crate::failure::Failure;
 
+/// The first release that wrote these files.
+const FIRST_RELEASE: &str = "0.2.0-alpha.2";
+
 #[derive(Debug, Args)]
 pub struct PlanArguments {
     /// The plan file
     #[arg(long, value_name = "FILE")]
-    plan: PathBuf,
+    pub plan: PathBuf,
 }
 
 /// What the dealers need to know.
@@ -38,12 +40,40 @@ pub struct Plan {
     /// The cluster state when the import was last opened.
     pub cluster: Option<ClusterFile>,
     pub import_keys: Vec<SignedImportKey>,
+    /// Follows the other fields in the file, unless that is of [`FIRST_RELEASE`].
+    #[serde(skip)]
+    pub remarks: Remarks,
+}
+
+/// What the proposal of a restore has found, and each of its runs repeats.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Remarks {
+    /// The archived keys that are neither in the plan, intact nor destroyed, each with the reason.
+    pub omissions: Vec<String>,
+    /// How keys differ from those in the archive.
+    pub warnings: Vec<String>,
+}
+
+impl Remarks {
+    pub fn print_warnings(&self) {
+        self.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    }
+
+    /// Fails if there is an omission, and names each one.
+    pub fn require_completeness(&self) -> Result<()> {
+        let message = format!(
+            "the plan does not restore the whole archive. Restore the rest with a new plan:\n{}",
+            self.omissions.join("\n")
+        );
+        ensure!(self.omissions.is_empty(), Failure::Incomplete(message));
+        Ok(())
+    }
 }
 
 /// What the commands remember about a key. The operators have not approved it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct EntryDetails {
-    /// Whether the cluster had the key when the import was last opened.
+    /// Whether the key had arrived when the import was last opened, or the restore last run.
     pub is_finished: bool,
     /// The path of a child whose public key the old system has supplied.
     pub child_path: Vec<u32>,
@@ -55,7 +85,10 @@ pub struct EntryDetails {
 
 impl PlanArguments {
     pub fn load_plan(&self) -> Result<Plan> {
-        let plan: Plan = read_binary_file(&self.plan, "plan")?;
+        let plan = read_binary_file(&self.plan, "plan", |release, body| match release {
+            FIRST_RELEASE => decode_value(body),
+            _ => decode_value(body).map(|(plan, remarks)| Plan { remarks, ..plan }),
+        })?;
         ensure!(
             plan.entries.len() == plan.details.len()
                 && build_key_tree(&plan.entries).get_root() == plan.import.key_root,
@@ -66,7 +99,7 @@ impl PlanArguments {
     }
 
     pub fn save_plan(&self, plan: &Plan, mode: WriteMode) -> Result<()> {
-        write_binary_file(&self.plan, "plan", plan, mode)
+        write_binary_file(&self.plan, "plan", &(plan, &plan.remarks), mode)
     }
 
     pub fn remove_plan(&self) -> Result<()> {
@@ -121,7 +154,7 @@ pub struct KeyDealing {
 
 impl DealingFile {
     pub fn load(path: &Path) -> Result<Self> {
-        read_binary_file(path, "dealing")
+        read_binary_file(path, "dealing", |_, body| decode_value(body))
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {
@@ -133,8 +166,8 @@ pub fn hash_recipients(recipients: [EncryptionKey; HOLDER_COUNT]) -> [u8; 16] {
     hash_parts("keymend/4/recipients", &[recipients.map(|key| key.0).as_flattened()])
 }
 
-fn format_header(kind: &str) -> String {
-    format!("keymend {} import {kind}\n", *VERSION)
+fn format_header(release: &str, kind: &str) -> String {
+    format!("keymend {release} import {kind}\n")
 }
 
 fn compute_checksum(body: &[u8]) -> [u8; 32] {
@@ -147,16 +180,26 @@ fn write_binary_file(
     value: &impl Serialize,
     mode: WriteMode,
 ) -> Result<()> {
-    let body = encode_value(value);
-    Ok(write_file(path, &[format_header(kind).as_bytes(), &compute_checksum(&body), &body], mode)?)
+    let (header, body) = (format_header(&VERSION.to_string(), kind), encode_value(value));
+    Ok(write_file(path, &[header.as_bytes(), &compute_checksum(&body), &body], mode)?)
 }
 
-fn read_binary_file<T: DeserializeOwned>(path: &Path, kind: &str) -> Result<T> {
+/// `decode_body` gets the release that has written the file.
+fn read_binary_file<T>(
+    path: &Path,
+    kind: &str,
+    decode_body: impl FnOnce(&str, &[u8]) -> Option<T>,
+) -> Result<T> {
     let bytes = fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
-    let content = (bytes.strip_prefix(format_header(kind).as_bytes()))
-        .ok_or_else(|| anyhow!("{path:?} is not a {kind} file of keymend {}", *VERSION))?;
+    let version = VERSION.to_string();
+    let strip_header =
+        |release| Some((release, bytes.strip_prefix(format_header(release, kind).as_bytes())?));
+    let (release, content) = ([FIRST_RELEASE, &version].into_iter().find_map(strip_header))
+        .ok_or_else(|| {
+            anyhow!("{path:?} is not a {kind} file of keymend {FIRST_RELEASE} to {version}")
+        })?;
     (content.split_first_chunk())
         .filter(|(checksum, body)| **checksum == compute_checksum(body))
-        .and_then(|(_, body)| decode_value(body))
+        .and_then(|(_, body)| decode_body(release, body))
         .ok_or_else(|| anyhow!("{path:?} is damaged or incomplete; copy it again"))
 }

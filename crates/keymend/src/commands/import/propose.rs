@@ -8,17 +8,24 @@ use anyhow::{Context as _, Result, bail, ensure};
 use clap::Args;
 use keymend_api::WriteMode;
 use keymend_crypto::identity::PublicKey;
-use keymend_types::cluster::{Change, ClusterState, LayoutId, Permission, Record};
+use keymend_types::KeyId;
+use keymend_types::cluster::{
+    Change, ClusterState, KeyStatus, Layout, Permission, Placement, Record,
+};
 use keymend_types::transfer::{Import, ImportEntry, MAX_DEALER_COUNT, build_key_tree};
 use serde_json::json;
 
-use super::inventory::Inventory;
+use super::identity::{
+    build_default_entry, build_entry, list_equivalent_entries, list_recorded_key_ids,
+    select_by_seed,
+};
+use super::inventory::{Condition, Inventory};
 use super::manifest::read_manifest;
-use super::plan::{EntryDetails, Plan, PlanArguments};
+use super::plan::{EntryDetails, Plan, PlanArguments, describe_entry};
 use crate::approval::{ApprovalArguments, Session, get_unix_time_ms, read_proposal};
 use crate::context::Context;
 use crate::failure::Failure;
-use crate::output::format_variant;
+use crate::output::{format_list, format_variant};
 use crate::parsers::{parse_duration, parse_public_key};
 
 #[derive(Debug, Args)]
@@ -48,38 +55,88 @@ impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
         let session = self.proposal.approval.open_session(context).await?;
         let state = session.get_state();
-        let layout = state.get_newest_layout().context("the cluster has no layout")?.get_id();
-        let keys = read_first_attempt(&self.manifest, &state, layout)?;
-        let plan = self.proposal.build_plan(context, &state, keys, self.dealer)?;
-        // `import run` repeats this check.
+        let (mut entries, details) = read_known_keys(&self.manifest, &state, None)?;
+        let mut inventory = Inventory::default();
+        // `import run` repeats the check of conflicts, and finds the keys that need an original.
         if !self.proposal.approval.offline {
-            let client = context.create_client()?;
-            let inventory = Inventory::collect_keys(context, &client).await?;
-            inventory.check_conflicts(&plan.entries)?;
+            let seeds = entries.iter().map(|entry| entry.key_id.get_seed());
+            inventory = Inventory::collect_keys(context, &context.create_client()?, seeds).await?;
         }
-        self.proposal.propose_plan(&session, &plan, Vec::new()).await
+        let recorded_key_ids = list_recorded_key_ids(&state);
+        let mut conflicts = Vec::new();
+        for entry in &mut entries {
+            if !recorded_key_ids.contains(&entry.key_id) {
+                adopt_known_id(&state, entry, &inventory.key_ids);
+            }
+            let message =
+                format!("{} is destroyed, as key_id {}", describe_entry(entry), entry.key_id);
+            ensure!(
+                state.get_key_status(&entry.key_id) != KeyStatus::Destroyed,
+                Failure::Refused(message)
+            );
+            if inventory.get_condition(&state, &entry.key_id) == Condition::Missing {
+                entry.original = inventory.find_original(&entry.key_id);
+            }
+            // P10: under another ID, the key would sign without the records of its earlier one.
+            let seeds = [entry.key_id.get_seed(), entry.descriptor.hash_public_key()];
+            let mut recorded =
+                seeds.into_iter().flat_map(|seed| select_by_seed(&recorded_key_ids, seed));
+            let is_new = !inventory.key_ids.contains(&entry.key_id);
+            let other = inventory.find_conflict(entry, false);
+            if let Some(other) = other.or(recorded.find(|other| is_new && *other != entry.key_id)) {
+                conflicts.push(format!("{} as key_id {other}", describe_entry(entry)));
+            }
+        }
+        let message = format!(
+            "the cluster already has the public key or the name of {}",
+            format_list(&conflicts)
+        );
+        ensure!(conflicts.is_empty(), Failure::Refused(message));
+        let plan = self.proposal.build_plan(context, &state, (entries, details), self.dealer)?;
+        self.proposal.propose_plan(&session, plan, Vec::new()).await
     }
 }
 
-/// Reads a manifest with the creation layout of its first approval, or else with `layout`, so that
-/// every attempt has the same key IDs.
-fn read_first_attempt(
+type Keys = (Vec<ImportEntry>, Vec<EntryDetails>);
+
+/// Reads a manifest, and gives each key the ID that `state` knows for it, or else its default one.
+///
+/// `state` knows the IDs of its records, and those of an import of the whole manifest with one
+/// creation layout, as 0.2.0-alpha.2 proposed them. `proposed` counts as such an import.
+fn read_known_keys(
     manifest: &Path,
     state: &ClusterState,
-    layout: LayoutId,
-) -> Result<(Vec<ImportEntry>, Vec<EntryDetails>)> {
-    let keys = read_manifest(manifest, state.get_cluster_id(), layout)?;
-    let candidates: BTreeSet<_> = (state.get_imports().values())
-        .filter(|earlier| earlier.key_count == keys.0.len() && earlier.layout < layout)
-        .map(|earlier| (earlier.layout, earlier.key_root))
+    proposed: Option<&Import>,
+) -> Result<Keys> {
+    let newest = state.get_newest_layout().context("the cluster has no layout")?.get_id();
+    let (mut entries, details) = read_manifest(manifest, state.get_cluster_id(), newest)?;
+    let imports = state.get_imports().values().chain(proposed);
+    let candidates: BTreeSet<_> = (imports.filter(|import| import.key_count == entries.len()))
+        .map(|import| (import.layout, import.key_root))
         .collect();
-    for (layout, key_root) in candidates {
-        let earlier_keys = read_manifest(manifest, state.get_cluster_id(), layout)?;
-        if build_key_tree(&earlier_keys.0).get_root() == key_root {
-            return Ok(earlier_keys);
-        }
+    let first_attempt = candidates.into_iter().find_map(|(layout, key_root)| {
+        let rebuild_entry = |entry: &ImportEntry| build_entry(state, &entry.descriptor, layout);
+        // The seeds differ, so the creation layout does not affect the order.
+        let earlier: Vec<_> = entries.iter().map(rebuild_entry).collect();
+        (build_key_tree(&earlier).get_root() == key_root).then_some(earlier)
+    });
+    entries = match first_attempt {
+        Some(earlier) => earlier,
+        None => (entries.iter().map(|entry| build_default_entry(state, &entry.descriptor)))
+            .collect::<Result<_>>()?,
+    };
+    let recorded_key_ids = list_recorded_key_ids(state);
+    entries.iter_mut().for_each(|entry| adopt_known_id(state, entry, &recorded_key_ids));
+    Ok((entries, details))
+}
+
+/// Gives `entry` an equivalent ID among `key_ids`, unless they have its present one.
+fn adopt_known_id(state: &ClusterState, entry: &mut ImportEntry, key_ids: &BTreeSet<KeyId>) {
+    if !key_ids.contains(&entry.key_id)
+        && let Some(known) = list_equivalent_entries(state, &entry.descriptor, key_ids).pop()
+    {
+        *entry = known;
     }
-    Ok(keys)
 }
 
 impl ProposalArguments {
@@ -88,7 +145,7 @@ impl ProposalArguments {
         &self,
         context: &Context,
         state: &ClusterState,
-        (entries, details): (Vec<ImportEntry>, Vec<EntryDetails>),
+        (entries, details): Keys,
         dealers: Vec<PublicKey>,
     ) -> Result<Plan> {
         let (dealers, client) = (BTreeSet::from_iter(dealers), context.load_client_key()?);
@@ -112,26 +169,36 @@ impl ProposalArguments {
                 ensure!(is_granted, Failure::Refused(message));
             }
         }
-        Ok(Plan { import, entries, details, cluster: None, import_keys: Vec::new() })
+        let (import_keys, remarks) = Default::default();
+        Ok(Plan { import, entries, details, cluster: None, import_keys, remarks })
     }
 
     /// Saves `plan`, and proposes or submits its import together with `records`.
     pub async fn propose_plan(
         &self,
         session: &Session<'_>,
-        plan: &Plan,
-        records: Vec<Record>,
+        mut plan: Plan,
+        mut records: Vec<Record>,
     ) -> Result<()> {
+        if plan.entries.iter().any(|entry| entry.original.is_some()) {
+            // X3: a copy of the layout moves no key, and ranks the new versions above all survivors.
+            let state = session.get_state();
+            let newest =
+                state.get_newest_layout().context("the cluster has no layout")?.get_layout();
+            let layout = Layout { number: newest.number + 1, ..newest.clone() };
+            plan.import.layout = Placement::new(layout.clone())?.get_id();
+            records.insert(0, Record::Layout(layout));
+        }
         let records = [vec![Record::Import(plan.import.clone().into())], records].concat();
         // An approval without its plan is useless, so the plan is durable first.
-        self.file.save_plan(plan, WriteMode::CreatePublic)?;
+        self.file.save_plan(&plan, WriteMode::CreatePublic)?;
         let result = self.approval.apply_change(session, session.build_change(records)).await;
         let is_submitted =
             session.get_state().get_imports().contains_key(&plan.import.compute_id());
         if self.approval.dry_run || (result.is_err() && !is_submitted) {
             self.file.remove_plan()?;
         }
-        result
+        result.and(plan.remarks.require_completeness())
     }
 }
 
@@ -142,19 +209,33 @@ pub struct CheckArguments {
     /// The proposal file
     #[arg(long, value_name = "FILE")]
     proposal: PathBuf,
+    /// The proposer's plan. It is needed only if 0.2.0-alpha.2 imported a key of the manifest
+    #[arg(long, value_name = "FILE")]
+    plan: Option<PathBuf>,
 }
 
 impl CheckArguments {
     pub fn run(self, context: &Context) -> Result<()> {
         let change = read_proposal(&self.proposal)?.parse_body()?;
         let import = match &change {
-            Change::Records { records, .. } if let [Record::Import(import)] = &records[..] => {
+            Change::Records { records, .. }
+                if let [Record::Import(import)] | [Record::Import(import), Record::Layout(_)] =
+                    &records[..] =>
+            {
                 import
             }
             _ => bail!("{:?} does not propose just one import", self.proposal),
         };
-        let (entries, _) =
-            read_first_attempt(&self.manifest, &context.load_state()?, import.layout)?;
+        let state = context.load_state()?;
+        let (mut entries, _) = read_known_keys(&self.manifest, &state, Some(import))?;
+        if let Some(plan) = self.plan {
+            // Only the nodes know the ID of such a key, unless a record names it.
+            let planned = PlanArguments { plan }.load_plan()?.entries;
+            let key_ids = planned.iter().map(|entry| entry.key_id).collect();
+            let recorded_key_ids = list_recorded_key_ids(&state);
+            (entries.iter_mut().filter(|entry| !recorded_key_ids.contains(&entry.key_id)))
+                .for_each(|entry| adopt_known_id(&state, entry, &key_ids));
+        }
         let message = format!("{:?} imports other keys than {:?}", self.proposal, self.manifest);
         ensure!(build_key_tree(&entries).get_root() == import.key_root, Failure::Refused(message));
         let key_count = entries.len();

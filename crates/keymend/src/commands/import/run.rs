@@ -6,10 +6,12 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use clap::Args;
+use keymend_api::WriteMode;
 use keymend_client::Client;
 use keymend_crypto::Scheme;
 use keymend_types::KeyId;
 use keymend_types::api::{Payload, SignArguments};
+use keymend_types::cluster::KeyStatus;
 use keymend_types::encoding::hash_parts;
 use keymend_types::transfer::{
     ImportArguments, ImportEntry, ImportKeys, SourceDealing, build_key_tree,
@@ -17,8 +19,8 @@ use keymend_types::transfer::{
 use rayon::prelude::*;
 use serde::Serialize;
 
-use super::inventory::Inventory;
 use super::plan::{DealingFile, KeyDealing, Plan, PlanArguments, describe_entry, hash_recipients};
+use super::progress::{find_silent_voters, update_progress};
 use super::session::{collect_import_keys, connect_client, erase_import_keys};
 use crate::context::Context;
 use crate::failure::Failure;
@@ -46,6 +48,14 @@ impl KeyFailure {
     pub fn new(entry: &ImportEntry, problem: impl ToString) -> Self {
         Self { key_id: entry.key_id, key: describe_entry(entry), problem: problem.to_string() }
     }
+
+    /// `problems` has offsets in `plan`.
+    pub fn list_failures(plan: &Plan, problems: &BTreeMap<usize, String>) -> Vec<Self> {
+        problems
+            .iter()
+            .map(|(offset, problem)| Self::new(&plan.entries[*offset], problem))
+            .collect()
+    }
 }
 
 /// Returns one line for each of `failures`.
@@ -65,36 +75,49 @@ struct Report {
     signed_count: usize,
     /// The keys that the cluster has, and that the operators have yet to enable.
     disabled_count: usize,
+    /// The keys that the cluster has, and that sign no challenge because they need co-signers.
+    policy_count: usize,
+    /// The keys of a restore that the operators have destroyed since its proposal.
+    destroyed_count: usize,
     failures: Vec<KeyFailure>,
 }
 
 impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (mut plan, client) = (self.file.load_plan()?, connect_client(context).await?);
-        let inventory = Inventory::collect_keys(context, &client).await?;
-        inventory.mark_finished_keys(&mut plan);
-        let mut report = Report { key_count: plan.entries.len(), ..Report::default() };
+        let problems = update_progress(context, &client, &mut plan).await?;
+        let failures = KeyFailure::list_failures(&plan, &problems);
+        let mut report = Report { key_count: plan.entries.len(), failures, ..Report::default() };
         let approval = plan.check_approval(&client.get_cluster_state());
         let is_approved = approval.is_ok();
-        if plan.list_unfinished_entries().next().is_some() {
+        if plan.list_unfinished_entries().count() > problems.len() {
             approval?;
-            let batch = self.build_batch(&client, &plan, &inventory, &mut report).await?;
+            let batch = self.build_batch(&client, &plan, &problems, &mut report).await?;
             import_keys(context, &client, &mut plan, batch, &mut report).await;
         }
-        let mut erasure = Ok(());
+        let mut saving = Ok(());
+        if plan.import.is_restore {
+            // `restore enable` reads which keys have arrived.
+            saving = self.file.save_plan(&plan, WriteMode::ReplacePublic);
+        }
+        let (mut erasure, mut advice) = (Ok(()), "");
         if is_approved && report.failures.is_empty() {
             erasure = erase_import_keys(&client, &plan.import).await;
+        } else if is_approved {
+            advice = ", after `open` and `deal` if dealings are wrong or missing. The holders can \
+                      decrypt the dealing files until the import succeeds or expires, or until \
+                      `import close`";
         }
         sign_challenges(context, &client, &plan, &mut report).await;
+        plan.remarks.print_warnings();
         context.output.print_report(&report)?;
-        let message = format!(
-            "{} keys have failed; repeat this command, after `open` and `deal` if dealings are wrong \
-             or missing. The holders can decrypt the dealing files until the import \
-             succeeds or expires, or until `import close`",
-            report.failures.len()
-        );
+        let message =
+            format!("{} keys have failed; repeat this command{advice}", report.failures.len());
         ensure!(report.failures.is_empty(), Failure::Incomplete(message));
-        erasure
+        erasure.and(saving).and(plan.remarks.require_completeness())?;
+        let message = format!("{} keys have not signed a challenge", report.disabled_count);
+        ensure!(plan.import.is_restore || report.disabled_count == 0, Failure::Incomplete(message));
+        Ok(())
     }
 
     /// Returns the offset and the arguments of each unfinished key whose dealings fit its public key.
@@ -102,20 +125,19 @@ impl Arguments {
         &self,
         client: &Client,
         plan: &Plan,
-        inventory: &Inventory,
+        problems: &BTreeMap<usize, String>,
         report: &mut Report,
     ) -> Result<Vec<(usize, ImportArguments)>> {
         let (import_keys, _) = collect_import_keys(client, &plan.import).await?;
-        let recipients =
-            ImportKeys::verify_keys(&client.get_cluster_state(), &plan.import, &import_keys)?;
+        let state = client.get_cluster_state();
+        let recipients = ImportKeys::verify_keys(&state, &plan.import, &import_keys)?;
+        let silent_voters = find_silent_voters(&state, plan, &import_keys);
         let dealings = self.read_dealings(plan, &recipients)?;
         let (import_id, tree) = (plan.import.compute_id(), build_key_tree(&plan.entries));
         let build_arguments = |offset: usize| -> Result<ImportArguments> {
             let entry = plan.entries[offset].clone();
-            if let Some(key_id) =
-                inventory.find_conflict(&entry).filter(|_| entry.original.is_none())
-            {
-                bail!("key_id {key_id} already has this public key or name");
+            if let Some(problem) = silent_voters.get(&offset) {
+                bail!("{problem}");
             }
             recipients.select_recipients(&entry.key_id)?;
             let dealings = (dealings.get(&entry.key_id).cloned())
@@ -126,7 +148,8 @@ impl Arguments {
             Ok(arguments)
         };
         let offsets = (0..plan.entries.len()).into_par_iter();
-        let offsets = offsets.filter(|offset| !plan.details[*offset].is_finished);
+        let offsets = offsets
+            .filter(|offset| !plan.details[*offset].is_finished && !problems.contains_key(offset));
         let mut batch = Vec::new();
         for (offset, result) in
             offsets.map(|offset| (offset, build_arguments(offset))).collect::<Vec<_>>()
@@ -187,11 +210,21 @@ async fn import_keys(
 /// The client verifies each signature under the key that the key ID proves, which is the plan's.
 async fn sign_challenges(context: &Context, client: &Client, plan: &Plan, report: &mut Report) {
     let state = client.get_cluster_state();
-    let finished =
-        plan.entries.iter().zip(&plan.details).filter(|(_, details)| details.is_finished);
-    let (enabled, disabled): (Vec<_>, Vec<_>) = finished
-        .partition(|(entry, _)| state.can_key_sign(&entry.key_id, entry.descriptor.namespace));
-    report.disabled_count = disabled.len();
+    let mut enabled = Vec::new();
+    for (entry, details) in plan.entries.iter().zip(&plan.details) {
+        let (key_id, namespace) = (entry.key_id, entry.descriptor.namespace);
+        if !details.is_finished {
+            continue;
+        } else if state.get_key_status(&key_id) == KeyStatus::Destroyed {
+            report.destroyed_count += 1;
+        } else if !state.can_key_sign(&key_id, namespace) {
+            report.disabled_count += 1;
+        } else if state.list_key_policies(key_id, namespace).next().is_some() {
+            report.policy_count += 1;
+        } else {
+            enabled.push((entry, details));
+        }
+    }
     let progress = context.output.start_progress("signing", enabled.len());
     for chunk in enabled.chunks(BATCH_SIZE) {
         let list_paths = |child_path: &Vec<u32>| {
@@ -228,7 +261,7 @@ fn build_challenge(entry: &ImportEntry, derivation_path: Vec<u32>) -> SignArgume
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { key_count, imported_count, signed_count, disabled_count, failures } = self;
+        let Self { key_count, imported_count, signed_count, disabled_count, failures, .. } = self;
         writeln!(
             formatter,
             "{}This run has imported {imported_count} keys.",
@@ -240,6 +273,17 @@ impl fmt::Display for Report {
                 "{disabled_count} keys are disabled or frozen. Repeat this command once the operators \
                  have enabled them."
             )?;
+        }
+        if self.policy_count > 0 {
+            writeln!(
+                formatter,
+                "{} keys need co-signers, and so sign no challenge. Their holders have verified their \
+                 shares against the old public key.",
+                self.policy_count
+            )?;
+        }
+        if self.destroyed_count > 0 {
+            writeln!(formatter, "{} keys are destroyed.", self.destroyed_count)?;
         }
         writeln!(
             formatter,

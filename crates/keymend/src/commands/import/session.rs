@@ -8,8 +8,9 @@ use keymend_types::transfer::{Import, ImportKeys, SignedImportKey, TransferOutpu
 use keymend_types::{Namespace, NodeId};
 use serde_json::json;
 
-use super::inventory::Inventory;
 use super::plan::{Plan, PlanArguments};
+use super::progress::{find_silent_voters, update_progress};
+use super::run::{KeyFailure, format_failures};
 use crate::cluster_status::ClusterStatus;
 use crate::context::Context;
 use crate::failure::Failure;
@@ -85,33 +86,42 @@ pub async fn erase_import_keys(client: &Client, import: &Import) -> Result<()> {
 }
 
 /// Saves `plan` in `file`, with everything that the dealers need for its unfinished keys.
-pub async fn open_import(context: &Context, file: &PlanArguments, mut plan: Plan) -> Result<()> {
-    let client = connect_client(context).await?;
+pub async fn open_import(
+    context: &Context,
+    client: &Client,
+    file: &PlanArguments,
+    mut plan: Plan,
+) -> Result<()> {
     let state = client.get_cluster_state();
     plan.check_approval(&state)?;
-    let inventory = Inventory::collect_keys(context, &client).await?;
-    inventory.mark_finished_keys(&mut plan);
-    let (import_keys, failures) = collect_import_keys(&client, &plan.import).await?;
+    let problems = update_progress(context, client, &mut plan).await?;
+    let (import_keys, node_failures) = collect_import_keys(client, &plan.import).await?;
+    let mut all_problems = find_silent_voters(&state, &plan, &import_keys);
+    all_problems.extend(problems);
+    let failures = KeyFailure::list_failures(&plan, &all_problems);
     let recipients = ImportKeys::verify_keys(&state, &plan.import, &import_keys)?;
     (plan.cluster, plan.import_keys) = (Some(ClusterFile::from_state(&state)), import_keys);
     file.save_plan(&plan, WriteMode::ReplacePublic)?;
     let import_id = plan.import.compute_id();
     let unfinished_count = plan.list_unfinished_entries().count();
     context.output.print_result(
-        &json!({ "import_id": import_id, "unfinished_count": unfinished_count }),
-        format_fields([
-            ("import_id", import_id.to_string()),
-            ("keys to deal", format!("{unfinished_count} of {}", plan.entries.len())),
-        ]),
+        &json!({ "import_id": import_id, "unfinished_count": unfinished_count, "failures": failures }),
+        format_failures(&failures)
+            + &format_fields([
+                ("import_id", import_id.to_string()),
+                ("keys to deal", format!("{unfinished_count} of {}", plan.entries.len())),
+            ]),
     )?;
     let blocked_count = (plan.list_unfinished_entries())
         .filter(|(entry, _)| recipients.select_recipients(&entry.key_id).is_err())
         .count();
     let message = format!(
         "{blocked_count} keys cannot be dealt until their holders answer: {}",
-        format_list(&failures)
+        format_list(&node_failures)
     );
     ensure!(blocked_count == 0, Failure::Incomplete(message));
+    let message = format!("{} keys cannot arrive at present; the others can", failures.len());
+    ensure!(failures.is_empty(), Failure::Incomplete(message));
     Ok(())
 }
 

@@ -44,7 +44,9 @@ fn parse_key_list(text: &str) -> Result<Vec<KeyId>> {
     let lines = text.trim_start_matches('\u{feff}').split(['\r', '\n']).map(str::trim);
     let rows: Vec<Vec<_>> = (lines.filter(|line| !line.is_empty() && !line.starts_with("# ")))
         .map(|line| {
-            line.split_whitespace().map(|word| word.trim_matches('"').parse::<KeyId>()).collect()
+            let (first, rest) = line.split_once(char::is_whitespace).unwrap_or((line, ""));
+            let others = rest.split(|character: char| !character.is_ascii_alphanumeric());
+            [first.trim_matches('"')].into_iter().chain(others).map(str::parse::<KeyId>).collect()
         })
         .collect();
     ensure!(!rows.is_empty(), "the file has no key ID");
@@ -90,6 +92,7 @@ mod tests {
         for (template, expected) in [
             ("\n", "no key ID"),
             ("$1 $2", "row 1 has several"),
+            ("$1 ,$2", "row 1 has several"),
             ("$1,$2", "the first line is not a key ID"),
             ("$1f\n$2", "the first line is not a key ID"),
             ("$1\n$2f", "row 2"),

@@ -1,6 +1,6 @@
 //! `keymend key refresh`.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
@@ -10,6 +10,8 @@ use anyhow::{Context as _, Result, ensure};
 use clap::{ArgGroup, Args};
 use futures_util::{StreamExt, stream};
 use keymend_client::Client;
+use keymend_protocol::cluster::ClusterState;
+use keymend_protocol::encoding::{encode_value, hash_parts};
 use keymend_protocol::key::KeyDetails;
 use keymend_protocol::{KeyId, Namespace, NodeId};
 use serde_json::json;
@@ -27,6 +29,8 @@ const MAX_BATCH_SIZE: usize = 256;
 const CONCURRENCY: usize = 8;
 /// The first line of a progress file. A file without it is never overwritten.
 const PROGRESS_HEADER: &str = "# keymend key refresh: finished keys";
+/// Starts the line that identifies the run of the keys below it.
+const RUN_PREFIX: &str = "# run ";
 
 #[derive(Debug, Args)]
 #[command(group = ArgGroup::new("selection").required(true).args(["key_ids", "keys_from", "all", "held_by"]))]
@@ -48,22 +52,33 @@ pub struct Arguments {
     /// Records the finished keys of --all or --held-by; deleted when all have succeeded
     #[arg(long, default_value = "keymend-refresh.progress", value_name = "FILE")]
     progress_file: PathBuf,
-    /// Skip the keys in the progress file
+    /// Skip the keys that the progress file has for this selection, unless a node was replaced since
     #[arg(long, conflicts_with = "keys")]
     resume: bool,
 }
 
 impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let client = context.create_client()?;
         let key_ids = self.keys.read_key_ids()?;
         if !key_ids.is_empty() {
+            let client = context.create_client()?;
             return self.refresh_keys(context, &client, &key_ids, 0, &mut io::sink()).await;
         }
+        // Whatever ends this run from here on, no `--resume` may find an earlier run's keys.
         let path = &self.progress_file;
-        let mut key_ids = self.select_keys(&client).await?;
-        let (mut file, finished) = open_progress_file(path, self.resume)
+        let (mut file, lines) = open_progress_file(path, self.resume)
             .with_context(|| format!("--progress-file {path:?}"))?;
+        let client = context.create_client()?;
+        let mut key_ids = self.select_keys(&client).await?;
+        let run_line = self.format_run_line(&client.get_cluster_state());
+        let finished = collect_finished_keys(&lines, &run_line);
+        if lines.iter().any(|line| line.starts_with(RUN_PREFIX) && *line != run_line) {
+            context.output.print_note(format_args!(
+                "{path:?} has keys of another selection, or from before a node's replacement; \
+                 they are refreshed again."
+            ));
+        }
+        writeln!(file, "\n{run_line}")?;
         let selected_count = key_ids.len();
         key_ids.retain(|key_id| !finished.contains(key_id));
         let result = self
@@ -71,6 +86,17 @@ impl Arguments {
             .await;
         result.context("repeat the command with --resume")?;
         Ok(fs::remove_file(path)?)
+    }
+
+    /// Identifies the selection and the incarnations: a replacement follows the theft of a disk.
+    fn format_run_line(&self, state: &ClusterState) -> String {
+        let incarnations: Vec<_> = (state.get_nodes().keys())
+            .map(|node_id| Some(state.get_current_incarnation(*node_id)?.0.public_key.0))
+            .collect();
+        let selection = (self.all, BTreeSet::from_iter(&self.held_by), self.namespace);
+        let run = encode_value(&(state.get_cluster_id(), selection, incarnations));
+        let digest: [u8; 16] = hash_parts("keymend/5/refresh-run", &[&run]);
+        format!("{RUN_PREFIX}{}", const_hex::encode(digest))
     }
 
     async fn select_keys(&self, client: &Client) -> Result<Vec<KeyId>> {
@@ -148,23 +174,29 @@ impl Arguments {
     }
 }
 
-/// Opens the file for appending, and returns the keys to skip.
+/// Opens the file for appending, and returns its lines below the header.
 ///
 /// Without `is_resumed` it starts empty: a refresh before a theft must not count for one after it.
-fn open_progress_file(path: &Path, is_resumed: bool) -> Result<(File, HashSet<KeyId>)> {
+fn open_progress_file(path: &Path, is_resumed: bool) -> Result<(File, Vec<String>)> {
     let mut file = OpenOptions::new().read(true).append(true).create(!is_resumed).open(path)?;
     let mut lines = BufReader::new(&file).lines();
+    let header = lines.next().transpose()?;
     ensure!(
-        lines.next().transpose()?.is_none_or(|line| line == PROGRESS_HEADER),
+        header.as_ref().is_none_or(|line| line == PROGRESS_HEADER),
         "the file exists and is not a progress file"
     );
-    let mut finished = HashSet::new();
-    if is_resumed {
-        // An incomplete line only causes a second refresh of its key.
-        finished.extend(lines.map_while(Result::ok).filter_map(|line| line.parse::<KeyId>().ok()));
-    } else {
-        file.set_len(0)?;
+    if is_resumed && header.is_some() {
+        let lines = lines.map_while(Result::ok).collect();
+        return Ok((file, lines));
     }
+    file.set_len(0)?;
     writeln!(file, "{PROGRESS_HEADER}")?;
-    Ok((file, finished))
+    file.sync_all()?;
+    Ok((file, Vec::new()))
+}
+
+/// Returns the keys below each `run_line`. An incomplete line only causes a second refresh.
+fn collect_finished_keys(lines: &[String], run_line: &str) -> HashSet<KeyId> {
+    let runs = lines.chunk_by(|_, next| !next.starts_with('#')).filter(|run| run[0] == run_line);
+    runs.flatten().filter_map(|line| line.parse().ok()).collect()
 }

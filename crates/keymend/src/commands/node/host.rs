@@ -175,7 +175,7 @@ fn find_key_file_on_data_volume(config: &Config) -> Option<&Path> {
 }
 
 fn check_private(path: &Path) -> Result<String> {
-    let metadata = fs::metadata(path).with_context(|| format!("{path:?}"))?;
+    let metadata = fs::metadata(path).with_context(|| keymend_api::quote_path(path))?;
     check_mode(path, metadata.mode() & 0o777, metadata.uid() == 0 && !geteuid().is_root())
 }
 

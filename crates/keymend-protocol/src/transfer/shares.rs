@@ -1,0 +1,54 @@
+//! X3: a node's own word on its shares, by which a restore tells intact keys from lost ones.
+
+use std::collections::BTreeSet;
+
+use super::{MAX_LISTED_SEED_COUNT, StoredShares, TransferOutput, create_invalid_request_error};
+use crate::api::{ErrorCode, Request, RequestError};
+use crate::cluster::Permission;
+use crate::key::{HeldVersion, Stage};
+use crate::reconcile::Reconciler;
+use crate::{Context, KeyId, RecordDigest, Seed};
+
+/// Answers [`super::TransferStep::ListShares`].
+pub(super) fn list_shares(
+    context: &Context,
+    reconciler: &Reconciler,
+    request: &Request,
+    seeds: &[(Seed, Option<RecordDigest>)],
+) -> Result<TransferOutput, RequestError> {
+    // T5: a seed does not determine the namespace of its key.
+    let client = context.cluster.get_clients().get(&request.authorization.client);
+    if !client.is_some_and(|client| client.has_permission(Permission::Read, None)) {
+        let message = "the client lacks the permission Read in all namespaces";
+        return Err(RequestError::new(ErrorCode::PermissionDenied, message));
+    }
+    if seeds.len() > MAX_LISTED_SEED_COUNT {
+        return Err(create_invalid_request_error(format!(
+            "got {} seeds; the limit is {MAX_LISTED_SEED_COUNT}",
+            seeds.len()
+        )));
+    }
+    let mut keys = Vec::new();
+    for (seed, omitted_digest) in seeds {
+        let range = KeyId::new(*seed, [0; 24])..=KeyId::new(*seed, [0xff; 24]);
+        let mut key_ids = BTreeSet::from_iter(reconciler.list_seed_tasks(*seed));
+        key_ids.extend(context.keys.get_entries().range(range).map(|(key_id, _)| *key_id));
+        for key_id in &key_ids {
+            let entry = context.keys.get_entry(key_id).cloned().unwrap_or_default();
+            // A former holder stores a successor only once all its holders have confirmed it (V1).
+            let records = (entry.versions.iter().filter_map(HeldVersion::to_certified))
+                .chain(entry.successor.clone())
+                .chain(reconciler.list_task_records(key_id).cloned());
+            let highest = records
+                .map(|certified| (certified.record.compute_version_id(), certified))
+                .max_by_key(|(id, known)| (known.certificate.get_stage() == Stage::Settled, *id));
+            let highest = highest.filter(|(id, _)| Some(id.digest) != *omitted_digest);
+            keys.push(StoredShares {
+                key_id: *key_id,
+                versions: entry.get_committed().map(|held| held.id).collect(),
+                certified: highest.map(|(_, certified)| certified),
+            });
+        }
+    }
+    Ok(TransferOutput::Shares(keys))
+}

@@ -1,0 +1,67 @@
+//! X3: the status records by which a restore keeps its keys from signing until their review.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::cluster::{Change, ClusterState, KeyStatus, KeyStatusRecord, Record};
+use crate::{ImportId, KeyId};
+
+/// The newest status of a key, if only restores have set it.
+#[derive(Clone, Debug, Default)]
+pub struct RestoreDisabling {
+    /// The restores whose changes have the record.
+    pub import_ids: BTreeSet<ImportId>,
+    /// Whether [`ClusterState::propose_restore_hold`] made the record. Otherwise the restore has
+    /// carried a restriction over, or is of 0.2.0-alpha.2.
+    pub is_hold: bool,
+}
+
+impl ClusterState {
+    /// Returns the record that disables `key_id` for a restore.
+    ///
+    /// P10: unlike a disabling, it takes the next sequence number. So neither it nor the enabling
+    /// that follows outranks a disabling or a destruction that this state lacks.
+    pub fn propose_restore_hold(&self, key_id: KeyId) -> Record {
+        let sequence = self.get_key_statuses().get(&key_id).map_or(0, |record| record.sequence) + 1;
+        Record::KeyStatus(KeyStatusRecord { key_id, sequence, status: KeyStatus::Disabled })
+    }
+
+    /// Returns the keys that restores have disabled, and whose status no other change has set since.
+    pub fn list_restore_disablings(&self) -> BTreeMap<KeyId, RestoreDisabling> {
+        let mut disablings = BTreeMap::<_, RestoreDisabling>::new();
+        let (mut other_key_ids, mut preceded_key_ids) = (BTreeSet::new(), BTreeSet::new());
+        for signed in self.get_changes().values() {
+            let Ok(Change::Records { records, .. }) = signed.parse_body() else { continue };
+            let import_id = records.iter().find_map(|record| match record {
+                Record::Import(import) if import.is_restore => Some(import.compute_id()),
+                _ => None,
+            });
+            for record in &records {
+                let Record::KeyStatus(KeyStatusRecord { key_id, sequence, status }) = *record
+                else {
+                    continue;
+                };
+                let newest =
+                    self.get_key_statuses().get(&key_id).map_or(0, |newest| newest.sequence);
+                if newest == 1 || newest.checked_sub(1) == Some(sequence) {
+                    preceded_key_ids.insert(key_id);
+                }
+                match import_id.filter(|_| status == KeyStatus::Disabled) {
+                    _ if sequence < newest => {}
+                    Some(id) => drop(disablings.entry(key_id).or_default().import_ids.insert(id)),
+                    None => drop(other_key_ids.insert(key_id)),
+                }
+            }
+        }
+        disablings.retain(|key_id, disabling| {
+            disabling.is_hold = preceded_key_ids.contains(key_id);
+            !other_key_ids.contains(key_id)
+        });
+        disablings
+    }
+
+    /// Returns the keys whose status is only the hold of a restore.
+    pub fn list_restore_holds(&self) -> BTreeSet<KeyId> {
+        let disablings = self.list_restore_disablings().into_iter();
+        disablings.filter(|(_, disabling)| disabling.is_hold).map(|(key_id, _)| key_id).collect()
+    }
+}

@@ -1,0 +1,189 @@
+//! What a restore does with each archived key: it is destroyed, intact, in the plan, or omitted with
+//! a reason.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, ensure};
+use keymend_types::KeyId;
+use keymend_types::cluster::{
+    ClusterState, CosignerSet, FreezeTarget, KeyStatus, PolicyScope, Record,
+};
+use keymend_types::key::CertifiedRecord;
+use keymend_types::transfer::ImportEntry;
+
+use super::target::{Restrictions, Target, TargetFinder};
+use crate::approval::{describe_scope, describe_target};
+use crate::commands::import::identity::{list_equivalent_entries, list_recorded_key_ids};
+use crate::commands::import::inventory::{Condition, Inventory};
+use crate::commands::import::plan::{EntryDetails, Remarks, describe_entry};
+use crate::failure::Failure;
+use crate::output::format_list;
+
+/// Each status record stays in every copy of the cluster state.
+const MAX_DISABLED_KEY_COUNT: usize = 1000;
+
+/// The content of a plan.
+#[derive(Default)]
+pub struct Selection {
+    pub entries: Vec<ImportEntry>,
+    pub details: Vec<EntryDetails>,
+    /// The statuses and policies that the keys get.
+    pub records: Vec<Record>,
+    pub remarks: Remarks,
+    pub intact_count: usize,
+    pub destroyed_count: usize,
+}
+
+/// One key of the plan.
+struct SelectedKey {
+    entry: ImportEntry,
+    /// Those of the key's other IDs, in this cluster or the archive's.
+    restrictions: Restrictions,
+}
+
+impl Selection {
+    /// Decides on each of `keys`. `old_state` is that of their cluster, and `state` that of the restoring one.
+    pub fn select_keys(
+        keys: &[&CertifiedRecord],
+        (old_state, state): (&ClusterState, &ClusterState),
+        inventory: &Inventory,
+    ) -> Result<Self> {
+        let (mut selection, mut selected) = (Self::default(), BTreeMap::<_, SelectedKey>::new());
+        let mut finder = TargetFinder::new(old_state, state, inventory);
+        let (old_holds, holds) = (old_state.list_restore_holds(), state.list_restore_holds());
+        let old_key_ids = list_recorded_key_ids(old_state);
+        let Remarks { omissions, warnings } = &mut selection.remarks;
+        // Of the equivalent IDs of a key, the latest one is that in use.
+        let mut keys = keys.to_vec();
+        keys.sort_by_key(|key| std::cmp::Reverse(key.record.descriptor.creation_layout));
+        for key in keys {
+            let (archived_id, descriptor) = (key.record.key_id, &key.record.descriptor);
+            let name = || {
+                let entry = ImportEntry::from_original(key.clone());
+                format!("archived key_id {archived_id}, {}", describe_entry(&entry))
+            };
+            let equivalents = list_equivalent_entries(old_state, descriptor, &old_key_ids);
+            let is_destroyed = |key_id| old_state.get_key_status(key_id) == KeyStatus::Destroyed;
+            let successor = equivalents.iter().find(|other| {
+                other.descriptor.creation_layout > descriptor.creation_layout
+                    && is_destroyed(&other.key_id)
+            });
+            if let Some(successor) = successor.filter(|_| !is_destroyed(&archived_id)) {
+                warnings.push(format!("{} is destroyed as key_id {}", name(), successor.key_id));
+            }
+            let target = match successor.is_some() || is_destroyed(&archived_id) {
+                true => Target::Destroyed,
+                false => finder.find_target(key)?,
+            };
+            let (mut entry, other_ids) = match target {
+                Target::Key { entry, other_ids } => (*entry, other_ids),
+                Target::Destroyed => {
+                    selection.destroyed_count += 1;
+                    continue;
+                }
+                Target::Blocked(other) => {
+                    omissions.push(format!("{}: key_id {other} has taken its seed", name()));
+                    continue;
+                }
+            };
+            let key_id = entry.key_id;
+            if let Some(difference) = finder.describe_difference(key, &entry) {
+                warnings.push(format!("{} {difference}", name()));
+            }
+            match inventory.get_condition(state, &key_id) {
+                Condition::Unknown(reason) => {
+                    omissions.push(format!("{}: {reason}", name()));
+                    continue;
+                }
+                // An earlier plan has brought the key back, and this one will enable it.
+                Condition::Intact if holds.contains(&key_id) => entry.original = None,
+                Condition::Intact => {
+                    selection.intact_count += 1;
+                    continue;
+                }
+                Condition::Missing => {
+                    entry.original = entry.original.or_else(|| inventory.find_original(&key_id))
+                }
+            }
+            let entry = SelectedKey { entry, restrictions: Restrictions::default() };
+            let restrictions = &mut selected.entry(key_id).or_insert(entry).restrictions;
+            // In its own cluster, the key keeps the records of its ID.
+            let old_ids = equivalents.iter().map(|other| other.key_id).chain([archived_id]);
+            restrictions.add_keys(old_state, &old_holds, old_ids.filter(|other| *other != key_id));
+            restrictions.add_keys(state, &holds, other_ids);
+        }
+        selection.add_keys(selected.into_values(), (old_state, state), &holds)?;
+        Ok(selection)
+    }
+
+    /// X3, P10: each key arrives unable to sign, and only one without a restriction awaits enabling.
+    fn add_keys(
+        &mut self,
+        keys: impl Iterator<Item = SelectedKey>,
+        (old_state, state): (&ClusterState, &ClusterState),
+        holds: &BTreeSet<KeyId>,
+    ) -> Result<()> {
+        let (mut stopped_key_ids, mut namespaces) = (Vec::new(), BTreeSet::new());
+        let (mut avoidable_count, mut missing_freezes) = (0, BTreeSet::new());
+        for SelectedKey { entry, restrictions } in keys {
+            let (key_id, namespace) = (entry.key_id, entry.descriptor.namespace);
+            let is_missing = |target: &FreezeTarget| {
+                old_state.find_freeze(*target).is_some() && state.find_freeze(*target).is_none()
+            };
+            let wide_freezes = [FreezeTarget::Cluster, FreezeTarget::Namespace(namespace)];
+            missing_freezes.extend(wide_freezes.into_iter().filter(is_missing));
+            let is_stopped = restrictions.is_stopped || wide_freezes.iter().any(is_missing);
+            let (can_sign, is_held) =
+                (state.can_key_sign(&key_id, namespace), holds.contains(&key_id));
+            let awaits_enabling = !is_stopped && (can_sign || is_held);
+            if awaits_enabling {
+                self.records.push(state.propose_restore_hold(key_id));
+                avoidable_count += usize::from(can_sign);
+            } else if is_stopped && (is_held || state.get_key_status(&key_id) == KeyStatus::Enabled)
+            {
+                // The end of a freeze in this cluster must not enable the key.
+                self.records.push(state.propose_key_status(key_id, KeyStatus::Disabled));
+                avoidable_count += usize::from(!restrictions.is_stopped);
+                stopped_key_ids.push(key_id);
+            }
+            if state.get_policies(PolicyScope::Key(key_id)).is_empty() {
+                let build_policy = |cosigners: CosignerSet| {
+                    state.propose_policy(PolicyScope::Key(key_id), Some(cosigners))
+                };
+                self.records.extend(restrictions.policies.into_iter().map(build_policy));
+            }
+            namespaces.insert(namespace);
+            self.entries.push(entry);
+            self.details.push(EntryDetails { awaits_enabling, ..Default::default() });
+        }
+        let mut message = format!(
+            "restored keys must arrive unable to sign, and {avoidable_count} are too many to disable \
+             one by one; first run `keymend freeze` for their namespaces or the cluster"
+        );
+        for target in missing_freezes {
+            message += &format!(
+                ", and for {}, which the archive has as frozen",
+                describe_target(target, state)
+            );
+        }
+        ensure!(avoidable_count <= MAX_DISABLED_KEY_COUNT, Failure::Refused(message));
+        if !stopped_key_ids.is_empty() {
+            self.remarks.warnings.push(format!(
+                "{} keys were disabled or frozen under an earlier ID, and stay disabled until \
+                 `keymend key enable`: {}",
+                stopped_key_ids.len(),
+                format_list(&stopped_key_ids)
+            ));
+        }
+        for scope in namespaces.into_iter().map(PolicyScope::Namespace) {
+            if !old_state.get_policies(scope).is_empty() && state.get_policies(scope).is_empty() {
+                self.remarks.warnings.push(format!(
+                    "{} needed co-signers in the archive's cluster; run `keymend policy set` before \
+                     its keys are enabled",
+                    describe_scope(scope)
+                ));
+            }
+        }
+        Ok(())
+    }
+}
