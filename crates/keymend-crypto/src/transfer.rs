@@ -121,6 +121,15 @@ pub fn verify_sources(curve: Curve, public_key: &PointBytes, sources: &[Source])
     dispatch!(curve, G => WeightedSources::<G>::new(public_key, sources).map(drop))
 }
 
+/// Returns whether the secrets of `sources` combine to the negation of `public_key`.
+pub fn are_sources_negated(
+    curve: Curve,
+    public_key: &PointBytes,
+    sources: &[Source],
+) -> Result<bool> {
+    dispatch!(curve, G => Ok(WeightedSources::<G>::new(public_key, sources)?.is_negated))
+}
+
 /// I1: combines the `sub_shares` that `recipient` has of `sources` into its share of `public_key`.
 ///
 /// Each `salt` gives another polynomial. It must depend on all of `sources`, so that no dealer can
@@ -165,6 +174,7 @@ struct WeightedSources<G: Group> {
     public_key: G::Point,
     commitments: Vec<[G::Point; THRESHOLD]>,
     weights: Vec<G::Scalar>,
+    is_negated: bool,
 }
 
 impl<G: Group> WeightedSources<G> {
@@ -174,10 +184,12 @@ impl<G: Group> WeightedSources<G> {
             public_key: G::decode_point(public_key)?,
             commitments: commitments.collect::<Result<_>>()?,
             weights: compute_weights(sources)?,
+            is_negated: false,
         };
         let constant_term = weighted.combine_commitments(0);
         // An x-only public key does not say which of the two keys its source has.
-        if G::are_equal(&-constant_term, &weighted.public_key) {
+        weighted.is_negated = G::are_equal(&-constant_term, &weighted.public_key);
+        if weighted.is_negated {
             weighted.weights.iter_mut().for_each(|weight| *weight = -*weight);
         } else if !G::are_equal(&constant_term, &weighted.public_key) {
             return Err(Error::PublicKeyMismatch);

@@ -14,6 +14,7 @@ use miniscript::{Descriptor, DescriptorPublicKey};
 /// Returns the name and value of each address that the key at `path` and `tweak` controls.
 ///
 /// A Taproot address always commits to a tweak; without one, it is the key-path tweak of BIP 86.
+/// An imported key may already be an output key, so it has a second address.
 pub fn derive_addresses(
     descriptor: &KeyDescriptor,
     path: &[u32],
@@ -28,13 +29,16 @@ pub fn derive_addresses(
             vec![("solana", solana_address::Address::try_from(&public_key[..])?.to_string())]
         }
         Scheme::Bip340 => {
-            let output_key = TweakedPublicKey::dangerous_assume_tweaked(
-                XOnlyPublicKey::from_slice(&public_key)?,
-            );
-            vec![(
-                "bitcoin_taproot",
-                bitcoin::Address::p2tr_tweaked(output_key, network).to_string(),
-            )]
+            let mut addresses =
+                vec![("bitcoin_taproot", encode_taproot_address(&public_key, network)?)];
+            if needs_tweak && path.is_empty() && descriptor.is_imported() {
+                let root_key = derive_key(descriptor, path, Tweak::None)?.get_public_key();
+                addresses.push((
+                    "bitcoin_taproot_untweaked",
+                    encode_taproot_address(&root_key, network)?,
+                ));
+            }
+            addresses
         }
         Scheme::EcdsaSecp256k1 => {
             let key = CompressedPublicKey::from_slice(&public_key)?;
@@ -47,6 +51,11 @@ pub fn derive_addresses(
             ]
         }
     })
+}
+
+fn encode_taproot_address(output_key: &[u8], network: Network) -> Result<String> {
+    let key = TweakedPublicKey::dangerous_assume_tweaked(XOnlyPublicKey::from_slice(output_key)?);
+    Ok(bitcoin::Address::p2tr_tweaked(key, network).to_string())
 }
 
 /// Gives `xpub` the version bytes of `network`. Wallets on test networks accept only a `tpub`.

@@ -1,5 +1,6 @@
 //! Files and arguments as users write them.
 
+mod import_sources;
 mod secrets;
 
 use std::fs;

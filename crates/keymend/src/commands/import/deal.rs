@@ -65,8 +65,7 @@ impl Arguments {
             (read_key_file(&self.dealer_key)?, SourceShares::read_file(&self.shares, self.format)?);
         let verified = self.dealing.verify_plan(&dealer)?;
         self.dealing.write_dealings(context, &verified, &dealer, |entry| {
-            let share = shares.find_share(&entry.descriptor)?;
-            Ok((share.encode_identifier(entry.descriptor.scheme.get_curve()), share.secret.clone()))
+            shares.find_share(&entry.descriptor)
         })
     }
 }

@@ -19,6 +19,9 @@ use super::plan::{EntryDetails, describe_entry};
 use crate::commands::key::DEFAULT_NAMESPACE;
 use crate::table_file::{Row, Schema, read_table};
 
+/// The version bytes of an xpub, an xprv, a tpub and a tprv.
+const BIP32_VERSIONS: [u32; 4] = [0x0488_b21e, 0x0488_ade4, 0x0435_87cf, 0x0435_8394];
+
 const SCHEMA: Schema = Schema {
     required: &["scheme"],
     optional: &[
@@ -83,12 +86,16 @@ fn parse_row(
         scheme,
         creation_layout,
         public_key,
-        chain_code: chain_code
-            .unwrap_or_else(|| hash_parts("keymend/4/chain-code", &[&cluster_id.0, &public_key.0])),
+        chain_code: chain_code.unwrap_or_else(|| derive_chain_code(cluster_id, &public_key)),
         attributes: Some(Arc::new(KeyAttributes { name, imported: true, xpub_position })),
     };
     let details = EntryDetails { child_path: child_path.unwrap_or_default(), ..Default::default() };
     Ok((ImportEntry::from_descriptor(cluster_id, descriptor), details))
+}
+
+/// Returns the chain code of a key whose source has none.
+pub fn derive_chain_code(cluster_id: ClusterId, public_key: &PointBytes) -> [u8; 32] {
+    hash_parts("keymend/4/chain-code", &[&cluster_id.0, &public_key.0])
 }
 
 /// Returns the public key, its chain code if it has one, and its position in a BIP-32 tree.
@@ -98,7 +105,7 @@ fn parse_key_columns(
 ) -> Result<(PointBytes, Option<[u8; 32]>, XpubPosition)> {
     let public_key = row.parse_optional("public_key", |text| parse_point(scheme, text))?;
     let chain_code = row.parse_optional("chain_code", parse_hex_array)?;
-    let xpub = row.parse_optional("xpub", parse_xpub)?;
+    let xpub = row.parse_optional("xpub", |text| parse_xpub(scheme, text))?;
     ensure!(
         scheme != Scheme::Ed25519 || (xpub.is_none() && chain_code.is_none()),
         "an ed25519 key has no xpub and no chain_code; import each derived key as a row of its own"
@@ -140,10 +147,22 @@ pub fn compress_point(bytes: &[u8]) -> Result<PointBytes> {
     Ok(PointBytes(point.context("expected a point of secp256k1")?.serialize()))
 }
 
-/// Accepts any version bytes, because wallets use them to name an address type or a network.
-fn parse_xpub(text: &str) -> Result<(PointBytes, [u8; 32], XpubPosition)> {
+/// Wallets name a network and an address type in the `version` bytes of an extended key. Only those
+/// of BIP-32 are used for Taproot, and a `bip340` key cannot sign for the other address types.
+pub fn check_address_type(scheme: Scheme, version: &[u8]) -> Result<()> {
+    ensure!(
+        scheme != Scheme::Bip340
+            || BIP32_VERSIONS.iter().any(|known| known.to_be_bytes() == version),
+        "the prefix of this extended key, like that of a ypub or zpub, names addresses that are not \
+         Taproot, and a bip340 key cannot sign for them; import it as ecdsa-secp256k1"
+    );
+    Ok(())
+}
+
+fn parse_xpub(scheme: Scheme, text: &str) -> Result<(PointBytes, [u8; 32], XpubPosition)> {
     let bytes = decode_extended_key(text)?;
     ensure!(bytes[45] != 0, "this is an extended PRIVATE key; a manifest has public keys only");
+    check_address_type(scheme, &bytes[..4])?;
     let point = PointBytes(bytes[45..].try_into()?);
     validate_public_key(Curve::Secp256k1, &point)?;
     Ok((point, bytes[13..45].try_into()?, bytes[4..13].try_into()?))

@@ -22,6 +22,7 @@ use serde::Serialize;
 use super::plan::{DealingFile, KeyDealing, Plan, PlanArguments, describe_entry, hash_recipients};
 use super::progress::{find_silent_voters, update_progress};
 use super::session::{collect_import_keys, connect_client, erase_import_keys};
+use super::source::check_parity;
 use crate::context::Context;
 use crate::failure::Failure;
 
@@ -145,6 +146,11 @@ impl Arguments {
             let arguments =
                 ImportArguments { import_id, entry, proof: tree.build_proof(offset), dealings };
             arguments.verify_public_key()?;
+            check_parity(
+                client.get_cluster_state().get_cluster_id(),
+                &arguments,
+                &plan.details[offset],
+            )?;
             Ok(arguments)
         };
         let offsets = (0..plan.entries.len()).into_par_iter();

@@ -7,19 +7,25 @@ use std::path::Path;
 use alloy_primitives::U256;
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use bitcoin::bip32::{DerivationPath, Xpriv};
-use bitcoin::secp256k1::Secp256k1;
+use bitcoin::secp256k1::constants::CURVE_ORDER;
+use bitcoin::secp256k1::{Parity, Secp256k1, SecretKey, XOnlyPublicKey};
+use bitcoin::taproot::TapTweakHash;
 use clap::ValueEnum;
-use keymend_api::parse_hex;
+use keymend_api::{parse_hex, quote_path};
 use keymend_crypto::identity::SigningKey;
-use keymend_crypto::transfer::{Identifier, compute_public_key};
-use keymend_crypto::{Curve, SecretScalar};
+use keymend_crypto::transfer::{Identifier, are_sources_negated, compute_public_key};
+use keymend_crypto::{Curve, Scheme, SecretScalar};
+use keymend_types::ClusterId;
 use keymend_types::encoding::parse_hex_array;
 use keymend_types::key::KeyDescriptor;
+use keymend_types::transfer::ImportArguments;
 use serde::Deserialize;
 
-use super::manifest::{compress_point, decode_extended_key};
+use super::manifest::{check_address_type, compress_point, decode_extended_key, derive_chain_code};
+use super::plan::EntryDetails;
 use crate::table_file::{Row, Schema, read_table};
 
+const TAPROOT_CIPHERSUITE: &str = "FROST-secp256k1-SHA256-TR-v1";
 const XPRV_VERSION: [u8; 4] = [0x04, 0x88, 0xad, 0xe4];
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -45,24 +51,35 @@ type KeyCoordinate = [u8; 32];
 
 /// A dealer's part of one key, which can be the whole key.
 #[derive(Debug, PartialEq)]
-pub struct SourceShare {
+struct SourceShare {
     /// The evaluation point of a Shamir share.
-    pub index: Option<U256>,
-    pub secret: SecretScalar,
-    /// The chain code, if the source has one.
-    pub chain_code: Option<[u8; 32]>,
+    index: Option<U256>,
+    secret: SecretScalar,
+    /// The version bytes and the chain code, if the source is an extended key.
+    extension: Option<([u8; 4], [u8; 32])>,
+    /// The sign of the public key, if the source may have applied the tweak of BIP 86.
+    taproot_parity: Option<Parity>,
 }
 
 impl SourceShare {
     fn new(index: Option<U256>, secret: SecretScalar) -> Self {
-        Self { index, secret, chain_code: None }
+        Self { index, secret, extension: None, taproot_parity: None }
     }
 
-    pub fn encode_identifier(&self, curve: Curve) -> Option<Identifier> {
-        self.index.map(|index| match curve {
-            Curve::Ed25519 => index.to_le_bytes(),
-            Curve::Secp256k1 => index.to_be_bytes(),
-        })
+    /// Libraries keep indexes, and clamped Ed25519 scalars, that exceed the group order.
+    fn reduce_values(&self, curve: Curve) -> Result<(Option<Identifier>, SecretScalar)> {
+        let reduce_ed25519 =
+            |bytes| curve25519_dalek::Scalar::from_bytes_mod_order(bytes).to_bytes();
+        let identifier = self.index.map(|index| match curve {
+            Curve::Ed25519 => reduce_ed25519(index.to_le_bytes()),
+            Curve::Secp256k1 => (index % U256::from_be_bytes(CURVE_ORDER)).to_be_bytes(),
+        });
+        ensure!(identifier != Some([0; 32]), "the index is a multiple of the group order");
+        let secret = match curve {
+            Curve::Ed25519 => SecretScalar::from_bytes(reduce_ed25519(*self.secret.expose_bytes())),
+            Curve::Secp256k1 => self.secret.clone(),
+        };
+        Ok((identifier, secret))
     }
 }
 
@@ -77,7 +94,7 @@ impl SourceShares {
         let rows = match format {
             Format::Shamir => read_rows(&["public_key", "index", "share"], &[], parse_shamir_row),
             Format::Additive => read_rows(&["public_key", "share"], &[], parse_additive_row),
-            Format::Frost => read_key_packages(path).with_context(|| format!("{path:?}")),
+            Format::Frost => read_key_packages(path).with_context(|| quote_path(path)),
             Format::PrivateKey => read_rows(&["private_key"], &[], parse_private_key_row),
             Format::Xprv => read_rows(&["xprv"], &["path"], parse_xprv_row),
             Format::Ed25519Seed => read_rows(&["seed"], &[], parse_seed_row),
@@ -99,17 +116,66 @@ impl SourceShares {
         Ok(Self(shares))
     }
 
-    /// Returns the share of the key of `descriptor`.
-    pub fn find_share(&self, descriptor: &KeyDescriptor) -> Result<&SourceShare> {
-        let coordinate =
-            get_coordinate(descriptor.public_key.as_slice(descriptor.scheme.get_curve()));
-        let share = self.0.get(&coordinate).context("the file has no share of this key")?;
-        ensure!(
-            share.chain_code.is_none_or(|chain_code| chain_code == descriptor.chain_code),
-            "the xprv has another chain code than the manifest, so its children would change"
-        );
-        Ok(share)
+    /// Returns the identifier and the share of the key of `descriptor`.
+    pub fn find_share(
+        &self,
+        descriptor: &KeyDescriptor,
+    ) -> Result<(Option<Identifier>, SecretScalar)> {
+        let (scheme, curve) = (descriptor.scheme, descriptor.scheme.get_curve());
+        let coordinate = get_coordinate(descriptor.public_key.as_slice(curve));
+        let Some(share) = self.0.get(&coordinate) else {
+            let share = (scheme == Scheme::Bip340).then(|| self.remove_tweak(&coordinate));
+            return share
+                .flatten()
+                .context("the file has no share of this key")?
+                .reduce_values(curve);
+        };
+        if let Some((version, chain_code)) = share.extension {
+            check_address_type(scheme, &version)?;
+            ensure!(
+                chain_code == descriptor.chain_code,
+                "the xprv has another chain code than the manifest, so its children would change"
+            );
+        }
+        share.reduce_values(curve)
     }
+
+    /// Returns a share of `internal_key`, if the file has one of its BIP-86 output key, as the DKG
+    /// of frost-secp256k1-tr returns it. A constant added to each Shamir share is added to the key.
+    fn remove_tweak(&self, internal_key: &KeyCoordinate) -> Option<SourceShare> {
+        let internal_key = XOnlyPublicKey::from_slice(internal_key).ok()?;
+        let tweak = TapTweakHash::from_key_and_tweak(internal_key, None).to_scalar();
+        let (output_key, parity) =
+            internal_key.add_tweak(&Secp256k1::verification_only(), &tweak).ok()?;
+        let share = self.0.get(&output_key.serialize())?;
+        let secret = SecretKey::from_slice(share.secret.expose_bytes()).ok()?;
+        let negated = if share.taproot_parity? == parity { secret.negate() } else { secret };
+        let secret = negated.add_tweak(&tweak).ok()?.negate().secret_bytes();
+        Some(SourceShare::new(share.index, SecretScalar::from_bytes(secret)))
+    }
+}
+
+/// Refuses dealings of the negated key, unless neither an address nor a child depends on the sign.
+pub fn check_parity(
+    cluster_id: ClusterId,
+    arguments: &ImportArguments,
+    details: &EntryDetails,
+) -> Result<()> {
+    let KeyDescriptor { scheme, public_key, chain_code, .. } = &arguments.entry.descriptor;
+    let has_unchecked_children =
+        *chain_code != derive_chain_code(cluster_id, public_key) && details.child_path.is_empty();
+    if *scheme == Scheme::Bip340 && !has_unchecked_children {
+        return Ok(());
+    }
+    let dealings = arguments.dealings.iter();
+    let sources: Vec<_> = dealings.map(|signed| (signed.identifier, &signed.dealing)).collect();
+    ensure!(
+        !are_sources_negated(scheme.get_curve(), public_key, &sources)?,
+        "the shares are those of the negated public key (on secp256k1, with the other first byte), \
+         so its addresses or children would change; propose a corrected manifest. If a bip340 \
+         source derives its children from the listed key, add child_path and child_public_key"
+    );
+    Ok(())
 }
 
 fn get_coordinate(encoding: &[u8]) -> KeyCoordinate {
@@ -176,18 +242,22 @@ fn parse_xprv_row(row: &Row) -> Result<(KeyCoordinate, SourceShare)> {
     let parse_xprv = |text: &str| {
         let mut bytes = decode_extended_key(text)?;
         ensure!(bytes[45] == 0, "expected an extended private key, got a public one");
+        let version = bytes[..4].try_into()?;
         bytes[..4].copy_from_slice(&XPRV_VERSION);
-        Xpriv::decode(&bytes).map_err(|_| anyhow!("the private key is out of range"))
+        Ok((
+            version,
+            Xpriv::decode(&bytes).map_err(|_| anyhow!("the private key is out of range"))?,
+        ))
     };
     let parse_path = |text: &str| {
         text.parse::<DerivationPath>().map_err(|_| anyhow!("expected a path such as m/84'/0'/0'"))
     };
     let path = row.parse_optional("path", parse_path)?.unwrap_or_default();
-    let key =
-        row.parse_required("xprv", parse_xprv)?.derive_priv(&Secp256k1::signing_only(), &path)?;
+    let (version, parent) = row.parse_required("xprv", parse_xprv)?;
+    let key = parent.derive_priv(&Secp256k1::signing_only(), &path)?;
     let secret = SecretScalar::from_bytes(key.private_key.secret_bytes());
     let (coordinate, share) = describe_whole_key(Curve::Secp256k1, secret)?;
-    Ok((coordinate, SourceShare { chain_code: Some(key.chain_code.to_bytes()), ..share }))
+    Ok((coordinate, SourceShare { extension: Some((version, key.chain_code.to_bytes())), ..share }))
 }
 
 /// The fields of `frost_core::keys::KeyPackage` that an import needs.
@@ -235,14 +305,19 @@ fn parse_key_package(package: &KeyPackage) -> Result<(KeyCoordinate, SourceShare
     let identifier = *parse_secret(&package.identifier).context("identifier")?.expose_bytes();
     let index = match package.header.ciphersuite.as_str() {
         "FROST-ED25519-SHA512-v1" => U256::from_le_bytes(identifier),
-        "FROST-secp256k1-SHA256-v1" | "FROST-secp256k1-SHA256-TR-v1" => {
-            U256::from_be_bytes(identifier)
-        }
+        "FROST-secp256k1-SHA256-v1" | TAPROOT_CIPHERSUITE => U256::from_be_bytes(identifier),
         _ => bail!(
             "expected the ciphersuite of frost-ed25519, frost-secp256k1 or frost-secp256k1-tr"
         ),
     };
     let secret = parse_secret(&package.signing_share).context("signing_share")?;
     let coordinate = parse_coordinate(&package.verifying_key).context("verifying_key")?;
-    Ok((coordinate, SourceShare::new(Some(index), secret)))
+    let is_odd =
+        matches!(parse_hex(&package.verifying_key)?.split_last_chunk::<32>(), Some(([3], _)));
+    let taproot_parity = (package.header.ciphersuite == TAPROOT_CIPHERSUITE).then_some(if is_odd {
+        Parity::Odd
+    } else {
+        Parity::Even
+    });
+    Ok((coordinate, SourceShare { taproot_parity, ..SourceShare::new(Some(index), secret) }))
 }
