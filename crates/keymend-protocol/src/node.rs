@@ -191,6 +191,13 @@ impl Node {
         self.context.write_cluster_state(WriteOwner::None);
     }
 
+    /// D1: finds out whether the key of a damaged record has moved away, for [`Self::can_erase_damage`].
+    pub fn check_damaged_key(&mut self, key_id: KeyId) {
+        if self.context.state == NodeState::Serving {
+            self.reconciler.check_damaged_key(&mut self.context, key_id);
+        }
+    }
+
     /// Returns the next output.
     pub fn poll_action(&mut self) -> Option<Action> {
         self.dispatch_events();

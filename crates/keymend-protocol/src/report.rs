@@ -128,6 +128,9 @@ impl NodeView<'_> {
         if self.context.is_key_destroyed(key_id) {
             return self.context.can_erase_key(key_id);
         }
+        if self.reconciler.has_damaged_key_moved(self.context, key_id) {
+            return true;
+        }
         // A key that no peer lists has no task either, so the state alone proves nothing.
         let state = self.reconciler.get_key_state(self.context, key_id);
         self.get_key_presence(key_id) == KeyPresence::Present

@@ -162,6 +162,12 @@ impl RateLimiter {
     pub(crate) fn consume_units(&mut self, unit_count: usize, rate: u32) {
         self.next_admission_ns += unit_count as u64 * 1_000_000_000 / u64::from(rate.max(1));
     }
+
+    /// Reverts the charge for one admitted unit that caused no work.
+    pub(crate) fn refund_unit(&mut self, rate: u32) {
+        let cost_ns = 1_000_000_000 / u64::from(rate.max(1));
+        self.next_admission_ns = self.next_admission_ns.saturating_sub(cost_ns);
+    }
 }
 
 /// A timeout of 4 times the recent duration of an operation, so that load does not cause retries.

@@ -202,6 +202,10 @@ impl Sweep {
             let verified_holders: BTreeSet<_> =
                 health::list_verified_holders(context, reconciler, settled).collect();
             pass.counts.awaiting_move += 1;
+            // L4: the other holders in a retired layout may compare no inventories with this node.
+            if !self.active_layouts.contains(&settled.id.layout) {
+                context.emit_event(Event::KeySuspected { sender: context.id, key_id });
+            }
             let is_stalled = self.finished.layout == pass.counts.layout
                 && self.finished_at - self.progressed_at > MOVE_STALL_TIMEOUT;
             // The seed spreads the moves, and so their rate limit, evenly over the holders.

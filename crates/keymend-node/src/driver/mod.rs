@@ -205,6 +205,7 @@ impl Driver {
                 }
             }
             Event::DamageRetained { mut key_ids, reply } => {
+                key_ids.iter().for_each(|key_id| self.node.check_damaged_key(*key_id));
                 key_ids.retain(|key_id| self.node.can_erase_damage(key_id));
                 drop(reply.send(key_ids));
             }

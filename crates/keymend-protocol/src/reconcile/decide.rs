@@ -96,7 +96,8 @@ impl Task {
                 let has_confirmed = |holder: &NodeId| {
                     self.views.get(holder).is_some_and(|view| view.get_floor() >= Some(version))
                 };
-                let erases_share = entry.get_committed().any(|held| held.id < version);
+                let erases_share =
+                    self.has_damaged_record || entry.get_committed().any(|held| held.id < version);
                 if is_settled
                     && (!erases_share || certified.record.holders.iter().all(has_confirmed))
                 {

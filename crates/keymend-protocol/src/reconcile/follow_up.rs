@@ -82,7 +82,10 @@ impl Reconciler {
             if is_needed {
                 key.kept_at = now;
             }
-            if now - key.kept_at > PREPARED_TIMEOUT && !context.keys.is_writing(&key_id) {
+            // L4: a drain ends the wait for a silent holder.
+            let is_drained = !is_needed && context.needs_move(&top.record);
+            let unneeded_at = if is_drained { key.changed_at } else { key.kept_at };
+            if now - unneeded_at > PREPARED_TIMEOUT && !context.keys.is_writing(&key_id) {
                 context.write_entry(
                     key_id,
                     |entry| entry.drop_prepared_versions(0),

@@ -147,6 +147,7 @@ impl Reconciler {
     pub(crate) fn exchange_inventories(&mut self, context: &mut Context) {
         let has_completed = self.update_has_completed(context);
         self.report_ranges(context, true);
+        self.review_task_order(context);
         context.links.range_senders =
             self.range_pass.iter().flat_map(RangePass::list_awaited_helpers).collect();
         let may_lack_keys = self.may_lack_keys(context);

@@ -6,6 +6,7 @@
 //! [`decide`]s what to repair (R6). A blank node first repairs whole [`ranges`] of keys.
 
 mod abandon;
+mod damage;
 mod decide;
 mod follow_up;
 mod input;
@@ -104,6 +105,8 @@ pub(crate) struct Reconciler {
     /// The lifted layouts in which peers have listed versions.
     ignored_layouts: BTreeSet<LayoutId>,
     round_count: u64,
+    /// D1: the keys with a damaged record whose move to other holders all 5 of those have confirmed.
+    moved_damaged_keys: BTreeSet<KeyId>,
     /// The keys with a version that has not settled.
     unsettled: BTreeMap<KeyId, follow_up::UnsettledKey>,
     /// The last of them that a tick took up. The next tick continues after it.

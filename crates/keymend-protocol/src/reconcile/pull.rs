@@ -152,6 +152,12 @@ impl Reconciler {
         for (key_id, versions) in keys {
             self.handle_listing(context, peer, key_id, versions, is_first_pull);
         }
+        // L4: no peer lists a key to its former holder, which only sees the key disappear.
+        for key_id in &missing_keys {
+            if context.find_settled(key_id).is_some_and(|held| context.needs_move(&held.record)) {
+                self.check_key_for(context, peer, *key_id);
+            }
+        }
         let inventory = self.inventories.entry(peer).or_default();
         (inventory.may_lack_keys, inventory.has_completed) = (may_lack_keys, page.has_completed);
         let known = &inventory.missing_keys;

@@ -52,6 +52,10 @@ pub(super) struct TaskQueue {
     /// Whether the window has filled, and has not yet fallen to its refill threshold.
     is_draining: bool,
     pub(super) rate_limiter: RateLimiter,
+    /// The cell peers that were live at the last review of the order.
+    live_peers: BTreeSet<NodeId>,
+    /// The first task whose position may predate `live_peers`.
+    next_reordered_key: Option<KeyId>,
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -163,10 +167,7 @@ impl Reconciler {
             .cluster
             .get_newest_layout()
             .map(|placement| placement.select_holders(key_id.get_seed()));
-        let is_live = |holder: &NodeId| {
-            context.is_responsive(*holder)
-                && !self.inventories.get(holder).is_some_and(|inventory| inventory.may_lack_keys)
-        };
+        let is_live = |holder: &NodeId| self.is_holder_live(context, *holder);
         let position = QueuePosition {
             deferred_at,
             live_holder_count: holders.into_iter().flatten().filter(is_live).count(),
@@ -177,6 +178,35 @@ impl Reconciler {
         self.schedule_task_slice(context);
     }
 
+    fn is_holder_live(&self, context: &Context, holder: NodeId) -> bool {
+        context.is_responsive(holder)
+            && !self.inventories.get(&holder).is_some_and(|inventory| inventory.may_lack_keys)
+    }
+
+    /// Starts to compute the positions of the queued tasks again, if other peers are live now.
+    pub(super) fn review_task_order(&mut self, context: &Context) {
+        let peers = context.links.get_cell_peers().iter().copied();
+        let live_peers = peers.filter(|peer| self.is_holder_live(context, *peer)).collect();
+        if self.queue.live_peers != live_peers {
+            (self.queue.live_peers, self.queue.next_reordered_key) = (live_peers, Some(KeyId::MIN));
+        }
+    }
+
+    fn reorder_task_slice(&mut self, context: &mut Context) {
+        let Some(start) = self.queue.next_reordered_key else { return };
+        let mut tasks = self.tasks.range(start..);
+        let positions: Vec<_> = (tasks.by_ref().take(context.limits.started_tasks_per_slice))
+            .filter_map(|(_, task)| match task.phase {
+                Phase::Queued(position) => Some(position),
+                _ => None,
+            })
+            .collect();
+        self.queue.next_reordered_key = tasks.next().map(|(key_id, _)| *key_id);
+        for QueuePosition { key_id, is_unrequested, deferred_at, .. } in positions {
+            self.insert_task(context, key_id, !is_unrequested, deferred_at);
+        }
+    }
+
     pub(super) fn schedule_task_slice(&mut self, context: &mut Context) {
         if !std::mem::replace(&mut self.queue.is_slice_scheduled, true) {
             context.start_timer(SLICE_INTERVAL, RecoveryTimer::TaskSlice);
@@ -185,6 +215,7 @@ impl Reconciler {
 
     pub(super) fn start_task_slice(&mut self, context: &mut Context) {
         self.promote_listed_tasks(context);
+        self.reorder_task_slice(context);
         let window = self.traffic.get_window(context).min(context.limits.recovery_window);
         for _ in 0..context.limits.started_tasks_per_slice {
             let next = self.queue.find_next_task(window);
@@ -195,10 +226,12 @@ impl Reconciler {
                 break;
             };
             if let Some(rate) = self.max_repair_rate
-                && self.get_key_state(context, &key_id) == KeyState::Pending
-                && self.queue.rate_limiter.try_acquire(context.time.monotonic, rate).is_err()
+                && self.get_key_state(context, &key_id) != KeyState::Recovered
             {
-                break;
+                if self.queue.rate_limiter.try_acquire(context.time.monotonic, rate).is_err() {
+                    break;
+                }
+                self.update_task(key_id, |task| task.has_unused_rate_unit = true);
             }
             self.start_task_round(context, key_id);
         }

@@ -115,6 +115,7 @@ impl Reconciler {
         result: Result<HeldVersion, BlockReason>,
     ) {
         let Some(task) = self.tasks.get_mut(&key_id) else { return };
+        task.has_unused_rate_unit = false;
         task.repairs.reserve_exact(1);
         task.repairs.push((version, result.clone()));
         match (&task.phase, result) {
@@ -198,6 +199,7 @@ impl Reconciler {
         block_reason: Option<BlockReason>,
     ) {
         let entry = context.keys.get_entry(&key_id).cloned().unwrap_or_default();
+        self.note_moved_damage(key_id, &entry);
         let Some(task) = self.tasks.get(&key_id) else { return };
         let lacks_quorum = |(version, known): (&VersionId, &CertifiedRecord)| {
             task.find_silent_holder(known, context.id).is_none()
@@ -264,6 +266,12 @@ impl Reconciler {
         let now = context.get_now();
         let Some(task) = self.tasks.get_mut(&key_id) else { return };
         task.repairs.clear();
+        // R9: keys that cannot be repaired must not use up the rate of the others.
+        if let (true, Some(rate)) =
+            (std::mem::take(&mut task.has_unused_rate_unit), self.max_repair_rate)
+        {
+            self.queue.rate_limiter.refund_unit(rate);
+        }
         let Some(state) = state.filter(|_| !task.is_outdated) else {
             return self.enqueue_task(context, key_id, false);
         };

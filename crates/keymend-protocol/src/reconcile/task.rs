@@ -52,6 +52,10 @@ pub(super) struct Task {
     pub(super) release: Release,
     /// The results of this round's repairs.
     pub(super) repairs: Vec<(VersionId, Result<HeldVersion, BlockReason>)>,
+    /// D1: whether the store has a damaged record of the key, which can be a share.
+    pub(super) has_damaged_record: bool,
+    /// R9: whether this round has used a unit of `max_repair_rate`, and started no repair for it.
+    pub(super) has_unused_rate_unit: bool,
     /// Whether a repaired share is stored and the key has not yet been reported `recovered`.
     pub(super) has_unreported_repair: bool,
     /// R5: the helpers whose answers for this key failed a check within a range.
@@ -115,6 +119,8 @@ impl Task {
             concluded_state_tag: 0,
             release: Release::Undecided,
             repairs: Vec::new(),
+            has_damaged_record: false,
+            has_unused_rate_unit: false,
             has_unreported_repair: false,
             failed_helpers: None,
         }

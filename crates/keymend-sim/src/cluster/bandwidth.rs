@@ -11,7 +11,7 @@ const FRAME_OVERHEAD_BYTES: usize = 26;
 
 #[derive(Default)]
 pub(super) struct Interface {
-    mbit_s: Option<u32>,
+    kbit_s: Option<u32>,
     /// When the outgoing and the incoming queue become empty.
     drained_at: [Duration; 2],
     received_bytes: usize,
@@ -20,7 +20,12 @@ pub(super) struct Interface {
 impl Cluster {
     /// Limits the frames of `node_id` to `mbit_s` each way, also on its later machines.
     pub fn set_bandwidth(&mut self, node_id: NodeId, mbit_s: Option<u32>) {
-        self.network.interfaces.entry(node_id).or_default().mbit_s = mbit_s;
+        self.set_bandwidth_kbit_s(node_id, mbit_s.map(|mbit_s| 1000 * mbit_s));
+    }
+
+    /// Like [`Self::set_bandwidth`], for links below 1 Mbit/s.
+    pub fn set_bandwidth_kbit_s(&mut self, node_id: NodeId, kbit_s: Option<u32>) {
+        self.network.interfaces.entry(node_id).or_default().kbit_s = kbit_s;
     }
 
     /// Returns the bytes of all frames that were sent to `node_id`.
@@ -40,10 +45,10 @@ impl Cluster {
         let mut arrival = now;
         for (direction, node_id) in [sender, recipient].into_iter().enumerate() {
             let interface = self.network.interfaces.entry(node_id).or_default();
-            if let Some(mbit_s) = interface.mbit_s {
+            if let Some(kbit_s) = interface.kbit_s {
                 let drained_at = &mut interface.drained_at[direction];
                 *drained_at =
-                    now.max(*drained_at) + Duration::from_micros(8 * byte_count as u64) / mbit_s;
+                    now.max(*drained_at) + Duration::from_millis(8 * byte_count as u64) / kbit_s;
                 arrival = arrival.max(*drained_at);
             }
         }

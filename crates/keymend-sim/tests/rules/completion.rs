@@ -83,3 +83,54 @@ fn nodes_that_lost_their_stores_do_not_complete_each_others_recovery() {
         assert_eq!((recovery.is_complete, recovery.unheard_peers), (false, vec![first, second]));
     }
 }
+
+/// Each delay leaves the creations in another round.
+#[test]
+fn layout_is_retired_after_two_nodes_die_during_creations() {
+    for delay_ms in (2..20).step_by(2) {
+        let mut cluster = Cluster::with_node_count(7);
+        let dead = [NodeId(1), NodeId(2)];
+        for node_id in cluster.list_nodes() {
+            let request = cluster.create_key_request(Scheme::Ed25519);
+            cluster.send_request(node_id, request);
+        }
+        cluster.run_for(SECOND * delay_ms / 1000);
+        dead.into_iter().for_each(|node_id| cluster.destroy_node(node_id));
+        cluster.run_for(65 * SECOND);
+        let added = [(); 2].map(|()| cluster.add_node());
+        cluster.change_layout(&added, &dead);
+        assert!(cluster.run_until(20 * SECOND, can_retire), "delay_ms {delay_ms}");
+    }
+}
+
+#[test]
+fn layout_is_retired_after_two_added_nodes_that_never_started_are_drained() {
+    let (mut cluster, ..) = start_with_key(6);
+    let added = [(); 6].map(|()| cluster.add_node());
+    added[..2].iter().for_each(|node_id| cluster.destroy_node(*node_id));
+    cluster.change_layout(&added, &[]);
+    cluster.run_for(2 * SECOND);
+    cluster.change_layout(&[], &added[..2]);
+    cluster.wait_until("nothing blocks the retirement", can_retire);
+}
+
+mod known_issues {
+    use keymend_protocol::api::KeyState;
+
+    use super::*;
+
+    /// R6 needs 3 other holders for `recovered`, and R8 must not wait for 2 nodes that are down.
+    #[test]
+    #[should_panic(expected = "known issue: a complete node shows a stored key as pending")]
+    fn complete_node_has_no_pending_key() {
+        let (mut cluster, _, key_id, [node, _, _, first, second]) = start_with_key(5);
+        [first, second].into_iter().for_each(|node_id| cluster.crash_node(node_id));
+        cluster.restart_node(node);
+        cluster.run_for(5 * SECOND);
+        assert!(
+            !get_recovery(&cluster, node).is_complete
+                || get_key_state(&cluster, node, key_id) != KeyState::Pending,
+            "known issue: a complete node shows a stored key as pending"
+        );
+    }
+}

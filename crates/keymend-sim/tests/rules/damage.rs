@@ -1,6 +1,7 @@
 //! D1: the keys whose damaged records a store may erase.
 
 use keymend_protocol::cluster::KeyStatus;
+use keymend_sim::Cluster;
 
 use crate::support::*;
 
@@ -39,4 +40,31 @@ fn older_share_does_not_make_damage_erasable() {
     cluster.wait_until("the key is recovered", |cluster| {
         cluster.get_node(holders[0]).can_erase_damage(&key_id)
     });
+}
+
+/// V1: the damaged record may be a share of the old version, so all 5 new holders must confirm the move.
+#[test]
+fn damage_of_a_key_that_has_moved_away_is_erasable() {
+    for is_retired in [false, true] {
+        let (mut cluster, _, key_id, [former, silent, ..]) = start_with_key(7);
+        cluster.crash_node(former);
+        cluster.corrupt_entry(former, key_id);
+        cluster.change_layout(&[], &[former]);
+        cluster.run_for(20 * SECOND);
+        if is_retired {
+            cluster.retire_old_layouts();
+        }
+        cluster.crash_node(silent);
+        cluster.restart_node(former);
+        let poll_damage = |cluster: &mut Cluster| {
+            (0..5).any(|_| {
+                cluster.with_node(former, |node| node.check_damaged_key(key_id));
+                cluster.run_for(5 * SECOND);
+                cluster.get_node(former).can_erase_damage(&key_id)
+            })
+        };
+        assert!(!poll_damage(&mut cluster), "is_retired {is_retired}");
+        cluster.restart_node(silent);
+        assert!(poll_damage(&mut cluster), "is_retired {is_retired}");
+    }
 }

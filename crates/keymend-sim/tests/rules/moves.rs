@@ -213,3 +213,43 @@ fn restored_former_holder_does_not_repeat_the_move_of_an_unrecoverable_key() {
     assert_eq!(*plans.borrow(), []);
     assert_eq!(list_versions(&cluster, old_holders[0], key_id), [(1, Settled)]);
 }
+
+/// The backup of `former` predates the move, and no node starts a move any more.
+#[test]
+fn restored_former_holder_erases_its_share_while_moves_are_paused() {
+    for is_retired in [false, true] {
+        let (mut cluster, _, key_id, [former, ..]) = start_with_key(7);
+        let backup = cluster.snapshot_disk(former);
+        cluster.change_layout(&[], &[former]);
+        cluster.wait_until("the key has moved", |cluster| {
+            has_only_forwarding_record(cluster, former, key_id)
+        });
+        if is_retired {
+            cluster.retire_old_layouts();
+        }
+        set_move_rate(&mut cluster, 1, 0);
+        cluster.run_for(SECOND);
+        cluster.restore_disk(former, &backup);
+        cluster.submit_changes(former, &cluster.list_changes());
+        let is_erased = |cluster: &Cluster| list_shares(cluster, former, key_id).is_empty();
+        assert!(cluster.run_until(5 * SECOND, is_erased), "is_retired {is_retired}");
+    }
+}
+
+/// Each request makes the former holder erase one share, so its moves never seem to stall.
+#[test]
+fn former_holder_erases_all_shares_while_it_receives_requests() {
+    let mut cluster = Cluster::with_node_count(6);
+    let keys: Vec<_> = (0..60).map(|_| cluster.create_key(Scheme::Ed25519)).collect();
+    let former = NodeId(6);
+    cluster.run_for(SECOND);
+    cluster.crash_node(former);
+    cluster.change_layout(&[], &[former]);
+    cluster.run_for(20 * SECOND);
+    cluster.restart_node(former);
+    for key in keys.iter().filter(|key| key.record.holders.contains(&former)).take(10) {
+        cluster.send_sign_request(former, key);
+        cluster.run_for(SECOND);
+    }
+    assert_eq!(cluster.get_node(former).get_status().keys.held, 0);
+}

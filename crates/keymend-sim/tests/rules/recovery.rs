@@ -349,3 +349,51 @@ fn empty_inventories_of_blank_peers_do_not_complete_a_recovery() {
         assert_eq!((recovery.is_complete, recovery.unheard_peers), (false, vec![first, second]));
     }
 }
+
+/// Starts `node_count` nodes that repair 10 keys per second, each by itself, and returns 60 keys.
+fn start_with_slow_repairs(node_count: u32) -> (Cluster, Vec<KeyId>) {
+    let options =
+        ClusterOptions { node_count, max_repair_rate: Some(10), ..ClusterOptions::default() };
+    let mut cluster = Cluster::start(options);
+    let key_ids = create_keys(&mut cluster, 60);
+    cluster.set_frame_hook(|_, _, frame| {
+        RepairPath::PerKey.edit_message(&mut frame.message);
+        Verdict::Deliver
+    });
+    (cluster, key_ids)
+}
+
+/// R9
+#[test]
+fn repair_rate_applies_to_keys_that_were_blocked() {
+    let (mut cluster, key_ids) = start_with_slow_repairs(5);
+    let (node, helpers) = (NodeId(1), [NodeId(2), NodeId(3)]);
+    helpers.into_iter().for_each(|helper| cluster.crash_node(helper));
+    cluster.replace_node(node);
+    cluster.wait_until("all keys are blocked", |cluster| {
+        get_recovery(cluster, node).blocked == key_ids.len()
+    });
+    helpers.into_iter().for_each(|helper| cluster.restart_node(helper));
+    cluster.run_for(3 * SECOND);
+    let repaired_count = get_recovery(&cluster, node).repaired;
+    assert!((20..=32).contains(&repaired_count), "{repaired_count}");
+}
+
+/// R9
+#[test]
+fn second_loss_reorders_the_queued_repairs() {
+    let (mut cluster, key_ids) = start_with_slow_repairs(8);
+    let (node, down) = (NodeId(1), NodeId(2));
+    cluster.replace_node(node);
+    cluster.wait_until("a key is repaired", |cluster| get_recovery(cluster, node).repaired > 0);
+    cluster.crash_node(down);
+    cluster.run_for(SECOND * 5 / 4);
+    let early_count = list_repaired_keys(&cluster, node).len();
+    cluster
+        .wait_until("the recovery is complete", |cluster| get_recovery(cluster, node).is_complete);
+    let order = list_repaired_keys(&cluster, node);
+    assert!(order.len() < key_ids.len());
+    let is_at_risk = |key_id: &&KeyId| cluster.get_holders(**key_id).contains(&down);
+    let later: Vec<_> = order[early_count..].iter().skip_while(is_at_risk).collect();
+    assert!(later.len() > 3 && !later.iter().any(is_at_risk));
+}
