@@ -27,7 +27,11 @@ pub struct SalvageReport {
     pub salvaged_key_count: usize,
     /// The records of the source that are unreadable or fail authentication.
     pub damaged_record_count: usize,
-    /// Whether the node's own share file had damaged records, and was set aside with them.
+    /// The blocks of the source that read as zeros, which can be misread records.
+    pub zeroed_block_count: usize,
+    /// Why each file of the source that is unreadable or foreign was skipped.
+    pub file_errors: Vec<String>,
+    /// Whether the node's own share file had damaged records or zeros, and was set aside with them.
     pub has_set_file_aside: bool,
     /// The keys whose record in the source does not verify, with the reason.
     pub invalid_keys: BTreeMap<KeyId, String>,
@@ -58,7 +62,11 @@ pub fn salvage_shares(
     let (mut source_keys, mut salvaged_keys) = (BTreeSet::new(), BTreeSet::new());
     let mut report = SalvageReport::default();
     for file in source_files {
+        let Ok(file) = file.map_err(|error| report.file_errors.push(error.to_string())) else {
+            continue;
+        };
         report.damaged_record_count += file.damaged_record_count;
+        report.zeroed_block_count += file.zeroed_block_count;
         for (key, value) in file.values {
             let key_id = KeyId(key);
             source_keys.insert(key_id);
@@ -82,8 +90,8 @@ pub fn salvage_shares(
     }
     (report.source_key_count, report.salvaged_key_count) = (source_keys.len(), salvaged_keys.len());
 
-    // D1: a damaged record may hold a newer share than the salvaged one, and become readable again.
-    report.has_set_file_aside = store.has_damaged_records() && !salvaged_keys.is_empty();
+    // D1: damage or zeros may hold a newer share than the salvaged one, and become readable again.
+    report.has_set_file_aside = store.may_have_unloaded_records() && !salvaged_keys.is_empty();
     if report.has_set_file_aside {
         let entries = entries.iter().filter(|(_, entry)| !entry.is_empty());
         store

@@ -143,6 +143,14 @@ pub(crate) fn create_atomically(
     Ok((file, stamp))
 }
 
+/// Removes the file at `path`, if there is one.
+pub(crate) fn remove_file_if_present(path: &Path) -> Result<(), StoreError> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.add_context("remove", path),
+    }
+}
+
 /// Returns whether `path` names the open `file`.
 pub(crate) fn is_same_file(file: &File, path: &Path) -> bool {
     let stamp = file.metadata().map(|metadata| FileStamp::from_metadata(&metadata));
@@ -157,13 +165,27 @@ pub(crate) fn restore_directory(lock: &File, path: &Path) -> Result<Option<File>
     if is_same_file(lock, path) {
         return Ok(None);
     }
-    let absolute_path = std::path::absolute(path).add_context("resolve", path)?;
-    let device = absolute_path.ancestors().find_map(FileStamp::read).map(|stamp| stamp.inode.0);
+    let target_path = resolve_dangling_links(path).add_context("resolve", path)?;
+    let device = target_path.ancestors().find_map(FileStamp::read).map(|stamp| stamp.inode.0);
     if device != Some(lock.metadata().add_context("inspect", path)?.dev()) {
         return Err(StoreError::OtherDevice { path: path.to_owned() });
     }
-    create_private_directory(path)?;
+    create_private_directory(&target_path)?;
     lock_file(File::open(path).add_context("open", path)?, path).map(Some)
+}
+
+/// Returns the absolute `path`, with the target in place of each symbolic link that names nothing.
+fn resolve_dangling_links(path: &Path) -> io::Result<PathBuf> {
+    let path = std::path::absolute(path)?;
+    // A cycle of links is an error here, so the recursion ends.
+    if path.try_exists()? {
+        return Ok(path);
+    }
+    let Some((parent, name)) = path.parent().zip(path.file_name()) else { return Ok(path) };
+    match fs::read_link(parent.join(name)) {
+        Ok(target) => resolve_dangling_links(&parent.join(target)),
+        Err(_) => Ok(resolve_dangling_links(parent)?.join(name)),
+    }
 }
 
 /// Makes the creation, renaming or removal of `path` durable.

@@ -10,7 +10,7 @@ use zeroize::Zeroizing;
 use crate::cipher::Cipher;
 use crate::directory::{IdentityFile, derive_share_cipher};
 use crate::error::IoContext;
-use crate::file::list_directory;
+use crate::file::{StorageFile, list_directory};
 use crate::header::FileHeader;
 use crate::shares::extent::Extent;
 use crate::shares::read_header;
@@ -36,6 +36,8 @@ pub struct StoredRecords {
     pub values: BTreeMap<RecordKey, Zeroizing<Vec<u8>>>,
     /// The number of records that fail authentication.
     pub damaged_record_count: usize,
+    /// The number of blocks that read as zeros, which can be misread records (D1).
+    pub zeroed_block_count: usize,
 }
 
 /// A value found by [`DirectoryReader::unseal_all_values`].
@@ -115,13 +117,14 @@ impl DirectoryReader {
 /// Returns the current records of the share file at `path`. If `path` is a data directory, returns
 /// those of its share file and of each set-aside file; its identity file is not needed.
 ///
-/// An intact file of another cluster, node, sealing key or format version is refused.
+/// A file that cannot be opened, or is intact and of another cluster, node, sealing key or format
+/// version, has an error as its result. The call fails if all files do.
 pub fn read_share_files(
     path: &Path,
     cluster_id: [u8; 16],
     node_id: u32,
     sealing_key: &SealingKey,
-) -> Result<Vec<StoredRecords>, StoreError> {
+) -> Result<Vec<Result<StoredRecords, StoreError>>, StoreError> {
     let mut paths = vec![path.to_owned()];
     if path.is_dir() {
         paths = list_set_aside_files(path)?;
@@ -133,11 +136,17 @@ pub fn read_share_files(
     let expected_header = FileHeader::new(cluster_id, node_id, sealing_key);
     let cipher = derive_share_cipher(&expected_header, sealing_key);
     let read_file = |path: &PathBuf| {
-        let header = read_header(&File::open(path).add_context("open", path)?);
+        let file = File::open(path).add_context("open", path)?;
+        file.evict_cache(0..file.get_length().add_context("read", path)?);
+        let header = read_header(&file);
         header.map(|header| header.check_matches(&expected_header, path)).transpose()?;
         read_current_records(path, &cipher, 1)
     };
-    paths.iter().map(read_file).collect()
+    let mut results: Vec<_> = paths.iter().map(read_file).collect();
+    if results.iter().all(Result::is_err) {
+        results.swap_remove(0)?;
+    }
+    Ok(results)
 }
 
 /// Returns the newest record of each key that `scan_count` scans of the file at `path` find.
@@ -147,11 +156,13 @@ fn read_current_records(
     scan_count: usize,
 ) -> Result<StoredRecords, StoreError> {
     let mut newest_records = BTreeMap::<RecordKey, (u64, Option<_>)>::new();
-    let mut damaged_record_count = usize::MAX;
+    let (mut damaged_record_count, mut zeroed_block_count) = (usize::MAX, 0);
     for _ in 0..scan_count {
         let mut damage_counter = DamageCounter::default();
+        zeroed_block_count = 0;
         scan_file(path, cipher, |_, _, content| {
             damage_counter.observe_content(&content);
+            zeroed_block_count += usize::from(matches!(content, ExtentContent::Zeros));
             if let ExtentContent::Record(header, value) = content
                 && newest_records.get(&header.key).is_none_or(|newest| newest.0 < header.sequence)
             {
@@ -164,7 +175,7 @@ fn read_current_records(
         damaged_record_count = damaged_record_count.min(damage_counter.record_count);
     }
     let values = newest_records.into_iter().filter_map(|(key, (_, value))| Some((key, value?)));
-    Ok(StoredRecords { values: values.collect(), damaged_record_count })
+    Ok(StoredRecords { values: values.collect(), damaged_record_count, zeroed_block_count })
 }
 
 /// Passes each extent of the file at `path` to `on_extent`. An absent file has none.

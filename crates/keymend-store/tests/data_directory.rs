@@ -251,6 +251,55 @@ fn set_aside_file_of_another_sealing_key_is_kept() {
     assert!(set_aside_path.exists());
 }
 
+/// D1: the device misreads the last page with records.
+#[test]
+fn set_aside_file_with_zeros_is_kept() {
+    let (_path, directory, share_path) = create_populated_directory();
+    open_store(&directory).0.write_batch(&[create_put(1, b"only copy")]).unwrap();
+    let set_aside_path = share_path.with_extension("replaced-0");
+    fs::rename(&share_path, &set_aside_path).unwrap();
+    let bytes = fs::read(&set_aside_path).unwrap();
+    modify_file(&set_aside_path, |bytes| bytes[8192..12288].fill(0));
+    let mut store = open_store(&directory).0;
+    assert_eq!(erase_damage(&mut store, &[0]).unidentified_run_count, 1);
+
+    fs::write(&set_aside_path, bytes).unwrap();
+    assert_eq!(erase_damage(&mut store, &[0]).unreplaced_record_count, 1);
+    assert_eq!(erase_damage(&mut store, &[0, 1]), DamageReport::default());
+    assert!(!set_aside_path.exists());
+}
+
+/// V5: a directory can be neither read nor unlinked, by any user.
+#[test]
+fn inaccessible_set_aside_file_is_counted_and_hides_no_other() {
+    let (_path, directory, share_path) = create_populated_directory();
+    fs::create_dir(share_path.with_extension("replaced-0")).unwrap();
+    let set_aside_path = share_path.with_extension("replaced-1");
+    fs::copy(&share_path, &set_aside_path).unwrap();
+    let mut store = open_store(&directory).0;
+    assert_eq!(erase_damage(&mut store, &[]).count_items(), 2);
+    assert_eq!(erase_damage(&mut store, &[0]).count_items(), 1);
+    assert!(!set_aside_path.exists());
+    store.erase_all_damage().unwrap_err();
+    assert_eq!(store.report_damage().count_items(), 1);
+}
+
+/// D2: the link is the data directory, or one of its ancestors.
+#[test]
+fn removed_target_of_a_symbolic_link_is_created_again() {
+    for name in ["link", "link/data"] {
+        let root = TempDir::new().unwrap();
+        let (target_path, path) = (root.path().join("volume/target"), root.path().join(name));
+        fs::create_dir_all(&target_path).unwrap();
+        std::os::unix::fs::symlink("volume/target", root.path().join("link")).unwrap();
+        let mut directory = initialize_directory(&path).unwrap();
+        fs::remove_dir_all(&target_path).unwrap();
+        directory.restore_identity().unwrap();
+        assert_eq!(directory.find_changed_file(), None);
+        assert!(target_path.is_dir() && path.join("identity").exists(), "{name}");
+    }
+}
+
 /// D2: backup programs and configuration management raise no alarm.
 #[test]
 fn copying_linking_and_chmod_are_no_change() {

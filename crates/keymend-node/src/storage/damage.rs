@@ -33,8 +33,9 @@ impl DamageTracker {
         events: &EventSender,
         metrics: &Metrics,
     ) -> Result<(), StoreError> {
-        if !std::mem::replace(&mut self.has_examined_damage, true) {
+        if !self.has_examined_damage {
             store.examine_damage()?;
+            self.has_examined_damage = true;
         }
         let key_ids = self.answer.take().and_then(|answer| answer.try_recv().ok());
         let replaced_keys: BTreeSet<_> = key_ids.iter().flatten().map(|key_id| key_id.0).collect();

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use crate::StoreError;
 use crate::error::IoContext;
-use crate::file::{list_directory, write_atomically};
+use crate::file::{list_directory, remove_file_if_present, write_atomically};
 
 const COMPRESSED_EXTENSION: &str = "zst";
 /// Hashes and IDs make up most of a compressed file, so higher levels gain little.
@@ -76,12 +76,8 @@ impl AuditFile {
 
     /// Removes both forms.
     pub fn remove(&self) -> Result<(), StoreError> {
-        [self.plain_path.clone(), self.get_compressed_path()].iter().try_for_each(|path| {
-            match fs::remove_file(path) {
-                Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-                result => result.add_context("remove", path),
-            }
-        })
+        remove_file_if_present(&self.plain_path)?;
+        remove_file_if_present(&self.get_compressed_path())
     }
 }
 

@@ -1,7 +1,7 @@
 //! D1: what the store retains although it did not load it, because it may be the last copy of a share.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -15,7 +15,7 @@ use super::slot_file::SlotFile;
 use super::{RecordKey, ShareStore, read_header};
 use crate::StoreError;
 use crate::error::IoContext;
-use crate::file::sync_parent_directory;
+use crate::file::{StorageFile, remove_file_if_present, sync_parent_directory};
 
 /// Counts what the store retains, as an exception to V5.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -24,10 +24,12 @@ pub struct DamageReport {
     pub unreplaced_record_count: usize,
     /// The records of the share file that have become readable. The next start loads them.
     pub unloaded_record_count: usize,
-    /// The runs of unreadable or damaged blocks that name no key.
+    /// The runs of unreadable or damaged blocks that name no key, and of zeros in set-aside files.
     pub unidentified_run_count: usize,
     /// The set-aside files of another cluster, node, sealing key or format version.
     pub foreign_file_count: usize,
+    /// The set-aside files that cannot be read or removed.
+    pub inaccessible_file_count: usize,
     /// The replaced records that stay readable because their page also holds damage.
     pub deferred_erasure_count: usize,
 }
@@ -39,6 +41,7 @@ impl DamageReport {
             + self.unloaded_record_count
             + self.unidentified_run_count
             + self.foreign_file_count
+            + self.inaccessible_file_count
             + self.deferred_erasure_count
     }
 }
@@ -65,6 +68,7 @@ pub(super) enum Content {
     UnloadedRecord,
     Unidentified,
     ForeignFile,
+    InaccessibleFile,
 }
 
 impl Evidence {
@@ -86,7 +90,7 @@ impl ShareStore {
         let directory_path = self.path.parent().expect("the path was joined to a directory");
         let paths = list_set_aside_files(directory_path)?;
         for (index, path) in paths.iter().enumerate() {
-            let contents = self.examine_file(path).add_context("read", path)?;
+            let contents = self.examine_file(path).unwrap_or(vec![Content::InaccessibleFile]);
             let location = Location::File(index);
             evidence.extend(contents.into_iter().map(|content| Evidence { location, content }));
         }
@@ -109,6 +113,7 @@ impl ShareStore {
                 Content::UnloadedRecord => report.unloaded_record_count += 1,
                 Content::Unidentified => report.unidentified_run_count += 1,
                 Content::ForeignFile => report.foreign_file_count += 1,
+                Content::InaccessibleFile => report.inaccessible_file_count += 1,
             }
         }
         report
@@ -134,17 +139,24 @@ impl ShareStore {
         let is_unused = |index: &usize, _: &mut PathBuf| {
             self.evidence.iter().all(|evidence| evidence.location != Location::File(*index))
         };
-        for (_, path) in self.set_aside_paths.extract_if(.., is_unused) {
-            fs::remove_file(&path).add_context("remove", &path)?;
-            sync_parent_directory(&path)?;
+        let mut result = Ok(());
+        for (index, path) in Vec::from_iter(self.set_aside_paths.extract_if(.., is_unused)) {
+            let removal = remove_file_if_present(&path).and_then(|()| sync_parent_directory(&path));
+            if removal.is_err() {
+                let location = Location::File(index);
+                self.evidence.push(Evidence { location, content: Content::InaccessibleFile });
+                self.set_aside_paths.insert(index, path);
+            }
+            result = result.and(removal);
         }
-        self.sync_erasures()
+        self.sync_erasures().and(result)
     }
 
     /// Returns what the set-aside file at `path` holds. Its sequence numbers are unrelated to those
     /// of the share file.
     fn examine_file(&self, path: &Path) -> io::Result<Vec<Content>> {
         let file = File::open(path)?;
+        file.evict_cache(0..file.get_length()?);
         if read_header(&file)
             .is_some_and(|header| header.check_matches(&self.header, path).is_err())
         {
@@ -206,7 +218,7 @@ impl SlotFile {
 }
 
 /// Splits the blocks of `scanner` into intact records, whose content `classify_record` returns,
-/// damaged records and runs of other damage. Zeros belong to the item before them, if there is one.
+/// damaged records and runs of other damage. Zeros are damage: they can be a misread record.
 fn identify_blocks(
     mut scanner: Scanner<'_>,
     classify_record: impl Fn(&RecordHeader) -> Option<Content>,
@@ -225,7 +237,7 @@ fn identify_blocks(
                 items.push((extent, Some(Content::Record(header.key))));
             }
             ExtentContent::Damaged(None) | ExtentContent::Zeros | ExtentContent::Free => {
-                let is_empty = !matches!(content, ExtentContent::Damaged(_));
+                let is_empty = matches!(content, ExtentContent::Free);
                 let content = (!is_empty).then_some(Content::Unidentified);
                 let is_continuation = is_empty || extent.first_block < damaged_record_end;
                 match items.last_mut() {

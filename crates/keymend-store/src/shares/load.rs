@@ -17,10 +17,15 @@ impl SlotFile {
         let mut damage_counter = DamageCounter::default();
         let mut obsolete_extents = Vec::<Extent>::new();
         let mut damaged_extents = Vec::new();
+        let mut damaged_record_end = 0;
         let mut scanner = Scanner::from_file(&*self.file, &self.cipher)?;
         while let Some((extent, content)) = scanner.read_next_extent()? {
-            let follows_damage = damage_counter.is_previous_block_damaged;
+            let follows_damage = damage_counter.is_previous_block_damaged
+                && extent.first_block != damaged_record_end;
             damage_counter.observe_content(&content);
+            if let ExtentContent::Damaged(Some(header)) = &content {
+                damaged_record_end = extent.first_block + header.count_blocks();
+            }
             let header = match content {
                 ExtentContent::Record(header, _) => header,
                 ExtentContent::Free => {

@@ -2,8 +2,8 @@
 
 use std::{io, mem};
 
-use super::extent::{Extent, append_extent};
-use super::scanner::{ExtentContent, Scanner};
+use super::extent::{BLOCK_SIZE, Extent, PAGE_BLOCK_COUNT, append_extent};
+use super::scanner::{ExtentContent, FIRST_RECORD_BLOCK, Scanner};
 use super::slot_file::SlotFile;
 
 impl SlotFile {
@@ -45,6 +45,14 @@ impl SlotFile {
     /// Schedules the conversion of all zeros to free space.
     pub(super) fn release_zeros(&mut self) {
         self.obsolete_extents.extend(mem::take(&mut self.zeroed_space).list_extents());
+    }
+
+    /// Returns whether the device may misread the first page: it reads as zeros, header included.
+    pub(super) fn is_first_page_zeroed(&self) -> bool {
+        let mut block = [1; BLOCK_SIZE];
+        (FIRST_RECORD_BLOCK..PAGE_BLOCK_COUNT).all(|block| self.is_zeroed(block))
+            && self.file.read_bytes(0, &mut block).is_ok()
+            && block == [0; BLOCK_SIZE]
     }
 
     pub(super) fn is_zeroed(&self, block: u32) -> bool {

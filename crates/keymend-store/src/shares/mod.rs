@@ -142,6 +142,11 @@ impl ShareStore {
         !self.slot_file.quarantine.is_empty()
     }
 
+    /// Like [`Self::has_damaged_records`], but also true if a block has read as zeros.
+    pub fn may_have_unloaded_records(&self) -> bool {
+        self.has_damaged_records() || self.slot_file.zeroed_space.list_extents().next().is_some()
+    }
+
     /// D2: returns the path of the share file if another process has removed, replaced or modified
     /// it. Every batch then fails until [`ShareStore::rewrite_file`] succeeds.
     pub fn find_changed_file(&self) -> Option<&Path> {
@@ -258,6 +263,7 @@ fn load_slot_file(
         .chain(&slot_file.quarantine);
     if header.is_none()
         && is_own_file
+        && !slot_file.is_first_page_zeroed()
         && first_blocks.all(|block| *block >= extent::PAGE_BLOCK_COUNT)
     {
         // Records do not depend on the header, so a failed repair can wait for the next open.

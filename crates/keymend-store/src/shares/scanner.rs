@@ -118,7 +118,7 @@ impl<'a> Scanner<'a> {
 }
 
 /// Returns whether `error` is how a bad sector, or a block with a wrong checksum, reads.
-fn is_device_error(error: &io::Error) -> bool {
+pub(super) fn is_device_error(error: &io::Error) -> bool {
     matches!(
         Errno::from_io_error(error),
         Some(Errno::IO | Errno::BADMSG | Errno::ILSEQ | Errno::NODATA)

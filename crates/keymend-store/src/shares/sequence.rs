@@ -35,8 +35,9 @@ impl SlotFile {
         };
         self.reread_zeros(first_page)?;
         // A torn write could destroy the records that release 0.1.0 stored in the first page.
-        let is_writable = (first_page.get_blocks())
-            .all(|block| self.is_zeroed(block) || self.free_space.find_extent(block).is_some());
+        let is_writable = !self.is_first_page_zeroed()
+            && (first_page.get_blocks())
+                .all(|block| self.is_zeroed(block) || self.free_space.find_extent(block).is_some());
         if is_writable && let Some(reserved_end) = self.read_reservation() {
             let base = self.get_sequence_base();
             let start = self.next_sequence.max(reserved_end).max(base + RESERVED_RANGE.start);

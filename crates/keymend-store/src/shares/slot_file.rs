@@ -7,7 +7,7 @@ use super::extent::{
     Extent, FREE_BLOCK, FreeSpace, PAGE_BLOCK_COUNT, append_extent, get_block_offset,
 };
 use super::record::RecordHeader;
-use super::scanner::FIRST_RECORD_BLOCK;
+use super::scanner::{FIRST_RECORD_BLOCK, is_device_error};
 use super::{RecordKey, WriteOperation};
 use crate::cipher::Cipher;
 use crate::file::StorageFile;
@@ -288,10 +288,33 @@ impl SlotFile {
             for extent in mem::take(&mut self.pending_erasures) {
                 append_extent(&mut self.pending_erasures, extent);
             }
-            self.pending_erasures.iter().try_for_each(|extent| self.write_free_blocks(*extent))?;
+            for index in (0..self.pending_erasures.len()).rev() {
+                match self.write_free_blocks(self.pending_erasures[index]) {
+                    Err(error) if is_device_error(&error) => {
+                        self.erase_whole_pages(index, error)?
+                    }
+                    result => result?,
+                }
+            }
             self.are_erasures_written = true;
         }
         Ok(())
+    }
+
+    /// The kernel cannot write a part of an unreadable page. So this overwrites the pages of the
+    /// pending erasure at `index`, which failed with `error`, or defers it if they are not free.
+    fn erase_whole_pages(&mut self, index: usize, error: io::Error) -> io::Result<()> {
+        let extent = self.pending_erasures[index];
+        let pages = extent.align_outward();
+        if pages == extent {
+            Err(error)
+        } else if pages.get_blocks().all(|block| self.free_space.find_extent(block).is_some()) {
+            self.write_free_blocks(pages)
+        } else {
+            self.pending_erasures.remove(index);
+            self.deferred_erasures.extend(self.free_space.reserve_extent(extent));
+            Ok(())
+        }
     }
 
     fn write_free_blocks(&self, extent: Extent) -> io::Result<()> {

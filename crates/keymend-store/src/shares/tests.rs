@@ -501,6 +501,30 @@ fn bad_sector_loses_only_its_record() {
     assert_eq!((actual, damaged_count), (expected, 1));
 }
 
+/// The kernel reads a page before it writes a part of it, so only a whole page can replace it.
+#[test]
+fn page_that_becomes_unreadable_stops_no_later_write() {
+    for has_zeroed_neighbor in [false, true] {
+        let file = FaultyFile::default();
+        let mut store = open_store(&file).0;
+        let batch = vec![([0; 40], Some(vec![1; 700]))];
+        write_batch(&mut store, &batch).unwrap();
+        let first_sector = store.index[&[0; 40]].extent.first_block as usize;
+        file.lock_state().zeroed_sectors.extend(has_zeroed_neighbor.then_some(first_sector + 7));
+        let mut store = open_store(&file).0;
+        file.lock_state().bad_sectors = (first_sector..first_sector + 8).collect();
+        for _ in 0..3 {
+            write_batch(&mut store, &batch).unwrap();
+            store.sync_erasures().unwrap();
+        }
+        assert_eq!(store.deferred_erasures.len(), usize::from(has_zeroed_neighbor));
+        file.lock_state().bad_sectors.clear();
+        write_batch(&mut store, &batch).unwrap();
+        store.sync_erasures().unwrap();
+        assert_erased(&file, &store);
+    }
+}
+
 /// D1
 #[test]
 fn any_number_of_read_errors_hides_only_the_affected_records_until_they_end() {

@@ -354,3 +354,51 @@ pub async fn restart_node(workspace: &Workspace, cluster: &LocalCluster, node_id
     let mut status = workspace.build_command(&format!("node status {node_id}"));
     wait_until("the node answers", || status.output().unwrap().status.success());
 }
+
+/// D1
+#[tokio::test(flavor = "multi_thread")]
+async fn salvaged_share_does_not_erase_a_newer_one_that_reads_as_zeros() {
+    let workspace = Workspace::new();
+    let (cluster, key_id) = start_populated_cluster(&workspace).await;
+    back_up_and_refresh_key(&workspace, &cluster, &key_id).await;
+    let key = key_id.parse::<KeyId>().unwrap().0;
+    let read_floor = || {
+        let entries = read_entries(&cluster, 1).1;
+        workspace.wait_for_unlock(1);
+        BTreeMap::from_iter(entries)[&key].get_floor()
+    };
+    let expected_floor = read_floor();
+    let path = workspace.get_path("node-1/data/shares");
+    let (bytes, file) = (fs::read(&path).unwrap(), File::options().write(true).open(path).unwrap());
+    let mut pages = (0..).step_by(4096).zip(bytes.chunks(4096));
+    let (offset, page) =
+        pages.find(|(_, page)| page.windows(key.len()).any(|window| window == key)).unwrap();
+
+    file.write_all_at(&[0; 4096], offset).unwrap();
+    workspace.run_command("node salvage backup --config node-1/node.toml");
+    assert!(read_floor() < expected_floor);
+    let salvage = "node salvage node-1/data --config node-1/node.toml";
+    let zeros_result = workspace.build_command(salvage).output().unwrap();
+    file.write_all_at(page, offset).unwrap();
+    workspace.run_command(salvage);
+    assert_eq!(read_floor(), expected_floor);
+    assert_eq!(zeros_result.status.code(), Some(4));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn salvage_continues_after_a_foreign_or_unreadable_file() {
+    let workspace = Workspace::new();
+    let (cluster, _) = start_populated_cluster(&workspace).await;
+    cluster.kill_all_nodes();
+    workspace.wait_for_unlock(1);
+    fs::create_dir_all(workspace.get_path("source/shares.replaced-0")).unwrap();
+    let move_file = |node_id, name| {
+        let path = workspace.get_path(&format!("node-{node_id}/data/shares"));
+        fs::rename(path, workspace.get_path(name)).unwrap();
+    };
+    move_file(1, "source/shares.replaced-1");
+    move_file(2, "source/shares");
+    let salvage = "node salvage source --config node-1/node.toml";
+    workspace.expect_error(4, salvage, "belongs to node 2");
+    assert_eq!(read_entries(&cluster, 1).1.len(), read_entries(&cluster, 3).1.len());
+}

@@ -133,3 +133,40 @@ fn last_write_wins_whichever_starts_can_read_the_first_block() {
         }
     }
 }
+
+/// Both records are unreadable at the start. Then one is readable, and the next reads as zeros.
+#[test]
+fn zeros_are_not_erased_with_the_record_before_them() {
+    let file = FaultyFile::default();
+    let (mut store, mut expected, _) = open_store(&file);
+    let batch = (0..2).map(|index| ([index; 40], Some(vec![index; 4000]))).collect();
+    write_batch(&mut store, &batch).unwrap();
+    apply_batch(&mut expected, &batch);
+    let [first_sectors, second_sectors] = [0, 1].map(|index| list_record_sectors(&store, index));
+    file.lock_state().bad_sectors = &first_sectors | &second_sectors;
+    let mut store = open_store(&file).0;
+    write_batch(&mut store, &batch[..1].to_vec()).unwrap();
+    file.lock_state().bad_sectors.clear();
+    file.lock_state().zeroed_sectors = second_sectors;
+    assert_eq!(erase_superseded_damage(&mut store), [Content::Unidentified]);
+    file.lock_state().zeroed_sectors.clear();
+    assert!(open_store(&file).1 == expected);
+}
+
+/// The kernel writes a whole page, and release 0.1.0 stored records in the first one.
+#[test]
+fn first_page_that_reads_as_zeros_is_not_written() {
+    let bytes = encode_densely_packed_file(&Values::from([([0; 40], vec![1; 3000])]));
+    let file = FaultyFile::from_bytes(bytes.clone());
+    file.lock_state().zeroed_sectors = (0..8).collect();
+    write_batch(&mut open_store(&file).0, &vec![([9; 40], Some(vec![1; 700]))]).unwrap();
+    assert!(file.lock_state().durable_bytes.starts_with(&bytes));
+}
+
+/// Zeros count as damage, so an intact file must have none.
+#[test]
+fn large_batches_leave_no_zeros() {
+    let (file, mut store, _) = create_populated_store();
+    write_batch(&mut store, &generate_large_batch(&mut StdRng::seed_from_u64(1))).unwrap();
+    assert_eq!(Vec::from_iter(open_store(&file).0.zeroed_space.list_extents()), []);
+}

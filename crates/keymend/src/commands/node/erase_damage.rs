@@ -48,6 +48,7 @@ fn describe_damage(report: &DamageReport) -> String {
         (report.unloaded_record_count, "records that are readable only at times"),
         (report.unidentified_run_count, "runs of damaged blocks that name no key"),
         (report.foreign_file_count, "share files of another node or sealing key"),
+        (report.inaccessible_file_count, "set-aside files that cannot be read"),
         (report.deferred_erasure_count, "replaced records in damaged pages"),
     ];
     let counts = counts.iter().filter(|(count, _)| *count > 0);

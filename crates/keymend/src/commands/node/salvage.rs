@@ -40,8 +40,8 @@ impl Arguments {
         context.output.print_result(&report, text)?;
         if report.has_set_file_aside {
             context.output.print_note(format_args!(
-                "warning: this node's share file has damaged records and was set aside; if they \
-                 become readable, salvage {:?}",
+                "warning: this node's share file has damaged records or zeros, and was set aside; if \
+                 they become readable, salvage {:?}",
                 config.data_directory
             ));
         }
@@ -59,11 +59,15 @@ impl Arguments {
             crate::output::format_list(&report.skipped_keys)
         );
         ensure!(report.skipped_keys.is_empty(), Failure::Incomplete(message));
+        let message =
+            format!("files of the source were skipped: {}", report.file_errors.join("; "));
+        ensure!(report.file_errors.is_empty(), Failure::Incomplete(message));
         ensure!(
-            report.damaged_record_count == 0,
+            report.damaged_record_count + report.zeroed_block_count == 0,
             Failure::Incomplete(format!(
-                "{} records of the source are damaged; keep it while a key is unrecoverable",
-                report.damaged_record_count
+                "{} records of the source are damaged, and {} blocks read as zeros, which can hide \
+                 records; keep it while a key is unrecoverable",
+                report.damaged_record_count, report.zeroed_block_count
             ))
         );
         Ok(())
