@@ -1,5 +1,6 @@
 //! The cluster file and the private key files of clients and operators.
 
+use std::collections::BTreeSet;
 use std::fs::{self, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
@@ -7,9 +8,9 @@ use std::path::{Path, PathBuf};
 
 use ed25519::pkcs8::{DecodePrivateKey, KeypairBytes};
 use keymend_crypto::identity::SigningKey;
-use keymend_types::ClusterId;
 use keymend_types::cluster::{ChangeError, ClusterState, SignedChange};
 use keymend_types::encoding::parse_hex_array;
+use keymend_types::{ChangeDigest, ClusterId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
@@ -96,13 +97,31 @@ impl ClusterFile {
         )
     }
 
+    /// Deletes the changes `digests` and all omitted changes from the file at `path`.
+    pub fn discard_changes(
+        path: impl AsRef<Path>,
+        digests: &BTreeSet<ChangeDigest>,
+    ) -> Result<(), FileError> {
+        edit_file(path.as_ref(), |file, path| {
+            let mut content: Self = load_unlocked(path)?;
+            content.changes.retain(|change| !digests.contains(&change.compute_digest()));
+            content.verify_loaded(path)?;
+            file.write_json(&content.encode_text(Vec::new()))
+        })
+    }
+
     /// Adds the changes of `state` to the file at `path`, and keeps those of concurrent writers (T6).
     pub fn merge_into(path: impl AsRef<Path>, state: &ClusterState) -> Result<(), FileError> {
-        let describe_error = |source| FileError::Write { path: path.as_ref().into(), source };
-        let path = fs::canonicalize(&path).map_err(describe_error)?;
-        let file = LockedFile::open(&path).map_err(describe_error)?;
-        let mut previous: Self = load_unlocked(&path)?;
-        let mut stored = previous.verify_loaded(&path)?;
+        edit_file(path.as_ref(), |file, path| Self::merge_locked(file, path, state))
+    }
+
+    fn merge_locked(
+        file: LockedFile<'_>,
+        path: &Path,
+        state: &ClusterState,
+    ) -> Result<(), FileError> {
+        let mut previous: Self = load_unlocked(path)?;
+        let mut stored = previous.verify_loaded(path)?;
         // C3: a later release may share the file, and accept changes that this one skips.
         previous
             .changes
@@ -111,7 +130,7 @@ impl ClusterFile {
         if !outcome.accepted.is_empty() {
             let mut merged = Self::from_state(&stored);
             merged.changes.extend(previous.changes);
-            let earlier = load_unlocked::<OmittedChanges>(&path)?.omitted_changes;
+            let earlier = load_unlocked::<OmittedChanges>(path)?.omitted_changes;
             let candidates =
                 stored.list_omitted_changes().map(|(_, change)| change).chain(&earlier);
             let restricted = stored.replace_omissions(candidates);
@@ -119,8 +138,20 @@ impl ClusterFile {
             file.write_json(&merged.encode_text(omitted.collect()))?;
         }
         let refusal = outcome.refused.pop();
-        refusal.map_or(Ok(()), |(_, source)| Err(FileError::ConflictingCluster { path, source }))
+        refusal.map_or(Ok(()), |(_, source)| {
+            Err(FileError::ConflictingCluster { path: path.into(), source })
+        })
     }
+}
+
+/// Locks the file to which `path` leads, and calls `edit` with it and with its own path.
+fn edit_file(
+    path: &Path,
+    edit: impl FnOnce(LockedFile<'_>, &Path) -> Result<(), FileError>,
+) -> Result<(), FileError> {
+    let describe_error = |source| FileError::Write { path: path.into(), source };
+    let target = fs::canonicalize(path).map_err(describe_error)?;
+    edit(LockedFile::open(&target).map_err(describe_error)?, &target)
 }
 
 fn load_json<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {

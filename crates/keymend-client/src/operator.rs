@@ -118,6 +118,13 @@ impl Client {
         Ok(self.call_every_node(|node_id| self.send_submission(node_id, &digests)).await)
     }
 
+    /// Like [`Self::submit_changes`], but sends no other change of the client's state, not even to a
+    /// node that lacks the rotation which authorizes `changes`.
+    pub async fn submit_only(&self, changes: Vec<SignedChange>) -> Result<SubmitReport> {
+        let digests = self.prepare_submission(changes)?;
+        Ok(self.call_every_node(|node_id| self.send_changes(node_id, &digests)).await)
+    }
+
     /// Merges `changes` into the client's state, and returns once `node_id` has stored them.
     pub async fn submit_changes_to(
         &self,
@@ -241,23 +248,31 @@ impl Client {
         Ok(changes.iter().map(SignedChange::compute_digest).collect())
     }
 
-    /// The timeout applies to each page.
     async fn send_submission(
         &self,
         node_id: NodeId,
         digests: &BTreeSet<ChangeDigest>,
     ) -> Result<()> {
+        match self.send_changes(node_id, digests).await {
+            // The node may lack the rotation that authorizes the changes.
+            Err(Error::Refused(_)) => {
+                let state = self.get_cluster_state();
+                let all_digests = state.get_changes().keys().chain(digests).copied().collect();
+                self.send_changes(node_id, &all_digests).await
+            }
+            result => result,
+        }
+    }
+
+    /// The timeout applies to each page.
+    async fn send_changes(&self, node_id: NodeId, digests: &BTreeSet<ChangeDigest>) -> Result<()> {
         let (state, send_request) =
             (self.get_cluster_state(), |request| self.call_node(node_id, request));
         // T6: a rotation that was merged meanwhile has omitted the change, so no page would have it.
         if !digests.iter().all(|digest| state.get_changes().contains_key(digest)) {
             return Err(ChangeError::OutdatedProposal { current: state.get_operator_link() }.into());
         }
-        match upload_changes(&state, |digest| digests.contains(digest), send_request).await {
-            // The node may lack the rotation that authorizes the changes.
-            Err(Error::Refused(_)) => upload_changes(&state, |_| true, send_request).await,
-            result => result,
-        }
+        upload_changes(&state, |digest| digests.contains(digest), send_request).await
     }
 
     async fn call_every_node<F: Future<Output = Result<()>>>(

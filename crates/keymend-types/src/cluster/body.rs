@@ -62,10 +62,7 @@ impl Change {
     /// that it adds, but never for a fencing, revocation, disabling, freeze or rotation (C2).
     pub fn get_min_versions(&self) -> MinVersions {
         let parse_version = |text| Version::parse(text).expect("the constant is a version");
-        let records = match self {
-            Self::Records { records, .. } => records.as_slice(),
-            _ => &[],
-        };
+        let records = self.get_records();
         let node = records.iter().filter_map(Record::get_min_node_version).map(parse_version).max();
         let client = parse_version(FIRST_HEADER_VERSION);
         MinVersions { node: node.unwrap_or_else(|| client.clone()), client }

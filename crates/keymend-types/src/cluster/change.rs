@@ -8,7 +8,7 @@ use serde::ser::SerializeStruct;
 use serde::{Deserialize, Serialize, Serializer};
 use utoipa::ToSchema;
 
-use super::{MAX_FREEZES_PER_OPERATOR, Record};
+use super::{KeyStatus, MAX_FREEZES_PER_OPERATOR, Record};
 use crate::encoding::{hash_parts, hex_array, parse_hex_array};
 use crate::{ChangeDigest, ClusterId, NodeId};
 
@@ -48,6 +48,27 @@ pub enum Change {
         /// The records, which take effect together.
         records: Vec<Record>,
     },
+}
+
+impl Change {
+    /// Returns the records. A genesis and a rotation have none.
+    pub fn get_records(&self) -> &[Record] {
+        match self {
+            Self::Records { records, .. } => records,
+            _ => &[],
+        }
+    }
+
+    /// Returns whether this only revokes clients, disables keys and freezes. Nothing holds those back.
+    pub fn is_restriction(&self) -> bool {
+        let Self::Records { records, .. } = self else { return false };
+        records.iter().all(|record| match record {
+            Record::Client(client) => client.grants.is_empty(),
+            Record::KeyStatus(key) => key.status == KeyStatus::Disabled,
+            Record::Freeze(_) => true,
+            _ => false,
+        })
+    }
 }
 
 /// M of N operator keys.

@@ -50,12 +50,33 @@ pub enum FreezeTarget {
 pub(super) struct FreezeTable {
     active: BTreeMap<FreezeTarget, BTreeMap<ChangeDigest, Freeze>>,
     lifted_changes: BTreeSet<ChangeDigest>,
+    /// The changes that adopt each change with a freeze, directly or through another adoption.
+    adoptions: BTreeMap<ChangeDigest, Vec<ChangeDigest>>,
+    /// The changes that an adopted lift names. It precedes their adoptions, and so ends those too.
+    lifted_before_adoption: BTreeSet<ChangeDigest>,
 }
 
 impl FreezeTable {
-    pub(super) fn insert_freeze(&mut self, digest: ChangeDigest, freeze: Freeze) {
-        if !self.lifted_changes.contains(&digest) {
+    /// Adds the `freeze` of the change `digest`, which adopts the changes `adopted`.
+    pub(super) fn insert_freeze(
+        &mut self,
+        digest: ChangeDigest,
+        adopted: &[ChangeDigest],
+        freeze: Freeze,
+    ) {
+        adopted.iter().for_each(|source| self.adoptions.entry(*source).or_default().push(digest));
+        if !self.lifted_changes.contains(&digest)
+            && !adopted.iter().any(|source| self.lifted_before_adoption.contains(source))
+        {
             self.active.entry(freeze.target).or_default().insert(digest, freeze);
+        }
+    }
+
+    /// Ends the adoptions of the change `digest` with these `records`, which may arrive later.
+    pub(super) fn lift_adoptions(&mut self, digest: ChangeDigest, records: &[Record]) {
+        self.lifted_before_adoption.insert(digest);
+        for adoption in self.adoptions.get(&digest).cloned().unwrap_or_default() {
+            self.lift_change(adoption, records);
         }
     }
 

@@ -123,8 +123,7 @@ impl ClusterState {
         name: String,
         grants: Vec<Grant>,
     ) -> Record {
-        let previous = self.get_clients().get(&public_key).filter(|_| !grants.is_empty());
-        let expires_at_ms = previous.and_then(|client| client.expires_at_ms);
+        let expires_at_ms = self.get_client_expiry(&public_key).filter(|_| !grants.is_empty());
         self.propose_client_record(ClientRecord {
             public_key,
             sequence: 0,

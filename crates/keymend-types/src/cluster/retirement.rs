@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keymend_crypto::THRESHOLD;
+use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
 
-use super::{Cell, ClusterState, LayoutId, Placement, count_placeable};
+use super::{Cell, ClusterState, LayoutId, Member, Placement, count_placeable};
 use crate::api::{NodeState, NodeStatus};
 use crate::{KeyId, NodeId};
 
@@ -71,17 +71,40 @@ impl ClusterState {
                     None => unconfirmed.push(member),
                 }
             }
+            let node_ids: Vec<_> =
+                unconfirmed.iter().map(|member| member.node_id.to_string()).collect();
+            let node_ids = node_ids.join(", ");
             if count_placeable(unconfirmed.iter().map(|member| member.zone.as_str())) >= THRESHOLD {
-                let node_ids: Vec<_> =
-                    unconfirmed.iter().map(|member| member.node_id.to_string()).collect();
                 blockers.push(format!(
-                    "nodes {} are unreachable or have not counted their keys yet",
-                    node_ids.join(", ")
+                    "nodes {node_ids} are unreachable or have not counted their keys yet"
+                ));
+            }
+            // A replacement has no share of an unrecoverable key, and so does not count it.
+            let knows_lost_keys = |member: &&Member| {
+                statuses
+                    .get(&member.node_id)
+                    .is_some_and(|status| status.recovery.unrecoverable > 0)
+                    && !unconfirmed.contains(member)
+            };
+            let doubtful =
+                cell.members.iter().filter(knows_lost_keys).chain(unconfirmed.iter().copied());
+            if blockers.is_empty()
+                && !unconfirmed.is_empty()
+                && count_placeable(doubtful.map(|member| member.zone.as_str())) >= HOLDER_COUNT
+            {
+                blockers.push(format!(
+                    "nodes {node_ids} have not answered with a count, and may have the last shares of \
+                     unrecoverable keys; start them, or restore or destroy those keys"
                 ));
             }
             blockers
         };
+        let newest_id = self.get_newest_layout().map(|newest| newest.get_id());
         match self.get_layout(layout_id) {
+            // No key awaits a move out of the newest layout, so every count is 0.
+            Some(_) if Some(layout_id) == newest_id => {
+                vec!["the nodes have no later layout".into()]
+            }
             Some(layout) => layout.get_layout().cells.iter().flat_map(list_cell_blockers).collect(),
             None => vec!["the layout is unknown".into()],
         }

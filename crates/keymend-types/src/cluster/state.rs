@@ -400,6 +400,12 @@ impl ClusterState {
         &self.records.clients.values
     }
 
+    /// Returns the expiry of a client. For a revoked one, that is the expiry which it had before.
+    pub fn get_client_expiry(&self, public_key: &PublicKey) -> Option<u64> {
+        let clients = &self.records.unrevoked_clients;
+        clients.compute_value(public_key, clients.values.get(public_key)?.clone()).expires_at_ms
+    }
+
     /// Returns the newest record of every key whose status was ever set.
     pub fn get_key_statuses(&self) -> &BTreeMap<KeyId, KeyStatusRecord> {
         &self.records.key_statuses.values

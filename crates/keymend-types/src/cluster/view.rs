@@ -33,6 +33,8 @@ pub(super) struct RecordView {
     pub(super) retirement_bounds: BTreeSet<LayoutId>,
     pub(super) move_rate: SubjectMap<(), MoveRate>,
     pub(super) clients: SubjectMap<PublicKey, ClientRecord>,
+    /// The records that have grants. A revocation has no expiry (C2), so these keep it.
+    pub(super) unrevoked_clients: SubjectMap<PublicKey, ClientRecord>,
     pub(super) key_statuses: SubjectMap<KeyId, KeyStatusRecord>,
     /// The latest `not_before_ms` that was scheduled under each key and sequence number.
     pub(super) waiting_periods: BTreeMap<(KeyId, u64), u64>,
@@ -69,15 +71,20 @@ impl RecordView {
         }
         let (mut nodes, mut approvals) = (Vec::new(), BTreeMap::new());
         let mut retired_layouts = BTreeSet::new();
-        let original_digest = find_adopted_change(&records).unwrap_or(digest);
+        let adopted = list_adopted_changes(&records);
+        let original_digest = adopted.last().copied().unwrap_or(digest);
         for record in records {
             match record {
                 Record::Policy(policy) => {
                     self.policies.insert_record(original_digest, policy, is_omitted)
                 }
-                Record::Freeze(freeze) => self.freezes.insert_freeze(digest, freeze),
+                Record::Freeze(freeze) => self.freezes.insert_freeze(digest, &adopted, freeze),
                 Record::MoveRate(rate) => self.move_rate.insert_record((), rate, is_omitted),
                 Record::Client(client) => {
+                    if !client.grants.is_empty() {
+                        let copy = client.clone();
+                        self.unrevoked_clients.insert_record(client.public_key, copy, is_omitted);
+                    }
                     self.clients.insert_record(client.public_key, client, is_omitted);
                 }
                 Record::KeyStatus(record) => self.apply_key_status(record, is_omitted),
@@ -102,7 +109,9 @@ impl RecordView {
                 Record::RetireLayout(layout_id) => drop(retired_layouts.insert(layout_id)),
                 Record::Import(import) => drop(self.imports.insert(import.compute_id(), *import)),
                 Record::Adopt(adopted) => drop(self.resolved_changes.insert(adopted)),
-                Record::Lift(body) => self.apply_lift(&SignedChange::from_body(body)),
+                Record::Lift(body) => {
+                    self.apply_lift(&SignedChange::from_body(body), !adopted.is_empty())
+                }
                 Record::ConfirmState(_)
                 | Record::AcceptKeyLoss(_)
                 | Record::AcceptKeyRisk(_)
@@ -132,10 +141,13 @@ impl RecordView {
         self.key_statuses.insert_record(record.key_id, record, is_omitted);
     }
 
-    fn apply_lift(&mut self, lifted: &SignedChange) {
+    fn apply_lift(&mut self, lifted: &SignedChange, is_adopted: bool) {
         self.resolved_changes.insert(lifted.compute_digest());
         if let Ok(Change::Records { records, .. }) = lifted.parse_body() {
             self.freezes.lift_change(lifted.compute_digest(), &records);
+            if is_adopted {
+                self.freezes.lift_adoptions(lifted.compute_digest(), &records);
+            }
             let placements = build_placements(&records).flatten();
             self.lifted_layouts.extend(placements.map(|placement| placement.get_id()));
         }
@@ -171,12 +183,13 @@ impl RecordView {
     }
 }
 
-/// Returns the change that first had the adopted `records`. An adoption can itself be adopted.
-fn find_adopted_change(records: &[Record]) -> Option<ChangeDigest> {
-    records.iter().rev().find_map(|record| match record {
+/// Returns the changes that `records` adopt, the original last. An adoption can itself be adopted.
+fn list_adopted_changes(records: &[Record]) -> Vec<ChangeDigest> {
+    let digests = records.iter().filter_map(|record| match record {
         Record::Adopt(digest) => Some(*digest),
         _ => None,
-    })
+    });
+    digests.collect()
 }
 
 fn build_placements(records: &[Record]) -> impl Iterator<Item = Result<Placement, ChangeError>> {

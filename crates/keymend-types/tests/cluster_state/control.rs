@@ -211,3 +211,27 @@ fn records_keep_their_encoding_and_need_a_node_that_knows_them() {
         assert_eq!([node.to_string(), client.to_string()], ["0.2.0-alpha.2", "0.2.0-alpha.1"]);
     }
 }
+
+/// T6
+#[test]
+fn adopted_lift_ends_the_adoption_of_its_freeze_in_any_order() {
+    let mut initial = create_state(0);
+    let freeze = sign_freeze(&initial, 3, 0);
+    let lift = sign_records(&initial, vec![freeze.propose_lift()]);
+    apply_change(&mut initial, sign_rotation);
+    let adopt_change =
+        |omitted: &SignedChange| sign_records(&initial, omitted.propose_adoption().unwrap());
+    let count_freezes = |changes: [SignedChange; 2]| {
+        [[0, 1], [1, 0]].map(|order| {
+            let mut state = initial.clone();
+            order
+                .iter()
+                .for_each(|index| drop(apply_change(&mut state, |_| changes[*index].clone())));
+            state.list_freezes().count()
+        })
+    };
+    assert_eq!(count_freezes([adopt_change(&freeze), adopt_change(&lift)]), [0, 0]);
+    // The new quorum can still adopt a freeze that it has lifted itself.
+    let own_lift = sign_records(&initial, vec![freeze.propose_lift()]);
+    assert_eq!(count_freezes([adopt_change(&freeze), own_lift]), [1, 1]);
+}

@@ -82,13 +82,15 @@ pub(super) fn describe_client(client: &ClientRecord, state: &ClusterState) -> St
         return format!("Revoke {subject}.");
     }
     let expiry = client.expires_at_ms.map(|time| format!(", until {}", format_timestamp(time)));
-    let warning = match state.get_clients().get(&client.public_key) {
-        Some(previous) if previous.grants.is_empty() => " This UNDOES its revocation.".into(),
-        Some(previous) if previous.get_expiry_ms() < client.get_expiry_ms() => {
-            format!(" This EXTENDS its expiry of {}.", format_timestamp(previous.get_expiry_ms()))
-        }
-        _ => String::new(),
-    };
+    let mut warning = String::new();
+    if state.get_clients().get(&client.public_key).is_some_and(|old| old.grants.is_empty()) {
+        warning += " This UNDOES its revocation.";
+    }
+    if let Some(previous_ms) = state.get_client_expiry(&client.public_key)
+        && previous_ms < client.get_expiry_ms()
+    {
+        warning += &format!(" This EXTENDS its expiry of {}.", format_timestamp(previous_ms));
+    }
     let grants = describe_grants(&client.grants);
     format!("Allow {subject} exactly this{}: {grants}.{warning}", expiry.unwrap_or_default())
 }

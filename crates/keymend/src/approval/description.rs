@@ -28,6 +28,10 @@ pub fn describe_change(change: &Change, state: &ClusterState) -> Vec<String> {
         Change::Rotation { operators, carried, .. } => {
             let mut lines =
                 describe_operators("Replace all operators with these", operators, state);
+            let previous_threshold = state.get_operators().get_threshold();
+            if operators.get_threshold() < previous_threshold {
+                lines.push(format!("This LOWERS the quorum from {previous_threshold}."));
+            }
             let retired = state.get_operators().get_keys().difference(operators.get_keys());
             lines.extend(
                 retired
@@ -192,7 +196,9 @@ fn describe_lift(lifted: &SignedChange, state: &ClusterState) -> Vec<String> {
 }
 
 fn describe_layout(layout: &Layout, state: &ClusterState) -> Vec<String> {
-    let previous = state.get_newest_layout();
+    let earlier = state.get_active_layouts().chain(state.get_retired_layouts());
+    let earlier = earlier.filter(|other| other.get_id().number < layout.number);
+    let previous = earlier.max_by_key(|other| other.get_id());
     let (old, new) = (
         previous.map(|previous| index_members(previous.get_layout())).unwrap_or_default(),
         index_members(layout),

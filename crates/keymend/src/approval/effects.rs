@@ -64,10 +64,7 @@ impl Session<'_> {
         let (state, enforced) = (self.get_state(), self.get_restricted_state());
         let mut changes = ClusterFile::load_omitted_changes(&self.context.cluster)?;
         changes.extend(state.list_omitted_changes().map(|(_, signed)| signed.clone()));
-        let records = match decision {
-            Some(Change::Records { records, .. }) => records.as_slice(),
-            _ => &[],
-        };
+        let records = decision.map(Change::get_records).unwrap_or_default();
         let mut descriptions = Vec::new();
         for (digest, signed) in state.replace_omissions(&changes).list_omitted_changes() {
             if !enforced.list_omitted_changes().any(|(other, _)| other == digest)

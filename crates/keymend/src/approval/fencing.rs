@@ -22,12 +22,21 @@ pub(super) type Assessments = RefCell<BTreeMap<BTreeSet<NodeId>, Result<ShareRis
 
 /// Asks the live nodes which keys `change` would leave with fewer than 3 shares. If there are any,
 /// or the answer is unknown, `change` must accept at least that much.
-pub(super) async fn check_fencing(session: &Session<'_>, change: &Change) -> Result<()> {
-    let Change::Records { records, .. } = change else { return Ok(()) };
-    let node_ids = list_fenced_nodes(records, &session.get_state());
-    if node_ids.is_empty() {
+///
+/// The `concurrent` changes take effect too, although the nodes' statuses do not show them.
+pub(super) async fn check_fencing(
+    session: &Session<'_>,
+    change: &Change,
+    concurrent: &[Change],
+) -> Result<()> {
+    let (records, state) = (change.get_records(), session.get_state());
+    let own_ids = list_fenced_nodes(records, &state);
+    if own_ids.is_empty() {
         return Ok(());
     }
+    let mut node_ids = own_ids.clone();
+    node_ids
+        .extend(concurrent.iter().flat_map(|other| list_fenced_nodes(other.get_records(), &state)));
     let limit = records.iter().find_map(|record| match record {
         Record::AcceptKeyRisk(limit) => Some(limit),
         _ => None,
@@ -47,7 +56,7 @@ pub(super) async fn check_fencing(session: &Session<'_>, change: &Change) -> Res
     };
     let consequence = format!("fencing node {} {consequence}", format_list(&node_ids));
     let has_no_limit = |node_id: &NodeId| records.contains(&Record::AcceptKeyLoss(*node_id));
-    if is_within_limit || node_ids.iter().all(has_no_limit) {
+    if is_within_limit || own_ids.iter().all(has_no_limit) {
         session.context.output.print_note(format_args!("warning: {consequence}"));
         return Ok(());
     }

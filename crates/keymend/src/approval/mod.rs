@@ -136,7 +136,7 @@ impl ApprovalArguments {
         session.check_change(&change)?;
         // T8: `--offline` defers this to the submission, which `--accept-key-loss` would not guard.
         if !self.offline {
-            fencing::check_fencing(session, &change).await?;
+            fencing::check_fencing(session, &change, &[]).await?;
         }
         if let Some(path) = &self.propose {
             write_proposal(path, &signed, WriteMode::CreatePublic)?;

@@ -77,6 +77,7 @@ pub(super) fn check_against_nodes(
     let Change::Records { records, .. } = change else { return Ok(()) };
     for record in records {
         if let Some(problem) = find_removal_problem(record, records, state)
+            .or_else(|| find_remaining_shares(record, cluster_status?))
             .or_else(|| find_confirmation_problem(record, cluster_status?))
         {
             return Err(Failure::Refused(problem).into());
@@ -106,7 +107,7 @@ pub(super) fn check_against_nodes(
 /// A client's first record precedes every revocation.
 ///
 /// T10: the file can also lack a node, which any approval of that node ID could fence.
-pub(super) fn check_offline_submission(change: &Change) -> Result<()> {
+pub(super) fn check_offline_submission(change: &Change, state: &ClusterState) -> Result<()> {
     let Change::Records { records, .. } = change else { return Ok(()) };
     for record in records {
         if let Record::Incarnation(Incarnation { node_id, .. }) = record {
@@ -118,6 +119,14 @@ pub(super) fn check_offline_submission(change: &Change) -> Result<()> {
                 ))
             );
         }
+        ensure!(
+            !is_enabling(record, state),
+            Failure::Refused(
+                "--offline cannot ask the nodes for a later disabling, so it enables no key; pass \
+                 --propose, and submit the proposal without --offline"
+                    .into()
+            )
+        );
         let Record::Client(client) = record else { continue };
         ensure!(
             client.sequence == 1 || client.grants.is_empty(),
@@ -132,23 +141,38 @@ pub(super) fn check_offline_submission(change: &Change) -> Result<()> {
 }
 
 /// P10: a minority of the nodes can lack a restriction of a client, which two changes of its
-/// permissions would outrank. An enrollment and a revocation need no majority.
+/// permissions would outrank, and likewise the disabling of a key. An enrollment, a revocation and
+/// the cancellation of a destruction need no majority.
 pub(super) fn check_permission_change(
     change: &Change,
+    state: &ClusterState,
     cluster_status: &ClusterStatus,
 ) -> Result<()> {
     let Change::Records { records, .. } = change else { return Ok(()) };
     let changes_permissions = |record: &Record| matches!(record, Record::Client(client) if client.sequence > 1 && !client.grants.is_empty());
-    let answer_count = cluster_status.statuses.len();
-    let node_count = answer_count + cluster_status.errors.len();
+    let node_count = cluster_status.statuses.len() + cluster_status.errors.len();
+    let answer_count = cluster_status.statuses.len() - cluster_status.downloads.errors.len();
+    let remedy = if records.iter().any(changes_permissions) {
+        "this client; wait for a majority, or revoke the client and enroll another key"
+    } else if records.iter().any(|record| is_enabling(record, state)) {
+        "these keys; wait for a majority"
+    } else {
+        return Ok(());
+    };
     ensure!(
-        2 * answer_count > node_count || !records.iter().any(changes_permissions),
+        2 * answer_count > node_count,
         Failure::Refused(format!(
             "only {answer_count} of {node_count} nodes answer, and the others may have a restriction \
-             of this client; wait for a majority, or revoke the client and enroll another key"
+             of {remedy}"
         ))
     );
     Ok(())
+}
+
+/// Returns whether `record` enables a key that is merely disabled in `state`.
+fn is_enabling(record: &Record, state: &ClusterState) -> bool {
+    matches!(record, Record::KeyStatus(key) if key.status == KeyStatus::Enabled
+        && state.get_key_status(&key.key_id) == KeyStatus::Disabled)
 }
 
 /// Returns why `record`, one of `records`, must not be applied to `state`.
@@ -243,6 +267,14 @@ fn find_confirmation_problem(record: &Record, cluster_status: &ClusterStatus) ->
     })
 }
 
+/// T8: a readmitted node is in no active layout, but can have the salvaged shares of a retired one.
+fn find_remaining_shares(record: &Record, cluster_status: &ClusterStatus) -> Option<String> {
+    let Record::Node(NodeRecord { node_id, removed: true, .. }) = record else { return None };
+    let keys = &cluster_status.statuses.get(node_id)?.keys;
+    let count = keys.awaiting_move.unwrap_or(keys.held);
+    (count > 0).then(|| format!("node {node_id} holds {count} keys that await a move"))
+}
+
 fn find_removal_problem(
     record: &Record,
     records: &[Record],
@@ -293,7 +325,8 @@ fn describe_staleness(subject: &str) -> String {
 #[cfg(test)]
 mod tests {
     use keymend_protocol::api::{KeyCounts, NodeState, NodeStatus, RecoveryStatus};
-    use keymend_protocol::{NodeId, StateDigest};
+    use keymend_protocol::cluster::{PolicyRecord, PolicyScope};
+    use keymend_protocol::{KeyId, NodeId, StateDigest};
     use keymend_testbed::Operators;
 
     use super::*;
@@ -376,6 +409,56 @@ mod tests {
             };
             assert_eq!(changes.each_ref().map(is_accepted), expected, "old_count {old_count}");
         }
+    }
+
+    /// C2
+    #[test]
+    fn old_node_holds_back_no_replacement_of_a_policy() {
+        let (state, mut cluster_status) = build_cluster();
+        cluster_status.statuses.values_mut().take(1).for_each(|status| status.version = None);
+        let is_accepted = |cosigners| {
+            let (scope, replaces) =
+                (PolicyScope::Key(KeyId::MIN), [state.get_operator_link()].into());
+            let records = vec![Record::Policy(PolicyRecord { scope, replaces, cosigners })];
+            let signed = state.create_proposal(&state.propose_records(records), 0);
+            super::super::versions::check_node_versions(&signed, Some(&cluster_status)).is_ok()
+        };
+        assert_eq!([Some(state.get_operators().clone()), None].map(is_accepted), [true, false]);
+    }
+
+    /// L4: nodes 1, 2 and 3 are replacements, and nodes 4 and 5 can have the last 2 shares of a key.
+    #[test]
+    fn retirement_waits_for_the_last_holders_of_an_unrecoverable_key() {
+        let set_lost_key: fn(&mut NodeStatus) = |status| match status.node_id.0 {
+            1..=3 => status.recovery.unrecoverable = 1,
+            _ => status.keys.awaiting_move = None,
+        };
+        assert!(can_retire(&[1, 2, 3], set_lost_key) && can_retire(&[4, 5], set_lost_key));
+        assert!(!can_retire(&[1, 2, 3, 4, 5], set_lost_key));
+    }
+
+    /// T8
+    #[test]
+    fn node_outside_the_layouts_is_not_removed_while_it_has_shares() {
+        let (state, mut cluster_status) = build_cluster();
+        let node_id = NodeId(11);
+        let node = NodeRecord { node_id, removed: true, ..state.get_nodes()[&NodeId(1)].clone() };
+        let removal = state.propose_records(vec![state.propose_node(node)]);
+        for (count, is_accepted) in [(0, true), (1, false)] {
+            let mut status = cluster_status.statuses[&NodeId(1)].clone();
+            status.keys.awaiting_move = Some(count);
+            cluster_status.statuses.insert(node_id, status);
+            let result = check_against_nodes(&removal, &state, Some(&cluster_status));
+            assert_eq!(result.is_ok(), is_accepted);
+        }
+    }
+
+    /// L4
+    #[test]
+    fn retirement_needs_a_later_layout() {
+        let (state, cluster_status) = build_cluster();
+        let newest_id = state.get_newest_layout().unwrap().get_id();
+        assert_eq!(state.list_retirement_blockers(newest_id, &cluster_status.statuses).len(), 1);
     }
 
     /// L4

@@ -3,9 +3,11 @@
 //! A schedule names the end of that period, and is delivered only before its proposal expires. So
 //! the period begins at that expiry.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, bail, ensure};
+use futures_util::future::join_all;
+use keymend_client::Client;
 use keymend_protocol::KeyId;
 use keymend_protocol::cluster::{
     Change, DEFAULT_PROPOSAL_LIFETIME, KeyStatus, KeyStatusRecord, Record, SignedChange,
@@ -13,6 +15,7 @@ use keymend_protocol::cluster::{
 
 use super::rotation::is_adoption;
 use super::{ApprovalArguments, format_timestamp, get_unix_time_ms};
+use crate::cluster_status::ClusterStatus;
 use crate::failure::Failure;
 
 /// The default lifetime of a schedule that the same command delivers. It covers the prompts.
@@ -52,6 +55,36 @@ pub(super) fn check_schedules(signed: &SignedChange) -> Result<()> {
     Ok(())
 }
 
+/// Refuses a schedule that has expired by the clocks of most nodes. A slow clock of its proposer or
+/// submitter would otherwise shorten the waiting period.
+pub(super) async fn check_node_clocks(
+    signed: &SignedChange,
+    client: &Client,
+    cluster_status: &ClusterStatus,
+) -> Result<()> {
+    let Some(header) = signed.parse_header()? else { return Ok(()) };
+    if list_schedules(&signed.parse_body()?).next().is_none() {
+        return Ok(());
+    }
+    let queries = cluster_status.statuses.keys().map(|node_id| client.get_node_time(*node_id));
+    let mut times: Vec<_> = join_all(queries).await.into_iter().flatten().collect();
+    times.sort_unstable();
+    let median = times.get(times.len() / 2).ok_or_else(|| {
+        Failure::Unavailable("no node reports its clock, which a schedule needs".into())
+    })?;
+    let node_time_ms = median.duration_since(UNIX_EPOCH)?.as_millis() as u64;
+    ensure!(
+        node_time_ms < header.expires_at_ms,
+        Failure::Refused(format!(
+            "the schedule expired at {}, and the nodes' clocks show {}; check the clock of its \
+             proposer and of this machine",
+            format_timestamp(header.expires_at_ms),
+            format_timestamp(node_time_ms)
+        ))
+    );
+    Ok(())
+}
+
 /// Refuses to adopt a schedule that the nodes do not report as omitted, since its key signs meanwhile.
 pub(super) fn check_unreported_adoption(change: &Change) -> Result<()> {
     if let Some((key_id, _)) = list_schedules(change).find(|_| is_adoption(change)) {
@@ -65,10 +98,7 @@ pub(super) fn check_unreported_adoption(change: &Change) -> Result<()> {
 
 /// Returns each key whose destruction `change` schedules, with the end of its waiting period.
 fn list_schedules(change: &Change) -> impl Iterator<Item = (KeyId, u64)> {
-    let records = match change {
-        Change::Records { records, .. } => records.as_slice(),
-        _ => &[],
-    };
+    let records = change.get_records();
     records.iter().filter_map(|record| match record {
         Record::KeyStatus(KeyStatusRecord {
             key_id,

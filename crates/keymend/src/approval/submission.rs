@@ -10,8 +10,9 @@ use super::fencing::check_fencing;
 use super::preconditions::{
     check_against_state, check_expiry, check_offline_submission, check_permission_change,
 };
+use super::schedule::check_node_clocks;
 use super::versions::check_node_versions;
-use super::withheld::{WithheldChanges, is_restriction};
+use super::withheld::WithheldChanges;
 use super::{ChangeReport, Session, check_delivery, get_unix_time_ms};
 use crate::failure::Failure;
 use crate::private_key::PrivateKey;
@@ -74,7 +75,7 @@ impl Session<'_> {
         let state = self.get_state();
         let has_operators =
             |kept: ClusterState| kept.get_operator_link() == state.get_operator_link();
-        if !(is_restriction(change) && withheld.exclude_from(&state).is_none_or(has_operators)) {
+        if !(change.is_restriction() && withheld.exclude_from(&state).is_none_or(has_operators)) {
             withheld.require_none()?;
         } else if let Err(error) = withheld.require_none() {
             self.context.output.print_note(format_args!("warning: {error}"));
@@ -86,11 +87,14 @@ impl Session<'_> {
     async fn check_submission(&self, signed: &SignedChange, change: &Change) -> Result<()> {
         check_node_versions(signed, self.cluster_status.as_ref())?;
         self.check_change(change)?;
-        check_fencing(self, change).await?;
+        check_fencing(self, change, &[]).await?;
         match &self.cluster_status {
-            Some(cluster_status) => check_permission_change(change, cluster_status)?,
+            Some(cluster_status) => {
+                check_permission_change(change, &self.get_state(), cluster_status)?;
+                check_node_clocks(signed, &self.client, cluster_status).await?;
+            }
             None if self.get_state().get_nodes().is_empty() => {}
-            None => check_offline_submission(change)?,
+            None => check_offline_submission(change, &self.get_state())?,
         }
         check_expiry(signed)
     }

@@ -4,7 +4,6 @@ use anyhow::{Result, bail, ensure};
 use keymend_protocol::cluster::{Change, Record, SignedChange};
 use keymend_protocol::{VERSION, Version};
 
-use super::withheld::is_restriction;
 use crate::cluster_status::ClusterStatus;
 use crate::failure::Failure;
 use crate::output::format_list;
@@ -24,7 +23,7 @@ pub fn check_own_version(signed: &SignedChange) -> Result<()> {
 /// Refuses `signed` if a reachable node is too old for it.
 ///
 /// A corrupt node can report any version, so only all nodes together hold back a fencing, a
-/// revocation, a disabling, a freeze, a first policy or a rotation.
+/// revocation, a disabling, a freeze, a policy or a rotation.
 pub(super) fn check_node_versions(
     signed: &SignedChange,
     cluster_status: Option<&ClusterStatus>,
@@ -39,9 +38,9 @@ pub(super) fn check_node_versions(
         change @ Change::Records { records, .. } => {
             let is_fencing =
                 |record: &Record| matches!(record, Record::Incarnation(new) if new.number > 1);
-            let is_first_policy = |record: &Record| matches!(record, Record::Policy(policy) if policy.replaces.is_empty());
-            is_restriction(change)
-                || records.iter().all(is_first_policy)
+            let sets_policy = |record: &Record| matches!(record, Record::Policy(policy) if policy.cosigners.is_some());
+            change.is_restriction()
+                || records.iter().all(sets_policy)
                 || records.iter().any(is_fencing)
         }
         _ => true,

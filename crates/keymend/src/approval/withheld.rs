@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail};
 use keymend_client::Client;
 use keymend_protocol::ChangeDigest;
-use keymend_protocol::cluster::{Change, ClusterState, KeyStatus, Record, SignedChange};
+use keymend_protocol::cluster::{Change, ClusterState, SignedChange};
 
 use super::Session;
 use super::fencing::check_fencing;
@@ -55,27 +55,18 @@ pub fn copy_genesis(state: &ClusterState) -> ClusterState {
     ClusterState::from_changes(state.get_cluster_id(), &[genesis]).expect("it was verified before")
 }
 
-/// Returns whether `change` only revokes clients, disables keys and freezes. Nothing holds those back.
-pub(super) fn is_restriction(change: &Change) -> bool {
-    let Change::Records { records, .. } = change else { return false };
-    records.iter().all(|record| match record {
-        Record::Client(client) => client.grants.is_empty(),
-        Record::KeyStatus(key) => key.status == KeyStatus::Disabled,
-        Record::Freeze(_) => true,
-        _ => false,
-    })
-}
-
 impl Session<'_> {
     /// Repeats the checks of expiry, L4 and T8 for each change that no reachable node has.
     pub async fn find_withheld_changes(&self) -> WithheldChanges {
         let mut withheld = WithheldChanges::default();
         let Some(nodes) = self.open_node_session().await else { return withheld };
+        let mut delivered = Vec::new();
         for (digest, signed) in self.initial_state.get_changes() {
-            if !nodes.get_state().get_changes().contains_key(digest)
-                && let Err(error) = nodes.check_undelivered_change(signed).await
-            {
-                withheld.0.insert(*digest, format!("{error:#}"));
+            if !nodes.get_state().get_changes().contains_key(digest) {
+                match nodes.check_undelivered_change(signed, &delivered).await {
+                    Ok(()) => delivered.extend(signed.parse_body()),
+                    Err(error) => drop(withheld.0.insert(*digest, format!("{error:#}"))),
+                }
             }
         }
         withheld
@@ -98,13 +89,18 @@ impl Session<'_> {
         Some(Self::new(self.context, client, Some(cluster_status)))
     }
 
-    async fn check_undelivered_change(&self, signed: &SignedChange) -> Result<()> {
+    /// Checks `signed`, which would reach the nodes together with `delivered`.
+    async fn check_undelivered_change(
+        &self,
+        signed: &SignedChange,
+        delivered: &[Change],
+    ) -> Result<()> {
         let change = signed.parse_body()?;
-        if is_restriction(&change) {
+        if change.is_restriction() {
             return Ok(());
         }
         check_expiry(signed)?;
         check_against_nodes(&change, &self.get_state(), self.cluster_status.as_ref())?;
-        check_fencing(self, &change).await
+        check_fencing(self, &change, delivered).await
     }
 }

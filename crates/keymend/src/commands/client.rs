@@ -1,5 +1,6 @@
 //! `keymend client`.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -102,7 +103,7 @@ impl Command {
                 approval
                     .apply_records(context, |state| {
                         let expires_at_ms =
-                            expiry.compute_expiry(state.get_clients().get(&public_key));
+                            expiry.compute_expiry(state.get_client_expiry(&public_key));
                         let client =
                             ClientRecord { public_key, sequence: 0, name, grants, expires_at_ms };
                         Ok(vec![state.propose_client_record(client)])
@@ -152,8 +153,10 @@ fn parse_permission(text: &str) -> Result<Permission> {
     })
 }
 
-/// Returns the active clients that have this name or public key, or else the revoked and expired ones.
-pub fn select_clients<'a>(
+/// Returns the unrevoked clients that have this name or public key, or else the revoked ones.
+///
+/// The expired ones come last. They are included because the nodes' clocks decide that, not this one.
+pub fn select_unrevoked_clients<'a>(
     state: &'a ClusterState,
     name_or_key: &str,
 ) -> Result<Vec<&'a ClientRecord>> {
@@ -162,13 +165,18 @@ pub fn select_clients<'a>(
     let matches = clients.filter(|client| {
         Some(client.public_key) == public_key || Some(&client.name) == name.as_ref()
     });
-    let (active, inactive): (Vec<_>, Vec<_>) =
-        matches.partition(|client| client.is_active(get_unix_time_ms()));
-    let selected = if active.is_empty() { inactive } else { active };
+    let (revoked, unrevoked): (Vec<_>, Vec<_>) =
+        matches.partition(|client| client.grants.is_empty());
+    let mut selected = if unrevoked.is_empty() { revoked } else { unrevoked };
     if selected.is_empty() {
         bail!("no client has the name or public key {name_or_key:?}");
     }
+    selected.sort_by_key(|client| Reverse(client.get_expiry_ms()));
     Ok(selected)
+}
+
+fn select_active<'a>(clients: &[&'a ClientRecord]) -> Vec<&'a ClientRecord> {
+    clients.iter().copied().filter(|client| client.is_active(get_unix_time_ms())).collect()
 }
 
 fn describe_ambiguity(name: &str, clients: &[&ClientRecord], remedy: &str) -> Failure {
@@ -181,9 +189,9 @@ fn describe_ambiguity(name: &str, clients: &[&ClientRecord], remedy: &str) -> Fa
 }
 
 fn propose_revocation(state: &ClusterState, name_or_key: &str) -> Result<Vec<Record>> {
-    let clients = select_clients(state, name_or_key)?;
-    if clients.len() > 1 && clients[0].is_active(get_unix_time_ms()) {
-        bail!(describe_ambiguity(name_or_key, &clients, "pass one of their public keys"));
+    let clients = select_unrevoked_clients(state, name_or_key)?;
+    if let active @ [_, _, ..] = select_active(&clients).as_slice() {
+        bail!(describe_ambiguity(name_or_key, active, "pass one of their public keys"));
     }
     // Revoking again is harmless, and defeats an enrollment that waits in a proposal file.
     let propose_record = |client: &ClientRecord| {
@@ -193,11 +201,11 @@ fn propose_revocation(state: &ClusterState, name_or_key: &str) -> Result<Vec<Rec
 }
 
 impl ExpiryArguments {
-    /// Returns the new `expires_at_ms` of a client whose record was `previous`.
-    fn compute_expiry(&self, previous: Option<&ClientRecord>) -> Option<u64> {
+    /// Returns the new `expires_at_ms` of a client whose expiry was `previous_ms`.
+    fn compute_expiry(&self, previous_ms: Option<u64>) -> Option<u64> {
         match self.valid_for {
             Some(lifetime) => Some(get_unix_time_ms() + lifetime.as_millis() as u64),
-            None => previous.filter(|_| !self.no_expiry)?.expires_at_ms,
+            None => previous_ms.filter(|_| !self.no_expiry),
         }
     }
 }
@@ -206,14 +214,14 @@ impl Rotation {
     /// Returns the records of the new and the old key, which still need their sequence numbers.
     fn propose_clients(&self, state: &ClusterState) -> Result<[ClientRecord; 2]> {
         let (public_key, now_ms) = (self.public_key, get_unix_time_ms());
-        let clients = select_clients(state, &self.client)?;
-        let old = match clients.as_slice() {
-            [client, ..] if !client.is_active(now_ms) => bail!(Failure::Refused(format!(
+        let clients = select_unrevoked_clients(state, &self.client)?;
+        let old = match select_active(&clients).as_slice() {
+            [] => bail!(Failure::Refused(format!(
                 "the client {:?} is revoked or expired; use `keymend client enroll`",
-                client.name
+                clients[0].name
             ))),
             [client] => *client,
-            _ => bail!(describe_ambiguity(&self.client, &clients, "first revoke all but one")),
+            active => bail!(describe_ambiguity(&self.client, active, "first revoke all but one")),
         };
         if let Some(other) = state.get_clients().get(&public_key) {
             bail!(Failure::Refused(format!(
@@ -221,7 +229,7 @@ impl Rotation {
                 other.name
             )));
         }
-        let expires_at_ms = self.expiry.compute_expiry(Some(old));
+        let expires_at_ms = self.expiry.compute_expiry(old.expires_at_ms);
         let new = ClientRecord { public_key, expires_at_ms, ..old.clone() };
         // A frozen key may be stolen, so it must not sign again when the freeze is lifted.
         let old = if state.find_freeze(FreezeTarget::Client(old.public_key)).is_some() {

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, Result, ensure};
 use clap::Subcommand;
 use keymend_api::{PreparedBatch, format_cosignatures};
-use keymend_protocol::api::Cosignature;
+use keymend_protocol::api::{Cosignature, MAX_EXPIRY_MS};
 use serde_json::json;
 
 use super::operator::EncryptedKeygenArguments;
@@ -55,7 +55,7 @@ impl Command {
     }
 }
 
-/// Reads an unexpired batch that `keymend sign --prepare` wrote.
+/// Reads a batch that `keymend sign --prepare` wrote, and whose expiry the nodes accept now.
 pub fn read_prepared_batch(path: &Path) -> Result<PreparedBatch> {
     let text = fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
     let batch: PreparedBatch = serde_json::from_str(text.trim_start_matches('\u{feff}'))
@@ -64,6 +64,14 @@ pub fn read_prepared_batch(path: &Path) -> Result<PreparedBatch> {
         batch.expires_at_ms > get_unix_time_ms(),
         Failure::Refused(format!(
             "{path:?} expired at {}; run `keymend sign --prepare` again",
+            format_timestamp(batch.expires_at_ms)
+        ))
+    );
+    // The client could otherwise collect co-signatures, and use them all later.
+    ensure!(
+        batch.expires_at_ms <= get_unix_time_ms() + MAX_EXPIRY_MS,
+        Failure::Refused(format!(
+            "{path:?} expires at {}, which is more than {MAX_EXPIRY_MS} ms ahead",
             format_timestamp(batch.expires_at_ms)
         ))
     );

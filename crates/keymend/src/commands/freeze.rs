@@ -11,7 +11,7 @@ use keymend_protocol::cluster::{ClusterState, Freeze, FreezeTarget, PolicyScope,
 use keymend_protocol::{ChangeDigest, KeyId, Namespace};
 use serde_json::json;
 
-use super::client::select_clients;
+use super::client::select_unrevoked_clients;
 use super::policy::check_scope_exists;
 use crate::approval::{
     ApprovalArguments, Session, describe_operator, describe_target, format_timestamp,
@@ -46,7 +46,7 @@ pub struct Arguments {
 enum Command {
     /// Refuse every request of a client
     Client {
-        /// The client's public key, or its name for each active key with that name
+        /// The client's public key, or its name for each unrevoked key with that name
         client: String,
     },
     /// Stop signing with a key
@@ -82,7 +82,8 @@ impl Arguments {
                     changes.push(self.sign_freeze(&state, &key, target)?);
                 }
                 let changes = changes.clone();
-                tokio::spawn(async move { client.submit_changes(changes).await });
+                // T10: only the session checks the other changes of the file.
+                tokio::spawn(async move { client.submit_only(changes).await });
             }
         }
         let session = Session::open(context, self.offline).await?;
@@ -115,7 +116,7 @@ impl Arguments {
             const_hex::encode(key.get_public_key().0)
         );
         Ok(match &self.command {
-            Command::Client { client } => (select_clients(state, client)?.iter())
+            Command::Client { client } => (select_unrevoked_clients(state, client)?.iter())
                 .map(|client| FreezeTarget::Client(client.public_key))
                 .collect(),
             Command::Key { key_id } => vec![FreezeTarget::Key(*key_id)],

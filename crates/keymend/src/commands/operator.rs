@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use keymend_api::write_key_file;
 use keymend_crypto::identity::{PublicKey, SigningKey};
@@ -17,6 +17,8 @@ use crate::context::Context;
 use crate::output::format_titled_table;
 use crate::parsers::{parse_label, parse_public_key};
 use crate::private_key::{PrivateKey, write_encrypted_key};
+
+const DEFAULT_THRESHOLD: usize = 2;
 
 #[derive(Debug, Subcommand)]
 pub enum Command {
@@ -88,8 +90,8 @@ impl Command {
             Self::Adopt(arguments) => arguments.adopt_change(context).await,
             Self::Lift(arguments) => arguments.lift_change(context).await,
             Self::Rotate { operators, approval } => {
-                let operators = operators.into_set()?;
                 let session = approval.open_session(context).await?;
+                let operators = operators.into_set(Some(session.get_state().get_operators()))?;
                 approval
                     .apply_change(&session, session.get_state().propose_rotation(operators))
                     .await
@@ -163,23 +165,26 @@ pub struct OperatorArguments {
     /// An operator's public key; repeat for each operator
     #[arg(long, required = true, value_parser = parse_public_key, value_name = "PUBLIC_KEY")]
     operator: Vec<PublicKey>,
-    /// The number of operators that must approve each change
-    #[arg(long, default_value_t = 2)]
-    threshold: usize,
+    /// The number of operators that must approve each change [default: the present one, at least 2]
+    #[arg(long)]
+    threshold: Option<usize>,
     /// Accept --threshold 1, with which one stolen operator key obtains every key
     #[arg(long)]
     allow_single_approval: bool,
 }
 
 impl OperatorArguments {
-    /// T1: requires 2 approvals by default.
-    pub fn into_set(self) -> Result<OperatorSet> {
+    /// T1: requires 2 approvals by default, and no fewer than the `present` operators do.
+    pub fn into_set(self, present: Option<&OperatorSet>) -> Result<OperatorSet> {
+        let default = present.map_or(0, OperatorSet::get_threshold).max(DEFAULT_THRESHOLD);
+        let threshold = self.threshold.unwrap_or(default);
         ensure!(
-            self.threshold != 1 || self.allow_single_approval,
+            threshold != 1 || self.allow_single_approval,
             "--threshold 1 lets one operator obtain every key; it needs --allow-single-approval"
         );
         let listed_count = self.operator.len();
-        let set = OperatorSet::new(self.threshold, self.operator)?;
+        let set =
+            OperatorSet::new(threshold, self.operator).context("--threshold and --operator")?;
         ensure!(set.get_keys().len() == listed_count, "--operator repeats a public key");
         Ok(set)
     }

@@ -290,7 +290,7 @@ async fn restore_enables_only_its_own_holds_and_outranks_no_disabling() {
 #[tokio::test(flavor = "multi_thread")]
 async fn new_cluster_keeps_the_freezes_disablings_and_key_policies_of_the_old_nodes() {
     let new = Workspace::new();
-    let ((old, _old_cluster), _new_cluster) =
+    let ((old, old_cluster), _new_cluster) =
         tokio::join!(Workspace::start_with_backup(5), new.start_cluster(5));
     let [_, frozen, disabled, cosigned] = ["enabled", "frozen", "disabled", "cosigned"]
         .map(|name| old.create_keys(&format!("--name {name}")).remove(0));
@@ -303,7 +303,10 @@ async fn new_cluster_keeps_the_freezes_disablings_and_key_policies_of_the_old_no
     old.run_command(&format!("key disable {disabled} {APPROVAL}"));
     old.expect_error(1, "backup status --archive archive", "is outdated for the status");
     // No node ever gets this change.
-    old.run_command(&format!("key enable {disabled} --offline --allow-unconfirmed {APPROVAL}"));
+    let state = ClusterFile::load_state(old.get_path("cluster.json")).unwrap();
+    let status = keymend_protocol::cluster::KeyStatus::Enabled;
+    let enabling = state.propose_key_status(disabled.parse().unwrap(), status);
+    old_cluster.sign_records(vec![enabling]).await.unwrap();
     old.export_keys();
     old.run_command("backup status --archive archive");
 

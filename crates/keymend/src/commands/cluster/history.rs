@@ -9,13 +9,14 @@ use keymend_protocol::ChangeDigest;
 use keymend_protocol::cluster::{Change, ClusterState, SignedChange};
 use serde::Serialize;
 
+use super::history_order::sort_changes;
 use crate::approval::{Session, copy_genesis, describe_change, format_timestamp};
 use crate::context::Context;
 
 #[derive(Serialize)]
 struct Entry {
     digest: ChangeDigest,
-    /// The submitter's claim. Absent in the genesis, and in changes of earlier releases.
+    /// The claim of the submitter, or of a freeze's operator. Absent in the genesis, and in changes of earlier releases.
     submitted_at_ms: Option<u64>,
     submitted_by: Option<Operator>,
     approved_by: Vec<Operator>,
@@ -42,20 +43,27 @@ pub async fn print_history(context: &Context, is_offline: bool) -> Result<()> {
     let get_submission = |signed: &SignedChange| {
         signed.get_verified_submission().filter(|other| operator_keys.contains(&other.operator))
     };
-    let mut changes: Vec<_> = state.get_changes().iter().collect();
-    changes.sort_by_cached_key(|(digest, signed)| {
-        let link_index = state.get_operator_chain().iter().position(|link| link == *digest);
-        let time_ms = get_submission(signed).map(|submission| submission.submitted_at_ms);
-        (link_index != Some(0), time_ms, link_index)
-    });
+    let get_time_ms = |signed: &SignedChange| match signed.parse_freeze() {
+        Some(freeze) => Some(freeze.frozen_at_ms),
+        None => get_submission(signed).map(|submission| submission.submitted_at_ms),
+    };
+    let is_undated = |(digest, signed): (&ChangeDigest, &SignedChange)| {
+        *digest != state.get_operator_chain()[0] && get_time_ms(signed).is_none()
+    };
+    if state.get_changes().iter().any(is_undated) {
+        context.output.print_note(
+            "Some changes have no time. Only those of one node, client, key or layout are in order.",
+        );
+    }
     let mut earlier_state = copy_genesis(&state);
-    for (&digest, signed) in changes {
-        let submission = get_submission(signed);
+    for digest in sort_changes(&state, get_time_ms)? {
+        let signed = &state.get_changes()[&digest];
         let approvers: BTreeSet<_> = signed.list_approvers().collect();
         context.output.print_report(&Entry {
             digest,
-            submitted_at_ms: submission.as_ref().map(|submission| submission.submitted_at_ms),
-            submitted_by: submission.and_then(|submission| describe_operator(submission.operator)),
+            submitted_at_ms: get_time_ms(signed),
+            submitted_by: get_submission(signed)
+                .and_then(|submission| describe_operator(submission.operator)),
             approved_by: approvers.into_iter().filter_map(describe_operator).collect(),
             effects: describe_change(&signed.parse_body()?, &earlier_state),
         })?;

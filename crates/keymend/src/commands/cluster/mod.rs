@@ -2,6 +2,7 @@
 
 mod can_stop;
 mod history;
+mod history_order;
 mod peer_addresses;
 mod preflight;
 mod status;
@@ -9,8 +10,8 @@ mod status;
 use anyhow::{Result, ensure};
 use clap::Subcommand;
 use keymend_api::ClusterFile;
-use keymend_protocol::NodeId;
 use keymend_protocol::cluster::ClusterState;
+use keymend_protocol::{ChangeDigest, NodeId};
 use serde_json::json;
 
 use super::operator::OperatorArguments;
@@ -78,8 +79,14 @@ async fn sync_cluster(context: &Context, discards_withheld: bool) -> Result<()> 
         session.client.update_cluster_file().await;
         let state = session.get_state();
         let kept = withheld.exclude_from(&state);
-        ClusterFile::from_state(kept.as_ref().unwrap_or(&state)).save(&context.cluster)?;
-        context.output.print_note(format_args!("Discarded. {}.", withheld.describe_reasons()));
+        let is_discarded = |digest: &ChangeDigest| {
+            kept.as_ref().is_some_and(|kept| !kept.get_changes().contains_key(digest))
+        };
+        let digests = state.get_changes().keys().copied().filter(is_discarded).collect();
+        ClusterFile::discard_changes(&context.cluster, &digests)?;
+        let reasons = withheld.describe_reasons();
+        let reasons = if reasons.is_empty() { "A rotation had omitted them" } else { &reasons };
+        context.output.print_note(format_args!("Discarded. {reasons}."));
         // The nodes that those changes fenced are reachable only now.
         return Box::pin(sync_cluster(context, false)).await;
     }
@@ -90,7 +97,7 @@ async fn sync_cluster(context: &Context, discards_withheld: bool) -> Result<()> 
 
 fn create_cluster(context: &Context, operators: OperatorArguments) -> Result<()> {
     ensure!(!context.cluster.exists(), "--cluster {:?} already exists", context.cluster);
-    let state = ClusterState::create_cluster(rand::random(), operators.into_set()?);
+    let state = ClusterState::create_cluster(rand::random(), operators.into_set(None)?);
     let cluster_id = state.get_cluster_id();
     ClusterFile::from_state(&state).save(&context.cluster)?;
     context.output.print_result(&json!({ "cluster_id": cluster_id }), cluster_id)

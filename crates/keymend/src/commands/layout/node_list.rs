@@ -92,6 +92,16 @@ impl NodeList {
             }
         }
         ensure!(!added.is_empty(), "every listed node is already in the newest layout");
+        // A list of the whole cluster keeps the row of a drained node until the retirement.
+        let is_drained = |node: &&NodeRecord| {
+            state.get_active_layouts().any(|layout| layout.find_cell(node.node_id).is_some())
+        };
+        if let Some(node) = added.iter().find(is_drained).filter(|_| !records.is_empty()) {
+            bail!(
+                "node_id {} was drained; delete its row, or add it again with a list that has no new node",
+                node.node_id
+            );
+        }
         let mut addresses = HashSet::new();
         for node in get_live_nodes(state)
             .chain(added.iter().filter(|node| !state.get_nodes().contains_key(&node.node_id)))

@@ -52,8 +52,10 @@ impl Arguments {
         // A process recognizes the confirmed state only if it has had exactly that state.
         let withheld = session.find_withheld_changes().await;
         withheld.require_none()?;
-        let delivery = session.deliver_state(&withheld).await;
-        check_delivery(node_ids.iter().filter(|id| delivery.not_stored.contains_key(id)))?;
+        if !self.approval.dry_run {
+            let delivery = session.deliver_state(&withheld).await;
+            check_delivery(node_ids.iter().filter(|id| delivery.not_stored.contains_key(id)))?;
+        }
         self.approval.apply_change(&session, session.build_change(records)).await
     }
 }
