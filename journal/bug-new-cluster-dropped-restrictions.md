@@ -8,7 +8,7 @@ after an export; the archive's own cluster then refused the restore for lack of 
 **Causes.** The restore read only the key statuses. The export saved the client's cluster file, with changes that no node had.
 
 **Fix.** A key that was frozen stays disabled, unless the new cluster has the same freeze of its namespace or the cluster, which spares 60,000 status records. The proposal
-sets each key policy for the new ID, and warns of a namespace's. An export saves only what nodes have sent, and fails while a node reports an omitted change.
+sets each key policy for the new ID, and warns of a namespace's. An export saves only what nodes have sent.
 The own cluster no longer demands a missing change that only enables a key, lifts a freeze, names an operator or sets the move rate.
 
 **Limit.** A discarded change that 0.2.0-alpha.2 has archived stays there. `backup status` reports it, and the cluster's file can replace the archive's.

@@ -29,7 +29,10 @@ impl ClusterState {
     pub fn list_restore_disablings(&self) -> BTreeMap<KeyId, RestoreDisabling> {
         let mut disablings = BTreeMap::<_, RestoreDisabling>::new();
         let (mut other_key_ids, mut preceded_key_ids) = (BTreeSet::new(), BTreeSet::new());
-        for signed in self.get_changes().values() {
+        let valid = self.get_changes().values().map(|signed| (signed, false));
+        for (signed, is_omitted) in
+            valid.chain(self.list_omitted_changes().map(|(_, signed)| (signed, true)))
+        {
             let Ok(Change::Records { records, .. }) = signed.parse_body() else { continue };
             let import_id = records.iter().find_map(|record| match record {
                 Record::Import(import) if import.is_restore => Some(import.compute_id()),
@@ -46,6 +49,10 @@ impl ClusterState {
                     preceded_key_ids.insert(key_id);
                 }
                 match import_id.filter(|_| status == KeyStatus::Disabled) {
+                    // T6: it forbids whatever its rank, and grants nothing.
+                    _ if is_omitted => {
+                        other_key_ids.extend((status != KeyStatus::Enabled).then_some(key_id))
+                    }
                     _ if sequence < newest => {}
                     Some(id) => drop(disablings.entry(key_id).or_default().import_ids.insert(id)),
                     None => drop(other_key_ids.insert(key_id)),

@@ -327,3 +327,34 @@ async fn export_follows_the_keys_that_are_refreshed_meanwhile() {
     assert_eq!(workspace.run_json("backup export --archive archive")["exported_count"], 600);
     assert!(refresh.wait().unwrap().success());
 }
+
+/// P9, T6
+#[tokio::test(flavor = "multi_thread")]
+async fn archive_keeps_the_approvals_and_restrictions_that_a_rotation_omits() {
+    let new = Workspace::new();
+    let ((old, cluster), _new_cluster) =
+        tokio::join!(Workspace::start_with_backup(5), new.start_cluster(5));
+    let operators =
+        [1, 2].map(|number| old.run_command(&format!("operator public-key operator-{number}.key")));
+    let operators = operators.join(" --operator ");
+    old.run_command(&format!(
+        "operator rotate --operator {operators} --propose rotation {APPROVAL}"
+    ));
+    old.lose_disks(&cluster, [1]).await;
+    let [_, disabled] =
+        ["enabled", "disabled"].map(|name| old.create_keys(&format!("--name {name}")).remove(0));
+    old.export_keys();
+    old.run_command(&format!("key disable {disabled} {APPROVAL}"));
+    // Whether these succeed depends on the node whose approval is omitted.
+    for arguments in [
+        "proposal submit rotation --allow-omissions --operator-key operator-1.key",
+        "backup export --archive archive --timeout 1s",
+    ] {
+        old.build_command(arguments).output().unwrap();
+    }
+    let archived_state = ClusterFile::load_state(old.get_path("archive/cluster.json")).unwrap();
+    assert_eq!(archived_state.get_operator_chain().len(), 2);
+    old.run_command("backup verify --archive archive --recovery-key 1.key");
+    let (_, report) = new.restore_archive(&old);
+    assert_eq!([&report["signed_count"], &report["disabled_count"]], [1, 1]);
+}

@@ -8,7 +8,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use clap::Args;
 use keymend_api::{ClusterFile, KeyBody, WriteMode, write_file};
 use keymend_crypto::HOLDER_COUNT;
-use keymend_types::cluster::ClusterState;
+use keymend_types::cluster::{ClusterState, SignedChange};
 use keymend_types::key::CertifiedRecord;
 use keymend_types::transfer::{BackupDealing, RecoverySet, RecoveryTimestamp};
 use keymend_types::{ClusterId, KeyId, RecoverySetId};
@@ -18,6 +18,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use super::node_state::list_all_omissions;
 use crate::failure::Failure;
 use crate::output::Output;
 
@@ -26,6 +27,7 @@ const HEADER_FILE_NAME: &str = "archive.json";
 const CLUSTER_FILE_NAME: &str = "cluster.json";
 const INDEX_FILE_NAME: &str = "index.json";
 const LOCK_FILE_NAME: &str = "export.lock";
+const OMISSION_FILE_NAME: &str = "omitted-changes.json";
 const TIMESTAMP_FILE_NAME: &str = "timestamps.json";
 const SEGMENT_DIRECTORY_NAME: &str = "keys";
 const SEGMENT_SUFFIX: &str = ".jsonl.zst";
@@ -112,31 +114,56 @@ impl ArchiveArguments {
 }
 
 impl Archive {
-    /// Adds the changes of `state`, which the certificates of the archived keys need.
+    /// Adds the changes of `state`, which the certificates of the archived keys need. The archive
+    /// keeps those that a rotation omits.
     pub fn merge_state(&self, state: &ClusterState) -> Result<()> {
         let path = self.directory.join(CLUSTER_FILE_NAME);
+        let mut changes = state.list_stored_changes();
+        let mut merged = state.clone();
+        if path.exists() {
+            merged = self.load_state()?;
+            merged.merge_changes(&changes);
+            changes.extend(merged.list_stored_changes());
+        }
+        changes.extend(self.load_omitted_changes()?);
+        let omitted = list_all_omissions(&merged.replace_omissions(&changes));
+        if !omitted.is_empty() {
+            write_json(
+                &self.directory.join(OMISSION_FILE_NAME),
+                &omitted,
+                WriteMode::ReplacePublic,
+            )?;
+        }
         match path.exists() {
             true => Ok(ClusterFile::merge_into(path, state)?),
             false => Ok(ClusterFile::from_state(state).save(path)?),
         }
     }
 
-    /// Returns the cluster state as of the last export.
+    /// Returns the cluster state as of the last export, with the restrictions of omitted changes (T6).
     pub fn load_state(&self) -> Result<ClusterState> {
         let state = ClusterFile::load_state(self.directory.join(CLUSTER_FILE_NAME))
             .context("the archive needs the newest cluster file of its cluster")?;
         ensure!(
             state.get_cluster_id() == self.header.cluster_id,
-            "{CLUSTER_FILE_NAME} in {:?} belongs to another cluster than the archive",
+            "{CLUSTER_FILE_NAME} in {:?} belongs to another cluster than {HEADER_FILE_NAME}",
             self.directory
         );
-        Ok(state)
+        Ok(state.replace_omissions(&self.load_omitted_changes()?))
+    }
+
+    fn load_omitted_changes(&self) -> Result<Vec<SignedChange>> {
+        self.read_optional_file(OMISSION_FILE_NAME)
+    }
+
+    fn read_optional_file<T: DeserializeOwned + Default>(&self, name: &str) -> Result<T> {
+        let path = self.directory.join(name);
+        if path.exists() { read_json(&path) } else { Ok(T::default()) }
     }
 
     /// The archives of 0.2.0-alpha.2 have no index until their next export.
     pub fn load_index(&self) -> Result<Index> {
-        let path = self.directory.join(INDEX_FILE_NAME);
-        if path.exists() { read_json(&path) } else { Ok(Index::new()) }
+        self.read_optional_file(INDEX_FILE_NAME)
     }
 
     pub fn save_index(&self, index: &Index) -> Result<()> {

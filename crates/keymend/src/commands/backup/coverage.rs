@@ -12,6 +12,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::archive::{Archive, ArchivedKey, Index, SegmentId};
+use super::node_state::list_signing_states;
 use super::receipt::{InvalidDealings, Receipt};
 use crate::output::Output;
 
@@ -68,13 +69,16 @@ impl Coverage {
             Ok(index) => (index, None),
             Err(error) => (Index::new(), Some(format!("{error:#}"))),
         };
+        let states = list_signing_states(state);
         let rate_segment = |segment_id: SegmentId, keys: Vec<ArchivedKey>| {
             let reports: Vec<_> =
                 receipts.iter().filter_map(|receipt| receipt.segments.get(&segment_id)).collect();
             let rate_key = |ArchivedKey { key, .. }: &ArchivedKey| {
                 let (support, holders) = select_dealings(key.record.key_id, &reports);
                 let dealings = ArchivedDealings { segment_id: segment_id.clone(), holders };
-                (CoveredKey { key: key.clone(), dealings, support }, key.verify(state))
+                let is_earlier_valid = || states[1..].iter().any(|state| key.verify(state).is_ok());
+                let error = key.verify(state).err().filter(|_| !is_earlier_valid());
+                (CoveredKey { key: key.clone(), dealings, support }, error)
             };
             (segment_id.clone(), keys.par_iter().map(rate_key).collect::<Vec<_>>())
         };
@@ -88,10 +92,11 @@ impl Coverage {
                 segment_id,
                 rated.iter().map(|(rated, _)| rated.key.record.key_id).collect(),
             );
-            for (covered, result) in rated {
+            for (covered, error) in rated {
                 let key_id = covered.key.record.key_id;
-                if let Err(error) = result {
-                    let problem = format!("the archive's cluster.json may be outdated: {error}");
+                if let Some(error) = error {
+                    let problem =
+                        format!("the cluster state lacks a change, or has lifted it: {error}");
                     unusable_keys.insert(key_id, problem);
                 } else if keys.get(&key_id).is_none_or(|other| other.support < covered.support) {
                     keys.insert(key_id, covered);

@@ -21,7 +21,7 @@ use serde_json::json;
 
 use super::archive::{Archive, ArchiveArguments, ArchivedKey, Index};
 use super::coverage::Coverage;
-use super::node_state::NodeState;
+use super::node_state::fetch_node_state;
 use crate::approval::{format_timestamp, get_unix_time_ms};
 use crate::cluster_status::list_keys;
 use crate::commands::import::session::ask_all_nodes;
@@ -50,7 +50,7 @@ type Answers = BTreeMap<(KeyId, NodeId), keymend_client::Result<TransferOutput>>
 impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.create_client()?;
-        let state = NodeState::fetch_state(&client).await?.state;
+        let state = fetch_node_state(&client).await?;
         let Some(set) = state.get_recovery_set() else {
             bail!(Failure::Refused("backup is off; see `keymend backup enable`".into()));
         };
@@ -85,8 +85,7 @@ impl Arguments {
             }
         }
         archive.save_index(&index)?;
-        let nodes = NodeState::fetch_state(&client).await?;
-        archive.merge_state(&nodes.state)?;
+        archive.merge_state(&fetch_node_state(&client).await?)?;
         let (exported_count, archived_count) =
             (missing_count - failures.len(), key_count - failures.len());
         context.output.print_result(
@@ -107,7 +106,7 @@ impl Arguments {
             format_list(BTreeSet::from_iter(failures.values()))
         );
         ensure!(failures.is_empty(), Failure::Incomplete(message));
-        nodes.describe_omissions().map_or(Ok(()), |message| bail!(Failure::Incomplete(message)))
+        Ok(())
     }
 }
 
@@ -185,7 +184,7 @@ async fn export_keys(
             continue;
         }
         // A listing or a read can have taught the client a layout or an incarnation.
-        archive.merge_state(&NodeState::fetch_state(client).await?.state)?;
+        archive.merge_state(&fetch_node_state(client).await?)?;
         let mut errors = export_versions(context, client, archive, index, &keys).await?;
         for key in take(&mut keys) {
             let key_id = key.record.key_id;

@@ -1,43 +1,43 @@
-//! The cluster state that an archive must have: the nodes', without what only a cluster file has.
-
-use std::collections::BTreeSet;
+//! The cluster state that an archive must have, and the earlier ones that its certificates need.
 
 use anyhow::{Result, ensure};
 use keymend_client::Client;
-use keymend_types::ChangeDigest;
-use keymend_types::cluster::ClusterState;
+use keymend_types::cluster::{ClusterState, SignedChange};
 
 use crate::approval::copy_genesis;
 use crate::cluster_status::ClusterStatus;
 use crate::failure::Failure;
-use crate::output::format_list;
 
-/// What the reachable nodes have stored.
-pub struct NodeState {
-    pub state: ClusterState,
-    omitted_changes: BTreeSet<ChangeDigest>,
+/// Returns what the reachable nodes have stored, with their omitted changes (T6).
+///
+/// T10: a change that no node has can still be discarded, whereas an archive keeps it for good.
+pub async fn fetch_node_state(client: &Client) -> Result<ClusterState> {
+    let ClusterStatus { statuses, downloads, .. } = ClusterStatus::fetch_status(client).await;
+    ensure!(!statuses.is_empty(), Failure::Unavailable("no node is reachable".into()));
+    downloads.check_usable(statuses.len())?;
+    let mut state = copy_genesis(&client.get_cluster_state());
+    state.merge_changes(&downloads.changes);
+    Ok(downloads.add_omissions(&state))
 }
 
-impl NodeState {
-    /// T10: a change that no node has can still be discarded, whereas an archive keeps it for good.
-    pub async fn fetch_state(client: &Client) -> Result<Self> {
-        let ClusterStatus { statuses, downloads, .. } = ClusterStatus::fetch_status(client).await;
-        ensure!(!statuses.is_empty(), Failure::Unavailable("no node is reachable".into()));
-        downloads.check_usable(statuses.len())?;
-        let mut state = copy_genesis(&client.get_cluster_state());
-        state.merge_changes(&downloads.changes);
-        let omitted = statuses.into_values().flat_map(|status| status.omitted_changes);
-        Ok(Self { state, omitted_changes: omitted.collect() })
-    }
+/// Returns the changes that rotations have omitted from `state`, adopted and lifted ones included.
+pub fn list_all_omissions(state: &ClusterState) -> Vec<SignedChange> {
+    let mut changes = state.list_stored_changes();
+    changes.retain(|signed| !state.get_changes().contains_key(&signed.compute_digest()));
+    changes
+}
 
-    /// T6: describes the changes whose restrictions only some nodes enforce, if there are any.
-    pub fn describe_omissions(&self) -> Option<String> {
-        (!self.omitted_changes.is_empty()).then(|| {
-            format!(
-                "the archive cannot have the restrictions of the omitted changes {}; adopt or lift \
-                 them, and export again",
-                format_list(&self.omitted_changes)
-            )
-        })
-    }
+/// P9: returns `state` and, if a rotation has omitted a change, the state before each rotation. An
+/// archived key can name an omitted layout or approval.
+pub fn list_signing_states(state: &ClusterState) -> Vec<ClusterState> {
+    let (changes, chain) = (state.list_stored_changes(), state.get_operator_chain());
+    let build_state = |link_count: usize| {
+        let mut earlier_changes = changes.clone();
+        earlier_changes.retain(|signed| !chain[link_count..].contains(&signed.compute_digest()));
+        let mut earlier = copy_genesis(state);
+        earlier.merge_changes(&earlier_changes);
+        earlier
+    };
+    let link_counts = (1..chain.len()).filter(|_| changes.len() > state.get_changes().len());
+    [state.clone()].into_iter().chain(link_counts.map(build_state)).collect()
 }

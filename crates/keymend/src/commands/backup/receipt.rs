@@ -20,6 +20,7 @@ use serde_json::json;
 
 use super::archive::{Archive, ArchiveArguments, ArchivedKey, SegmentId, read_json, write_json};
 use super::coverage::Coverage;
+use super::node_state::list_signing_states;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::format_list;
@@ -93,9 +94,10 @@ impl Arguments {
         // An invalid receipt must not prevent the drill that replaces it.
         let receipts: Vec<_> = Receipt::load_all(&archive).flatten().collect();
         let coverage = Coverage::read_with_receipts(&archive, &state, &receipts, context.output)?;
+        let states = list_signing_states(&state);
         let verify_segment = |segment_id, keys: Vec<ArchivedKey>| {
             let list_invalid =
-                |archived| list_invalid_dealings(&archive, &state, archived, (custodian, &key));
+                |archived| list_invalid_dealings(&archive, &states, archived, (custodian, &key));
             let invalid: InvalidDealings = keys.par_iter().flat_map_iter(list_invalid).collect();
             (keys.len(), (segment_id, invalid))
         };
@@ -149,16 +151,19 @@ impl Arguments {
 /// Decrypts only the sub-shares of `custodian`, and keeps none of them.
 fn list_invalid_dealings(
     archive: &Archive,
-    state: &ClusterState,
+    states: &[ClusterState],
     ArchivedKey { key, dealings }: &ArchivedKey,
     custodian: (ShareIndex, &RecoveryKey),
 ) -> Vec<(KeyId, ShareIndex)> {
     let set_id = archive.header.recovery_set_id;
-    let is_settled = key.certificate.get_stage() == Stage::Settled && key.verify(state).is_ok();
+    let is_settled = key.certificate.get_stage() == Stage::Settled
+        && states.iter().any(|state| key.verify(state).is_ok());
     let is_valid = |holder: ShareIndex| {
         let dealing = &dealings[holder.to_offset()];
         is_settled
-            && dealing.verify_dealing(state, &key.record, set_id, holder).is_ok()
+            && states
+                .iter()
+                .any(|state| dealing.verify_dealing(state, &key.record, set_id, holder).is_ok())
             && dealing.decrypt_sub_share(&key.record, set_id, holder, custodian).is_ok()
     };
     let invalid = ShareIndex::ALL.into_iter().filter(|holder| !is_valid(*holder));

@@ -15,7 +15,7 @@ use serde::Serialize;
 
 use super::archive::ArchiveArguments;
 use super::coverage::Coverage;
-use super::node_state::NodeState;
+use super::node_state::fetch_node_state;
 use super::restore::load_old_state;
 use super::target::Restrictions;
 use crate::approval::get_unix_time_ms;
@@ -52,17 +52,16 @@ struct Report {
 impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (archive, client) = (self.archive.open_archive()?, context.create_client()?);
-        let nodes = NodeState::fetch_state(&client).await?;
+        let state = fetch_node_state(&client).await?;
         let (archived_state, archived_id) = (archive.load_state()?, archive.header.cluster_id);
         let message = format!("the archive belongs to another cluster, cluster_id {archived_id}");
-        ensure!(archived_id == nodes.state.get_cluster_id(), Failure::Refused(message));
-        let current_id = nodes.state.get_recovery_set().map(RecoverySet::compute_id);
+        ensure!(archived_id == state.get_cluster_id(), Failure::Refused(message));
+        let current_id = state.get_recovery_set().map(RecoverySet::compute_id);
         let is_replaced = current_id != Some(archive.header.recovery_set_id);
         let coverage = Coverage::read_archive(&archive, &archived_state, context.output)?;
         let mut gaps = coverage.list_gaps();
-        gaps.extend(load_old_state(&archive, &nodes.state).err().map(|error| error.to_string()));
-        gaps.extend(describe_missing_restrictions(&coverage, &archived_state, &nodes.state));
-        gaps.extend(nodes.describe_omissions());
+        gaps.extend(load_old_state(&archive, &state).err().map(|error| error.to_string()));
+        gaps.extend(describe_missing_restrictions(&coverage, &archived_state, &state));
         let mut report = Report {
             is_replaced,
             gaps,
