@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use ed25519::pkcs8::{DecodePrivateKey, KeypairBytes};
@@ -13,7 +13,7 @@ use keymend_types::encoding::parse_hex_array;
 use keymend_types::{ChangeDigest, ClusterId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tempfile::NamedTempFile;
+use tempfile::Builder;
 use utoipa::ToSchema;
 use zeroize::Zeroizing;
 
@@ -212,9 +212,9 @@ fn strip_byte_order_mark(text: &str) -> &str {
 pub enum WriteMode {
     /// Only the owner can read it. An existing file is an error.
     CreatePrivate,
-    /// Anyone can read it. An existing file is an error.
+    /// Anyone whom the umask allows can read it. An existing file is an error.
     CreatePublic,
-    /// Anyone can read it. An existing file is replaced.
+    /// Likewise, but an existing file is replaced, and keeps its permissions.
     ReplacePublic,
 }
 
@@ -223,9 +223,15 @@ pub fn write_file(path: &Path, parts: &[&[u8]], mode: WriteMode) -> Result<(), F
     let write = || -> io::Result<()> {
         let path = std::path::absolute(path)?;
         let directory = path.parent().unwrap_or(&path);
-        let mut file = NamedTempFile::new_in(directory)?;
         let permissions = if mode == WriteMode::CreatePrivate { 0o600 } else { 0o644 };
-        file.as_file().set_permissions(Permissions::from_mode(permissions))?;
+        let mut file = Builder::new()
+            .permissions(Permissions::from_mode(permissions))
+            .tempfile_in(directory)?;
+        if let (WriteMode::ReplacePublic, Ok(replaced)) = (mode, fs::metadata(&path)) {
+            // Only root can keep another user's ownership.
+            let _ = fchown(file.as_file(), Some(replaced.uid()), Some(replaced.gid()));
+            file.as_file().set_permissions(replaced.permissions())?;
+        }
         parts.iter().try_for_each(|part| file.write_all(part))?;
         file.as_file().sync_all()?;
         match mode {

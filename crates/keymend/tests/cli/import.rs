@@ -1,5 +1,8 @@
 //! Every source format, bad input, and the resumption of an import.
 
+use std::os::unix::fs::MetadataExt;
+use std::process::Command;
+
 use bitcoin::bip32::{DerivationPath, Xpriv, Xpub};
 use bitcoin::secp256k1::Secp256k1;
 use frost_ed25519::keys::{KeyPackage, SigningShare};
@@ -7,7 +10,7 @@ use k256::Scalar;
 use keymend_protocol::NodeId;
 use serde_json::Value;
 
-use crate::support::{APPROVAL, TIMEOUT, Workspace};
+use crate::support::{APPROVAL, BINARY, TIMEOUT, Workspace, check_output};
 
 pub const ECDSA: &str = "ecdsa-secp256k1";
 
@@ -319,4 +322,24 @@ async fn import_names_the_silent_former_holder_and_the_remedy() {
     workspace.run_command(&format!("layout drain 7 {APPROVAL}"));
     let (report, _) = workspace.run_with_code(4, "import open --plan plan");
     assert!(report.contains("nodes 7 are silent") && report.contains("layout retire"), "{report}");
+}
+
+/// A plan has the keys' chain codes.
+#[tokio::test(flavor = "multi_thread")]
+async fn plan_follows_the_umask_and_keeps_its_permissions() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let proposal =
+        workspace.prepare_proposal(&format!("scheme,public_key\n{ECDSA},{}", compute_point(5)));
+    let mut shell = Command::new("sh");
+    shell.args(["-c", &format!("umask 077 && exec \"$0\" {proposal} {APPROVAL}"), BINARY]);
+    check_output(
+        shell.current_dir(workspace.get_directory()).env_clear().output().unwrap(),
+        0,
+        &proposal,
+    );
+    let get_mode = || std::fs::metadata(workspace.get_path("plan")).unwrap().mode() & 0o777;
+    assert_eq!(get_mode(), 0o600);
+    workspace.run_command("import open --plan plan");
+    assert_eq!(get_mode(), 0o600);
 }

@@ -1,4 +1,5 @@
-//! The two files that travel during an import. Neither contains a secret, and neither is trusted.
+//! The two files that travel during an import. Neither is trusted or contains a share, but a plan has
+//! the keys' names and chain codes.
 
 use std::fs;
 use std::path::{Path, PathBuf};
