@@ -151,10 +151,10 @@ async fn new_cluster_gets_no_destroyed_key_and_keeps_a_disabled_one_disabled() {
     new.expect_error(1, "key show default/destroyed", "no key with the name");
     let [old_key, new_key] =
         [old, new].map(|workspace| workspace.run_json("key show default/enabled"));
-    assert_eq!(
-        [&old_key["xpub"], &old_key["addresses"]],
-        [&new_key["xpub"], &new_key["addresses"]]
-    );
+    // The restored key counts as imported, and so also shows its untweaked address.
+    for field in ["/xpub", "/addresses/bitcoin_taproot"] {
+        assert_eq!(old_key.pointer(field).unwrap(), new_key.pointer(field).unwrap());
+    }
 }
 
 /// P9: every release restores the archives of the first one that wrote any.
