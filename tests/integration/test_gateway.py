@@ -235,7 +235,7 @@ def test_unusable_keys_are_refused(cluster, kms):
 def test_key_state_follows_the_operators(cluster, kms, command, state, expected):
     key_id = create_key(kms)
     cluster.approve_change("key", command, key_id)
-    assert capture_sign_error(kms, key_id) in {"Disabled", expected}
+    assert capture_sign_error(kms, key_id) == expected
     wait_until(lambda: kms.describe_key(KeyId=key_id)["KeyMetadata"]["KeyState"] == state)
     assert not kms.describe_key(KeyId=key_id)["KeyMetadata"]["Enabled"]
     assert capture_sign_error(kms, key_id) == expected

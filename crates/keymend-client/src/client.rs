@@ -9,8 +9,8 @@ use std::time::{Duration, SystemTime};
 use keymend_api::{ClusterFile, FileError, Resolver, read_key_file, validate_sign_arguments};
 use keymend_crypto::identity::{PreparedPublicKey, PublicKey, SigningKey};
 use keymend_types::api::{
-    ErrorCode, Item, MAX_EXPIRY_MS, Operation, Request, Response, SignArguments, SignatureOutput,
-    sign_batch,
+    ErrorCode, Item, MAX_CLOCK_SKEW, MAX_EXPIRY_MS, Operation, Request, Response, SignArguments,
+    SignatureOutput, sign_batch,
 };
 use keymend_types::attempts::DEFAULT_LATENCY_TARGET;
 use keymend_types::cluster::ClusterState;
@@ -26,8 +26,6 @@ use crate::dealing_reports::DealingReports;
 use crate::pacing::Pacing;
 use crate::{Error, Key, Result};
 
-/// The difference between the client's and a node's clock that a request survives.
-const MAX_CLOCK_SKEW: Duration = Duration::from_secs(30);
 /// A longer call would outlive the latest expiry that nodes accept.
 pub(crate) const MAX_TIMEOUT: Duration =
     Duration::from_millis(MAX_EXPIRY_MS).saturating_sub(MAX_CLOCK_SKEW.saturating_mul(2));

@@ -1,5 +1,6 @@
 //! The attempts of one request: routing, hedging (S5) and retries.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -67,8 +68,8 @@ struct Dispatch<'a> {
     silent_nodes: Vec<NodeId>,
     /// The nodes used in the current pass over the candidates.
     tried: Vec<NodeId>,
-    /// The nodes that gave a refusal which is not retryable.
-    refusers: Vec<NodeId>,
+    /// The nodes that gave a refusal which is not retryable, each with its latest code.
+    refusers: BTreeMap<NodeId, ErrorCode>,
     /// The nodes that answered a request which is not hedged with `unavailable`.
     failed: Vec<NodeId>,
     key_votes: KeyVotes,
@@ -166,7 +167,7 @@ impl<'a> Dispatch<'a> {
             results: FuturesUnordered::new(),
             in_flight: Vec::new(),
             tried: Vec::new(),
-            refusers: Vec::new(),
+            refusers: BTreeMap::new(),
             failed: Vec::new(),
             key_votes: KeyVotes::default(),
             last_error: None,
@@ -377,7 +378,11 @@ impl<'a> Dispatch<'a> {
 
     fn start_pass(&mut self) {
         self.tried = self.in_flight.iter().map(|open| open.node.0.node_id).collect();
-        self.tried.extend(&self.refusers);
+        // Of nodes that disagree, some have an outdated cluster state, which gossip corrects.
+        let first_code = self.refusers.values().next();
+        if self.refusers.values().all(|code| Some(code) == first_code) {
+            self.tried.extend(self.refusers.keys());
+        }
     }
 
     fn delay_retry(&mut self, now: Instant) {
@@ -401,13 +406,14 @@ impl<'a> Dispatch<'a> {
     }
 
     /// S7: only 3 holders of one layout include an honest node. Any number of other nodes may lie.
-    fn is_refusal_final(&self) -> bool {
+    fn is_refusal_final(&self, code: ErrorCode) -> bool {
+        let has_refused = |node_id: &NodeId| self.refusers.get(node_id) == Some(&code);
         let Some(seed) = self.request.get_placement_seed() else {
-            return self.refusers.len() >= THRESHOLD;
+            return self.refusers.keys().copied().filter(has_refused).count() >= THRESHOLD;
         };
         self.client.shared.cluster.get_state().get_active_layouts().any(|placement| {
             let holders = placement.select_holders(seed);
-            has_quorum(&holders, |holder| self.refusers.contains(holder))
+            has_quorum(&holders, has_refused)
         })
     }
 
@@ -465,8 +471,8 @@ impl<'a> Dispatch<'a> {
         match &error {
             // Two holders may lie or have an outdated cluster state, so a refusal needs a third.
             Error::Refused(refusal) if !refusal.code.is_retryable() => {
-                self.refusers.push(node_id);
-                if self.is_refusal_final() {
+                self.refusers.insert(node_id, refusal.code);
+                if self.is_refusal_final(refusal.code) {
                     return Err(error);
                 }
             }
@@ -624,11 +630,11 @@ mod tests {
         let mut dispatch =
             Dispatch::new(&client, &requests[0], false, Instant::now(), client.compute_deadline());
         let view = client.shared.cluster.get_view();
-        dispatch
-            .refusers
-            .extend(view.endpoints.keys().filter(|node_id| !holders[2..].contains(node_id)));
-        assert!(dispatch.refusers.len() >= THRESHOLD && !dispatch.is_refusal_final());
-        dispatch.refusers.push(holders[2]);
-        assert!(dispatch.is_refusal_final());
+        let code = ErrorCode::KeyNotFound;
+        let node_ids = view.endpoints.keys().filter(|node_id| !holders[2..].contains(node_id));
+        dispatch.refusers.extend(node_ids.map(|node_id| (*node_id, code)));
+        assert!(dispatch.refusers.len() >= THRESHOLD && !dispatch.is_refusal_final(code));
+        dispatch.refusers.insert(holders[2], code);
+        assert!(dispatch.is_refusal_final(code));
     }
 }

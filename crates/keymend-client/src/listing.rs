@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keymend_crypto::THRESHOLD;
-use keymend_types::api::{KeyPage, Operation, Request, Response};
+use keymend_types::api::{ErrorCode, KeyPage, Operation, Request, Response};
 use keymend_types::cluster::{MAX_HOLDERS_PER_ZONE, Member, count_placeable};
 use keymend_types::list::{Cursor, Filter, Frontier};
 use keymend_types::{KeyId, Namespace, NodeId};
@@ -47,7 +47,7 @@ enum Attempt {
     Merged,
     Failed(Instant),
     /// The node gave a refusal that is not retryable.
-    Refused,
+    Refused(Option<ErrorCode>),
 }
 
 impl Client {
@@ -120,10 +120,10 @@ impl PageRequest<'_> {
             let attempt = if error.is_retryable() {
                 Attempt::Failed(Instant::now())
             } else {
-                Attempt::Refused
+                Attempt::Refused(error.get_code())
             };
             self.attempts.insert(endpoint.node_id, attempt);
-            if !error.is_retryable() && self.is_refusal_final() {
+            if self.is_refusal_final(error.get_code()) && !error.is_retryable() {
                 return Err(error);
             }
             // S6: each attempt makes a whole cell scan its keys.
@@ -135,9 +135,10 @@ impl PageRequest<'_> {
         Ok(())
     }
 
-    /// S7: returns whether 3 nodes that could hold a key together have refused.
-    fn is_refusal_final(&self) -> bool {
-        let refusals = self.attempts.iter().filter(|(_, attempt)| **attempt == Attempt::Refused);
+    /// S7: returns whether 3 nodes that could hold a key together have refused with `code`.
+    fn is_refusal_final(&self, code: Option<ErrorCode>) -> bool {
+        let refusals =
+            self.attempts.iter().filter(|(_, attempt)| **attempt == Attempt::Refused(code));
         let node_ids = refusals.map(|(node_id, _)| *node_id);
         count_independent(&self.client.get_cluster_state(), node_ids) >= THRESHOLD
     }
@@ -158,7 +159,7 @@ impl PageRequest<'_> {
                         && endpoint.check_reachability(CHECK_INTERVAL) < Reachability::Unreachable;
                     expected_zones.extend(is_expected.then_some(zone.as_str()));
                 }
-                Some(Attempt::Refused) => {}
+                Some(Attempt::Refused(_)) => {}
                 Some(Attempt::Failed(failed_at)) if now - *failed_at < RETRY_DELAY => {}
                 _ => candidates.push((endpoint, zone.as_str())),
             }
@@ -181,6 +182,10 @@ impl PageRequest<'_> {
                 self.responses
                     .spawn(async move { (endpoint.clone(), fetch_page(endpoint, request).await) });
             }
+        }
+        // Any cell can serve the page.
+        if count_placeable(expected_zones.into_iter()) < THRESHOLD {
+            self.cell_selector += 1;
         }
         Ok(true)
     }

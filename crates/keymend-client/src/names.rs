@@ -1,6 +1,7 @@
 //! Keys by name (I4).
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -8,10 +9,13 @@ use keymend_crypto::Scheme;
 use keymend_types::api::{ErrorCode, Operation, Request, RequestError};
 use keymend_types::key::{KeyName, NameVotes};
 use keymend_types::{Namespace, NodeId};
+use tokio::time::{sleep, timeout_at};
 
 use crate::client::{build_item, extract_key};
 use crate::exchange::{decode_results, encode_requests};
 use crate::{Client, Error, Key, Result};
+
+const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 impl Client {
     /// Returns the key with `name` in `namespace`, and first creates it if there is none.
@@ -42,8 +46,8 @@ impl Client {
     pub async fn get_key_by_name(&self, namespace: Namespace, name: &KeyName) -> Result<Key> {
         let operation = Operation::GetNamedKey { namespace, name: name.clone() };
         let request = self.sign_items(vec![build_item(operation)])?.swap_remove(0);
-        let key =
-            extract_key(self.dispatch_request(&request, None, self.compute_deadline()).await)?;
+        let deadline = self.compute_deadline();
+        let key = extract_key(self.dispatch_request(&request, None, deadline).await)?;
         let (state, mut votes) = (self.get_cluster_state(), NameVotes::default());
         if votes.admit_key(&state, &key, None) {
             return Ok(key);
@@ -53,25 +57,34 @@ impl Client {
         let holders: BTreeSet<_> = layouts
             .flat_map(|placement| placement.select_holders(name.derive_seed(namespace)))
             .collect();
+        let ask_after = async |delay, holder| {
+            sleep(delay).await;
+            (holder, self.ask_holder(holder, &request).await)
+        };
         let mut answers: FuturesUnordered<_> =
-            holders.into_iter().map(|holder| self.ask_holder(holder, &request)).collect();
-        while let Some(answer) = answers.next().await {
-            if let Ok((holder, key)) = answer
-                && votes.admit_key(&self.get_cluster_state(), &key, Some(holder))
-            {
-                return Ok(key);
+            holders.into_iter().map(|holder| ask_after(Duration::ZERO, holder)).collect();
+        while let Ok(Some((holder, answer))) = timeout_at(deadline, answers.next()).await {
+            match answer {
+                // The status remains that of the first read, on which 3 nodes have agreed.
+                Ok(other) if votes.admit_key(&self.get_cluster_state(), &other, Some(holder)) => {
+                    let is_same = other.record.key_id == key.record.key_id
+                        && other.is_unrecoverable() == key.is_unrecoverable();
+                    return Ok(if is_same { key } else { other });
+                }
+                Ok(_) => {}
+                _ => answers.push(ask_after(RETRY_DELAY, holder)),
             }
         }
         let message = format!("fewer than 3 current holders confirm a key with the name {name}");
-        Err(RequestError::new(ErrorCode::Unavailable, message).into())
+        Err(self.describe_timeout(Some(RequestError::new(ErrorCode::Unavailable, message).into())))
     }
 
-    async fn ask_holder(&self, holder: NodeId, request: &Request) -> Result<(NodeId, Key)> {
+    async fn ask_holder(&self, holder: NodeId, request: &Request) -> Result<Key> {
         let requests = std::slice::from_ref(request);
         let response =
             self.call_node(holder, encode_requests(requests, &Default::default())).await?;
         let response = decode_results(requests, &response)?.swap_remove(0)?;
         let endpoint = self.shared.cluster.get_endpoint(holder)?;
-        Ok((holder, extract_key(self.verify_response(&endpoint, request, response).await)?))
+        extract_key(self.verify_response(&endpoint, request, response).await)
     }
 }

@@ -104,6 +104,8 @@ impl Call<'_> {
                 let error = KmsError::from_client(error, Exception::InvalidKeyUsage);
                 if error.exception == Exception::Disabled {
                     // The cluster has one error code for the states that KMS distinguishes.
+                    // A read fetches the change that the gateway may still lack.
+                    let _ = self.client.get_key(key_id).await;
                     let status = self.client.get_cluster_state().get_key_status(&key_id);
                     require_enabled(key_id, status.into())?;
                 }
@@ -134,11 +136,7 @@ impl Call<'_> {
         let Some(name) = find_alias(text) else { return text.parse() };
         let name = name.parse().map_err(|error| Exception::Validation.with_message(error))?;
         let key = self.client.get_key_by_name(self.namespace, &name).await;
-        Ok(key
-            .map_err(|error| KmsError::from_client(error, Exception::Validation))?
-            .record
-            .key_id
-            .into())
+        Ok(key.map_err(convert_read_error)?.record.key_id.into())
     }
 
     /// Returns the derived key, after the SDK has verified the certificate of its root.
@@ -146,14 +144,7 @@ impl Call<'_> {
         &self,
         reference: &KeyReference,
     ) -> Result<(KeySpec, SigningTarget, EffectiveStatus)> {
-        let key = self.client.get_key(reference.key_id).await.map_err(|error| {
-            let error = KmsError::from_client(error, Exception::Validation);
-            // The cluster refuses to read a key only once it is destroyed.
-            match error.exception {
-                Exception::Disabled => Exception::NotFound.with_message(error.message),
-                _ => error,
-            }
-        })?;
+        let key = self.client.get_key(reference.key_id).await.map_err(convert_read_error)?;
         let descriptor @ KeyDescriptor { scheme, public_key, chain_code, .. } =
             &key.record.descriptor;
         let spec = self.select_key_spec(reference.key_id, descriptor)?;
@@ -210,6 +201,15 @@ impl Call<'_> {
             metadata["DeletionDate"] = (not_before_ms / 1000).into();
         }
         json!({ "KeyMetadata": metadata })
+    }
+}
+
+/// The cluster refuses to read a key only once it is destroyed.
+fn convert_read_error(error: keymend_client::Error) -> KmsError {
+    let error = KmsError::from_client(error, Exception::Validation);
+    match error.exception {
+        Exception::Disabled => Exception::NotFound.with_message(error.message),
+        _ => error,
     }
 }
 

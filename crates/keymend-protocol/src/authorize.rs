@@ -10,7 +10,7 @@ use crate::api::{
     MAX_MESSAGE_BYTES, MAX_PAGE_SIZE, NodeState, Operation, Request, RequestError,
     derive_cosigned_message,
 };
-use crate::cluster::{KeyStatus, Permission};
+use crate::cluster::{ClientRecord, KeyStatus, Permission};
 use crate::key::{CertificateCheck, CertifiedRecord, KeyRecord, RecordError};
 use crate::policy::{check_key_policies, find_active_client};
 use crate::signature_cache::{SignatureCache, SignedMessage};
@@ -141,7 +141,7 @@ impl Context {
             return Err(RequestError::new(code, message));
         }
         let key = &request.authorization.client;
-        find_active_client(&self.cluster, key, now_ms)?;
+        self.find_client(key)?;
         let client = self.verifiers.prepare_key(key).ok_or_else(|| {
             let message = format!("client {} is not an Ed25519 key", const_hex::encode(key.0));
             RequestError::new(ErrorCode::Unauthenticated, message)
@@ -152,6 +152,17 @@ impl Context {
             cosigners: Vec::new(),
             signatures: self.verifiers.signatures.clone(),
             is_verified: false,
+        })
+    }
+
+    /// Returns the record of an active client. D3: an expiry is final only if the peers' clocks agree.
+    fn find_client(&self, key: &PublicKey) -> Result<&ClientRecord, RequestError> {
+        find_active_client(&self.cluster, key, self.time.unix_ms).map_err(|error| {
+            let is_refused_at = |unix_ms| find_active_client(&self.cluster, key, unix_ms).is_err();
+            match is_refused_at(0) || self.is_confirmed_by_peer_clocks(is_refused_at) {
+                true => error,
+                false => RequestError::new(ErrorCode::Unavailable, error.message),
+            }
         })
     }
 
@@ -222,8 +233,7 @@ impl Context {
     ) -> Result<(), RequestError> {
         self.check_key_status(&request.item.operation)?;
         let (key_id, namespace) = (record.key_id, record.descriptor.namespace);
-        let client =
-            find_active_client(&self.cluster, &request.authorization.client, self.time.unix_ms)?;
+        let client = self.find_client(&request.authorization.client)?;
         if !client.has_permission(Permission::Sign, Some(namespace)) {
             let message = format!("the client has lost the permission Sign for key_id {key_id}");
             return Err(RequestError::new(ErrorCode::PermissionDenied, message));

@@ -106,6 +106,9 @@ impl NodeView<'_> {
 
     /// Returns whether `key_id` exists. This discloses nothing else, so it needs no permission.
     pub(crate) fn get_key_presence(&self, key_id: &KeyId) -> KeyPresence {
+        let Context { cluster, id, .. } = self.context;
+        let is_holder = (cluster.get_active_layouts().chain(cluster.get_retired_layouts()))
+            .any(|placement| placement.select_holders(key_id.get_seed()).contains(id));
         if self.context.state != NodeState::Serving {
             KeyPresence::Unknown
         } else if self
@@ -115,7 +118,7 @@ impl NodeView<'_> {
             .is_some_and(|entry| entry.get_floor().is_some())
         {
             KeyPresence::Present
-        } else if health::is_certainly_absent(self.context, self.reconciler, key_id) {
+        } else if is_holder && health::is_certainly_absent(self.context, self.reconciler, key_id) {
             KeyPresence::Absent
         } else {
             KeyPresence::Unknown

@@ -1,8 +1,12 @@
 //! The status in each read of a key.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
 use bytes::Bytes;
-use keymend_types::api::Response;
-use keymend_types::cluster::KeyStatus;
+use keymend_types::api::{ErrorCode, Response};
+use keymend_types::cluster::{KeyStatus, Record};
+use keymend_types::key::{Claim, KeyAttributes, KeyDescriptor, KeyName};
 
 use super::fixture::*;
 use super::mock::{MockCluster, Reply};
@@ -30,15 +34,17 @@ async fn takes_the_status_of_the_operators_from_their_signed_changes() {
     };
     script_status(&cluster, 0, EffectiveStatus::Destroyed);
     let key = create_key().await;
-    assert_eq!(key.status, EffectiveStatus::Enabled);
+    assert_eq!(key.status, EffectiveStatus::Disabled);
 
     let (state, key_id) = (cluster.get_state(), key.record.key_id);
-    let record = state.propose_key_status(key_id, KeyStatus::Disabled);
+    let record =
+        state.propose_key_status(key_id, KeyStatus::PendingDestruction { not_before_ms: 0 });
     let change = approve_records(state.get_cluster_id(), vec![record]);
     cluster.shared.state.lock().merge_changes(&[change]);
-    assert_eq!(create_key().await.status, EffectiveStatus::Disabled);
+    script_status(&cluster, 0, EffectiveStatus::Destroyed);
+    assert_eq!(create_key().await.status, EffectiveStatus::PendingDestruction);
     script_status(&cluster, 0, EffectiveStatus::Enabled);
-    assert_eq!(client.get_key(key_id).await.unwrap().status, EffectiveStatus::Disabled);
+    assert_eq!(client.get_key(key_id).await.unwrap().status, EffectiveStatus::PendingDestruction);
 }
 
 #[tokio::test]
@@ -53,7 +59,7 @@ async fn two_nodes_cannot_list_a_key_that_cannot_sign_as_enabled() {
     }
 }
 
-/// The client's cluster state does not confirm `destroyed`, so that status becomes `enabled`.
+/// The client's cluster state does not confirm `destroyed`.
 #[tokio::test]
 async fn false_status_in_a_later_page_does_not_enable_a_disabled_key() {
     let cluster = MockCluster::start().await;
@@ -89,4 +95,47 @@ async fn two_nodes_cannot_decide_the_status_of_a_read() {
         });
         assert_eq!(cluster.create_client().get_key(key_id).await.unwrap().status, expected);
     }
+}
+
+/// I4: no signer of the certificate is current, so the holders must vouch for the key themselves.
+#[tokio::test]
+async fn read_by_name_asks_replaced_holders_again_until_its_timeout() {
+    let mut cluster = MockCluster::start().await;
+    let (state, name) = (cluster.get_state(), "customer".parse::<KeyName>().unwrap());
+    let attributes = KeyAttributes { name: Some(name.clone()), ..Default::default() };
+    let descriptor = KeyDescriptor {
+        attributes: Some(attributes.into()),
+        ..build_descriptor(&state, &derive_key("group", 1))
+    };
+    let record = build_record(&state, descriptor, name.derive_seed(get_namespace()));
+    let key = certify_record(&state, record, Claim::Settle([0; 16]));
+    let approvals = key.record.holders.map(|id| Record::Incarnation(build_incarnation(id, 2)));
+    let change = approve_records(state.get_cluster_id(), approvals.into());
+    cluster.shared.state.lock().merge_changes(&[change]);
+    for holder in key.record.holders {
+        cluster.restart_node(holder, 2).await;
+    }
+    let expected = key.clone();
+    cluster.set_script(move |index, _, _| match index {
+        3..13 => super::signing::refuse(ErrorCode::Unavailable),
+        _ => Reply::Answer(Response::Key(key.clone())),
+    });
+    let client = cluster.create_client();
+    assert_eq!(client.get_key_by_name(get_namespace(), &name).await.as_ref(), Ok(&expected));
+
+    // The first step takes most of the timeout, and no holder answers in the second.
+    let (started, timeout) = (Instant::now(), Duration::from_secs(6));
+    let answer_count = AtomicUsize::new(0);
+    cluster.set_script(move |_, _, _| {
+        if started.elapsed() < timeout * 2 / 3 {
+            super::signing::refuse(ErrorCode::Unavailable)
+        } else if answer_count.fetch_add(1, Ordering::Relaxed) < 4 {
+            Reply::Answer(Response::Key(expected.clone()))
+        } else {
+            Reply::Stall
+        }
+    });
+    let result = client.with_timeout(timeout).get_key_by_name(get_namespace(), &name).await;
+    assert!(result.unwrap_err().is_retryable());
+    assert!(started.elapsed() < timeout * 5 / 3);
 }

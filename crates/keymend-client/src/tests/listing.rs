@@ -1,11 +1,11 @@
 //! The checks on listed keys (P8).
 
 use bytes::Bytes;
-use keymend_types::Seed;
 use keymend_types::api::{ErrorCode, KeyPage, Operation, Response};
-use keymend_types::cluster::ClusterState;
+use keymend_types::cluster::{Cell, ClusterState, Layout, Member, Record};
 use keymend_types::key::{Claim, KeyDescriptor, KeyRecord};
 use keymend_types::list::{Cursor, Filter, Frontier};
+use keymend_types::{NodeId, Seed};
 
 use super::fixture::*;
 use super::mock::{MockCluster, Reply};
@@ -147,4 +147,40 @@ async fn refusals_of_one_zone_do_not_end_a_listing() {
     });
     let page = cluster.create_client().list_keys(None, Bytes::new(), 1).await;
     assert_eq!(page.map(|page| page.keys.len()), Ok(1));
+}
+
+/// S7: the third node to refuse has missed the client's enrolment.
+#[tokio::test]
+async fn final_error_of_a_listing_is_one_that_three_nodes_gave() {
+    let cluster = MockCluster::start().await;
+    cluster.set_script(|arrival_index, _, _| match arrival_index {
+        0 | 1 => super::signing::refuse(ErrorCode::PermissionDenied),
+        2 => super::signing::refuse(ErrorCode::Unavailable),
+        3 => super::signing::refuse(ErrorCode::Unauthenticated),
+        _ => super::signing::refuse(ErrorCode::PermissionDenied),
+    });
+    let error = cluster.create_client().list_keys(None, Bytes::new(), 1).await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::PermissionDenied));
+}
+
+#[tokio::test]
+async fn listing_leaves_a_cell_of_entry_nodes_that_is_down() {
+    let mut cluster = MockCluster::start().await;
+    let build_member = |node_id| Member { node_id, zone: get_zone(node_id) };
+    let cells = [(1, 1..=6), (2, 7..=NODE_COUNT)].map(|(cell_id, node_ids)| Cell {
+        cell_id,
+        members: node_ids.map(NodeId).map(build_member).collect(),
+    });
+    let layout = Record::Layout(Layout { number: 2, cells: cells.into() });
+    let change = approve_records(cluster.get_state().get_cluster_id(), vec![layout]);
+    cluster.shared.state.lock().merge_changes(&[change]);
+    cluster.set_script(|_, _, _| {
+        Reply::Answer(Response::KeyPage(KeyPage { keys: Vec::new(), next_cursor: None }))
+    });
+    for node_id in 7..=NODE_COUNT {
+        cluster.stop_node(NodeId(node_id)).await;
+    }
+    let client = cluster.create_client();
+    let pages = (0..20).map(|_| client.list_keys(None, Bytes::new(), 1));
+    futures_util::future::try_join_all(pages).await.unwrap();
 }

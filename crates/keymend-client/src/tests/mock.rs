@@ -13,8 +13,8 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::service::TowerToHyperService;
 use keymend_api::{
     BatchBody, BatchResults, ClusterFile, CreateKeyBody, ErrorResponse, GetKeyQuery, HINT_HEADER,
-    ItemBody, KeyBody, KeyPageBody, ListKeysQuery, RefreshKeyBody, ResponseBody, SignBody,
-    SignatureBody, decode_json, decode_query, parse_authorization, parse_hint,
+    ItemBody, KeyBody, KeyPageBody, ListKeysQuery, NamedKeyQuery, RefreshKeyBody, ResponseBody,
+    SignBody, SignatureBody, decode_json, decode_query, parse_authorization, parse_hint,
 };
 use keymend_crypto::identity::SigningKey;
 use keymend_types::api::{
@@ -161,6 +161,7 @@ impl MockCluster {
             .route("/v1/cluster", get(get_cluster).post(merge_changes))
             .route("/v1/keys", get(list_keys))
             .route("/v1/keys/{key_id}", get(get_key))
+            .route("/v1/names", get(get_named_key))
             .route("/v1/sign", post(execute_batch::<SignBody, SignatureBody>))
             .route("/v1/create", post(execute_batch::<CreateKeyBody, KeyBody>))
             .route("/v1/refresh", post(execute_batch::<RefreshKeyBody, KeyBody>))
@@ -270,6 +271,16 @@ async fn get_key(
 ) -> Result<Vec<u8>, (StatusCode, Vec<u8>)> {
     let GetKeyQuery { request_id, .. } = decode_query(&query.unwrap()).unwrap();
     let item = Item { request_id, operation: Operation::GetKey(key_id) };
+    execute_read::<KeyBody>(node, item, &headers).await
+}
+
+async fn get_named_key(
+    node: MockNode,
+    RawQuery(query): RawQuery,
+    headers: HeaderMap,
+) -> Result<Vec<u8>, (StatusCode, Vec<u8>)> {
+    let NamedKeyQuery { request_id, namespace, name } = decode_query(&query.unwrap()).unwrap();
+    let item = Item { request_id, operation: Operation::GetNamedKey { namespace, name } };
     execute_read::<KeyBody>(node, item, &headers).await
 }
 

@@ -121,6 +121,23 @@ async fn accepts_a_final_refusal_only_from_three_nodes() {
     assert!(!error.is_retryable());
 }
 
+/// S7: the third holder to answer has missed the client's enrolment, and learns of it later.
+#[tokio::test]
+async fn final_error_has_the_code_that_three_holders_gave() {
+    let mut cluster = MockCluster::start().await;
+    let (arguments, holders) = cluster.build_arguments(1, b"message");
+    for stopped_holders in [&holders[..0], &holders[..2]] {
+        for holder in stopped_holders {
+            cluster.stop_node(*holder).await;
+        }
+        cluster.set_script(|index, _, _| {
+            refuse(if index == 2 { ErrorCode::Unauthenticated } else { ErrorCode::Frozen })
+        });
+        let error = cluster.create_client().sign(arguments.clone()).await.unwrap_err();
+        assert_eq!(error.get_code(), Some(ErrorCode::Frozen));
+    }
+}
+
 /// S6
 #[tokio::test]
 async fn reports_an_overload_instead_of_waiting_for_the_timeout() {

@@ -65,13 +65,13 @@ pub(super) async fn get_cluster(
         })
     };
     let (start, max_bytes) = cursor.map_or(Ok((ChangeCursor::FIRST, usize::MAX)), parse_cursor)?;
-    // The tag is read first, so it never stands for a newer state than the body.
-    let tag = format_entity_tag(node.get_status().await?.stored_state_digest);
+    // The node acts on this state even if it cannot store it.
+    let state = node.get_cluster_snapshot().await?;
+    let tag = format_entity_tag(state.get_digest());
     let known_tags = headers.get(IF_NONE_MATCH).and_then(|tags| tags.to_str().ok());
     if known_tags.is_some_and(|tags| tags.contains(&tag)) {
         return Ok((StatusCode::NOT_MODIFIED, [(ETAG, tag)]).into_response());
     }
-    let state = node.get_cluster_snapshot().await?;
     let encode_page = move || {
         let ChangePage { changes, next } = state.read_page((start, None), max_bytes, |_| true);
         let next_cursor = next.map(|cursor| cursor.to_string());

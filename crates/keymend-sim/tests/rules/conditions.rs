@@ -121,6 +121,36 @@ fn wrong_clock_is_announced_and_refuses_no_request_for_good() {
     assert_eq!(list_unready_nodes(&cluster, &cluster.list_nodes()), []);
 }
 
+#[test]
+fn client_that_only_one_clock_shows_as_expired_gets_no_final_error() {
+    let (mut cluster, key, _, [skewed, other, ..]) = start_with_key(5);
+    let public_key = cluster.get_client_key().get_public_key();
+    let mut client = cluster.get_cluster_state().get_clients()[&public_key].clone();
+    (client.sequence, client.expires_at_ms) =
+        (client.sequence + 1, Some(cluster.get_unix_ms() + 10_000));
+    cluster.publish_records(vec![keymend_protocol::cluster::Record::Client(client)]);
+    cluster.set_clock_skew(skewed, 20_000);
+    cluster.run_for(3 * SECOND);
+    assert_eq!(get_error_code(cluster.sign_with_key(skewed, &key)), Some(ErrorCode::Unavailable));
+    cluster.run_for(8 * SECOND);
+    for node_id in [skewed, other] {
+        let code = get_error_code(cluster.sign_with_key(node_id, &key));
+        assert_eq!(code, Some(ErrorCode::Unauthenticated));
+    }
+}
+
+#[test]
+fn node_can_deal_while_its_clock_is_within_the_tolerance_of_a_request() {
+    let (mut cluster, _, _, [skewed, ..]) = start_with_key(5);
+    for (skew_ms, expected) in [(15_000, true), (-25_000, true), (45_000, false)] {
+        cluster.set_clock_skew(skewed, skew_ms);
+        cluster.run_for(3 * SECOND);
+        let status = cluster.get_node(skewed).get_status();
+        assert!(status.faults.contains(&NodeFault::WrongClock));
+        assert_eq!(status.can_deal(), expected, "{skew_ms}");
+    }
+}
+
 /// The requests arrive before a heartbeat can show the step. The last 3 holders must all sign.
 #[test]
 fn clock_step_gives_no_final_error_before_the_node_notices_it() {

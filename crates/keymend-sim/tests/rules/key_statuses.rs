@@ -1,7 +1,7 @@
 //! V2, S7: a read or a listing returns a key only with a status on which 3 holders agree now.
 
 use keymend_crypto::Scheme;
-use keymend_protocol::api::{ErrorCode, Operation, Response};
+use keymend_protocol::api::{ErrorCode, KeyPresence, Operation, Response};
 use keymend_protocol::cluster::KeyStatus;
 use keymend_protocol::key::EffectiveStatus::{self, Enabled, Unrecoverable};
 use keymend_protocol::key::Stage;
@@ -257,4 +257,13 @@ fn name_of_a_destroyed_key_is_not_reported_as_free() {
         let result = read_statuses(&mut cluster, node_id, build_read());
         assert_eq!(result, Err(ErrorCode::KeyDisabled), "node_id {node_id}");
     }
+}
+
+#[test]
+fn node_that_is_no_holder_does_not_report_a_key_as_absent() {
+    let (cluster, _, key_id, holders) = start_with_key(7);
+    let outsider = cluster.get_node(find_outsider(&cluster, &holders));
+    assert_eq!(outsider.get_key_presence(&key_id), KeyPresence::Unknown);
+    let missing_id = KeyId::new(key_id.get_seed(), [0; 24]);
+    assert_eq!(cluster.get_node(holders[0]).get_key_presence(&missing_id), KeyPresence::Absent);
 }

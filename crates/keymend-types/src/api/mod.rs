@@ -18,7 +18,7 @@ pub use request::{
 };
 pub use response::{InspectionPage, KeyPage, Response, SignatureOutput};
 pub use status::{
-    BlockReason, CellMerge, KeyCounts, KeyPresence, KeyReport, KeyState, NodeFault, NodeState,
-    NodeStatus, PeerStatus, RecoveryStatus, Requirement, StartupStatus, VersionReport,
+    BlockReason, CellMerge, KeyCounts, KeyPresence, KeyReport, KeyState, MAX_CLOCK_SKEW, NodeFault,
+    NodeState, NodeStatus, PeerStatus, RecoveryStatus, Requirement, StartupStatus, VersionReport,
 };
 pub use wait::{Wait, WaitReason};

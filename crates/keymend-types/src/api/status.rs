@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use std::fmt;
+use std::time::Duration;
 
 use keymend_crypto::{HOLDER_COUNT, Scheme};
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,9 @@ use super::Wait;
 use crate::cluster::Holders;
 use crate::key::{CertifiedRecord, Stage, VersionId};
 use crate::{BootId, ChangeDigest, ClusterId, KeyId, NodeId, RecordDigest, StateDigest, Version};
+
+/// The SDKs add this to the expiry of each request, so a node whose clock is within it accepts them.
+pub const MAX_CLOCK_SKEW: Duration = Duration::from_secs(30);
 
 /// A node's status. It names no key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -89,7 +93,11 @@ pub struct NodeStatus {
 impl NodeStatus {
     /// Returns whether the node says of itself that it can take part in a creation.
     pub fn can_deal(&self) -> bool {
-        self.state == NodeState::Serving && self.faults.is_empty()
+        let is_tolerated = |fault: &NodeFault| {
+            *fault == NodeFault::WrongClock
+                && u128::from(self.clock_offset_ms.unsigned_abs()) <= MAX_CLOCK_SKEW.as_millis()
+        };
+        self.state == NodeState::Serving && self.faults.iter().all(is_tolerated)
     }
 
     /// Returns whether the node says of itself that it can go on signing with the shares that it has.

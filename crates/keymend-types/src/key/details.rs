@@ -73,16 +73,17 @@ impl KeyDetails {
     /// Takes the operators' status from `cluster`, which they signed, instead of from the sender.
     ///
     /// T6: the sender's `disabled` or `frozen` stands: an omitted change never reaches `cluster`.
-    /// C3: so does a status that this release does not know.
+    /// C3: so does a status that this release does not know. A destruction that `cluster` lacks
+    /// counts as `disabled`.
     pub fn resolve_status(&self, cluster: &ClusterState) -> Self {
         let mut key = Self::new(self.certified.clone(), cluster, self.is_unrecoverable());
-        if key.status == EffectiveStatus::Enabled
-            && matches!(
-                self.status,
-                EffectiveStatus::Frozen | EffectiveStatus::Disabled | EffectiveStatus::Unknown
-            )
-        {
-            key.status = self.status;
+        if key.status == EffectiveStatus::Enabled {
+            key.status = match self.status {
+                EffectiveStatus::PendingDestruction | EffectiveStatus::Destroyed => {
+                    EffectiveStatus::Disabled
+                }
+                status => status,
+            };
         }
         key
     }

@@ -27,14 +27,14 @@ pub enum Risk {
 
 /// R10: returns the keys that would have fewer than 3 verified holders without `node_ids`.
 ///
-/// A node that does not answer counts as lost.
+/// A node that does not answer counts as lost, in whichever cell it is.
 pub async fn assess_signing_risk(
     client: &Client,
     cluster_status: &ClusterStatus,
     node_ids: &[NodeId],
 ) -> Result<Risk> {
     let state = client.get_cluster_state();
-    let members = find_cell_members(&state, node_ids);
+    let members = find_cell_members(&state, &Vec::from_iter(state.get_nodes().keys().copied()));
     let select_members =
         |predicate: fn(&NodeStatus) -> bool| cluster_status.select_nodes(&members, predicate);
     let uninformed = &members - &select_members(knows_its_keys);

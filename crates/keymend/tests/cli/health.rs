@@ -5,6 +5,7 @@ use std::num::NonZeroU64;
 use std::process::Stdio;
 
 use keymend_protocol::NodeId;
+use keymend_protocol::cluster::{Cell, Layout, Record};
 use serde_json::json;
 
 use crate::fencing::start_populated_cluster;
@@ -87,6 +88,26 @@ async fn keys_are_unknown_while_all_their_holders_are_down_or_blank() {
     // The nodes examine their inventory twice per second.
     workspace.run_with_code(3, "cluster status --wait 2s");
     workspace.expect_error(3, "cluster can-stop 5", "their keys are unknown");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_cannot_stop_while_the_keys_of_another_cell_lack_holders() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(10).await;
+    let state = cluster.get_cluster_state();
+    let placement = state.get_newest_layout().unwrap();
+    let members = placement.get_layout().cells[0].members.chunks(5);
+    let cells =
+        (1..).zip(members).map(|(cell_id, members)| Cell { cell_id, members: members.into() });
+    let layout = Record::Layout(Layout { number: 2, cells: cells.collect() });
+    let change = cluster.sign_records(vec![layout, Record::RetireLayout(placement.get_id())]).await;
+    cluster.create_client(Default::default()).submit_changes(vec![change.unwrap()]).await.unwrap();
+    workspace.run_command("cluster sync");
+    workspace.run_command("key create --scheme ed25519 --count 40");
+    for node_id in [6, 7, 8] {
+        cluster.kill_node(NodeId(node_id)).await.unwrap();
+    }
+    workspace.expect_error(1, "cluster can-stop 1", "cannot be stopped safely");
 }
 
 #[tokio::test(flavor = "multi_thread")]

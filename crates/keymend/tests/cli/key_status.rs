@@ -3,6 +3,7 @@
 use std::process::Command;
 
 use keymend_protocol::NodeId;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::json;
 
 use crate::support::{APPROVAL, BINARY, Workspace, check_output, wait_until};
@@ -49,6 +50,28 @@ async fn shows_the_status_and_no_address_of_a_key_that_cannot_sign() {
         workspace.run_command(&format!("key {command} {key_id} {APPROVAL}"));
         check_reads(&workspace, &key_id, expected_status);
     }
+    workspace.expect_error(2, "key list --status lost", "expected enabled, frozen");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn takes_a_scheduled_destruction_from_nodes_that_cannot_store_it() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    workspace.write_file("initial.json", workspace.read_file("cluster.json"));
+    let key_id = workspace.run_command("key create --scheme ecdsa-secp256k1");
+    for node_id in cluster.get_node_ids() {
+        let pid = Pid::from_raw(cluster.get_pid(node_id).unwrap() as i32).unwrap();
+        prlimit(Some(pid), Resource::Fsize, Rlimit { current: Some(0), maximum: None }).unwrap();
+    }
+    let command = format!("key schedule-destruction {key_id} {APPROVAL} --timeout 2s");
+    workspace.build_command(&command).output().unwrap();
+    let mut status = json!("enabled");
+    wait_until("the key is not enabled", || {
+        let command = format!("key show {key_id} --cluster initial.json");
+        status = workspace.run_json(&command)["status"].take();
+        status != "enabled"
+    });
+    assert_eq!(status, "pending_destruction");
 }
 
 #[tokio::test(flavor = "multi_thread")]

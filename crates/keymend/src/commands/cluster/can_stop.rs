@@ -10,7 +10,7 @@ use crate::failure::Failure;
 use crate::output::format_list;
 use crate::risk::{Risk, assess_signing_risk};
 
-/// Asks every member of the cells of `node_ids`, those nodes included, for the keys at risk.
+/// Asks every node, `node_ids` included, for the keys at risk.
 pub async fn check_nodes(
     context: &Context,
     mut node_ids: Vec<NodeId>,

@@ -9,7 +9,7 @@ mod show;
 use std::io::{self, Write};
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keymend_api::KeySummaryBody;
@@ -44,7 +44,7 @@ pub enum Command {
         /// Only this scheme
         #[arg(long)]
         scheme: Option<Scheme>,
-        /// Only this status: enabled, disabled, pending_destruction, destroyed or unrecoverable
+        /// Only this status: enabled, frozen, disabled, pending_destruction, destroyed or unrecoverable
         #[arg(long, value_parser = parse_status)]
         status: Option<EffectiveStatus>,
         /// Stop after this many keys
@@ -144,7 +144,12 @@ impl StatusArguments {
 }
 
 fn parse_status(text: &str) -> Result<EffectiveStatus> {
-    Ok(serde_json::from_value(text.to_ascii_lowercase().replace('-', "_").into())?)
+    let status = serde_json::from_value(text.to_ascii_lowercase().replace('-', "_").into())?;
+    ensure!(
+        status != EffectiveStatus::Unknown,
+        "expected enabled, frozen, disabled, pending_destruction, destroyed or unrecoverable"
+    );
+    Ok(status)
 }
 
 async fn print_keys(
