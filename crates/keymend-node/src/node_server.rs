@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use hyper_util::server::graceful::GracefulShutdown;
 use keymend_crypto::identity::SigningKey;
 use keymend_protocol::api::NodeState;
-use keymend_protocol::{ClientVerifier, EntropySource, Node, NodeConfig, NodeId};
+use keymend_protocol::{AuditEvent, ClientVerifier, EntropySource, Node, NodeConfig, NodeId};
 use rand::Rng;
 use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
@@ -74,7 +74,8 @@ impl NodeServer {
         let (store, entries) = load_entries(&directory, thread_count)?;
         let entries: Vec<_> =
             entries.into_iter().map(|(key_id, entry)| (key_id, Arc::new(entry))).collect();
-        let (cluster_store, cluster) = ClusterStore::load_state(&directory, file_state)?;
+        let (mut cluster_store, cluster) = ClusterStore::load_state(&directory, file_state)?;
+        let file_changes = std::mem::take(&mut cluster_store.file_changes);
 
         let (events, receiver) = EventSender::create_channel();
         let verifier = watch::Sender::new(ClientVerifier::from_state(&cluster).into());
@@ -120,6 +121,9 @@ impl NodeServer {
             ecdsa_mode: config.ecdsa_mode,
         };
         let time = clock.get_time(Instant::now());
+        for change in file_changes {
+            services.audit.record_event(time.unix_ms, AuditEvent::from_change(&change));
+        }
         let entropy = EntropySource::new(|bytes| UnwrapErr(SysRng).fill_bytes(bytes));
         let node = Node::new(node_config, key, cluster, entries, entropy, time);
 

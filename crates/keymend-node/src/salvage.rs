@@ -55,7 +55,9 @@ pub fn salvage_shares(
     let cluster_id = file_state.get_cluster_id().0;
     let source_files = read_share_files(source, cluster_id, config.node_id.0, &source_key)?;
     let (mut store, entries) = load_entries(&directory, config.get_worker_thread_count())?;
-    let cluster = ClusterStore::load_state(&directory, file_state)?.1;
+    // The node's start stores the changes of the cluster file, because it also logs them.
+    let cluster = ClusterStore::read_state(&directory, file_state)?.1;
+    directory.raise_format()?;
     let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
 
     let mut entries: BTreeMap<_, _> = entries.into_iter().collect();

@@ -10,6 +10,7 @@ use std::path::Path;
 use keymend_crypto::derivation::Tweak;
 use keymend_protocol::KeyId;
 use keymend_protocol::api::{ErrorCode, Operation, Payload, SignArguments};
+use keymend_protocol::cluster::{MoveRate, Record};
 use keymend_store::audit::{list_log_files, verify_log};
 use support::{NODE_IDS, TestCluster, wait_until};
 use tokio::net::unix::pipe;
@@ -115,6 +116,21 @@ async fn stalled_log_is_reported_and_stops_neither_signing_nor_the_exit() {
     let node = cluster.remove_node(1);
     let stop_thread = std::thread::spawn(move || drop(node));
     wait_until("the node exits", async || stop_thread.is_finished()).await;
+}
+
+#[tokio::test]
+async fn changes_of_the_cluster_file_are_logged_once() {
+    let mut cluster = TestCluster::new();
+    let count_after_start = |cluster: &mut TestCluster| {
+        cluster.start_node(1);
+        drop(cluster.remove_node(1));
+        count_events(&cluster.configs[&1].get_audit_directory(), "change_accepted")
+    };
+    let initial_count = count_after_start(&mut cluster);
+    assert!(initial_count > 0);
+    cluster.apply_records(vec![Record::MoveRate(MoveRate { sequence: 1, keys_per_second: 7 })]);
+    assert_eq!(count_after_start(&mut cluster), initial_count + 1);
+    assert_eq!(count_after_start(&mut cluster), initial_count + 1);
 }
 
 /// D2

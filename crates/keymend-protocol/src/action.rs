@@ -211,3 +211,11 @@ pub enum Alarm {
     #[error("keys can be exported to the new recovery set {recovery_set} after its waiting period")]
     RecoverySetApproved { recovery_set: crate::RecoverySetId },
 }
+
+impl AuditEvent {
+    /// Returns the event for the acceptance of `change`.
+    pub fn from_change(change: &SignedChange) -> Self {
+        let operators = change.list_approvers().map(|key| const_hex::encode(key.0)).collect();
+        Self::ChangeAccepted { change: change.compute_digest(), operators }
+    }
+}

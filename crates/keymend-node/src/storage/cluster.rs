@@ -16,13 +16,33 @@ const MAX_RECENT_BYTES: usize = 32 * 1024;
 pub(crate) struct ClusterStore {
     /// By body. An omitted change of the base can return with the approvals of the new quorum (T6).
     base_approvals: BTreeMap<Arc<str>, Vec<Approval>>,
+    /// The changes that only the cluster file had at the start. The audit log needs them.
+    pub file_changes: Vec<SignedChange>,
 }
 
 impl ClusterStore {
     /// Merges the state of the cluster file into the stored state, and stores the result.
+    pub fn load_state(
+        directory: &DataDirectory,
+        file_state: ClusterState,
+    ) -> Result<(Self, ClusterState), NodeError> {
+        let (mut store, state) = Self::read_state(directory, file_state)?;
+        // The cluster file still holds the new changes, so a full disk need not prevent the start.
+        let result = if store.base_approvals.is_empty() || !store.file_changes.is_empty() {
+            store.write_state(directory, &state.list_stored_changes())
+        } else {
+            directory.raise_format()
+        };
+        if let Err(error) = result {
+            tracing::error!(%error, "cannot store the cluster state");
+        }
+        Ok((store, state))
+    }
+
+    /// Like [`Self::load_state`], but stores nothing.
     ///
     /// C1: a damaged file is like an old disk (T3), but an intact one is never skipped or overwritten.
-    pub fn load_state(
+    pub fn read_state(
         directory: &DataDirectory,
         file_state: ClusterState,
     ) -> Result<(Self, ClusterState), NodeError> {
@@ -47,17 +67,8 @@ impl ClusterStore {
         for (change, error) in outcome.refused {
             tracing::warn!(%change, %error, "ignored a change of the cluster file");
         }
-        let mut store = Self { base_approvals: index_approvals(&base) };
-        // The cluster file still holds the new changes, so a full disk need not prevent the start.
-        let result = if store.base_approvals.is_empty() || !outcome.accepted.is_empty() {
-            store.write_state(directory, &state.list_stored_changes())
-        } else {
-            directory.raise_format()
-        };
-        if let Err(error) = result {
-            tracing::error!(%error, "cannot store the cluster state");
-        }
-        Ok((store, state))
+        let file_changes = if base.is_empty() { list_changes(&state) } else { outcome.accepted };
+        Ok((Self { base_approvals: index_approvals(&base), file_changes }, state))
     }
 
     /// D2: writes both files again, whatever they contain.

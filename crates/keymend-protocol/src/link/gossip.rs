@@ -158,11 +158,7 @@ fn publish_merge(context: &mut Context, outcome: MergeOutcome) -> MergeOutcome {
         return outcome;
     }
     for change in &outcome.accepted {
-        let operators = change.list_approvers().map(|key| const_hex::encode(key.0)).collect();
-        context.record_event(AuditEvent::ChangeAccepted {
-            change: change.compute_digest(),
-            operators,
-        });
+        context.record_event(AuditEvent::from_change(change));
     }
     persist_cluster_state(context);
     update_tag(context);

@@ -7,7 +7,10 @@ use std::path::{Path, PathBuf};
 
 use crate::StoreError;
 use crate::error::IoContext;
-use crate::file::{list_directory, remove_file_if_present, write_atomically};
+use crate::file::{
+    create_private_directory, list_directory, remove_file_if_present, sync_parent_directory,
+    write_atomically,
+};
 
 const COMPRESSED_EXTENSION: &str = "zst";
 /// Hashes and IDs make up most of a compressed file, so higher levels gain little.
@@ -19,6 +22,18 @@ pub struct AuditFile {
     /// The sequence number of its first line.
     pub first_sequence: u64,
     pub(super) plain_path: PathBuf,
+}
+
+/// How the two forms of a file relate. A crash, a repeated copy or a restored backup leaves both.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum FormComparison {
+    /// The compressed form has all bytes of the plain one.
+    PlainIsPrefix,
+    /// The plain form has all bytes of the compressed one, and more.
+    CompressedIsPrefix,
+    /// The compressed form cannot be read to its end.
+    CompressedIsDamaged,
+    Different,
 }
 
 impl AuditFile {
@@ -46,20 +61,58 @@ impl AuditFile {
         fs::metadata(self.get_path())
     }
 
-    /// Returns a reader of the lines.
+    /// Returns `None` unless both forms exist and the plain one is readable.
+    pub(super) fn compare_forms(&self) -> Option<FormComparison> {
+        let compressed_path = Some(self.get_compressed_path()).filter(|path| path.exists())?;
+        let plain = fs::read(&self.plain_path).ok()?;
+        Some(match File::open(compressed_path).and_then(zstd::decode_all) {
+            Ok(content) if content.starts_with(&plain) => FormComparison::PlainIsPrefix,
+            Ok(content) if plain.starts_with(&content) => FormComparison::CompressedIsPrefix,
+            Ok(_) => FormComparison::Different,
+            Err(_) => FormComparison::CompressedIsDamaged,
+        })
+    }
+
+    /// Returns a reader of the lines. It reads the plain form unless the other has all of that.
     pub fn open_reader(&self) -> Result<Box<dyn BufRead>, StoreError> {
-        match File::open(&self.plain_path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                let path = self.get_compressed_path();
-                let decoder = File::open(&path).and_then(zstd::Decoder::new);
-                Ok(Box::new(BufReader::new(decoder.add_context("open", &path)?)))
+        if self.compare_forms() != Some(FormComparison::PlainIsPrefix) {
+            match File::open(&self.plain_path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                result => {
+                    let file = result.add_context("open", &self.plain_path)?;
+                    return Ok(Box::new(BufReader::new(file)));
+                }
             }
-            result => Ok(Box::new(BufReader::new(result.add_context("open", &self.plain_path)?))),
+        }
+        let path = self.get_compressed_path();
+        let decoder = File::open(&path).and_then(zstd::Decoder::new);
+        Ok(Box::new(BufReader::new(decoder.add_context("open", &path)?)))
+    }
+
+    /// Leaves at most one form. The other is removed if that loses no line, and else moved to a
+    /// subdirectory, where `audit query` finds it. `is_closed` prefers the compressed form.
+    pub(super) fn select_form(&self, is_closed: bool) -> Result<(), StoreError> {
+        let compressed_path = self.get_compressed_path();
+        let sync_file = |path: &Path| {
+            File::open(path).and_then(|file| file.sync_all()).add_context("sync", path)?;
+            sync_parent_directory(path)
+        };
+        match self.compare_forms() {
+            None => Ok(()),
+            Some(FormComparison::PlainIsPrefix) => {
+                sync_file(&compressed_path).and_then(|()| remove_file_if_present(&self.plain_path))
+            }
+            Some(FormComparison::CompressedIsPrefix) => {
+                sync_file(&self.plain_path).and_then(|()| remove_file_if_present(&compressed_path))
+            }
+            Some(FormComparison::Different) if is_closed => move_to_subdirectory(&self.plain_path),
+            Some(_) => move_to_subdirectory(&compressed_path),
         }
     }
 
     /// Replaces the plain form of a closed file. That is removed only once the other is durable.
     pub fn compress(&self) -> Result<(), StoreError> {
+        self.select_form(true)?;
         if self.is_compressed() {
             return Ok(());
         }
@@ -74,11 +127,29 @@ impl AuditFile {
         }
     }
 
+    /// Removes the form that [`Self::get_path`] names, if `archive_form` succeeds for that path.
+    pub fn archive<E: From<StoreError>>(
+        &self,
+        archive_form: impl FnOnce(&Path) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let path = self.get_path();
+        archive_form(&path)?;
+        Ok(remove_file_if_present(&path)?)
+    }
+
     /// Removes both forms.
     pub fn remove(&self) -> Result<(), StoreError> {
         remove_file_if_present(&self.plain_path)?;
         remove_file_if_present(&self.get_compressed_path())
     }
+}
+
+fn move_to_subdirectory(path: &Path) -> Result<(), StoreError> {
+    let directory = path.with_file_name(format!("changed-{:016x}", rand::random::<u64>()));
+    create_private_directory(&directory)?;
+    let target = directory.join(path.file_name().expect("the path was joined to a directory"));
+    fs::rename(path, &target).add_context("set aside", path)?;
+    sync_parent_directory(&target)
 }
 
 /// Returns the files of the log in `directory`, oldest first.

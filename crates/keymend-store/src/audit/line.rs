@@ -14,9 +14,10 @@ const HASH_PREFIX: &str = ",\"hash\":\"";
 const HASH_SUFFIX: &str = "\"}";
 
 /// The position in the chain: the next line's sequence number and the last line's hash.
-#[derive(Clone, Copy, Default)]
-pub(super) struct ChainHead {
-    pub(super) sequence: u64,
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ChainHead {
+    /// The next line's sequence number.
+    pub sequence: u64,
     pub(super) previous_hash: [u8; 32],
 }
 

@@ -10,6 +10,7 @@ mod tests;
 mod verify;
 
 pub use self::files::{AuditFile, count_free_bytes, list_log_files};
+pub use self::line::ChainHead;
 pub use self::log::{AuditLog, AuditOptions, CheckpointSigner};
 pub use self::verify::{BreakReason, LogEntry, VerifyError, VerifyReport, read_log, verify_log};
 

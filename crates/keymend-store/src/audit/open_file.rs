@@ -39,6 +39,7 @@ impl OpenFile {
 
     /// Continues from the last well-formed line. Damaged complete lines stay for the verifier.
     pub(super) fn resume(directory: &Path, name: AuditFile) -> Result<Self, StoreError> {
+        name.select_form(false)?;
         sync_parent_directory(&name.plain_path)?;
         let stamp = FileStamp::read(&name.plain_path);
         let mut content = Vec::new();

@@ -253,6 +253,40 @@ fn compressed_files_verify_and_continue_the_chain() {
     assert_eq!((path, reason), (files[2].get_path(), BreakReason::DamagedCompression));
 }
 
+/// A repeated copy or a restored backup puts the plain form of an open file beside the closed one.
+#[test]
+fn partial_plain_form_neither_hides_nor_replaces_the_compressed_one() {
+    for file_index in [1, 3] {
+        let directory = TempDir::new().unwrap();
+        let (_, files) = create_rotated_log(&directory);
+        let file = &files[file_index];
+        let content = fs::read(file.get_path()).unwrap();
+        file.compress().unwrap();
+        fs::write(&file.plain_path, &content[..content.len() / 2]).unwrap();
+        assert_eq!(verify_directory(&directory).unwrap().event_count, 3);
+        drop(open_log(&directory, u64::MAX));
+        file.compress().unwrap();
+        assert_eq!(zstd::decode_all(&*fs::read(file.get_path()).unwrap()).unwrap(), content);
+        assert_eq!(verify_directory(&directory).unwrap().event_count, 3);
+    }
+}
+
+#[test]
+fn compression_keeps_both_of_two_different_forms() {
+    let directory = TempDir::new().unwrap();
+    let (_, files) = create_rotated_log(&directory);
+    let other_content = fs::read(files[2].get_path()).unwrap();
+    files[2].compress().unwrap();
+    fs::rename(files[2].get_path(), files[1].plain_path.with_added_extension("zst")).unwrap();
+    let content = fs::read(&files[1].plain_path).unwrap();
+    assert!(matches!(verify_directory(&directory), Err(VerifyError::DifferentForms(_))));
+
+    files[1].compress().unwrap();
+    assert_eq!(zstd::decode_all(&*fs::read(files[1].get_path()).unwrap()).unwrap(), other_content);
+    let subdirectory = crate::file::list_directory(directory.path()).unwrap().pop().unwrap();
+    assert_eq!(fs::read(list_log_files(&subdirectory).unwrap()[0].get_path()).unwrap(), content);
+}
+
 #[test]
 fn open_file_has_a_checkpoint_when_its_predecessors_are_archived() {
     let directory = TempDir::new().unwrap();
@@ -378,7 +412,7 @@ fn reading_continues_after_a_missing_and_after_a_modified_file() {
         |entry| match entry {
             LogEntry::Event(text) => entries.push(text.replace(' ', "")),
             LogEntry::Error(_) => entries.push("error".into()),
-            LogEntry::Checkpoint(()) => {}
+            LogEntry::Checkpoint(..) | LogEntry::Start(_) | LogEntry::FileEnd(_) => {}
         },
     );
     assert_eq!(entries, ["{0}", "error", "{2}", "error", "{4}"]);

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::files::FormComparison;
 use super::line::{
     CHECKPOINT_KIND, ChainHead, CheckpointBody, EVENT_KIND, Line, RESTART_KIND, RestartBody,
     START_KIND, StartBody, trim_line,
@@ -51,6 +52,9 @@ pub enum VerifyError {
     /// The directory has no log file.
     #[error("{0} contains no audit-*.jsonl or audit-*.jsonl.zst file")]
     NoLogFiles(PathBuf),
+    /// A plain file and its compressed form have different lines.
+    #[error("{0} and its .zst form have different lines; move one of them to another directory")]
+    DifferentForms(PathBuf),
     /// A file could not be read.
     #[error(transparent)]
     Store(#[from] StoreError),
@@ -125,8 +129,13 @@ pub fn verify_log(
 pub enum LogEntry<'a, S> {
     /// The JSON text of an event that continues the hash chain.
     Event(&'a str),
-    /// The signer of a valid checkpoint. It covers the events since the last other entry.
-    Checkpoint(S),
+    /// The signer and the Unix time in milliseconds of a valid checkpoint. It covers the events
+    /// since the last checkpoint or error.
+    Checkpoint(S, u64),
+    /// The start of the first file, or of the first after an error. Nothing before it was verified.
+    Start(ChainHead),
+    /// The end of an intact file.
+    FileEnd(ChainHead),
     /// A gap before a file, or a defect that hides the rest of a file.
     Error(VerifyError),
 }
@@ -203,7 +212,13 @@ impl<S, F: FnMut(&[u8; 32], &[u8], &[u8; 64]) -> Option<S>, G: FnMut(LogEntry<'_
             .map_err(|reason| create_error(line_number, reason))?;
             is_first_line = false;
         }
-        if is_first_line { Err(create_error(1, BreakReason::MissingStart)) } else { Ok(()) }
+        let head = self.head.filter(|_| !is_first_line);
+        let head = head.ok_or_else(|| create_error(1, BreakReason::MissingStart))?;
+        (self.on_entry)(LogEntry::FileEnd(head));
+        match file.compare_forms() {
+            Some(FormComparison::Different) => Err(VerifyError::DifferentForms(path.to_owned())),
+            _ => Ok(()),
+        }
     }
 
     fn verify_line(&mut self, line: &Line<'_>, is_first_line: bool) -> Result<(), BreakReason> {
@@ -240,7 +255,7 @@ impl<S, F: FnMut(&[u8; 32], &[u8], &[u8; 64]) -> Option<S>, G: FnMut(LogEntry<'_
                 let message = previous_head.encode_checkpoint_message(time_ms);
                 let signer = (self.find_signer)(&public_key, &message, &signature)
                     .ok_or(BreakReason::InvalidSignature(public_key))?;
-                (self.on_entry)(LogEntry::Checkpoint(signer));
+                (self.on_entry)(LogEntry::Checkpoint(signer, time_ms));
                 report.checkpoint_count += 1;
                 report.last_checkpoint_time_ms = Some(time_ms);
                 report.unsigned_event_count = 0;
@@ -260,7 +275,8 @@ impl<S, F: FnMut(&[u8; 32], &[u8], &[u8; 64]) -> Option<S>, G: FnMut(LogEntry<'_
             return Err(BreakReason::UnsupportedFormat(format_version));
         }
         if self.head.is_none() {
-            self.head = Some(ChainHead { sequence: line.sequence, previous_hash });
+            let head = self.head.insert(ChainHead { sequence: line.sequence, previous_hash });
+            (self.on_entry)(LogEntry::Start(*head));
             self.report.first_sequence = line.sequence;
         }
         Ok(())

@@ -3,10 +3,12 @@
 use std::fs;
 use std::path::PathBuf;
 
+use keymend_crypto::identity::SigningKey;
 use keymend_protocol::NodeId;
 use keymend_store::audit::{AuditLog, AuditOptions, CheckpointSigner, list_log_files};
 use serde_json::{Value, json};
 
+use crate::fencing::open_directory;
 use crate::support::{APPROVAL, Workspace, wait_until};
 
 const UUID: &str = "00112233-4455-6677-8899-aabbccddeeff";
@@ -127,6 +129,15 @@ async fn query_rejects_forged_events_and_reports_a_modified_log() {
     write_forged_log("/request/cosignatures", json!(""));
     let rows = run_for_rows(&workspace, 0, "audit query --logs .");
     assert_eq!(rows[0]["cosigners"], row["cosigners"]);
+    // A corrupt node co-signs the client's batch with a key of its own.
+    let other = workspace.run_command("cosigner keygen other.key");
+    let added = workspace.run_command("cosigner approve batch.json --cosigner-key other.key --yes");
+    write_forged_log(
+        "/request/cosignatures",
+        json!(format!("{other}{}", &added[added.len() - 128..])),
+    );
+    let rows = run_for_rows(&workspace, 0, "audit query --logs .");
+    assert_eq!(rows[0]["cosigners"], row["cosigners"]);
     write_forged_log("/time_ms", json!(1));
     assert_ne!(run_for_rows(&workspace, 0, "audit query --logs .")[0]["time_ms"], 1);
     write_forged_log("/client", json!(cosigner));
@@ -138,6 +149,75 @@ async fn query_rejects_forged_events_and_reports_a_modified_log() {
     workspace.expect_error(4, "audit query --logs .", "sequence number is");
     let rows = run_for_rows(&workspace, 4, "audit query --logs .");
     assert_eq!(rows[0]["logged_by"], json!(row["logged_by"].as_array().unwrap()[1..]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn payload_filter_compares_bytes_and_counts_only_matching_rows() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let [ecdsa, bip340] = ["ecdsa-secp256k1", "bip340"]
+        .map(|scheme| workspace.run_command(&format!("key create --scheme {scheme}")));
+    let rows = (0..8).map(|index| format!("{ecdsa},0x{index:064x}\n"));
+    workspace.write_file("batch.csv", format!("key_id,digest\n{}", String::from_iter(rows)));
+    workspace.run_command("sign --batch batch.csv");
+    let [first, second] = ["ab", "cd"].map(|byte| byte.repeat(32));
+    workspace.run_command(&format!("sign {bip340} --message {first}"));
+    workspace.run_command(&format!("sign {bip340} --digest {second}"));
+    wait_for_checkpoints(&workspace, 10);
+    for filter in [
+        format!("--digest {first}"),
+        format!("--message {second}"),
+        format!("--digest {:064x} --max-rows 1", 3),
+    ] {
+        let rows = run_for_rows(&workspace, 0, &format!("audit query {filter} --logs ."));
+        assert!(rows.iter().map(|row| &row["verification"]).eq(["verified"]), "{filter}: {rows:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn client_filter_reports_a_key_that_the_cluster_file_lacks() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
+    let public_key = workspace.run_command("client keygen new.key");
+    workspace.run_command(&format!("client rotate testbed --public-key {public_key} {APPROVAL}"));
+    workspace.run_command(&format!("sign {key_id} --message 01 --client-key new.key"));
+    wait_for_checkpoints(&workspace, 1);
+    let query = "audit query --client testbed --logs .";
+    assert_eq!(run_for_rows(&workspace, 0, query).len(), 1);
+    workspace.expect_error(4, &format!("--cluster outdated.json {query}"), "an unknown client");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn query_reports_the_files_that_no_directory_has() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    cluster.kill_all_nodes();
+    let key = SigningKey::from_seed(open_directory(&cluster, 1).get_incarnation_seed());
+    let public_key = key.get_public_key().0;
+    let signer = CheckpointSigner::new(public_key, move |bytes| key.sign_message(bytes).0);
+    let options = AuditOptions { max_file_size: 1, max_file_count: None, min_free_bytes: 0 };
+    let mut log = AuditLog::open(workspace.get_path("log"), options, signer).unwrap();
+    (0..2).for_each(|_| log.append_events(&["{}"]).unwrap());
+    let files = list_log_files(&workspace.get_path("log")).unwrap();
+    for (file, name) in files.iter().zip(["first", "second", "third"]) {
+        let (path, directory) = (file.get_path(), workspace.get_path(name));
+        fs::create_dir(&directory).unwrap();
+        fs::copy(&path, directory.join(path.file_name().unwrap())).unwrap();
+    }
+    let future = "--since 2999-01-01";
+    for (expected_code, arguments) in [
+        (0, "--logs third second first"),
+        (0, "--logs third log"),
+        (4, "--logs first third"),
+        (4, &format!("{future} --logs first third")),
+        (4, "--logs second third"),
+        (4, "--since 2020-01-01 --logs second third"),
+        (0, &format!("{future} --logs second third")),
+    ] {
+        workspace.run_with_code(expected_code, &format!("audit query {arguments}"));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

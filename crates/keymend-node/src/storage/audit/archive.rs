@@ -124,8 +124,7 @@ impl ArchiveThread {
         let Some(command) = &self.command else { return Ok(compression_result?) };
         for file in &files {
             let path = file.get_path();
-            self.run_command(command, &path)?;
-            file.remove()?;
+            file.archive(|path| self.run_command(command, path))?;
             tracing::info!(?path, "archived and deleted an audit file");
         }
         Ok(())

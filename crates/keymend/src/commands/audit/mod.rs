@@ -1,5 +1,6 @@
 //! `keymend audit`.
 
+mod gaps;
 mod query;
 mod rows;
 
@@ -9,7 +10,7 @@ use anyhow::Result;
 use clap::Subcommand;
 use keymend_crypto::identity::{PublicKey, Signature};
 use keymend_protocol::NodeId;
-use keymend_protocol::cluster::ClusterState;
+use keymend_protocol::cluster::{Change, ClusterState, Record};
 use keymend_store::audit::{BreakReason, VerifyError, verify_log};
 
 use crate::approval::UPDATE_HINT;
@@ -52,6 +53,14 @@ fn find_checkpoint_signer(
     let incarnation = incarnations.find(|incarnation| incarnation.public_key == PublicKey(*key))?;
     incarnation.public_key.verify_signature(message, &Signature(*signature)).ok()?;
     Some(incarnation.node_id)
+}
+
+/// Returns the records of all changes, those that later ones have replaced included.
+fn list_all_records(state: &ClusterState) -> impl Iterator<Item = Record> {
+    state.list_stored_changes().into_iter().flat_map(|change| match change.parse_body() {
+        Ok(Change::Records { records, .. }) => records,
+        _ => Vec::new(),
+    })
 }
 
 fn verify_directory(context: &Context, directory: &Path, node_id: NodeId) -> Result<()> {

@@ -1,6 +1,6 @@
 //! `keymend audit query`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::thread;
@@ -10,13 +10,14 @@ use clap::Args;
 use keymend_api::parse_derivation_path;
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::api::{LoggedPayload, Payload};
-use keymend_protocol::cluster::ClusterState;
+use keymend_protocol::cluster::{ClusterState, Record};
 use keymend_protocol::{KeyId, RequestId};
 use keymend_store::audit::{LogEntry, VerifyError, list_log_files, read_log};
 use parking_lot::Mutex;
 
-use super::find_checkpoint_signer;
+use super::gaps::{LogCoverage, Segment};
 use super::rows::{RowSet, SignedEvent, Verification};
+use super::{find_checkpoint_signer, list_all_records};
 use crate::approval::UPDATE_HINT;
 use crate::commands::key::KeyListArguments;
 use crate::commands::payload::PayloadArguments;
@@ -32,7 +33,7 @@ pub struct Arguments {
     logs: Vec<PathBuf>,
     #[command(flatten)]
     keys: KeyListArguments,
-    /// Only this client: a public key, or every key that has this name
+    /// Only this client: a public key, or every key that has or had this name
     #[arg(long)]
     client: Option<String>,
     /// Only this request ID
@@ -60,9 +61,14 @@ struct Query<'a> {
     /// An empty set selects all.
     key_ids: BTreeSet<KeyId>,
     clients: BTreeSet<PublicKey>,
+    /// Whether `--client` is a name, which a key that the cluster file lacks can have too.
+    has_client_name: bool,
     derivation_path: Option<Vec<u32>>,
-    payload: Option<LoggedPayload>,
+    payload: Option<(&'a Payload, LoggedPayload)>,
     rows: Mutex<RowSet>,
+    /// The `item_hash` of each request that is verified to have other than the selected arguments.
+    excluded_items: Mutex<HashSet<[u8; 32]>>,
+    coverage: Mutex<LogCoverage>,
     problems: Mutex<BTreeSet<String>>,
 }
 
@@ -76,24 +82,26 @@ impl Arguments {
             state,
             key_ids: self.keys.read_key_ids()?.into_iter().collect(),
             clients: clients.transpose()?.unwrap_or_default(),
+            has_client_name: self
+                .client
+                .as_ref()
+                .is_some_and(|text| parse_public_key(text).is_err()),
             derivation_path: (self.derivation_path.as_deref().map(parse_derivation_path))
                 .transpose()?,
-            payload: payload.as_ref().map(LoggedPayload::new),
+            payload: payload.as_ref().map(|payload| (payload, LoggedPayload::new(payload))),
             rows: Mutex::default(),
+            excluded_items: Mutex::default(),
+            coverage: Mutex::default(),
             problems: Mutex::default(),
         };
-        let directories = Mutex::new(find_log_directories(&self.logs)?.into_iter().enumerate());
-        let take_directory = || directories.lock().next();
-        thread::scope(|scope| {
-            for _ in 0..thread::available_parallelism().map_or(1, usize::from) {
-                scope.spawn(|| {
-                    while let Some((index, directory)) = take_directory() {
-                        query.read_directory(index, &directory, payload.as_ref());
-                    }
-                });
-            }
-        });
-        let (rows, problems) = (query.rows.into_inner(), query.problems.into_inner());
+        let directories = find_log_directories(&self.logs)?;
+        // Some signers log no arguments, and their events can precede those of the others.
+        if query.derivation_path.is_some() || query.payload.is_some() {
+            read_in_parallel(&directories, |_, directory| query.exclude_items(directory));
+        }
+        read_in_parallel(&directories, |index, directory| query.read_directory(index, directory));
+        let (rows, mut problems) = (query.rows.into_inner(), query.problems.into_inner());
+        problems.extend(query.coverage.into_inner().describe_gaps(self.since.unwrap_or(0)));
         ensure!(
             rows.count_rows() <= self.max_rows,
             "more than --max-rows {} requests match; select fewer keys or a shorter period",
@@ -110,62 +118,143 @@ impl Arguments {
     }
 }
 
+fn read_in_parallel(directories: &BTreeSet<PathBuf>, read_directory: impl Fn(usize, &Path) + Sync) {
+    let directories = Mutex::new(directories.iter().enumerate());
+    let take_directory = || directories.lock().next();
+    thread::scope(|scope| {
+        for _ in 0..thread::available_parallelism().map_or(1, usize::from) {
+            scope.spawn(|| {
+                while let Some((index, directory)) = take_directory() {
+                    read_directory(index, directory);
+                }
+            });
+        }
+    });
+}
+
 impl Query<'_> {
+    /// Notes the requests in one log that have another path or payload than the selected one.
+    fn exclude_items(&self, directory: &Path) {
+        // `read_directory` reports the defects of the log.
+        read_log(
+            directory,
+            |_, _, _| Some(()),
+            |entry| {
+                if let LogEntry::Event(text) = entry
+                    && let Ok(Some(event)) = SignedEvent::parse(text)
+                    && self.is_selected(&event)
+                    && self.has_selected_client(&event)
+                    && !self.has_selected_arguments(&event)
+                    && self.verify_event(directory, &event) == Some(Verification::Verified)
+                {
+                    self.excluded_items.lock().insert(event.item_hash);
+                }
+            },
+        );
+    }
+
     /// Adds the selected events of one log. Each counts as a node's once its checkpoint follows.
-    fn read_directory(&self, index: usize, directory: &Path, payload: Option<&Payload>) {
-        let add_problem = |problem: String| self.problems.lock().extend([problem]);
-        let mut unsigned_rows = Vec::new();
-        let find_signer = |key: &_, message: &[u8], signature: &_| {
-            find_checkpoint_signer(self.state, key, message, signature)
+    fn read_directory(&self, index: usize, directory: &Path) {
+        let (mut unsigned_events, mut segments) = (Vec::new(), Vec::<Segment>::new());
+        let find_signer = |key: &[u8; 32], message: &[u8], signature: &_| {
+            Some((find_checkpoint_signer(self.state, key, message, signature)?, PublicKey(*key)))
         };
         let mut is_full = false;
         read_log(directory, find_signer, |entry| match entry {
             LogEntry::Event(_) if is_full => {}
-            LogEntry::Event(text) => match SignedEvent::parse(text) {
-                Ok(Some(event)) if self.is_selected(&event) => {
-                    let request_id = event.request_id;
-                    let Some(verification) = event.verify(self.state, payload) else {
-                        return add_problem(format!(
-                            "{directory:?} has a forged event with request_id {request_id}"
-                        ));
-                    };
-                    if verification == Verification::UnknownClient {
-                        add_problem(format!(
-                            "{directory:?} names an unknown client; {UPDATE_HINT}"
-                        ));
-                    }
-                    let has_arguments = self.has_selected_arguments(&event);
+            LogEntry::Event(text) => {
+                if let Some((event, verification)) = self.select_event(directory, text) {
                     let mut rows = self.rows.lock();
-                    unsigned_rows.push(rows.add_event(index, event, verification, has_arguments));
+                    unsigned_events.push(rows.add_event(index, event, verification));
                     is_full = rows.count_rows() > self.arguments.max_rows;
                 }
-                Ok(_) => {}
-                Err(_) => add_problem(format!("{directory:?} has a malformed event")),
-            },
-            LogEntry::Checkpoint(node_id) => {
-                self.rows.lock().add_witness(node_id, unsigned_rows.drain(..))
             }
+            LogEntry::Checkpoint((node_id, signer), time_ms) => {
+                self.rows.lock().add_witness(node_id, unsigned_events.drain(..));
+                if let Some(segment) = segments.last_mut() {
+                    segment.first_checkpoint.get_or_insert((signer, time_ms));
+                }
+            }
+            LogEntry::Start(start) => {
+                let directory = directory.to_owned();
+                segments.push(Segment { directory, start, first_checkpoint: None });
+            }
+            LogEntry::FileEnd(end) => self.coverage.lock().file_ends.extend([end]),
             LogEntry::Error(error) => {
-                unsigned_rows.clear();
-                add_problem(describe_error(error));
+                unsigned_events.clear();
+                self.add_problem(describe_error(error));
             }
         });
+        // Each further segment follows an error.
+        self.coverage.lock().segments.extend(segments.into_iter().take(1));
+    }
+
+    /// Returns the event in `text` if it belongs to a row.
+    fn select_event(&self, directory: &Path, text: &str) -> Option<(SignedEvent, Verification)> {
+        let event = SignedEvent::parse(text)
+            .inspect_err(|_| self.add_problem(format!("{directory:?} has a malformed event")))
+            .ok()?
+            .filter(|event| self.is_selected(event) && self.has_selected_arguments(event))?;
+        if !self.has_selected_client(&event) {
+            if self.has_client_name && !self.state.get_clients().contains_key(&event.client) {
+                self.report_unknown_client(directory);
+            }
+            return None;
+        }
+        let verification = self.verify_event(directory, &event)?;
+        let is_excluded = self.excluded_items.lock().contains(&event.item_hash);
+        (!is_excluded).then_some((event, verification))
+    }
+
+    /// Returns `None` for a forged event. It reports that, and an unknown client.
+    fn verify_event(&self, directory: &Path, event: &SignedEvent) -> Option<Verification> {
+        let verification = event.verify(self.state, self.payload.as_ref().map(|pair| pair.0));
+        match verification {
+            None => self.add_problem(format!(
+                "{directory:?} has a forged event with request_id {}",
+                event.request_id
+            )),
+            Some(Verification::UnknownClient) => self.report_unknown_client(directory),
+            Some(_) => {}
+        }
+        verification
+    }
+
+    fn report_unknown_client(&self, directory: &Path) {
+        self.add_problem(format!("{directory:?} names an unknown client; {UPDATE_HINT}"));
+    }
+
+    fn add_problem(&self, problem: String) {
+        self.problems.lock().insert(problem);
     }
 
     fn is_selected(&self, event: &SignedEvent) -> bool {
         let Arguments { request_id, since, until, .. } = self.arguments;
         (self.key_ids.is_empty() || self.key_ids.contains(&event.key_id))
-            && (self.clients.is_empty() || self.clients.contains(&event.client))
             && request_id.is_none_or(|request_id| request_id == event.request_id)
             && (since.unwrap_or(0)..until.unwrap_or(u64::MAX)).contains(&event.time_ms)
+    }
+
+    fn has_selected_client(&self, event: &SignedEvent) -> bool {
+        self.clients.is_empty() || self.clients.contains(&event.client)
     }
 
     /// An event without arguments may have the selected ones.
     fn has_selected_arguments(&self, event: &SignedEvent) -> bool {
         event.request.as_ref().is_none_or(|request| {
             self.derivation_path.as_ref().is_none_or(|path| *path == request.derivation_path)
-                && self.payload.as_ref().is_none_or(|payload| *payload == request.payload)
+                && (self.payload.as_ref())
+                    .is_none_or(|(_, payload)| has_same_bytes(payload, &request.payload))
         })
+    }
+}
+
+/// BIP-340 signs a digest and a message of the same 32 bytes alike.
+fn has_same_bytes(first: &LoggedPayload, second: &LoggedPayload) -> bool {
+    match (first, second) {
+        (LoggedPayload::Digest(digest), LoggedPayload::Message(message))
+        | (LoggedPayload::Message(message), LoggedPayload::Digest(digest)) => message == digest,
+        _ => first == second,
     }
 }
 
@@ -173,14 +262,18 @@ fn describe_error(error: VerifyError) -> String {
     format!("{:#}", anyhow::Error::new(error)).replace(char::is_control, " ")
 }
 
-/// Includes revoked clients, since their requests stay in the logs.
+/// Includes revoked and renamed clients, since their requests stay in the logs.
 fn find_clients(state: &ClusterState, text: &str) -> Result<BTreeSet<PublicKey>> {
     if let Ok(public_key) = parse_public_key(text) {
         return Ok([public_key].into());
     }
     let name = parse_label(text).context("--client")?;
-    let clients = state.get_clients().values().filter(|client| client.name == name);
-    let public_keys: BTreeSet<_> = clients.map(|client| client.public_key).collect();
+    let public_keys: BTreeSet<_> = list_all_records(state)
+        .filter_map(|record| match record {
+            Record::Client(client) if client.name == name => Some(client.public_key),
+            _ => None,
+        })
+        .collect();
     ensure!(!public_keys.is_empty(), "--client: the cluster file has no client {name:?}");
     Ok(public_keys)
 }

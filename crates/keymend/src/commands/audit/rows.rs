@@ -4,16 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use keymend_api::format_derivation_path;
+use keymend_crypto::THRESHOLD;
 use keymend_crypto::derivation::Tweak;
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::api::{
     Item, LoggedPayload, Operation, Payload, RequestEvidence, SignArguments,
 };
-use keymend_protocol::cluster::ClusterState;
+use keymend_protocol::cluster::{ClusterState, Record};
 use keymend_protocol::encoding::hex_array;
 use keymend_protocol::{KeyId, NodeId, RequestId};
 use serde::{Deserialize, Serialize};
 
+use super::list_all_records;
 use crate::approval::format_timestamp;
 use crate::output::format_variant;
 
@@ -26,7 +28,7 @@ pub struct SignedEvent {
     pub request_id: RequestId,
     pub key_id: KeyId,
     #[serde(with = "hex_array")]
-    item_hash: [u8; 32],
+    pub item_hash: [u8; 32],
     pub request: Option<RequestEvidence>,
 }
 
@@ -103,17 +105,21 @@ pub struct Row {
 }
 
 /// A corrupt node can change any part, so each is needed to keep its event from hiding another.
-pub type RowKey = (PublicKey, RequestId, KeyId, [u8; 32]);
+type RowKey = (PublicKey, RequestId, KeyId, [u8; 32]);
+
+/// An event that no checkpoint covers yet: its row, and the co-signers that it lists.
+pub struct UnsignedEvent(RowKey, Vec<PublicKey>);
 
 /// The events of one request.
 #[derive(Default)]
 struct RequestEvents {
-    /// One verified event, or else those with distinct arguments, and whether the query selects each.
-    variants: Vec<(SignedEvent, Verification, bool)>,
+    /// One verified event, or else those with distinct arguments.
+    variants: Vec<(SignedEvent, Verification)>,
     /// The time of the first event by the index of its log, so that each log has one vote.
     times_ms: BTreeMap<usize, u64>,
-    /// The union over all events, because a corrupt node can omit a co-signature.
-    cosigners: BTreeSet<PublicKey>,
+    /// The union over all events, because a corrupt node can omit a co-signature. Each has the nodes
+    /// whose checkpoints cover an event that lists it.
+    cosigners: BTreeMap<PublicKey, BTreeSet<NodeId>>,
     logged_by: BTreeSet<NodeId>,
 }
 
@@ -126,33 +132,42 @@ impl RowSet {
         log_index: usize,
         event: SignedEvent,
         verification: Verification,
-        is_selected: bool,
-    ) -> RowKey {
+    ) -> UnsignedEvent {
         let key = (event.client, event.request_id, event.key_id, event.item_hash);
         let events = self.0.entry(key).or_default();
         let is_first_in_log = !events.times_ms.contains_key(&log_index);
         events.times_ms.entry(log_index).or_insert(event.time_ms);
-        if verification != Verification::UnknownClient {
-            let cosignatures = event.request.iter().flat_map(RequestEvidence::list_cosignatures);
-            events.cosigners.extend(cosignatures.map(|cosignature| cosignature.cosigner));
+        let request = event.request.iter().filter(|_| verification != Verification::UnknownClient);
+        let cosignatures = request.flat_map(RequestEvidence::list_cosignatures);
+        let cosigners: Vec<_> = cosignatures.map(|cosignature| cosignature.cosigner).collect();
+        for cosigner in &cosigners {
+            events.cosigners.entry(*cosigner).or_default();
         }
-        let covers_event = |(other, verification, _): &(SignedEvent, _, _)| {
+        let covers_event = |(other, verification): &(SignedEvent, _)| {
             *verification == Verification::Verified
                 || other.get_arguments() == event.get_arguments()
         };
         if verification == Verification::Verified {
-            events.variants = vec![(event, verification, is_selected)];
+            events.variants = vec![(event, verification)];
         } else if is_first_in_log && !events.variants.iter().any(covers_event) {
             events.variants.reserve_exact(1);
-            events.variants.push((event, verification, is_selected));
+            events.variants.push((event, verification));
         }
-        key
+        UnsignedEvent(key, cosigners)
     }
 
-    /// Notes that a checkpoint of `node_id` covers events of the requests `keys`.
-    pub fn add_witness(&mut self, node_id: NodeId, keys: impl Iterator<Item = RowKey>) {
-        for key in keys {
-            self.0.entry(key).and_modify(|events| events.logged_by.extend([node_id]));
+    /// Notes that a checkpoint of `node_id` covers `signed_events`.
+    pub fn add_witness(
+        &mut self,
+        node_id: NodeId,
+        signed_events: impl Iterator<Item = UnsignedEvent>,
+    ) {
+        for UnsignedEvent(key, cosigners) in signed_events {
+            let events = self.0.entry(key).or_default();
+            events.logged_by.insert(node_id);
+            for cosigner in cosigners {
+                events.cosigners.entry(cosigner).or_default().insert(node_id);
+            }
         }
     }
 
@@ -160,23 +175,23 @@ impl RowSet {
         self.0.len()
     }
 
-    /// Returns the selected rows in the order of their median times.
+    /// Returns the rows in the order of their median times.
     pub fn into_rows(self, state: &ClusterState) -> Vec<Row> {
-        let mut rows = Vec::new();
+        let (mut rows, policy_cosigners) = (Vec::new(), list_policy_cosigners(state));
         for events in self.0.into_values() {
             let mut times_ms = Vec::from_iter(events.times_ms.into_values());
             times_ms.sort_unstable();
             let time_ms = times_ms[times_ms.len() / 2];
-            let variants = events.variants.into_iter().filter(|(.., is_selected)| *is_selected);
-            for (event, verification, _) in variants {
+            // Anyone can co-sign with a key of their own, and a corrupt node can log that.
+            let cosigners = events.cosigners.iter().filter(|(key, witnesses)| {
+                policy_cosigners.contains(key) || witnesses.len() >= THRESHOLD
+            });
+            let cosigners: Vec<_> = cosigners.map(|(key, _)| const_hex::encode(key.0)).collect();
+            for (event, verification) in events.variants {
                 let client = state.get_clients().get(&event.client);
                 rows.push(Row {
                     client_name: client.map(|client| client.name.clone()),
-                    cosigners: events
-                        .cosigners
-                        .iter()
-                        .map(|key| const_hex::encode(key.0))
-                        .collect(),
+                    cosigners: cosigners.clone(),
                     event: SignedEvent { time_ms, ..event },
                     verification,
                     logged_by: events.logged_by.clone(),
@@ -186,6 +201,15 @@ impl RowSet {
         rows.sort_by_key(|row| row.event.time_ms);
         rows
     }
+}
+
+/// Returns the keys that any policy has named.
+fn list_policy_cosigners(state: &ClusterState) -> BTreeSet<PublicKey> {
+    let sets = list_all_records(state).filter_map(|record| match record {
+        Record::Policy(policy) => policy.cosigners,
+        _ => None,
+    });
+    sets.flat_map(|set| set.get_keys().clone()).collect()
 }
 
 impl fmt::Display for Row {
