@@ -20,7 +20,7 @@ use keymend_types::{ChangeDigest, KeyId, NodeId};
 use crate::client::build_item;
 use crate::cluster::pages::{download_state, upload_changes};
 use crate::connection::{Connection, HttpRequest, HttpResponse};
-use crate::exchange::{decode_response, decode_results, encode_requests};
+use crate::exchange::{decode_response, decode_results, encode_post, encode_requests};
 use crate::{Client, Error, Result};
 
 /// Bounds the handshakes and requests that a call to every node runs at once.
@@ -132,6 +132,18 @@ impl Client {
         changes: Vec<SignedChange>,
     ) -> Result<()> {
         self.send_submission(node_id, &self.prepare_submission(changes)?).await
+    }
+
+    /// T8: tells `node_id` that the approved `fencing` is about to be submitted, and returns the
+    /// fencings that were announced there recently. Nothing verifies them.
+    pub async fn announce_fencing(
+        &self,
+        node_id: NodeId,
+        fencing: &SignedChange,
+    ) -> Result<Vec<SignedChange>> {
+        let proposal = SignedChange { submission: None, ..fencing.clone() };
+        let request = encode_post("/v1/cluster/fencings", &proposal);
+        Ok(decode_response::<ClusterFile>(&self.call_node(node_id, request).await?)?.changes)
     }
 
     /// Returns the status of `node_id`, whose TLS key must be its approved incarnation.

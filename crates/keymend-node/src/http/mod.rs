@@ -3,6 +3,7 @@
 mod cluster;
 mod error;
 mod extract;
+mod fencings;
 mod keys;
 mod openapi;
 mod submission;
@@ -10,8 +11,8 @@ mod submission;
 mod tests;
 mod upload;
 
-use axum::Router;
 use axum::routing::{get, post};
+use axum::{Extension, Router};
 
 pub(crate) use self::error::HttpError;
 use crate::NodeHandle;
@@ -33,6 +34,10 @@ pub(crate) fn create_router(node: NodeHandle) -> Router {
         .route("/v1/status/keys", get(keys::inspect_keys))
         .route("/v1/status/keys/{key_id}", get(cluster::get_key_presence))
         .route("/v1/cluster", get(cluster::get_cluster).post(cluster::submit_changes))
+        .route(
+            "/v1/cluster/fencings",
+            post(fencings::announce_fencing).layer(Extension(fencings::Announcements::default())),
+        )
         .route("/v1/cluster/omitted", get(cluster::get_omitted_changes))
         .route("/v1/cluster/pages", post(cluster::upload_page))
         .route("/v1/openapi.json", get(openapi::get_document))

@@ -12,7 +12,7 @@ use utoipa::openapi::{Content, Ref, RefOr, Response, ResponseBuilder, Schema};
 use utoipa::{IntoResponses, OpenApi, ToSchema};
 
 use super::error::HttpError;
-use super::{cluster, keys};
+use super::{cluster, fencings, keys};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -36,6 +36,7 @@ use super::{cluster, keys};
         cluster::get_omitted_changes,
         cluster::submit_changes,
         cluster::upload_page,
+        fencings::announce_fencing,
     ),
     components(schemas(ErrorResponse, Hex, TweakName))
 )]

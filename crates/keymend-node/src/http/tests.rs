@@ -319,7 +319,8 @@ async fn event_loop_receives_only_new_changes_whose_signatures_are_all_valid() {
     let state = Arc::new(ClusterState::create_cluster([0; 16], operators));
     let sign_rate = |rate| {
         let change = state.propose_records(vec![state.propose_move_rate(rate)]);
-        state.sign_change(&change, [&operator], 0)
+        let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        state.sign_change(&change, [&operator], now_ms)
     };
     let (valid, genesis) = (sign_rate(1), state.list_stored_changes().remove(0));
     let invalid = SignedChange { body: sign_rate(2).body, ..valid.clone() };

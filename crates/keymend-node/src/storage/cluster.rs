@@ -63,6 +63,8 @@ impl ClusterStore {
         if let Some(error) = errors.find(|error| matches!(error, ChangeError::Malformed(_))) {
             return Err(error.into());
         }
+        // T6: it also has the omitted changes that this node has since taken from its peers.
+        state.add_omissions(&recent);
         let outcome = state.merge_submission(&file_changes);
         for (change, error) in outcome.refused {
             tracing::warn!(%change, %error, "ignored a change of the cluster file");
@@ -99,7 +101,7 @@ impl ClusterStore {
             .filter(|change| self.base_approvals.get(&change.body) != Some(&change.approvals))
             .collect();
         let recent_bytes: usize = recent.iter().map(|change| change.body.len()).sum();
-        // T6: only the base can hold the changes that a rotation omits.
+        // T6: only the base can hold a rotation together with the changes that it omits.
         let is_rotation =
             |change: &&SignedChange| matches!(change.parse_body(), Ok(Change::Rotation { .. }));
         if !self.base_approvals.is_empty()

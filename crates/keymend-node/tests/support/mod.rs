@@ -178,7 +178,8 @@ impl TestCluster {
     }
 
     pub fn sign_records(&self, records: Vec<Record>) -> SignedChange {
-        self.state.sign_change(&self.state.propose_records(records), [&self.operator], 0)
+        let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        self.state.sign_change(&self.state.propose_records(records), [&self.operator], now_ms)
     }
 
     /// Adds `records` to the cluster file.

@@ -11,6 +11,7 @@ use super::dial::{
 use super::erasure::ErasureAnswer;
 use super::gossip::{compare_cluster_state, deliver_when_merged};
 use super::input::LinkTimer;
+use super::omissions;
 use super::process::Challenge;
 use super::pull::answer_page_request;
 use super::verification::{ReceivedChanges, receive_changes};
@@ -96,7 +97,8 @@ pub(crate) fn receive_frame(
     }
     match message {
         Message::Link(LinkMessage::Heartbeat(heartbeat)) => {
-            handle_heartbeat(context, link_id, &heartbeat)
+            handle_heartbeat(context, link_id, &heartbeat);
+            omissions::handle_announcement(context, link_id, &heartbeat.omissions)
         }
         Message::Link(LinkMessage::SyncRequest(request)) => {
             answer_page_request(context, link_id, &request)
@@ -107,6 +109,12 @@ pub(crate) fn receive_frame(
                 context,
                 ReceivedChanges { link_id, received_at, state_tag, page, changes },
             )
+        }
+        Message::Link(LinkMessage::OmissionRequest(digests)) => {
+            omissions::answer_request(context, link_id, &digests)
+        }
+        Message::Link(LinkMessage::Omissions(changes)) => {
+            omissions::handle_changes(context, link_id, changes)
         }
         message => return deliver_when_merged(context, link_id, state_tag, message),
     }
@@ -149,6 +157,7 @@ pub(crate) fn broadcast_heartbeat(context: &mut Context) {
 }
 
 pub(super) fn send_heartbeat(context: &mut Context, link_id: LinkId) {
+    let omissions = omissions::take_announcement(context, link_id);
     let Some(link) = context.links.links.get(&link_id) else { return };
     let now = context.get_now();
     let echo_us = link
@@ -162,6 +171,7 @@ pub(super) fn send_heartbeat(context: &mut Context, link_id: LinkId) {
         unix_ms: context.time.unix_ms,
         condition: context.condition.clone(),
         erasure_tag: context.get_conclusive_tag(Conclusion::NoCancellation),
+        omissions,
     };
     context.send_on_link(link_id, Message::Link(LinkMessage::Heartbeat(heartbeat)));
 }

@@ -9,6 +9,7 @@ use super::connection::review_link;
 use super::dial::{dial_permanent_peers, select_permanent_peers};
 use super::erasure::ErasureAnswer;
 use super::input::LinkTimer;
+use super::omissions::is_omission_missing;
 use super::pull::Transfer;
 use super::pull::request_changes;
 use super::staging::Staging;
@@ -52,8 +53,8 @@ pub(crate) struct Gossip {
     pub(super) is_verifying: bool,
     /// The tags of the states that the operators have confirmed for this process.
     confirmed_tags: BTreeSet<u64>,
-    /// T6: the omitted changes for which this process has raised an alarm.
-    reported_omissions: BTreeSet<ChangeDigest>,
+    /// T6: the omitted changes for which this process has raised an alarm. Heartbeats announce them.
+    pub(super) reported_omissions: BTreeSet<ChangeDigest>,
 }
 
 impl Gossip {
@@ -91,6 +92,10 @@ pub(super) struct LinkSync {
     pub(super) announced_tag: Option<u64>,
     /// T7: from the latest heartbeat.
     pub(super) erasure_answer: Option<ErasureAnswer>,
+    /// T6: the omitted changes that the other end has announced, and that this node lacked.
+    pub(super) announced_omissions: BTreeSet<ChangeDigest>,
+    /// Where in this node's omitted changes the next heartbeat continues.
+    pub(super) announcement_index: usize,
     /// The tag of the latest answer to a request.
     pub(super) merged_tag: Option<u64>,
     /// Everything that the other end knew at this local time is merged.
@@ -123,7 +128,14 @@ pub(crate) fn merge_submitted_changes(
     context: &mut Context,
     changes: &[SignedChange],
 ) -> MergeOutcome {
-    let outcome = context.cluster.merge_submission(changes);
+    // T10: a node that does not serve yet may be far behind, and needs changes of any age.
+    let outcome = match context.state {
+        NodeState::Serving => {
+            let peer_time_ms = context.time.unix_ms.saturating_sub_signed(context.clock_offset_ms);
+            context.cluster.merge_submission_at(changes, peer_time_ms)
+        }
+        _ => context.cluster.merge_submission(changes),
+    };
     publish_merge(context, outcome)
 }
 
@@ -357,7 +369,7 @@ fn count_merges(context: &Context) -> Vec<CellMerge> {
 fn try_start_serving(context: &mut Context) -> bool {
     let can_start = context.state == NodeState::Merging
         && (!context.gossip.confirmed_tags.is_disjoint(&context.gossip.past_tags)
-            || startup::has_majorities(&count_merges(context)));
+            || (startup::has_majorities(&count_merges(context)) && !is_omission_missing(context)));
     if can_start {
         context.state = NodeState::Serving;
         select_permanent_peers(context);

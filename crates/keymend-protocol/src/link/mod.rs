@@ -11,6 +11,7 @@ mod dial;
 mod erasure;
 mod gossip;
 mod input;
+mod omissions;
 mod page;
 mod process;
 mod pull;
@@ -39,7 +40,7 @@ pub(crate) use verification::{ReceivedChanges, finish_verification};
 use crate::cluster::SignedChange;
 use crate::health::{Condition, PeerReport};
 use crate::message::{Frame, Message};
-use crate::{Action, BootId, Context, Instant, LinkId, NodeId, Priority};
+use crate::{Action, BootId, ChangeDigest, Context, Instant, LinkId, NodeId, Priority};
 
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// After this silence a peer is unresponsive, and a second link is dialed beside the first.
@@ -72,13 +73,21 @@ pub enum LinkMessage {
         #[serde(deserialize_with = "page::deserialize_changes")]
         changes: Vec<SignedChange>,
     },
+    /// T6: asks for omitted changes that a heartbeat has announced.
+    OmissionRequest(Vec<ChangeDigest>),
+    /// T6: answers [`Self::OmissionRequest`].
+    Omissions(#[serde(deserialize_with = "page::deserialize_changes")] Vec<SignedChange>),
 }
 
 impl LinkMessage {
     /// R9: bulk cluster state never queues ahead of signing.
     pub(crate) fn get_priority(&self) -> Priority {
         match self {
-            Self::Changes { changes, .. } if !gossip::is_small(changes) => Priority::Background,
+            Self::Changes { changes, .. } | Self::Omissions(changes)
+                if !gossip::is_small(changes) =>
+            {
+                Priority::Background
+            }
             _ => Priority::Signing,
         }
     }
@@ -110,6 +119,8 @@ pub struct Heartbeat {
     pub condition: Condition,
     /// T7: the sender's state tag, unless that state may lack the cancellation of a destruction.
     pub erasure_tag: Option<u64>,
+    /// T6: some of the sender's omitted changes that await a decision.
+    pub omissions: Vec<ChangeDigest>,
 }
 
 #[derive(Default)]

@@ -7,6 +7,7 @@ use keymend_protocol::cluster::{
     Cell, Change, ChangeError, ClusterState, KeyStatus, Layout, OperatorSet, Record, SignedChange,
 };
 use keymend_protocol::deal::DealMessage;
+use keymend_protocol::link::LinkMessage;
 use keymend_protocol::message::Message;
 use keymend_protocol::{Alarm, KeyId, Limits, NodeId};
 use keymend_sim::{Cluster, ClusterOptions};
@@ -258,6 +259,56 @@ fn outdated_rotation_does_not_undo_a_revocation() {
     }
     cluster.lift_omitted_changes();
     cluster.sign_with_key(holders[0], &key).unwrap();
+}
+
+/// T6
+#[test]
+fn omitted_revocation_reaches_a_node_that_was_down_and_every_replacement() {
+    let (mut cluster, key, _, holders) = start_with_key(5);
+    let rotation = cluster.propose_rotation();
+    cluster.crash_node(holders[0]);
+    let revocation = revoke_client(&mut cluster);
+    cluster.submit_changes(holders[1], &[revocation]);
+    cluster.run_for(5 * SECOND);
+    cluster.publish_rotation(rotation);
+    cluster.restart_node(holders[0]);
+    cluster.wait_until_ready();
+    for node_id in &holders[1..] {
+        cluster.replace_node(*node_id);
+        cluster.wait_until_ready();
+    }
+    restart_all_nodes(&mut cluster);
+    for node_id in holders {
+        let code = get_error_code(cluster.sign_with_key(node_id, &key));
+        assert_eq!(code, Some(ErrorCode::Unauthenticated));
+    }
+    cluster.lift_omitted_changes();
+    cluster.sign_with_key(holders[0], &key).unwrap();
+}
+
+/// T6
+#[test]
+fn two_corrupt_nodes_spread_no_change_that_retired_keys_signed() {
+    let (mut cluster, key, key_id, holders) = start_with_key(5);
+    let record = cluster.get_cluster_state().propose_key_status(key_id, KeyStatus::Disabled);
+    let forged = cluster.approve_records(vec![record]);
+    let rotation = cluster.propose_rotation();
+    cluster.publish_rotation(rotation);
+    let push_count = std::cell::Cell::new(0);
+    let pushes = record_messages(&mut cluster, move |sender, _, message| {
+        let Message::Link(LinkMessage::Heartbeat(heartbeat)) = message else { return None };
+        holders[..2].contains(&sender).then_some(())?;
+        heartbeat.omissions = vec![forged.compute_digest()];
+        // An odd period lets every link carry both the announcement and the change.
+        (push_count.replace(push_count.get() + 1) % 3 == 0)
+            .then(|| *message = Message::Link(LinkMessage::Omissions(vec![forged.clone()])))
+    });
+    cluster.run_for(10 * SECOND);
+    assert!(pushes.borrow().len() >= 8);
+    for node_id in holders {
+        assert_eq!(cluster.get_node(node_id).get_cluster_state().list_omitted_changes().count(), 0);
+    }
+    cluster.sign_with_key(holders[2], &key).unwrap();
 }
 
 /// T3, T6

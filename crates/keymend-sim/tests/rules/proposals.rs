@@ -3,7 +3,7 @@
 use keymend_crypto::Scheme;
 use keymend_crypto::identity::SigningKey;
 use keymend_protocol::api::{ErrorCode, NodeState};
-use keymend_protocol::cluster::SignedChange;
+use keymend_protocol::cluster::{KeyStatus, SignedChange};
 use keymend_protocol::link::LinkMessage;
 use keymend_protocol::message::Message;
 use keymend_protocol::{Limits, NodeId};
@@ -197,4 +197,26 @@ fn approve_change_of_later_release(cluster: &mut Cluster) -> SignedChange {
     let mut later = SignedChange::from_body(body.into());
     cluster.get_operator_keys().iter().for_each(|operator| later.add_approval(operator));
     later
+}
+
+/// T10: the submission signature precedes the expiry, because it was abandoned or is backdated.
+#[test]
+fn serving_node_takes_no_expired_submission_except_a_restriction() {
+    let (mut cluster, _, key_id, [node_id, ..]) = start_with_key(5);
+    let (state, now_ms) = (cluster.get_cluster_state(), cluster.get_unix_ms());
+    let sign_record = |record, expires_at_ms| {
+        let mut signed = state.create_proposal(&state.propose_records(vec![record]), expires_at_ms);
+        cluster.get_operator_keys().iter().for_each(|key| signed.add_approval(key));
+        signed.add_submission(&cluster.get_operator_keys()[0], 0);
+        signed
+    };
+    let changes = [
+        sign_record(state.propose_move_rate(1), now_ms - 60_000),
+        sign_record(state.propose_key_status(key_id, KeyStatus::Disabled), now_ms - 60_000),
+        sign_record(state.propose_move_rate(2), now_ms + 60_000),
+    ];
+    cluster.submit_changes(node_id, &changes);
+    let stored = cluster.get_node(node_id).get_cluster_state().get_changes();
+    let are_stored = changes.map(|change| stored.contains_key(&change.compute_digest()));
+    assert_eq!(are_stored, [false, true, true]);
 }

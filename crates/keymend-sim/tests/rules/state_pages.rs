@@ -111,14 +111,14 @@ fn pages_cross_a_rotation_and_a_network_that_loses_and_reorders_frames() {
     publish_changes(&mut cluster, 20);
     let operator = keymend_crypto::identity::SigningKey::from_seed(&[9; 32]);
     let operators = keymend_protocol::cluster::OperatorSet::new(1, [operator.get_public_key()]);
-    let mut state = cluster.get_cluster_state().clone();
+    let (mut state, now_ms) = (cluster.get_cluster_state().clone(), cluster.get_unix_ms());
     let signers = cluster.get_operator_keys().iter().chain([&operator]);
     let mut changes =
-        vec![state.sign_change(&state.propose_rotation(operators.unwrap()), signers, 0)];
+        vec![state.sign_change(&state.propose_rotation(operators.unwrap()), signers, now_ms)];
     state.merge_changes(&changes);
     changes.extend((100..120).map(|sequence| {
         let records = vec![Record::MoveRate(MoveRate { sequence, keys_per_second: 50 })];
-        state.sign_change(&state.propose_records(records), [&operator], 0)
+        state.sign_change(&state.propose_records(records), [&operator], now_ms)
     }));
     cluster.submit_changes(NodeId(2), &changes);
     cluster.run_for(5 * SECOND);

@@ -18,7 +18,7 @@ pub struct OperatorChain {
 pub(super) struct OperatorLink {
     pub(super) digest: ChangeDigest,
     pub(super) operators: OperatorSet,
-    carried: BTreeSet<ChangeDigest>,
+    pub(super) carried: BTreeSet<ChangeDigest>,
     /// Whether this or an earlier link has the form in which a rotation needs its new quorum.
     requires_new_quorum: bool,
     /// Whether this link has a header, so that every later change needs one.

@@ -324,6 +324,10 @@ pub enum ChangeError {
     #[error("submitted_at_ms {submitted_at_ms} is not before expires_at_ms {expires_at_ms}")]
     Expired { submitted_at_ms: u64, expires_at_ms: u64 },
     #[error(
+        "expires_at_ms {expires_at_ms} has passed, so this node takes the change only from its peers or from the cluster file with which it starts"
+    )]
+    LateDelivery { expires_at_ms: u64 },
+    #[error(
         "the change was not proposed under the current operators, whom change {current} named; propose it again"
     )]
     OutdatedProposal { current: ChangeDigest },

@@ -57,6 +57,16 @@ impl ClusterState {
         signed
     }
 
+    /// T8: returns whether the current quorum has approved `signed`, and it approves a node.
+    pub fn is_approved_fencing(&self, signed: &SignedChange) -> bool {
+        let is_approval = |record: &Record| matches!(record, Record::Incarnation(_));
+        let link = signed.parse_header().ok().flatten().and_then(|header| header.operator_link);
+        link == Some(self.get_operator_link())
+            && signed.check_approval_count().is_ok()
+            && self.get_operators().verify_approvals(signed).is_ok()
+            && signed.parse_body().is_ok_and(|change| change.get_records().iter().any(is_approval))
+    }
+
     /// Wraps `records` in a change of this cluster.
     pub fn propose_records(&self, records: Vec<Record>) -> Change {
         Change::Records { cluster_id: self.get_cluster_id(), records }

@@ -86,19 +86,48 @@ impl ClusterState {
         changes: impl IntoIterator<Item = &'a SignedChange>,
     ) -> Self {
         let mut state = Self { omitted: BTreeMap::new(), ..self.clone() };
+        state.add_omissions(changes);
+        state
+    }
+
+    /// T6: keeps what `changes` forbid, like [`Self::replace_omissions`]. Returns whether any was new.
+    ///
+    /// Retired keys can sign such a change at any time, so the caller must trust their source.
+    pub fn add_omissions<'a>(
+        &mut self,
+        changes: impl IntoIterator<Item = &'a SignedChange>,
+    ) -> bool {
+        let initial_count = self.omitted.len();
         for signed in changes {
             let digest = signed.compute_digest();
             if !self.changes.contains_key(&digest)
-                && !state.omitted.contains_key(&digest)
+                && !self.omitted.contains_key(&digest)
                 && matches!(signed.parse_body(), Ok(Change::Records { cluster_id, .. }) if cluster_id == self.get_cluster_id())
                 && self.chain.get_newest_link().authorize_change(&digest, signed).is_err()
                 && self.was_authorized(&digest, signed)
             {
-                state.omitted.insert(digest, signed.clone());
+                self.omitted.insert(digest, signed.clone());
             }
         }
-        state.update_restrictions();
-        state
+        self.update_restrictions();
+        self.omitted.len() > initial_count
+    }
+
+    /// T6: returns whether the change `digest` is valid or omitted here, or the operators have decided on it.
+    pub fn is_omission_known(&self, digest: &ChangeDigest) -> bool {
+        self.changes.contains_key(digest)
+            || self.omitted.contains_key(digest)
+            || self.records.resolved_changes.contains(digest)
+    }
+
+    /// T6: returns the omitted change `digest`, also after the decision on it.
+    pub fn get_omitted_change(&self, digest: &ChangeDigest) -> Option<&SignedChange> {
+        self.omitted.get(digest)
+    }
+
+    /// Returns whether the newest rotation lists the change `digest`.
+    pub(super) fn is_carried(&self, digest: &ChangeDigest) -> bool {
+        self.chain.get_newest_link().carried.contains(digest)
     }
 
     /// Returns whether the operators of any link have authorized `signed`.

@@ -1,11 +1,13 @@
 //! What a node refuses in a submission although it accepts it as history, from a peer or its disk.
 //!
+//! That includes a change that has expired by the clock of the node (T10).
+//!
 //! Nothing in a change of release 0.1.0 shows whether a node stored it or it waited in a proposal
 //! file. A submission is where the second kind enters the cluster.
 
 use std::collections::BTreeMap;
 
-use super::{Change, ChangeError, Incarnation, Record, SignedChange};
+use super::{Change, ChangeError, ClusterState, Incarnation, MergeOutcome, Record, SignedChange};
 use crate::{IncarnationDigest, NodeId};
 
 type NewestIncarnations = BTreeMap<NodeId, (Incarnation, IncarnationDigest)>;
@@ -14,6 +16,45 @@ type NewestIncarnations = BTreeMap<NodeId, (Incarnation, IncarnationDigest)>;
 pub(super) struct Submission<'a> {
     pub(super) changes: &'a [SignedChange],
     pub(super) initial_incarnations: NewestIncarnations,
+}
+
+impl ClusterState {
+    /// T10: like [`Self::merge_submission`], but refuses the new changes that have expired by `unix_ms`,
+    /// and so may be abandoned or backdated.
+    ///
+    /// Restrictions do not expire. Neither do a rotation and the changes that it lists, which a node
+    /// that missed it must take from anyone.
+    pub fn merge_submission_at(&mut self, changes: &[SignedChange], unix_ms: u64) -> MergeOutcome {
+        let can_expire =
+            |change: Change| !change.get_records().is_empty() && !change.is_restriction();
+        let (mut current, mut expired) = (Vec::new(), Vec::new());
+        for signed in changes {
+            match signed.parse_header() {
+                Ok(Some(header))
+                    if header.expires_at_ms <= unix_ms
+                        && signed.parse_body().is_ok_and(can_expire) =>
+                {
+                    expired.push((signed, header.expires_at_ms))
+                }
+                _ => current.push(signed.clone()),
+            }
+        }
+        let (mut outcome, mut carried) = (self.merge_submission(&current), Vec::new());
+        for (signed, expires_at_ms) in expired {
+            let digest = signed.compute_digest();
+            if self.is_carried(&digest) {
+                carried.push(signed.clone());
+            } else if !self.get_changes().contains_key(&digest) {
+                outcome.refused.push((digest, ChangeError::LateDelivery { expires_at_ms }));
+            }
+        }
+        if !carried.is_empty() {
+            let MergeOutcome { accepted, refused } = self.merge_submission(&carried);
+            outcome.accepted.extend(accepted);
+            outcome.refused.extend(refused);
+        }
+        outcome
+    }
 }
 
 impl Submission<'_> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use keymend_protocol::NodeId;
-use keymend_protocol::api::NodeStatus;
+use keymend_protocol::api::{NodeState, NodeStatus};
 use keymend_protocol::cluster::{Change, ClusterState, KeyRisk, Record};
 
 use super::Session;
@@ -35,8 +35,9 @@ pub(super) async fn check_fencing(
         return Ok(());
     }
     let mut node_ids = own_ids.clone();
-    node_ids
-        .extend(concurrent.iter().flat_map(|other| list_fenced_nodes(other.get_records(), &state)));
+    for other in concurrent {
+        node_ids.extend(list_fenced_nodes(other.get_records(), &session.initial_state));
+    }
     let limit = records.iter().find_map(|record| match record {
         Record::AcceptKeyRisk(limit) => Some(limit),
         _ => None,
@@ -62,10 +63,23 @@ pub(super) async fn check_fencing(
     }
     let accepted =
         limit.map(|limit| format!("; the approvers accepted only that {}", describe_risk(limit)));
+    let statuses = session.cluster_status.iter().flat_map(|status| status.statuses.values());
+    let merging = statuses.filter(|status| status.state == NodeState::Merging);
+    let merging: Vec<_> = merging.map(|status| status.node_id).collect();
+    let remedy = if merging.is_empty() {
+        "If that is impossible, propose the change with --accept-key-loss, and keep the old disks \
+         for `keymend node salvage`"
+            .into()
+    } else {
+        format!(
+            "The shares of nodes {} do not count while they wait for a majority of their cell; if \
+             none can start, run `keymend node confirm` first",
+            format_list(merging)
+        )
+    };
     let message = format!(
         "{consequence}{}. First start every node whose disk or backup is readable, and let \
-         recoveries complete. If that is impossible, propose the change with --accept-key-loss, \
-         and keep the old disks for `keymend node salvage`",
+         recoveries complete. {remedy}",
         accepted.unwrap_or_default()
     );
     Err(Failure::Refused(message).into())
@@ -90,7 +104,7 @@ pub(super) fn describe_risk(risk: &KeyRisk) -> String {
 }
 
 /// Returns the nodes that can hold keys and whose current incarnation `records` replace.
-fn list_fenced_nodes(records: &[Record], state: &ClusterState) -> BTreeSet<NodeId> {
+pub(super) fn list_fenced_nodes(records: &[Record], state: &ClusterState) -> BTreeSet<NodeId> {
     let find_fenced_node = |record: &Record| {
         let Record::Incarnation(incarnation) = record else { return None };
         let (current, _) = state.get_current_incarnation(incarnation.node_id)?;

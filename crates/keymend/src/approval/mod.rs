@@ -4,6 +4,7 @@
 //! approved at once with local keys, or written to a proposal file that collects approvals offline.
 
 mod adoptions;
+mod concurrency;
 mod control;
 mod delivery;
 mod description;

@@ -96,7 +96,8 @@ impl Session<'_> {
             None if self.get_state().get_nodes().is_empty() => {}
             None => check_offline_submission(change, &self.get_state())?,
         }
-        check_expiry(signed)
+        check_expiry(signed)?;
+        self.check_concurrent_fencings(signed, change).await
     }
 
     /// Adds the replacements and the exposure to the `delivery` of `change`, which follows

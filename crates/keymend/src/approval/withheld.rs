@@ -101,6 +101,7 @@ impl Session<'_> {
         }
         check_expiry(signed)?;
         check_against_nodes(&change, &self.get_state(), self.cluster_status.as_ref())?;
-        check_fencing(self, &change, delivered).await
+        check_fencing(self, &change, delivered).await?;
+        self.check_concurrent_fencings(signed, &change).await
     }
 }

@@ -52,7 +52,14 @@ pub async fn assess_share_risk(
     let intact = cluster_status.select_nodes(&members, |status| {
         has_its_shares(status, &state) && status.recovery.unrecoverable == 0
     });
-    let doubtful = &(&members - &intact) | fenced;
+    let mut doubtful = &(&members - &intact) | fenced;
+    // A fenced disk can have the last share of a key that none of its other holders knows.
+    let uninformed =
+        &cluster_status.select_nodes(&members, |status| has_never_heard(status, fenced)) | fenced;
+    let may_have_last_shares = count_placeable_holders(&state, &uninformed) == HOLDER_COUNT;
+    if may_have_last_shares {
+        doubtful.extend(&uninformed);
+    }
     let mut risk = ShareRisk::default();
     risk.summary.node_ids = fenced.clone();
     if count_placeable_holders(&state, &doubtful) <= HOLDER_COUNT - THRESHOLD {
@@ -69,6 +76,10 @@ pub async fn assess_share_risk(
     let receives_records =
         client_record.is_some_and(|record| record.has_permission(Permission::Read, None));
     let mut keys = collect_settled_keys(&state, &candidates, receives_records);
+    // Replacements that know one key of these holders have inherited the inventory of all such keys.
+    let mut holder_sets = keys.values().flat_map(|key| key.settled_versions.values());
+    risk.summary.may_overlook_keys |=
+        may_have_last_shares && !holder_sets.any(|holders| BTreeSet::from(*holders) == uninformed);
     if keys.is_empty() {
         return Ok(risk);
     }
@@ -98,6 +109,13 @@ fn has_its_shares(status: &NodeStatus, state: &ClusterState) -> bool {
     (status.recovery.is_complete && status.incarnation == Some(1))
         || (status.recovery.has_settled_shares
             && count_placeable_holders(state, &unheard_peers) < THRESHOLD)
+}
+
+/// Returns whether the node is a replacement that may never have had the inventory of one of `peers`.
+fn has_never_heard(status: &NodeStatus, peers: &BTreeSet<NodeId>) -> bool {
+    status.incarnation != Some(1)
+        && !status.has_complete_inventory
+        && status.recovery.unheard_peers.iter().any(|peer| peers.contains(peer))
 }
 
 fn list_possible_holders(state: &ClusterState, key_id: KeyId) -> BTreeSet<NodeId> {

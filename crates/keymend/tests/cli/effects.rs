@@ -9,7 +9,8 @@ use keymend_protocol::cluster::{KeyStatus, KeyStatusRecord, Record};
 use keymend_protocol::{KeyId, NodeId, Seed};
 
 use crate::approval::{build_enrollment, create_cluster, list_clients};
-use crate::support::{APPROVAL, Workspace};
+use crate::fencing::{prepare_replacement, restart_node, start_populated_cluster};
+use crate::support::{APPROVAL, Workspace, wait_until};
 
 const SUBMIT: &str = "proposal submit --operator-key operator-1.key";
 const FREEZE: &str = "freeze client wallet --operator-key operator-1.key";
@@ -234,4 +235,26 @@ fn waiting_period_follows_the_last_time_at_which_its_schedule_can_be_delivered()
     let signed = state.create_proposal(&change, u64::MAX);
     workspace.write_file("old.proposal", serde_json::to_vec(&signed).unwrap());
     workspace.expect_error(1, &format!("{SUBMIT} old.proposal"), "can still be a proposal");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replacements_keep_an_omitted_disabling_and_become_ready() {
+    let workspace = Workspace::new();
+    let (cluster, key_id) = start_populated_cluster(&workspace).await;
+    workspace.run_command(&format!("{} --propose r.proposal", build_rotation(&workspace)));
+    workspace.run_command(&format!("key disable {key_id} {APPROVAL}"));
+    workspace.run_command(&format!("{SUBMIT} r.proposal --allow-omissions"));
+    for node_id in 1..=3 {
+        let approve = prepare_replacement(&workspace, &cluster, node_id).await;
+        workspace.run_command(&format!("{approve} {APPROVAL}"));
+        restart_node(&workspace, &cluster, node_id).await;
+        wait_until("the replacement is ready, and has the omitted change", || {
+            let status = workspace.run_json(&format!("node status {node_id}"));
+            status["is_ready"] == true && status["omitted_changes"][0].is_string()
+        });
+    }
+    cluster.kill_all_nodes();
+    restart_node(&workspace, &cluster, 1).await;
+    let status = workspace.run_json("node status 1");
+    assert_eq!(status["omitted_changes"].as_array().map(Vec::len), Some(1));
 }

@@ -31,6 +31,7 @@ mod proposals;
 mod replacement;
 mod report;
 mod restore;
+mod simultaneous;
 mod stale_state;
 mod support;
 mod undelivered;

@@ -1,0 +1,96 @@
+//! T8: fencings and disk losses that happen together.
+
+use keymend_protocol::NodeId;
+
+use crate::fencing::{restart_node, start_populated_cluster};
+use crate::support::{APPROVAL, Workspace, wait_until};
+
+fn build_approval(workspace: &Workspace, node_ids: &[u32]) -> String {
+    let arguments = node_ids.iter().map(|node_id| {
+        let public_key = workspace.run_command(&format!("client keygen host-{node_id}.key"));
+        format!("{node_id} --public-key {public_key} ")
+    });
+    format!("node approve {}--skip-host-check {APPROVAL}", String::from_iter(arguments))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn simultaneous_fencings_of_running_nodes_leave_three_holders() {
+    let workspace = Workspace::new();
+    let (_cluster, key_id) = start_populated_cluster(&workspace).await;
+    let commands = [1, 2, 3, 4].map(|node_id| {
+        workspace.write_file(&format!("{node_id}.json"), workspace.read_file("cluster.json"));
+        let approval = build_approval(&workspace, &[node_id]);
+        workspace.build_command(&format!("{approval} --fence-running --cluster {node_id}.json"))
+    });
+    let children = commands.map(|mut command| command.spawn().unwrap());
+    let outputs = children.map(|child| child.wait_with_output().unwrap());
+    // A command prints its report only if it has submitted its change.
+    let submitted_count = outputs.iter().filter(|output| !output.stdout.is_empty()).count();
+    assert!(submitted_count <= 2, "{outputs:?}");
+    workspace.run_command(&format!("sign {key_id} --message 00 --timeout 1m"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fencing_counts_the_announced_ones_that_no_node_has_stored() {
+    let workspace = Workspace::new();
+    let (cluster, _) = start_populated_cluster(&workspace).await;
+    let approval = build_approval(&workspace, &[1, 2]);
+    workspace.run_command(&format!("{approval} --fence-running --propose a.proposal"));
+    let proposal = serde_json::from_str(&workspace.read_file("a.proposal")).unwrap();
+    let client = cluster.create_client(Default::default());
+    client.announce_fencing(NodeId(5), &proposal).await.unwrap();
+    let unapproved = keymend_protocol::cluster::SignedChange { approvals: Vec::new(), ..proposal };
+    client.announce_fencing(NodeId(5), &unapproved).await.unwrap_err();
+    let third = format!("{} --fence-running", build_approval(&workspace, &[3]));
+    workspace.expect_error(1, &third, "were announced in the last 2 minutes");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refusal_names_the_confirmation_while_the_survivors_are_merging() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(6).await;
+    cluster.kill_all_nodes();
+    for node_id in 1..=3 {
+        restart_node(&workspace, &cluster, node_id).await;
+    }
+    let approval = build_approval(&workspace, &[6]);
+    let (_, message) = workspace.run_with_code(1, &approval);
+    assert!(message.contains("node confirm") && !message.contains("--accept"), "{message}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fencing_of_the_last_original_holder_needs_the_signed_option() {
+    let workspace = Workspace::new();
+    let (cluster, _) = start_populated_cluster(&workspace).await;
+    cluster.kill_node(NodeId(5)).await.unwrap();
+    for node_id in (1..=4).map(NodeId) {
+        cluster.destroy_node(node_id).await.unwrap();
+    }
+    for node_id in (1..=4).map(NodeId) {
+        cluster.replace_node(node_id).await.unwrap();
+    }
+    for node_id in 1..=4 {
+        wait_until("the replacement has started", || has_settled_shares(&workspace, node_id));
+    }
+    let approval = build_approval(&workspace, &[5]);
+    workspace.expect_error(1, &approval, "keys that no live node knows may be lost");
+    workspace.run_command(&format!("{approval} --accept-key-loss"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_that_was_down_during_four_complete_recoveries_needs_no_option() {
+    let workspace = Workspace::new();
+    let (cluster, _) = start_populated_cluster(&workspace).await;
+    cluster.kill_node(NodeId(5)).await.unwrap();
+    for node_id in 1..=4 {
+        cluster.destroy_node(NodeId(node_id)).await.unwrap();
+        cluster.replace_node(NodeId(node_id)).await.unwrap();
+        wait_until("the replacement has its shares", || has_settled_shares(&workspace, node_id));
+    }
+    workspace.run_command(&build_approval(&workspace, &[5]));
+}
+
+fn has_settled_shares(workspace: &Workspace, node_id: u32) -> bool {
+    let output = workspace.build_command(&format!("node status {node_id} --json")).output();
+    String::from_utf8_lossy(&output.unwrap().stdout).contains(r#""has_settled_shares":true"#)
+}
