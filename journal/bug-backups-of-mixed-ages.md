@@ -20,13 +20,24 @@ The random simulation never restores more than 2 holders at once, so it missed t
 retirements, and restores each node to a random age. With the fix above, 11 of 400 seeds still failed, and each had **lost its key**. A holder from the middle of a dealing
 had versions 1 and 2. It received the settle certificate of version 2, which had 2 shares left, and erased one of the last 3 shares of version 1.
 
-The reconciler now stores or passes on a settle certificate that would erase a share only if the same round shows 3 shares of that version, or of a higher settled one.
+The reconciler now stores a settle certificate that would erase a share only if the same round shows 3 shares of that version, or of a higher settled one.
 Until then the key is `blocked`, and a supersession can deal from the older version. 0 of 3,000 seeds fail.
 
 **Argument (V1, R6).** The rule only postpones an erasure and a `recovered`. With at most 2 faulty holders, 3 have the settled version, so it ends when they answer.
 
 **Cost.** A holder that missed a settle certificate keeps its old share until 2 other holders answer, instead of 1.
 
-**Limit.** A repeated creation or refresh request sends its version's certificate without that check, if it arrives before the holders have converged.
+**The first fix checked at the sender**, and so missed the certificates that a read or a repeated request sends. The receiver now decides. It stores a peer's settle certificate
+over a lower share only if this process has signed that version's settle claim, and otherwise starts the round above. That also only postpones an erasure. A refresh during which 3 holders
+restart between their confirmation and the certificate now fails with a retryable error.
 
 Tests: `mixed_backups::settle_certificate_without_three_shares_erases_no_older_version` and `key_with_three_shares_converges_from_backups_of_random_ages`.
+Also `settle_certificate_from_a_peer_erases_no_older_version`.
+
+## Lost by a timeout
+
+Two restored holders had version 2 prepared, and the only other share, with the certificate, was on a holder that started 100 s later. They dropped theirs after 60 s.
+A prepared share of any version now waits for its silent holders, like a creation. If the newest layout has other holders, it waits only while the key is `blocked`.
+No safety rule depends on that timeout: V7 drops a prepared rival before each confirmation.
+
+Test: `mixed_backups::prepared_shares_wait_for_the_holder_with_their_certificate`.

@@ -11,10 +11,11 @@ impl Reconciler {
         if is_placed_elsewhere(context, &key_id)
             && context.keys.get_latest(&key_id).is_none()
             && !self.moved_damaged_keys.contains(&key_id)
-            && self.open_task(context, key_id, Source::Local)
         {
+            if self.open_task(context, key_id, Source::Local) {
+                self.defer_task(context, key_id);
+            }
             self.update_task(key_id, |task| task.has_damaged_record = true);
-            self.defer_task(context, key_id);
         }
     }
 

@@ -61,7 +61,7 @@ impl Task {
     }
 
     /// Returns whether this round shows 3 shares of a settled version that is not below `lowest`.
-    pub(super) fn has_settled_quorum(&self, lowest: VersionId, entry: &KeyEntry) -> bool {
+    fn has_settled_quorum(&self, lowest: VersionId, entry: &KeyEntry) -> bool {
         self.records.range(lowest..).any(|(version, known)| {
             known.certificate.get_stage() == Stage::Settled
                 && self.count_shares(*version, known, entry) >= THRESHOLD

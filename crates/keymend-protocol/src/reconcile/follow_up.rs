@@ -8,6 +8,7 @@ use keymend_crypto::THRESHOLD;
 
 use super::Reconciler;
 use super::view::View;
+use crate::api::KeyState;
 use crate::deal::{is_layout_outdated, is_stranded};
 use crate::event::{Event, ResharingSource, Stall};
 use crate::key::{CertifiedRecord, KeyEntry, Stage, VersionId};
@@ -98,17 +99,19 @@ impl Reconciler {
         }
     }
 
-    /// V3: returns whether a certificate of a prepared share is known, or a silent holder can have
-    /// that of a creation. Unlike a resharing, a creation has no older version to be dealt from again.
+    /// V3: returns whether a certificate of a prepared share is known, or a silent holder can have one.
+    /// A creation has no older version to be dealt from again, and after restores a key may have none.
     fn has_needed_prepared_share(&self, context: &Context, key_id: &KeyId) -> bool {
+        let task = self.tasks.get(key_id);
+        let is_blocked =
+            task.is_some_and(|task| task.is_settled && matches!(task.state, KeyState::Blocked(_)));
         let versions = context.keys.get_entry(key_id).into_iter().flat_map(|entry| &entry.versions);
         versions.filter(|held| held.certificate.is_none()).any(|held| {
             let is_silent = |holder: &NodeId| !context.is_responsive(*holder);
             // L4: a drained holder may never return.
-            self.tasks.get(key_id).is_some_and(|task| task.records.contains_key(&held.id))
-                || (held.id.number == 1
-                    && !context.needs_move(&held.record)
-                    && held.record.holders.iter().any(is_silent))
+            let may_wait = is_blocked || !context.needs_move(&held.record);
+            task.is_some_and(|task| task.records.contains_key(&held.id))
+                || (may_wait && held.record.holders.iter().any(is_silent))
         })
     }
 
@@ -183,13 +186,7 @@ impl Reconciler {
         };
         let top = top.clone();
         // A holder that has only prepared a version can help with it once it has the certificate.
-        // V1: a settle certificate erases the lower versions, of which one may have the last 3 shares.
-        let is_storable = |(version, known): &(&VersionId, &CertifiedRecord)| {
-            known.certificate.get_stage() != Stage::Settled
-                || task.has_settled_quorum(**version, entry)
-        };
-        let is_top_storable = is_storable(&(&top_id, &top));
-        let uncertified: Vec<_> = (task.records.iter().filter(is_storable))
+        let uncertified: Vec<_> = (task.records.iter())
             .flat_map(|(version, known)| {
                 task.views
                     .iter()
@@ -225,7 +222,7 @@ impl Reconciler {
             if !self.can_settle(context, &key_id, &top) {
                 let source = ResharingSource { parent, highest: top, candidates: dealers };
                 context.emit_event(Event::VersionStalled(Stall::Unsettleable(source)));
-            } else if is_top_storable && entry.find_committed(&top_id.digest).is_some() {
+            } else if entry.find_committed(&top_id.digest).is_some() {
                 context.emit_event(Event::VersionStalled(Stall::Committed(top)));
             }
         }

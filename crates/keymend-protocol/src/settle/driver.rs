@@ -282,9 +282,10 @@ impl Lifecycle {
     /// P6: repeats the requests that may have been lost, and ends the settlements that cannot finish.
     pub(crate) fn expire_settlements(&mut self, context: &mut Context, reconciler: &Reconciler) {
         let (now, timeout) = (context.get_now(), self.dealings.timeout.get());
-        self.settlements.confirmed_creations.retain(|key_id| {
-            !context.can_erase_key(key_id)
-                && context.keys.get_entry(key_id).and_then(KeyEntry::get_floor).is_none()
+        self.settlements.confirmed_versions.retain(|key_id, versions| {
+            let floor = context.keys.get_entry(key_id).and_then(KeyEntry::get_floor);
+            versions.retain(|version| Some(*version) > floor);
+            !versions.is_empty() && !context.can_erase_key(key_id)
         });
         for id in self.settlements.driven.keys().copied().collect::<Vec<_>>() {
             let Some(settlement) = self.settlements.driven.get(&id) else { continue };

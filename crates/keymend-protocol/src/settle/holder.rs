@@ -64,9 +64,8 @@ impl Lifecycle {
         };
         match decide_confirmation(state) {
             Confirmation::Sign => {
-                if reply_to.version.number == 1 {
-                    self.settlements.confirmed_creations.insert(reply_to.key_id);
-                }
+                let confirmed = self.settlements.confirmed_versions.entry(reply_to.key_id);
+                confirmed.or_default().insert(reply_to.version);
                 let claim = get_settle_claim(&all);
                 sign_claim(context, reply_to, claim);
             }
@@ -118,12 +117,28 @@ impl Lifecycle {
         {
             return self.acknowledge_certificate(context, reply_to, stage);
         }
+        if stage == Stage::Settled && self.may_erase_last_shares(context, reply_to) {
+            let ReplyTo { driver, key_id, .. } = reply_to;
+            context.emit_event(Event::KeySuspected { sender: driver, key_id });
+            let problem = "asks the other holders before it settles";
+            return refuse_step(context, reply_to, ErrorCode::Unavailable, problem);
+        }
         let certified = CertifiedRecord { record: held.record.clone(), certificate };
         let check = context.prepare_certificate_check(&certified);
         context.start_peer_job(reply_to.driver, move || {
             let result = check.and_then(CertificateCheck::verify_signatures);
             LifecycleResult::Certificate(reply_to, result.map(|()| certified.certificate))
         });
+    }
+
+    /// V1: a process that has not confirmed the version may run from a backup, like other holders. A
+    /// lower version can then be the only one with 3 shares, which only the reconciler can rule out.
+    fn may_erase_last_shares(&self, context: &Context, reply_to: ReplyTo) -> bool {
+        let ReplyTo { key_id, version, .. } = reply_to;
+        let lowest = context.keys.get_latest(&key_id).and_then(|entry| entry.versions.first());
+        let confirmed = self.settlements.confirmed_versions.get(&key_id);
+        lowest.is_some_and(|held| held.id < version)
+            && !confirmed.is_some_and(|versions| versions.contains(&version))
     }
 
     pub(crate) fn handle_checked_certificate(

@@ -67,8 +67,8 @@ pub enum Step {
 pub(crate) struct Settlements {
     driven: BTreeMap<(KeyId, VersionId), driver::Settlement>,
     acknowledgement_key: Zeroizing<[u8; 32]>,
-    /// The creations whose settle claim this process has signed, until it has their certificate.
-    confirmed_creations: BTreeSet<KeyId>,
+    /// The versions whose settle claim this process has signed, until it has their certificate.
+    confirmed_versions: BTreeMap<KeyId, BTreeSet<VersionId>>,
 }
 
 fn create_acknowledgement_key(entropy: &EntropySource) -> Zeroizing<[u8; 32]> {
@@ -80,12 +80,12 @@ impl Settlements {
         Self {
             driven: BTreeMap::new(),
             acknowledgement_key: create_acknowledgement_key(entropy),
-            confirmed_creations: BTreeSet::new(),
+            confirmed_versions: BTreeMap::new(),
         }
     }
 
     pub(crate) fn has_confirmed_creation(&self, key_id: &KeyId) -> bool {
-        self.confirmed_creations.contains(key_id)
+        self.confirmed_versions.contains_key(key_id)
     }
 
     pub(crate) fn count_sessions(&self) -> usize {

@@ -47,6 +47,39 @@ impl Checker {
         Ok(())
     }
 
+    /// R8: a node that reports a complete recovery has discovered every key that it can repair.
+    ///
+    /// A Byzantine peer can claim that it has completed its own recovery.
+    pub(super) fn check_completion(&self, cluster: &Cluster, node_id: NodeId) -> CheckResult {
+        let Some(node) = cluster.find_node(node_id).filter(|_| self.byzantine.is_empty()) else {
+            return Ok(());
+        };
+        let lost = self.keys.iter().filter(|(key_id, key)| {
+            key.is_protected()
+                && key.unrecovered.contains(node_id)
+                && cluster.get_stored_entry(node_id, **key_id).is_none()
+        });
+        for (key_id, _) in lost {
+            let copies = self.list_copies(cluster, *key_id);
+            let can_repair = copies.last().is_some_and(|version| {
+                version.holders.contains(node_id)
+                    && version.settled.len() >= THRESHOLD
+                    && node
+                        .get_cluster_state()
+                        .get_active_layouts()
+                        .any(|placement| placement.get_id() == version.id.layout)
+            });
+            require!(
+                !can_repair
+                    || !node.report_key(*key_id, None).waits.is_empty()
+                    || !node.get_status().recovery.is_complete,
+                "R8",
+                "node_id {node_id} reports a complete recovery, and has not discovered key_id {key_id}"
+            );
+        }
+        Ok(())
+    }
+
     /// P4: returns the live holders of a version that 3 live, honest holders can sign with.
     pub(crate) fn find_signing_quorum(&self, cluster: &Cluster, key_id: KeyId) -> Option<NodeSet> {
         let live = self.list_live_nodes(cluster);

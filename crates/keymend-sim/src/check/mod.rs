@@ -162,6 +162,7 @@ impl Checker {
             }
             Observation::Audited(event) => self.check_audit_event(cluster, node_id, event),
             Observation::InputHandled if is_current(cluster, machine_id) => {
+                self.check_completion(cluster, node_id)?;
                 self.check_reports(cluster, node_id, changes)
             }
             Observation::InputHandled => Ok(()),

@@ -116,7 +116,8 @@ impl Simulation {
             let node_id = self.cluster.add_node();
             note!(self, "add node {node_id}");
             layout.cells[offset].members.push(self.cluster.create_member(node_id));
-            needs_node = false;
+            // Several blank nodes must not wait for each other (R8).
+            needs_node = self.rng.random_bool(0.3);
         }
         Placement::new(layout.clone()).is_ok().then_some(layout)
     }

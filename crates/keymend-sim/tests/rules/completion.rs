@@ -119,6 +119,21 @@ mod known_issues {
 
     use super::*;
 
+    /// L4 needs the counts of 3 of any 5 possible holders, and the drain leaves their layout active.
+    #[test]
+    #[should_panic(expected = "known issue: 3 nodes that never started block the retirement")]
+    fn layout_is_retired_after_three_added_nodes_that_never_started_are_drained() {
+        let (mut cluster, ..) = start_with_key(6);
+        let added = [(); 3].map(|()| cluster.add_node());
+        added.into_iter().for_each(|node_id| cluster.destroy_node(node_id));
+        cluster.change_layout(&added, &[]);
+        cluster.change_layout(&[], &added);
+        assert!(
+            cluster.run_until(20 * SECOND, can_retire),
+            "known issue: 3 nodes that never started block the retirement"
+        );
+    }
+
     /// R6 needs 3 other holders for `recovered`, and R8 must not wait for 2 nodes that are down.
     #[test]
     #[should_panic(expected = "known issue: a complete node shows a stored key as pending")]

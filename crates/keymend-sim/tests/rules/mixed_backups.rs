@@ -6,7 +6,7 @@ use std::time::Duration;
 use keymend_crypto::{Scheme, THRESHOLD};
 use keymend_protocol::api::Operation;
 use keymend_protocol::key::Stage::{self, Committed, Prepared, Settled};
-use keymend_protocol::settle::Step;
+use keymend_protocol::settle::{SettleMessage, Step};
 use keymend_protocol::{KeyId, NodeId};
 use keymend_sim::{Cluster, ClusterOptions, Disk};
 use rand::RngExt;
@@ -14,12 +14,17 @@ use rand::seq::IndexedRandom;
 
 use crate::support::*;
 
-/// Returns whether the holders in the newest layout have one settled version, and no other node has one.
+/// Returns whether the holders in the newest layout have one settled version, and no other node in
+/// an active layout has one.
 fn has_converged(cluster: &Cluster, key_id: KeyId) -> bool {
     let holders = cluster.get_holders(key_id);
     let expected =
         cluster.get_stored_entry(holders[0], key_id).and_then(|entry| entry.get_settled());
-    cluster.list_nodes().into_iter().all(|node_id| {
+    let is_member = |node_id: &NodeId| {
+        let mut layouts = cluster.get_cluster_state().get_active_layouts();
+        layouts.any(|placement| placement.find_cell(*node_id).is_some())
+    };
+    cluster.list_nodes().into_iter().filter(is_member).all(|node_id| {
         let entry = cluster.get_stored_entry(node_id, key_id);
         let committed = entry.into_iter().flat_map(|entry| entry.get_committed());
         let versions: Vec<_> = committed.map(|held| (held.id, held.get_stage())).collect();
@@ -138,22 +143,68 @@ fn key_with_three_shares_converges_from_backups_of_random_ages() {
     }
 }
 
+/// Refreshes the key, and returns the backups of `node_ids` from the instant at which each has version 2 in `stage`.
+fn back_up_during_refresh(
+    cluster: &mut Cluster,
+    key_id: KeyId,
+    node_ids: &[NodeId],
+    stage: Stage,
+) -> Vec<(NodeId, Disk)> {
+    let request = cluster.create_request(Operation::RefreshKey(key_id));
+    cluster.send_request(node_ids[0], request);
+    cluster.wait_until("version 2 has the stage", |cluster| {
+        let has_stage = |node_id: &NodeId| {
+            list_versions(cluster, *node_id, key_id) == [(1, Settled), (2, stage)]
+        };
+        node_ids.iter().all(has_stage)
+    });
+    let backups = take_backups(cluster, node_ids);
+    cluster.run_for(SECOND);
+    backups
+}
+
 /// V1: only version 1 has 3 shares, and one of its holders also has version 2, which has settled.
 #[test]
 fn settle_certificate_without_three_shares_erases_no_older_version() {
     for stage in [Prepared, Committed] {
         let (mut cluster, _, key_id, holders) = start_with_key(5);
         let mut backups = take_backups(&cluster, &holders[..2]);
-        let request = cluster.create_request(Operation::RefreshKey(key_id));
-        cluster.send_request(holders[0], request);
-        cluster.wait_until("version 2 has the stage", |cluster| {
-            list_versions(cluster, holders[2], key_id) == [(1, Settled), (2, stage)]
-        });
-        backups.extend(take_backups(&cluster, &holders[2..3]));
-        cluster.run_for(SECOND);
+        backups.extend(back_up_during_refresh(&mut cluster, key_id, &holders[2..3], stage));
         backups.extend(take_backups(&cluster, &holders[3..4]));
         refresh_and_settle(&mut cluster, key_id);
         restore_disks(&mut cluster, &backups);
         cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
     }
+}
+
+/// V1: a read or a repeated request makes a holder send its settle certificate to the others.
+#[test]
+fn settle_certificate_from_a_peer_erases_no_older_version() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let mut backups = take_backups(&cluster, &holders[..2]);
+    backups.extend(back_up_during_refresh(&mut cluster, key_id, &holders[2..3], Committed));
+    let settled = cluster.get_key(holders[3], key_id).unwrap();
+    cluster.corrupt_entry(holders[4], key_id);
+    restore_disks(&mut cluster, &backups);
+    cluster.crash_node(holders[0]);
+    cluster.run_for(5 * SECOND);
+    let (version, step) =
+        (settled.record.compute_version_id(), Step::Store(settled.certificate.clone()));
+    cluster.inject_message(holders[3], holders[2], SettleMessage { key_id, version, step });
+    cluster.run_for(SECOND);
+    cluster.restart_node(holders[0]);
+    cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
+}
+
+/// Only version 2 has 3 shares, and its certificate is on a holder that starts late.
+#[test]
+fn prepared_shares_wait_for_the_holder_with_their_certificate() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let backups = back_up_during_refresh(&mut cluster, key_id, &holders[..2], Prepared);
+    holders[3..].iter().for_each(|holder| cluster.corrupt_entry(*holder, key_id));
+    restore_disks(&mut cluster, &backups);
+    cluster.crash_node(holders[2]);
+    cluster.run_for(100 * SECOND);
+    cluster.restart_node(holders[2]);
+    cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
 }
