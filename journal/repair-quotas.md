@@ -36,4 +36,4 @@ incomplete recovery.
 ## Left
 
 Two corrupt holders of a real key still block its repair by silence, and so the recovery; that is truthful. Invented keys
-show as `blocked` until the peers answer or the node restarts. Four corrupt sources together fill the window.
+show as `blocked` until the peers answer or the node restarts.

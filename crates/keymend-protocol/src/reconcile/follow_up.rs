@@ -7,6 +7,7 @@ use std::time::Duration;
 use keymend_crypto::THRESHOLD;
 
 use super::Reconciler;
+use super::task::Task;
 use super::view::View;
 use crate::api::KeyState;
 use crate::deal::{is_layout_outdated, is_stranded};
@@ -20,8 +21,12 @@ use crate::{Context, Instant, KeyId, NodeId, RecordDigest};
 const PREPARED_TIMEOUT: Duration = Duration::from_secs(60);
 /// How often the other holders are asked whether they have prepared it too.
 const PREPARED_RETRY_SECONDS: u64 = 8;
+/// How often the holders compare a key whose highest version waits for one of them.
+const STALLED_QUERY_INTERVAL: Duration = Duration::from_secs(60);
 /// Holders take the initiative one after another, in the order of their indexes.
 const STAGGER: Duration = Duration::from_millis(300);
+/// S6: the most dropped creations that a process remembers.
+const MAX_DROPPED_CREATIONS: usize = 1 << 16;
 
 /// The progress of a key that has an unsettled version.
 pub(super) struct UnsettledKey {
@@ -32,6 +37,25 @@ pub(super) struct UnsettledKey {
     /// The highest committed version, if it is unsettled, and since when it has been the highest.
     /// Further prepared shares do not reset that time, or repeated dealings would hide a stall.
     committed: Option<(VersionId, Instant)>,
+    /// Whether the entry has only ever been a prepared creation, and this process has written it.
+    is_new_creation: bool,
+}
+
+impl Task {
+    /// V4: returns whether this node has the highest version, which can neither settle nor be
+    /// superseded until an unreachable holder returns, and a recent round has found nothing to repair.
+    pub(super) fn is_waiting_for_holder(&self, context: &Context, key_id: &KeyId) -> bool {
+        let Some((version, top)) = self.records.last_key_value() else { return false };
+        let entry = context.keys.get_entry(key_id);
+        let held = entry.and_then(|entry| entry.get_committed().next());
+        self.state == KeyState::Recovered
+            && self.round_count > 1
+            && held.is_some_and(|held| (held.id, held.get_stage()) == (*version, Stage::Committed))
+            && self.concluded_state_tag == context.gossip.get_tag()
+            && context.get_now() - self.round_started_at < STALLED_QUERY_INTERVAL
+            && !context.needs_move(&top.record)
+            && context.check_reachable(top.record.holders).is_err()
+    }
 }
 
 impl Reconciler {
@@ -42,7 +66,26 @@ impl Reconciler {
         key_id: KeyId,
         entry: &KeyEntry,
     ) {
-        let previous = self.unsettled.remove(&key_id).and_then(|key| key.committed);
+        let previous = self.unsettled.remove(&key_id);
+        // The entries of the disk are loaded before a recovery can complete.
+        let is_new_creation =
+            previous.as_ref().map_or(self.has_completed, |key| key.is_new_creation)
+                && entry.successor.is_none()
+                && entry.versions.iter().all(|held| {
+                    // The attempts of an import have one key ID.
+                    held.id.number == 1
+                        && held.certificate.is_none()
+                        && !held.record.descriptor.is_imported()
+                });
+        if !entry.is_empty() {
+            self.dropped_creations.remove(&key_id);
+        } else if is_new_creation && previous.is_some() {
+            if self.dropped_creations.len() >= MAX_DROPPED_CREATIONS {
+                self.dropped_creations.pop_first();
+            }
+            self.dropped_creations.insert(key_id);
+        }
+        let previous = previous.and_then(|key| key.committed);
         if entry.versions.iter().all(|version| version.get_stage() == Stage::Settled) {
             return;
         }
@@ -50,7 +93,10 @@ impl Reconciler {
         let committed = (entry.get_committed().next())
             .filter(|top| top.get_stage() == Stage::Committed)
             .map(|top| previous.filter(|(id, _)| *id == top.id).unwrap_or((top.id, now)));
-        self.unsettled.insert(key_id, UnsettledKey { changed_at: now, kept_at: now, committed });
+        self.unsettled.insert(
+            key_id,
+            UnsettledKey { changed_at: now, kept_at: now, committed, is_new_creation },
+        );
     }
 
     /// Takes up the keys whose rounds have stalled, for example because their coordinator crashed.

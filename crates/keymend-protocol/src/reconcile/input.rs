@@ -60,7 +60,7 @@ impl Reconciler {
         match timer {
             RecoveryTimer::RepeatPull(peer) => self.start_pull(context, peer),
             RecoveryTimer::TaskSlice => self.start_task_slice(context),
-            RecoveryTimer::RetryTask(key_id) => self.retry_task(context, key_id),
+            RecoveryTimer::RetryTask(key_id) => self.end_task_backoff(context, key_id),
             RecoveryTimer::QueryTimeout(key_id) => self.handle_query_timeout(context, key_id),
             RecoveryTimer::RepairTimeout(key_id) => self.handle_repair_timeout(context, key_id),
             RecoveryTimer::AnswerRequests => self.answer_repair_requests(context),

@@ -24,6 +24,8 @@ pub(super) const BUCKET_COUNT: usize = 256;
 const PULL_INTERVAL: Duration = Duration::from_secs(3);
 /// During a rebuild at full speed, a periodic pull mostly lists the queued keys again.
 const REBUILD_PULL_INTERVAL: Duration = Duration::from_secs(12);
+/// The longest interval after a slow pull of a recovering peer.
+const MAX_PULL_INTERVAL: Duration = Duration::from_secs(60);
 /// Lets the peers that start together share one repetition of a pull.
 const REPEATED_PULL_DELAY: Duration = Duration::from_millis(15);
 
@@ -48,9 +50,13 @@ pub(super) struct PeerInventory {
     pub(super) pulled_at: Instant,
     /// This node's and the peer's digest when the last periodic pull started.
     pulled_digests: Option<(u128, u128)>,
+    /// How long the last pull took.
+    pub(super) pull_duration: Duration,
     pub(super) may_lack_keys: bool,
     /// Whether the peer has completed a recovery since it started.
     pub(super) has_completed: bool,
+    /// R8: the most that the peer has claimed throughout one finished comparison.
+    pub(super) compared_claims: PeerClaims,
     /// The keys of which the peer listed neither this node's settled version nor a higher settled one,
     /// in ascending order.
     pub(super) missing_keys: Arc<Vec<KeyId>>,
@@ -58,7 +64,39 @@ pub(super) struct PeerInventory {
     pub(super) is_compared: bool,
 }
 
+/// What a summary or a page says about the sender's own recovery.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct PeerClaims {
+    pub(super) has_all_keys: bool,
+    pub(super) has_completed: bool,
+}
+
+impl PeerClaims {
+    pub(super) const ALL: Self = Self { has_all_keys: true, has_completed: true };
+
+    pub(super) fn combine_claims(self, other: Self, operator: fn(bool, bool) -> bool) -> Self {
+        Self {
+            has_all_keys: operator(self.has_all_keys, other.has_all_keys),
+            has_completed: operator(self.has_completed, other.has_completed),
+        }
+    }
+}
+
 impl PeerInventory {
+    pub(super) fn get_latest_claims(&self) -> PeerClaims {
+        PeerClaims { has_all_keys: !self.may_lack_keys, has_completed: self.has_completed }
+    }
+
+    /// R8: a claim says nothing about an earlier inventory, which lacks what the peer has repaired since.
+    pub(super) fn get_usable_claims(&self) -> PeerClaims {
+        self.get_latest_claims().combine_claims(self.compared_claims, bool::min)
+    }
+
+    pub(super) fn record_comparison(&mut self, claims: PeerClaims) {
+        self.is_compared = true;
+        self.compared_claims = self.compared_claims.combine_claims(claims, bool::max);
+    }
+
     pub(super) fn is_synced(&self) -> bool {
         self.is_synced && !self.has_unknown_layout
     }
@@ -189,18 +227,23 @@ impl Reconciler {
         let is_rebuilding = max_repair_rate.is_none()
             && last_repair_at.is_some_and(|time| context.get_now() - time < PULL_INTERVAL)
             && queue.has_queued_tasks();
-        let pull_interval = if is_rebuilding { REBUILD_PULL_INTERVAL } else { PULL_INTERVAL };
+        let mut pull_interval = if is_rebuilding { REBUILD_PULL_INTERVAL } else { PULL_INTERVAL };
         let inventory = self.inventories.entry(peer).or_default();
         inventory.may_lack_keys = may_lack_keys;
+        if may_lack_keys && self.has_completed {
+            // R11: the pulls of a whole cell must leave most of a slow link to the peer's repairs.
+            pull_interval = pull_interval.max((4 * inventory.pull_duration).min(MAX_PULL_INTERVAL));
+        }
+        let has_new_claim = inventory.get_usable_claims() != inventory.get_latest_claims();
         let digests = (inventory.compute_digest(0..BUCKET_COUNT), digest);
         if digests.0 == digest {
             if !inventory.missing_keys.is_empty() {
                 inventory.missing_keys = Arc::default();
             }
-            inventory.is_compared = true;
+            inventory.record_comparison(inventory.get_latest_claims());
             inventory.pulled_digests = None;
         } else if inventory.pull.is_none()
-            && inventory.pulled_digests != Some(digests)
+            && (inventory.pulled_digests != Some(digests) || has_new_claim)
             && context.time.monotonic - inventory.pulled_at > pull_interval
         {
             inventory.pulled_digests = Some(digests);
@@ -250,6 +293,7 @@ impl Reconciler {
         for (peer, inventory) in &mut self.inventories {
             if is_void(inventory) {
                 (inventory.is_synced, inventory.heard_until, inventory.pull) = (false, None, None);
+                inventory.compared_claims = PeerClaims::default();
                 voided.push(*peer);
             }
         }

@@ -109,7 +109,9 @@ pub(crate) struct Reconciler {
     moved_damaged_keys: BTreeSet<KeyId>,
     /// The keys with a version that has not settled.
     unsettled: BTreeMap<KeyId, follow_up::UnsettledKey>,
-    /// The last of them that a tick took up. The next tick continues after it.
+    /// V3: the creations that this process has prepared, and then dropped without a commit.
+    dropped_creations: BTreeSet<KeyId>,
+    /// The last unsettled key that a tick took up. The next tick continues after it.
     last_stalled_key: Option<KeyId>,
     /// Whether the node started without keys and has not completed a recovery since.
     is_blank: bool,
@@ -231,8 +233,9 @@ impl Reconciler {
             peers.collect::<BTreeSet<_>>()
         };
         let silent_peers = list_unheard_or(|_| false);
-        let silent_or_blank_peers = list_unheard_or(|peer| peer.may_lack_keys);
-        let silent_or_starting_peers = list_unheard_or(|peer| !peer.has_completed);
+        let silent_or_blank_peers = list_unheard_or(|peer| !peer.get_usable_claims().has_all_keys);
+        let silent_or_starting_peers =
+            list_unheard_or(|peer| !peer.get_usable_claims().has_completed);
         !context.cluster.get_active_layouts().any(|placement| {
             // Any starting peer can run from an old backup, so it rules out no key with 3 shares.
             // A key with fewer shares counts only if the peers show signs of a loss. Otherwise no

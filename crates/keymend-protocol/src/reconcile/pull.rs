@@ -3,24 +3,29 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::inventory::BUCKET_COUNT;
+use super::inventory::{BUCKET_COUNT, PeerClaims};
 use super::queue::Source;
 use super::view::MAX_VIEW_VERSIONS;
 use super::{
     ANSWER_TIMEOUT, InventoryPage, InventoryRequest, ReconcileMessage, Reconciler, RecoveryResult,
 };
 use crate::flow::RequestStamp;
-use crate::{Context, KeyId, NodeId, Priority};
+use crate::{Context, Instant, KeyId, NodeId, Priority};
 
 /// R11: this many listings have half the bytes of one key's repair, so pages use half a window.
 const LISTINGS_PER_WINDOW_KEY: usize = 6;
 /// A listing has the bytes of about this many bucket digests.
 const DIGESTS_PER_LISTING: usize = 6;
+/// R11: a request to a recovering peer waits behind the answers to its repairs, and so would a retry.
+const RECOVERING_PEER_TIMEOUT: Duration = Duration::from_secs(6);
 
 pub(super) struct Pull {
     pull_id: u64,
     start: KeyId,
     phase: PullPhase,
+    started_at: Instant,
+    /// What all pages so far have claimed.
+    claims: PeerClaims,
 }
 
 enum PullPhase {
@@ -35,8 +40,13 @@ impl Reconciler {
     pub(crate) fn start_pull(&mut self, context: &mut Context, peer: NodeId) {
         if context.links.get_cell_peers().contains(&peer) {
             self.round_count += 1;
-            let pull =
-                Pull { pull_id: self.round_count, start: KeyId::MIN, phase: PullPhase::Paused };
+            let pull = Pull {
+                pull_id: self.round_count,
+                start: KeyId::MIN,
+                phase: PullPhase::Paused,
+                started_at: context.get_now(),
+                claims: PeerClaims::ALL,
+            };
             self.inventories.entry(peer).or_default().pull = Some(pull);
             self.request_page(context, peer);
         }
@@ -44,7 +54,13 @@ impl Reconciler {
 
     /// Requests the next page of `peer`, unless it can still be on its way.
     pub(super) fn resume_pull(&mut self, context: &mut Context, peer: NodeId) {
-        if self.find_awaited_pull(context, peer, ANSWER_TIMEOUT).is_none() {
+        let is_optional = self.has_completed
+            && self
+                .inventories
+                .get(&peer)
+                .is_some_and(|other| other.is_synced && other.may_lack_keys);
+        let timeout = if is_optional { RECOVERING_PEER_TIMEOUT } else { ANSWER_TIMEOUT };
+        if self.find_awaited_pull(context, peer, timeout).is_none() {
             self.request_page(context, peer);
         }
     }
@@ -142,9 +158,9 @@ impl Reconciler {
         page: InventoryPage,
         missing_keys: Vec<KeyId>,
     ) {
-        if self.find_pull(peer, &page).is_none() {
+        let Some(&mut Pull { started_at, claims, .. }) = self.find_pull(peer, &page) else {
             return;
-        }
+        };
         let InventoryPage { pull_id, start, next, keys, may_lack_keys, has_recovered, .. } = page;
         let is_first_pull =
             !self.inventories.get(&peer).is_some_and(|inventory| inventory.is_synced);
@@ -166,7 +182,11 @@ impl Reconciler {
         if known[indexes.clone()] != missing_keys {
             Arc::make_mut(&mut inventory.missing_keys).splice(indexes, missing_keys);
         }
-        inventory.is_compared |= next.is_none();
+        let claims = claims.combine_claims(inventory.get_latest_claims(), bool::min);
+        if next.is_none() {
+            inventory.record_comparison(claims);
+            inventory.pull_duration = context.get_now() - started_at;
+        }
         if is_first_pull && !has_recovered && !self.has_recovered {
             if pull_id <= self.last_boot_round {
                 return self.start_pull(context, peer);
@@ -174,7 +194,8 @@ impl Reconciler {
             inventory.is_provisional = true;
         }
         inventory.heard_until = inventory.heard_until.max(next);
-        inventory.pull = next.map(|start| Pull { pull_id, start, phase: PullPhase::Paused });
+        inventory.pull =
+            next.map(|start| Pull { pull_id, start, phase: PullPhase::Paused, started_at, claims });
         if next.is_none() {
             (inventory.is_synced, inventory.pulled_at) = (true, context.time.monotonic);
         }

@@ -1,6 +1,7 @@
 //! R9: the order in which tasks run, and how many run at once.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use keymend_crypto::HOLDER_COUNT;
@@ -51,6 +52,8 @@ pub(super) struct TaskQueue {
     is_slice_scheduled: bool,
     /// Whether the window has filled, and has not yet fallen to its refill threshold.
     is_draining: bool,
+    /// The remote source whose task started last.
+    last_remote_source: Option<Source>,
     pub(super) rate_limiter: RateLimiter,
     /// The cell peers that were live at the last review of the order.
     live_peers: BTreeSet<NodeId>,
@@ -106,10 +109,16 @@ impl TaskQueue {
         if self.is_draining {
             return None;
         }
-        let admitted = self.sources.iter().filter(|(source, tasks)| {
-            **source == Source::Local || tasks.active_count < source_window
-        });
-        admitted.filter_map(|(_, tasks)| tasks.queued.first()).min().copied()
+        let local = self.sources.get(&Source::Local);
+        // All remote sources together get one task more than two of them, in round-robin order.
+        let remote_count = active_count - local.map_or(0, |tasks| tasks.active_count);
+        let last = self.last_remote_source.unwrap_or(Source::Local);
+        let remote = (self.sources.range((Excluded(last), Unbounded)))
+            .chain(self.sources.range((Excluded(Source::Local), Unbounded)))
+            .map(|(_, tasks)| tasks)
+            .find(|tasks| tasks.active_count < source_window && !tasks.queued.is_empty())
+            .filter(|_| remote_count <= 2 * source_window);
+        local.into_iter().chain(remote).filter_map(|tasks| tasks.queued.first()).min().copied()
     }
 
     /// Compares the counts with those of `expected`, and checks that waiting tasks will start.
@@ -232,6 +241,10 @@ impl Reconciler {
                     break;
                 }
                 self.update_task(key_id, |task| task.has_unused_rate_unit = true);
+            }
+            if let Some(task) = self.tasks.get(&key_id).filter(|task| task.source != Source::Local)
+            {
+                self.queue.last_remote_source = Some(task.source);
             }
             self.start_task_round(context, key_id);
         }

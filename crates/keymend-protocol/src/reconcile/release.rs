@@ -21,8 +21,11 @@ pub(crate) enum Release {
 }
 
 impl Reconciler {
-    /// Returns whether nothing shows that this node's disk has lost a share.
-    pub(super) fn is_store_intact(&self, context: &Context) -> bool {
+    /// Returns whether nothing shows that this node's disk has lost a share, which could be that of `key_id`.
+    pub(super) fn is_store_intact(&self, context: &Context, key_id: &KeyId) -> bool {
+        if self.dropped_creations.contains(key_id) {
+            return true;
+        }
         self.repaired_keys.is_empty()
             && self.get_task_counts().all(|(state, ..)| state != KeyState::Unrecoverable)
             && self.is_recovery_complete(context)
@@ -50,7 +53,7 @@ impl Reconciler {
             view => view.is_none_or(|view| view.get_stage(version).is_none()),
         };
         let is_intact = |holder: &NodeId| match *holder == context.id {
-            true => self.is_store_intact(context),
+            true => self.is_store_intact(context, &known.record.key_id),
             false => task.views.get(holder).is_some_and(|view| view.is_store_intact),
         };
         let holders = &known.record.holders;
@@ -72,6 +75,12 @@ impl Reconciler {
     pub(crate) fn get_release(&self, key_id: &KeyId) -> Option<Release> {
         let task = self.tasks.get(key_id).filter(|task| task.state == KeyState::Abandoned)?;
         Some(if task.has_settled_record() { Release::Forbidden } else { task.release })
+    }
+
+    /// Returns whether `key_id` is an abandoned creation that nothing has shown to have settled, and
+    /// that no holder may release.
+    pub(crate) fn is_creation_final(&self, key_id: &KeyId) -> bool {
+        self.get_release(key_id) == Some(Release::Forbidden) && !self.has_seen_settlement(key_id)
     }
 
     /// Returns the keys with `seed` that have a task, except creations that no longer reserve it.

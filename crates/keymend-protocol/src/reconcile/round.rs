@@ -31,6 +31,7 @@ impl Reconciler {
         let order = self.plan_listed_repair(context, &key_id);
         let Some(task) = self.tasks.get_mut(&key_id) else { return };
         task.round_count += 1;
+        task.round_started_at = context.get_now();
         task.is_outdated = false;
         task.repairs.clear();
         match order {
@@ -294,6 +295,20 @@ impl Reconciler {
         if !needs_retry {
             return self.close_task(key_id);
         }
+        self.start_task_backoff(context, key_id, delay);
+    }
+
+    /// R11: queries about a version that only waits for a silent holder would fill a slow link.
+    pub(super) fn end_task_backoff(&mut self, context: &mut Context, key_id: KeyId) {
+        if self.tasks.get(&key_id).is_some_and(|task| task.is_waiting_for_holder(context, &key_id))
+        {
+            self.start_task_backoff(context, key_id, MAX_RETRY_DELAY);
+        } else {
+            self.retry_task(context, key_id);
+        }
+    }
+
+    fn start_task_backoff(&mut self, context: &mut Context, key_id: KeyId, delay: Duration) {
         let delay = context.rng.random_range(delay / 2..=delay);
         let timer = context.start_timer(delay, RecoveryTimer::RetryTask(key_id));
         self.set_task_phase(context, key_id, Phase::Backoff(timer));

@@ -35,6 +35,7 @@ pub(super) struct Task {
     pub(super) source: Source,
     pub(super) opened_at: Instant,
     pub(super) round_count: u32,
+    pub(super) round_started_at: Instant,
     /// Set when something changes during a round, so that another round follows at once.
     pub(super) is_outdated: bool,
     pub(super) listings: Vec<InventoryClaim>,
@@ -109,6 +110,7 @@ impl Task {
             phase: Phase::Listed,
             opened_at,
             round_count: 0,
+            round_started_at: opened_at,
             source,
             is_outdated: false,
             listings: Vec::new(),

@@ -37,7 +37,8 @@ pub struct KeyView {
     pub records: Vec<CertifiedRecord>,
     /// The known versions that the holder lacks although it has recovered the key (R6).
     pub denied: Vec<VersionId>,
-    /// Whether the holder's recovery is complete, and has found no lost share of any key (V3).
+    /// Whether the holder's recovery is complete, and has found no lost share of any key, or else its
+    /// present process has prepared and dropped this creation (V3).
     pub is_store_intact: bool,
 }
 
@@ -199,7 +200,7 @@ impl Reconciler {
                 .map(|(version, _)| *version)
                 .filter(|version| has_recovered && is_lacking(version))
                 .collect(),
-            is_store_intact: self.is_store_intact(context),
+            is_store_intact: self.is_store_intact(context, &key_id),
         };
         context.send_message(sender, ReconcileMessage::View(view));
     }

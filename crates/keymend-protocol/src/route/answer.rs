@@ -75,10 +75,7 @@ impl Routes {
                 let agreeing_count =
                     1 + route.errors.iter().filter(|other| other.code == error.code).count();
                 // L2: a dealing is not repeated elsewhere, but one holder's word is never final.
-                let ends_dealing = error.code.is_retryable()
-                    || (error.code == ErrorCode::CreationConflict
-                        && route.request.item.operation.get_key_id().is_none());
-                if (is_dealing && ends_dealing) || agreeing_count >= THRESHOLD {
+                if (is_dealing && error.code.is_retryable()) || agreeing_count >= THRESHOLD {
                     return self.finish_route(context, route_id, Err(error));
                 }
                 route.errors.push(error);

@@ -190,6 +190,10 @@ impl Routes {
             Answer::Absent
         } else if used_key_id.is_some_and(|key_id| reconciler.is_unrecoverable(&key_id)) {
             Answer::Unrecoverable
+        } else if is_creation_blocked(reconciler, &request) {
+            // L2: at most 2 holders have an abandoned creation, and its conflict needs 3 votes.
+            let message = "an abandoned creation reserves this request_id or name";
+            Answer::Served(Err(RequestError::new(ErrorCode::CreationConflict, message)))
         } else {
             Answer::Unable
         };
@@ -211,6 +215,14 @@ fn is_seed_absent(context: &Context, reconciler: &Reconciler, seed: Seed) -> boo
     context.keys.find_by_seed(seed, None).is_none()
         && reconciler.list_seed_tasks(seed).next().is_none()
         && health::is_certainly_absent(context, reconciler, &lowest_key_id)
+}
+
+/// Returns whether `request` is a creation whose seed has an abandoned one that can be a lost key.
+fn is_creation_blocked(reconciler: &Reconciler, request: &Request) -> bool {
+    let seeds = request.get_placement_seed().into_iter();
+    matches!(request.item.operation, Operation::CreateKey { .. } | Operation::CreateNamedKey { .. })
+        && (seeds.flat_map(|seed| reconciler.list_seed_tasks(seed)))
+            .any(|key_id| reconciler.is_creation_final(&key_id))
 }
 
 /// Returns the key of which `request` needs 3 shares. A repeated creation confirms its key again.

@@ -190,7 +190,7 @@ impl Checker {
                         && (!is_import || !request.is_answered_by(&history.record))
                 });
                 require!(
-                    (has_rival && !is_confirmed) || self.has_byzantine_holder(cluster, key_seed),
+                    has_rival && !is_confirmed,
                     "I4",
                     "a final conflict rests on no other committed key: {error}"
                 );
@@ -200,9 +200,8 @@ impl Checker {
                 if error.code == ErrorCode::CreationConflict =>
             {
                 self.coverage.mark(RareState::CreationConflicted);
-                // An entry node that lacks the key passes on a Byzantine holder's conflict.
                 require!(
-                    !is_confirmed || self.has_byzantine_holder(cluster, seed),
+                    !is_confirmed,
                     "L2",
                     "the retry of a confirmed creation ended with a conflict: {error}"
                 );
@@ -211,7 +210,7 @@ impl Checker {
                     .flat_map(|(_, key)| key.versions.values())
                     .any(|history| !history.committed_by.is_empty());
                 require!(
-                    is_committed || self.has_byzantine_holder(cluster, seed),
+                    is_committed,
                     "L2",
                     "a final conflict rests on prepared shares, which expire: {error}"
                 );

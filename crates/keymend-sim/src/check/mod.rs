@@ -137,10 +137,10 @@ impl Checker {
         match observation {
             Observation::EntryStored { key_id, old, new } => {
                 let key = self.keys.entry(*key_id).or_default();
-                // The share of a key that a zombie helps to create is on a disk that is already lost.
-                // So is that on the restored backup of a fenced incarnation.
+                // A fenced incarnation stores a new key on a disk that is already lost. That uses the
+                // fault budget only while the operators can see it, as an incomplete recovery.
                 let is_kept = is_current(cluster, machine_id) && is_approved(cluster, node_id);
-                if !is_kept && !key.is_protected() {
+                if !is_kept && !key.is_protected() && !has_complete_recovery(cluster, node_id) {
                     key.unrecovered.insert(node_id);
                 }
                 self.check_write(cluster, node_id, *key_id, old.as_deref(), new.as_deref())?;
@@ -305,4 +305,10 @@ pub(crate) fn is_approved(cluster: &Cluster, node_id: NodeId) -> bool {
     let current = cluster.get_cluster_state().get_current_incarnation(node_id);
     let public_key = cluster.get_incarnation_key(node_id).get_public_key();
     current.is_some_and(|(incarnation, _)| incarnation.public_key == public_key)
+}
+
+/// Returns whether the approved incarnation of `node_id` runs, and reports a complete recovery.
+fn has_complete_recovery(cluster: &Cluster, node_id: NodeId) -> bool {
+    is_approved(cluster, node_id)
+        && cluster.find_node(node_id).is_some_and(|node| node.get_status().recovery.is_complete)
 }

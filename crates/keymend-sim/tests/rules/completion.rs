@@ -2,6 +2,8 @@
 
 use keymend_crypto::Scheme;
 use keymend_protocol::NodeId;
+use keymend_protocol::message::Message;
+use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_sim::Cluster;
 
 use crate::retirement::can_retire;
@@ -27,6 +29,28 @@ fn restored_nodes_do_not_complete_each_others_recovery() {
     stopped.iter().for_each(|node_id| cluster.restart_node(*node_id));
     cluster.wait_until_settled(&key);
     cluster.wait_until_ready();
+}
+
+/// The only peer that is heard was blank when it sent its inventory, and completes afterwards.
+#[test]
+fn inventory_of_a_blank_peer_does_not_count_once_that_peer_completes() {
+    let (mut cluster, _, key_id, [node, peer, ..]) = start_with_key(5);
+    let drop_pages = |cluster: &mut Cluster, recipients: Vec<NodeId>| {
+        drop_messages(cluster, move |sender, recipient, message| {
+            matches!(message, Message::Reconcile(ReconcileMessage::Page(_)) | Message::Repair(_))
+                && recipients.contains(&recipient)
+                && ![node, peer].contains(&sender)
+        })
+    };
+    drop_pages(&mut cluster, vec![node, peer]);
+    [node, peer].into_iter().for_each(|node_id| cluster.replace_node(node_id));
+    cluster.wait_until("the peer is heard", |cluster| {
+        get_recovery(cluster, node).unheard_peers.len() == 3
+    });
+    drop_pages(&mut cluster, vec![node]);
+    assert!(!cluster.run_until(10 * SECOND, |cluster| get_recovery(cluster, node).is_complete));
+    assert!(get_recovery(&cluster, peer).is_complete);
+    assert_eq!(list_versions(&cluster, node, key_id), []);
 }
 
 /// Two silent nodes cannot have 3 shares of a key.

@@ -481,3 +481,57 @@ fn appended_approvals_are_bounded_and_not_logged() {
         });
     assert_eq!(logged_count, Some(valid_count));
 }
+
+/// L2: the client would discard the request ID of a key that exists.
+#[test]
+fn two_holders_cannot_cause_a_creation_conflict() {
+    let mut cluster = Cluster::with_node_count(7);
+    let request = cluster.create_key_request(Scheme::Ed25519);
+    let key = cluster.execute_key_request(NodeId(1), request.clone()).unwrap();
+    let entry_node = find_outsider(&cluster, &key.record.holders);
+    for corrupt in key.record.holders.windows(2).map(<[_]>::to_vec) {
+        record_messages(&mut cluster, move |sender, _, message| {
+            let Message::Route(RouteMessage::Answer { answer, .. }) = message else { return None };
+            let error = RequestError::new(ErrorCode::CreationConflict, "invented");
+            corrupt.contains(&sender).then(|| *answer = Answer::Served(Err(error)))
+        });
+        let result = cluster.execute_key_request(entry_node, request.clone());
+        assert_eq!(result.unwrap().record, key.record);
+    }
+}
+
+/// R9: each of the 4 peers suggests keys that it holds with another one, and answers no query.
+#[test]
+fn keys_that_four_peers_suggest_delay_no_other_task() {
+    let (mut cluster, _, key_id, holders @ [node, honest, ..]) = start_with_key(9);
+    let mut corrupt = cluster.list_nodes();
+    corrupt.retain(|node_id| !holders.contains(node_id));
+    let invented_id = loop {
+        let id = KeyId::new(cluster.create_key_request(Scheme::Ed25519).derive_seed(), [0; 24]);
+        let holders = cluster.get_holders(id);
+        let corrupt_count = holders.iter().filter(|holder| corrupt.contains(holder)).count();
+        if id < key_id && holders.contains(&node) && corrupt_count == 2 {
+            break id;
+        }
+    };
+    for (number, sender) in (0..).zip(corrupt.repeat(500)) {
+        let suggestion = ReconcileMessage::Changed(invent_key_id(invented_id, number));
+        assert!(cluster.inject_message(sender, node, suggestion));
+    }
+    let honest_ids = [key_id, invent_key_id(key_id, 0)];
+    let query_count = Rc::new(Cell::new(0));
+    let counter = query_count.clone();
+    cluster.set_frame_hook(move |sender, _, frame| {
+        if let Message::Reconcile(ReconcileMessage::Query { key_id, .. }) = &frame.message {
+            counter.set(counter.get() + usize::from(honest_ids.contains(key_id)));
+        }
+        if corrupt.contains(&sender) { drop_view(&frame.message) } else { Verdict::Deliver }
+    });
+    cluster.run_for(SECOND / 2);
+    // An unknown key waits until one query of each other peer has timed out.
+    for (key_id, delay) in honest_ids.into_iter().zip([SECOND / 10, SECOND]) {
+        assert!(cluster.inject_message(honest, node, ReconcileMessage::Changed(key_id)));
+        cluster.run_for(delay);
+        assert_eq!(query_count.take(), 4);
+    }
+}

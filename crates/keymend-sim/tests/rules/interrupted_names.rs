@@ -8,7 +8,9 @@ use keymend_protocol::key::CertifiedRecord;
 use keymend_protocol::key::Stage::{self, Committed, Prepared};
 use keymend_protocol::settle::Step;
 use keymend_protocol::{KeyId, NodeId};
-use keymend_sim::Cluster;
+use keymend_sim::{Cluster, ClusterOptions};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
 
 use crate::names::{build_creation, build_read, execute_operation};
 use crate::seed_reuse::list_settled_keys;
@@ -97,6 +99,81 @@ fn abandoned_creation_frees_its_name() {
             );
             assert_eq!(get_recovery(&cluster, node_id).abandoned, 0);
         }
+    }
+}
+
+/// A blank holder refuses the retry, so 2 holders drop their shares before the certificate arrives.
+/// Both have repaired other keys since they started.
+#[test]
+fn creation_that_its_retry_has_abandoned_frees_its_name() {
+    let mut cluster = Cluster::with_node_count(5);
+    cluster.create_key(Scheme::Ed25519);
+    replace_nodes_in_turn(&mut cluster);
+    let key_id = interrupt_creation(&mut cluster, Committed, &NODES[3..]);
+    cluster.replace_node(NODES[2]);
+    cluster.run_for(SECOND / 2);
+    for entry_node in &NODES[..2] {
+        execute_operation(&mut cluster, *entry_node, build_creation(Scheme::Ed25519)).unwrap_err();
+    }
+    cluster.run_for(SECOND / 10);
+    cluster.clear_frame_hook();
+    cluster.run_for(30 * SECOND);
+    assert_eq!(get_key_state(&cluster, NODES[4], key_id), KeyState::Abandoned);
+    let key = create_name(&mut cluster, NODES[0]).unwrap();
+    cluster.sign_with_key(NODES[0], &key).unwrap();
+}
+
+/// The client repeats its request during the faults, which include up to 2 lost disks.
+#[test]
+fn name_is_usable_after_retries_during_random_faults() {
+    for seed in 0..40 {
+        let mut cluster =
+            Cluster::start(ClusterOptions { seed, node_count: 5, ..Default::default() });
+        cluster.create_key(Scheme::Ed25519);
+        if seed % 2 == 0 {
+            replace_nodes_in_turn(&mut cluster);
+        }
+        let mut lost_disk_count = 0;
+        for _ in 0..20 {
+            let [entry_node, target] = [(); 2].map(|()| *NODES.choose(cluster.get_rng()).unwrap());
+            if cluster.is_running(entry_node) {
+                let request = cluster.create_request(build_creation(Scheme::Ed25519));
+                cluster.send_request(entry_node, request);
+            }
+            let max_delay_ms = *[3, 10, 10, 10, 30, 500, 90_000].choose(cluster.get_rng()).unwrap();
+            let delay = cluster.get_rng().random_range(SECOND / 1000..SECOND * max_delay_ms / 1000);
+            cluster.run_for(delay);
+            match cluster.get_rng().random_range(0..8) {
+                0 => cluster.cut_power(target),
+                1 => cluster.block_direction(entry_node, target),
+                2 => cluster.heal_partitions(),
+                3 if lost_disk_count < 2 => {
+                    lost_disk_count += 1;
+                    cluster.destroy_node(target);
+                    cluster.replace_node(target);
+                }
+                _ => cluster.restart_node(target),
+            }
+        }
+        cluster.heal_partitions();
+        for node_id in NODES {
+            if !cluster.is_running(node_id) {
+                cluster.restart_node(node_id);
+            }
+        }
+        cluster.run_for(30 * SECOND);
+        let result = create_name(&mut cluster, NODES[0]);
+        let key = result.unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+        assert_eq!(list_settled_keys(&cluster).len(), 2, "seed {seed}");
+        cluster.sign_with_key(NODES[1], &key).unwrap();
+    }
+}
+
+fn replace_nodes_in_turn(cluster: &mut Cluster) {
+    for node_id in NODES {
+        cluster.destroy_node(node_id);
+        cluster.replace_node(node_id);
+        cluster.wait_until_ready();
     }
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use keymend_crypto::Scheme;
 use keymend_protocol::api::Operation;
 use keymend_protocol::key::CertifiedRecord;
+use keymend_protocol::settle::Step;
 use keymend_protocol::{AuditEvent, NodeId};
 use keymend_sim::{Cluster, Verdict};
 
@@ -231,47 +232,54 @@ fn keys_move_to_a_new_node_at_the_speed_of_its_link() {
     }
 }
 
-mod known_issues {
-    use keymend_protocol::settle::Step;
-
-    use super::*;
-
-    /// V3: each key's holders query each other about every 2 s, for as long as one of them is down.
-    #[test]
-    #[should_panic(expected = "known issue: stalled versions fill a slow link")]
-    fn stalled_versions_leave_most_of_a_slow_link_free() {
-        let (mut cluster, keys) = start_with_shares(5, 500);
-        drop_messages(&mut cluster, |_, _, message| {
-            matches!(get_step(message), Some(Step::Confirm(_)))
-        });
-        for (key, node_id) in keys.iter().zip((1..=5).cycle().map(NodeId)) {
-            let request = cluster.create_request(Operation::RefreshKey(key.record.key_id));
-            cluster.send_request(node_id, request);
-        }
-        cluster.wait_until("all refreshes have stalled", |cluster| {
-            cluster.get_node(SLOW_NODE).get_status().keys.unsettled == keys.len()
-        });
-        cluster.crash_node(NodeId(5));
-        cluster.set_bandwidth(SLOW_NODE, Some(1));
-        cluster.run_for(10 * SECOND);
-        let start_bytes = cluster.count_received_bytes(SLOW_NODE);
-        cluster.run_for(10 * SECOND);
-        let bit_s = (cluster.count_received_bytes(SLOW_NODE) - start_bytes) * 8 / 10;
-        assert!(bit_s < 500_000, "known issue: stalled versions fill a slow link: {bit_s} bit/s");
+/// V3: no version can settle while one of its holders is down.
+#[test]
+fn stalled_versions_leave_most_of_a_slow_link_free() {
+    let (mut cluster, keys) = start_with_shares(5, 500);
+    drop_messages(&mut cluster, |_, _, message| {
+        matches!(get_step(message), Some(Step::Confirm(_)))
+    });
+    for (key, node_id) in keys.iter().zip((1..=5).cycle().map(NodeId)) {
+        let request = cluster.create_request(Operation::RefreshKey(key.record.key_id));
+        cluster.send_request(node_id, request);
     }
+    cluster.wait_until("all refreshes have stalled", |cluster| {
+        cluster.get_node(SLOW_NODE).get_status().keys.unsettled == keys.len()
+    });
+    cluster.crash_node(NodeId(5));
+    cluster.set_bandwidth(SLOW_NODE, Some(1));
+    cluster.run_for(10 * SECOND);
+    let start_bytes = cluster.count_received_bytes(SLOW_NODE);
+    cluster.run_for(10 * SECOND);
+    let bit_s = (cluster.count_received_bytes(SLOW_NODE) - start_bytes) * 8 / 10;
+    assert!(bit_s < 500_000, "stalled versions fill a slow link: {bit_s} bit/s");
+    cluster.clear_frame_hook();
+    cluster.set_bandwidth(SLOW_NODE, None);
+    cluster.restart_node(NodeId(5));
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.get_node(SLOW_NODE).get_status().keys.unsettled, 0);
+}
 
-    /// The shares take about 60 s at the speed of the link.
-    #[test]
-    #[should_panic(expected = "known issue: a rebuild stalls at 100 kbit/s")]
-    fn rebuild_finishes_on_a_very_slow_link() {
-        let (mut cluster, keys) = start_with_shares(5, 600);
-        cluster.set_bandwidth_kbit_s(SLOW_NODE, Some(100));
-        cluster.replace_node(SLOW_NODE);
-        let is_rebuilt =
-            |cluster: &Cluster| get_recovery(cluster, SLOW_NODE).repaired == keys.len();
-        assert!(
-            cluster.run_until(240 * SECOND, is_rebuilt),
-            "known issue: a rebuild stalls at 100 kbit/s"
-        );
-    }
+/// The shares take about 60 s at the speed of the link.
+#[test]
+fn rebuild_finishes_on_a_very_slow_link() {
+    let (mut cluster, keys) = start_with_shares(5, 600);
+    cluster.set_bandwidth_kbit_s(SLOW_NODE, Some(100));
+    cluster.replace_node(SLOW_NODE);
+    let is_rebuilt = |cluster: &Cluster| get_recovery(cluster, SLOW_NODE).repaired == keys.len();
+    assert!(cluster.run_until(240 * SECOND, is_rebuilt), "a rebuild stalls at 100 kbit/s");
+}
+
+/// The ranges in flight take longer than the timeout of the links.
+#[test]
+fn rebuild_finishes_after_its_link_drops_to_100_kbit_s() {
+    let (mut cluster, keys) = start_with_shares(5, 1500);
+    set_link_delays(&mut cluster, SECOND / 100);
+    cluster.replace_node(SLOW_NODE);
+    cluster.wait_until("the pass has advanced", |cluster| {
+        cluster.get_disk(SLOW_NODE).entries.len() > 300
+    });
+    cluster.set_bandwidth_kbit_s(SLOW_NODE, Some(100));
+    cluster.run_for(400 * SECOND);
+    assert_eq!(get_recovery(&cluster, SLOW_NODE).repaired, keys.len());
 }
