@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
+use std::time::Duration;
 
-use axum::body::{Body, Bytes, HttpBody, to_bytes};
+use axum::body::{Body, HttpBody, to_bytes};
 use axum::http::Request;
 use axum::http::header::AUTHORIZATION;
 use http_body_util::BodyExt;
@@ -17,8 +18,9 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::Instant;
 
+use super::charged_body::ChargedBody;
 use super::connection::Connection;
-use super::memory::{ChargedBytes, MemoryPool, Reservation};
+use super::memory::{MemoryPool, Reservation};
 
 /// Holds the largest body and the most streams with which a new connection can start.
 const ANONYMOUS_POOL_BYTES: usize = 32 << 20;
@@ -26,6 +28,8 @@ const CLIENT_POOL_BYTES: usize = 48 << 20;
 /// The approximate memory of a stream apart from its contents. Its execution needs as much again.
 const STREAM_OVERHEAD_BYTES: usize = 4 * 1024;
 const MAX_UNCHARGED_RESPONSE_BYTES: u64 = 16 * 1024;
+/// A full pool closes the connection of a client's response that has not advanced for this long.
+const RESPONSE_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const CLIENT_THREAD_COUNT: usize = 2;
 
 /// The memory and the threads of one listener.
@@ -55,7 +59,11 @@ impl Resources {
         Arc::new(Self {
             anonymous_memory: MemoryPool::new("unauthenticated requests", ANONYMOUS_POOL_BYTES),
             request_memory: MemoryPool::new("open requests", CLIENT_POOL_BYTES),
-            response_memory: MemoryPool::new("unsent responses", CLIENT_POOL_BYTES),
+            response_memory: MemoryPool::with_stall_timeout(
+                "unsent responses",
+                CLIENT_POOL_BYTES,
+                RESPONSE_STALL_TIMEOUT,
+            ),
             anonymous_thread: Semaphore::new(1).into(),
             client_threads: Semaphore::new(CLIENT_THREAD_COUNT).into(),
         })
@@ -182,13 +190,14 @@ impl Caller {
     pub(super) async fn charge_response(&self, body: Body) -> Result<Body, RequestError> {
         let (pool, eviction) = match self.connection.is_authenticated() {
             true if body.size_hint().lower() <= MAX_UNCHARGED_RESPONSE_BYTES => return Ok(body),
-            true => (&self.resources.response_memory, None),
-            false => (&self.resources.anonymous_memory, Some(&self.connection.eviction)),
+            true => (&self.resources.response_memory, &self.connection.client_eviction),
+            false => (&self.resources.anonymous_memory, &self.connection.eviction),
         };
         self.memory.lock().1 = None;
         let bytes = to_bytes(body, usize::MAX).await.expect("response bodies are in memory");
-        let _reservation = pool.reserve_bytes(STREAM_OVERHEAD_BYTES + bytes.len(), eviction)?;
-        Ok(Bytes::from_owner(ChargedBytes { bytes, _reservation }).into())
+        let reservation =
+            pool.reserve_bytes(STREAM_OVERHEAD_BYTES + bytes.len(), Some(eviction))?;
+        Ok(Body::new(ChargedBody::new(bytes, reservation)))
     }
 
     fn is_anonymous(&self) -> bool {
@@ -223,6 +232,8 @@ impl Drop for Caller {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+
     use super::*;
 
     /// S6
@@ -236,5 +247,26 @@ mod tests {
         assert!(charge_bytes(1000).await.is_ok() && caller.add_bytes(1 << 20, None).is_ok());
         drop(unsent_body);
         assert!(charge_bytes(1 << 20).await.is_ok());
+    }
+
+    /// S6
+    #[tokio::test(start_paused = true)]
+    async fn full_response_pool_closes_only_the_connection_that_does_not_read() {
+        let resources = Resources::new();
+        let [reading, paused, other] = [(); 3].map(|()| {
+            let budget = Arc::new(super::super::TimeBudget::new());
+            let connection = Connection::new(budget, Arc::default());
+            connection.record_verification();
+            Caller::new(resources.clone(), connection, &Request::new(()))
+        });
+        let create_body = || Body::from(vec![0; CLIENT_POOL_BYTES * 2 / 5]);
+        let mut read_body = reading.charge_response(create_body()).await.unwrap();
+        let _unread_body = paused.charge_response(create_body()).await.unwrap();
+        tokio::time::advance(RESPONSE_STALL_TIMEOUT).await;
+        read_body.frame().await.unwrap().unwrap();
+        assert!(other.charge_response(create_body()).await.is_ok());
+        let is_closed =
+            |caller: &Caller| caller.connection.wait_for_eviction().now_or_never().is_some();
+        assert_eq!([is_closed(&reading), is_closed(&paused)], [false, true]);
     }
 }

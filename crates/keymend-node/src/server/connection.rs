@@ -31,8 +31,10 @@ pub(super) struct Connection {
     /// callers, so one valid request does not exempt a connection for good.
     credits: Semaphore,
     verification: Notify,
-    /// Notified when an unsent response is evicted.
+    /// Notified when an unsent response from before the authentication is evicted.
     pub eviction: Arc<Notify>,
+    /// The same for a later response.
+    pub client_eviction: Arc<Notify>,
     pub opened_at: Instant,
     pub usage: Mutex<Usage>,
 }
@@ -58,6 +60,7 @@ impl Connection {
             credits: Semaphore::new(0),
             verification: Notify::new(),
             eviction: Arc::default(),
+            client_eviction: Arc::default(),
             opened_at: now,
             usage: Mutex::new(Usage {
                 is_authenticated: false,
@@ -74,6 +77,16 @@ impl Connection {
 
     pub fn has_credit(&self) -> bool {
         self.credits.available_permits() > 0
+    }
+
+    /// Returns once the connection has to close, because it holds the memory of an evicted response.
+    pub async fn wait_for_eviction(&self) {
+        tokio::select! {
+            () = self.client_eviction.notified() => {}
+            () = self.eviction.notified() => if self.is_authenticated() {
+                self.client_eviction.notified().await;
+            },
+        }
     }
 
     /// Records a request with a valid credential.

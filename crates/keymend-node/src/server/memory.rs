@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use axum::body::Bytes;
 use keymend_protocol::api::{ErrorCode, RequestError};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 /// A byte limit. A full pool evicts its oldest evictable reservations, so a sender that stalls
 /// excludes nobody.
@@ -14,6 +15,8 @@ pub(super) struct MemoryPool {
     /// Names the contents in an error message.
     subject: &'static str,
     capacity: usize,
+    /// No reservation is evicted within this time of its creation or its latest progress.
+    stall_timeout: Duration,
     state: Mutex<PoolState>,
 }
 
@@ -21,8 +24,14 @@ pub(super) struct MemoryPool {
 struct PoolState {
     byte_count: usize,
     next_id: u64,
-    /// The size and the eviction signal of each evictable reservation, oldest first.
-    evictable: BTreeMap<u64, (usize, Arc<Notify>)>,
+    /// Oldest first.
+    evictable: BTreeMap<u64, EvictableEntry>,
+}
+
+struct EvictableEntry {
+    byte_count: usize,
+    signal: Arc<Notify>,
+    progressed_at: Instant,
 }
 
 /// Bytes of a [`MemoryPool`], until it is dropped or evicted.
@@ -33,21 +42,17 @@ pub(super) struct Reservation {
     id: Option<u64>,
 }
 
-/// A response body that is charged until the connection has sent or dropped it.
-pub(super) struct ChargedBytes {
-    pub bytes: Bytes,
-    pub _reservation: Reservation,
-}
-
-impl AsRef<[u8]> for ChargedBytes {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
 impl MemoryPool {
     pub fn new(subject: &'static str, capacity: usize) -> Arc<Self> {
-        Arc::new(Self { subject, capacity, state: Mutex::default() })
+        Self::with_stall_timeout(subject, capacity, Duration::ZERO)
+    }
+
+    pub fn with_stall_timeout(
+        subject: &'static str,
+        capacity: usize,
+        stall_timeout: Duration,
+    ) -> Arc<Self> {
+        Arc::new(Self { subject, capacity, stall_timeout, state: Mutex::default() })
     }
 
     /// Reserves `byte_count`. The holder must free that memory once `eviction` is notified.
@@ -58,26 +63,44 @@ impl MemoryPool {
     ) -> Result<Reservation, RequestError> {
         let (byte_count, mut state) = (byte_count.min(self.capacity), self.state.lock());
         while state.byte_count + byte_count > self.capacity {
-            let (_, (evicted_count, signal)) =
-                state.evictable.pop_first().ok_or_else(|| self.create_refusal())?;
-            state.byte_count -= evicted_count;
-            signal.notify_one();
+            let is_stalled = |_: &u64, entry: &mut EvictableEntry| {
+                entry.progressed_at.elapsed() >= self.stall_timeout
+            };
+            let stalled = state.evictable.extract_if(.., is_stalled).next();
+            let (_, evicted) = stalled.ok_or_else(|| self.create_refusal())?;
+            state.byte_count -= evicted.byte_count;
+            evicted.signal.notify_one();
         }
         state.byte_count += byte_count;
         state.next_id += 1;
         let id = eviction.map(|_| state.next_id);
-        state.evictable.extend(id.zip(eviction.map(|signal| (byte_count, Arc::clone(signal)))));
+        let entry = eviction.map(|signal| EvictableEntry {
+            byte_count,
+            signal: Arc::clone(signal),
+            progressed_at: Instant::now(),
+        });
+        state.evictable.extend(id.zip(entry));
         Ok(Reservation { pool: Arc::clone(self), byte_count, id })
     }
 
     pub fn has_unevictable_bytes(&self) -> bool {
         let state = self.state.lock();
-        state.byte_count > state.evictable.values().map(|(byte_count, _)| byte_count).sum()
+        state.byte_count > state.evictable.values().map(|entry| entry.byte_count).sum::<usize>()
     }
 
     pub fn create_refusal(&self) -> RequestError {
         let message = format!("the node's {} exceed {} bytes", self.subject, self.capacity);
         RequestError::new(ErrorCode::Overloaded, message)
+    }
+}
+
+impl Reservation {
+    /// Protects the reservation from eviction for the pool's `stall_timeout`.
+    pub fn record_progress(&self) {
+        let mut state = self.pool.state.lock();
+        if let Some(entry) = self.id.and_then(|id| state.evictable.get_mut(&id)) {
+            entry.progressed_at = Instant::now();
+        }
     }
 }
 

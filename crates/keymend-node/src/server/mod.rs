@@ -1,6 +1,7 @@
 //! Accepts HTTP connections, and limits their number, their requests and their duration.
 
 mod caller;
+mod charged_body;
 mod connection;
 mod drain;
 mod health;
@@ -161,15 +162,12 @@ impl HttpServer {
         address: SocketAddr,
         connection: Arc<Connection>,
     ) {
-        let mut transport = pin!(
+        let transport = pin!(
             connection.throttle_transport(Box::pin(self.serve_socket(socket, connection.clone())))
         );
         let result = tokio::select! {
-            result = &mut transport => result,
-            () = connection.eviction.notified() => match connection.is_authenticated() {
-                true => transport.await,
-                false => Err("an unauthenticated client does not read its responses".into()),
-            },
+            result = transport => result,
+            () = connection.wait_for_eviction() => Err("the client does not read its responses".into()),
         };
         if let Err(error) = result {
             tracing::debug!(%address, %error, "HTTP connection failed");
