@@ -10,6 +10,7 @@ mod message;
 mod planner;
 mod scheme;
 mod signer;
+mod suspension;
 
 pub(crate) use input::{SigningResult, SigningTimer};
 pub use message::{

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a helper's failure fails its test")]
 
 mod cheating;
+mod connectivity;
 mod faults;
 mod five_holder;
 mod fixture;

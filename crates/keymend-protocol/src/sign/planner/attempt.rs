@@ -48,6 +48,10 @@ pub(super) enum Phase {
     Aggregating,
 }
 
+pub(super) fn sort_pair([first, second]: [NodeId; 2]) -> [NodeId; 2] {
+    [first.min(second), first.max(second)]
+}
+
 impl Attempt {
     /// Returns when the phase is overdue. This node's own jobs never are: a hedge would wait too.
     pub(super) fn get_due_time(&self, context: &Context) -> Option<Instant> {
@@ -64,15 +68,35 @@ impl Attempt {
         }
     }
 
-    /// Returns whether all holders have responded promptly to this overdue attempt. Then load is not
-    /// the cause: a link between two of them is cut, or one withholds a message.
+    /// Returns whether load is not what delays this overdue attempt: a link between two signers is
+    /// cut, or one withholds a message. Three signers get extra time, for a refill between them.
     pub(super) fn has_silent_link(&self, context: &Context) -> bool {
-        self.has_all_holders()
-            && matches!(self.phase, Phase::Acknowledged(_))
-            && !self
-                .peers
-                .iter()
-                .any(|peer| context.peer_health[peer].is_congested(context.get_now()))
+        self.find_stall_duration(context).is_some_and(|duration| {
+            self.has_all_holders() || duration >= context.limits.latency_target / 3
+        })
+    }
+
+    /// Returns how long the signers have awaited each other, if each answers this node promptly.
+    pub(super) fn find_stall_duration(&self, context: &Context) -> Option<Duration> {
+        let now = context.get_now();
+        let mut peers = self.peers.iter();
+        let since = match self.phase {
+            Phase::Acknowledged(since) => since,
+            // A signer's first response waits for a VOLE from the other.
+            Phase::Proposed(since)
+                if self.find_pair().is_some()
+                    && !peers.clone().any(|peer| context.is_silent(*peer)) =>
+            {
+                since
+            }
+            _ => return None,
+        };
+        (!peers.any(|peer| context.peer_health[peer].is_congested(now))).then(|| now - since)
+    }
+
+    /// Returns the two other signers, if they have to exchange messages with each other.
+    pub(super) fn find_pair(&self) -> Option<[NodeId; 2]> {
+        (self.method == Method::EcdsaThree).then(|| sort_pair([self.peers[0], self.peers[1]]))
     }
 
     /// Returns the longest time that the attempt's messages can spend on an idle network.
@@ -226,8 +250,13 @@ impl Planner {
             } else {
                 // After the first responses, any signer can stall the others.
                 suspects.clone_from(&attempt.peers);
-                if attempt.has_silent_link(context) {
-                    self.schemes.record_five_holder_stall(context, attempt.record.holders);
+                if attempt.find_stall_duration(context).is_some() {
+                    match attempt.find_pair() {
+                        Some(pair) => self.unlinked_pairs.record_failure(now, pair),
+                        None => {
+                            self.schemes.record_five_holder_stall(context, attempt.record.holders)
+                        }
+                    }
                 }
                 history.record_unattributed(&suspects);
                 if let [straggler] =

@@ -26,6 +26,7 @@ use super::SignMessage;
 use super::input::{SigningResult, SigningTimer};
 use super::interface::Report;
 use super::scheme::Schemes;
+use super::suspension::Suspensions;
 use crate::api::NodeState;
 use crate::attempts::AttemptBudget;
 use crate::link::HEARTBEAT_INTERVAL;
@@ -47,6 +48,8 @@ pub(crate) struct Planner {
     budget: AttemptBudget,
     /// The delay of each attempt's first response, which one slow peer cannot raise.
     common_delay: DelayEstimate,
+    /// The pairs of other signers, each in ascending order, whose link may be cut (S5).
+    unlinked_pairs: Suspensions<[NodeId; 2], 500, 16_000>,
     has_warmed_up: bool,
 }
 
@@ -70,6 +73,7 @@ impl Default for Planner {
             has_queue_timer: false,
             budget: AttemptBudget::default(),
             common_delay: DelayEstimate::default(),
+            unlinked_pairs: Suspensions::default(),
             has_warmed_up: false,
         }
     }
@@ -194,6 +198,7 @@ impl Planner {
         let median = round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
         self.admission_queues.iter_mut().for_each(|admission| admission.window.round_trip = median);
         self.budget.record_time(HEARTBEAT_INTERVAL);
+        self.unlinked_pairs.remove_expired_entries(context.get_now());
         for peer_id in peer_ids.into_iter().chain([context.id]) {
             self.maintain_peer(context, peer_id);
         }

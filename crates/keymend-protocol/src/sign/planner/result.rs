@@ -50,6 +50,9 @@ impl Planner {
                 sender,
             );
         }
+        if let Some(pair) = attempt.find_pair().filter(|_| reason == Refusal::NotLinked) {
+            self.unlinked_pairs.record_failure(context.get_now(), pair);
+        }
         let outcome = match reason {
             Refusal::Rejected(error) if sender == context.id => Some(Outcome::Failed(error)),
             reason => {
@@ -149,6 +152,14 @@ impl Planner {
     ) {
         let now = context.get_now();
         winner.token.take().into_iter().for_each(|token| self.budget.refund_token(token));
+        for overtaken in coordination.attempts.iter().filter(|attempt| attempt.is_overdue) {
+            if let (Some(pair), Some(_)) =
+                (overtaken.find_pair(), overtaken.find_stall_duration(context))
+            {
+                self.unlinked_pairs.record_failure(now, pair);
+            }
+        }
+        winner.find_pair().iter().for_each(|pair| self.unlinked_pairs.record_success(pair));
         for peer in &winner.peers {
             let health = context.get_health(*peer);
             health.clear_suspicion();

@@ -6,6 +6,7 @@ use std::time::Duration;
 use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
 use rand::RngExt;
 
+use super::attempt::sort_pair;
 use super::coordinator::SigningCoordination;
 use super::history::History;
 use super::{Planner, Protocol};
@@ -21,6 +22,8 @@ const SETUP_LATENCY: Duration = Duration::from_millis(100);
 const FAILURE_PENALTY: u32 = 20;
 /// A holder that is recovering or has a fault ranks behind any that has only earlier penalties.
 const UNREADY_PENALTY: u32 = 5;
+/// A pair that has recently failed to exchange messages ranks behind two suspected holders.
+const UNLINKED_PENALTY: u32 = 4;
 
 /// The result of [`Planner::select_signers`].
 pub(super) enum Selection {
@@ -96,7 +99,7 @@ impl Planner {
         let mut best: Option<(Rank, Choice)> = None;
         let mut fallback = Selection::Impossible;
         for version in entry.get_committed() {
-            let methods = self.schemes.list_methods(version, coordination.id);
+            let methods = self.schemes.list_methods(now, version, coordination.id);
             let method = *methods.last().expect("every scheme has a method for 3 signers");
             let (candidates, silent_count) =
                 self.list_candidates(context, version, method, coordination);
@@ -115,9 +118,18 @@ impl Planner {
                     return None;
                 }
                 fallback = Selection::Delayed;
+                // A retry prefers a signer of the failed attempt to such a pair.
+                let pair_penalty = match method == Method::EcdsaThree
+                    && self
+                        .unlinked_pairs
+                        .is_suspended(now, &sort_pair([first.node_id, second.node_id]))
+                {
+                    true => UNLINKED_PENALTY + FAILURE_PENALTY * coordination.attempt_count.min(1),
+                    false => 0,
+                };
                 let rank = Rank {
                     attempt_count: quorum.map_or(0, |quorum| quorum.attempt_count),
-                    penalty: first.penalty + second.penalty,
+                    penalty: first.penalty + second.penalty + pair_penalty,
                     is_other_version: Some(version.id) != preferred,
                     version: Reverse(version.id),
                     latency: first.estimate_pair_latency(&second),

@@ -6,7 +6,7 @@ use super::Schemes;
 use crate::key::HeldVersion;
 use crate::sign::AttemptId;
 use crate::sign::interface::{AttemptPlan, Start};
-use crate::{Context, NodeId};
+use crate::{Context, Instant, NodeId};
 
 /// A protocol that produces a signature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,11 +54,16 @@ impl Method {
 impl Schemes {
     /// Returns the methods that can sign with `version` for the request `signing_id`, the preferred
     /// one first. The last needs only 3 signers.
-    pub(crate) fn list_methods(&self, version: &HeldVersion, signing_id: u64) -> &'static [Method] {
+    pub(crate) fn list_methods(
+        &self,
+        now: Instant,
+        version: &HeldVersion,
+        signing_id: u64,
+    ) -> &'static [Method] {
         match version.record.descriptor.scheme {
             Scheme::Ed25519 | Scheme::Bip340 => &[Method::Frost],
             Scheme::EcdsaSecp256k1
-                if self.five_holder.is_preferred(&version.record, signing_id) =>
+                if self.five_holder.is_preferred(now, &version.record, signing_id) =>
             {
                 &[Method::EcdsaFive, Method::EcdsaThree]
             }

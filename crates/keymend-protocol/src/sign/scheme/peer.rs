@@ -65,7 +65,11 @@ impl Schemes {
         peer.process.voles.discard_refills();
         let is_new = peer.process.boot_id != Some(boot_id);
         if is_new {
-            peer.process = ProcessState { boot_id: Some(boot_id), serial, ..Default::default() };
+            // An earlier process can return after a copy has run, and accepts no nonce ID twice.
+            let mut nonces = std::mem::take(&mut peer.process.nonces);
+            nonces.iter_mut().for_each(NoncePool::reset_pool);
+            peer.process =
+                ProcessState { boot_id: Some(boot_id), serial, nonces, ..Default::default() };
             self.abort_sessions_with(context, peer_id);
         }
         is_new
@@ -133,10 +137,7 @@ impl Schemes {
                 context.send_message(peer_id, SignMessage::Vole(VoleMessage::Erased));
             }
             process.erase_voles();
-            for pool in &mut process.nonces {
-                pool.evict_nonces();
-                pool.pending_count = 0;
-            }
+            process.nonces.iter_mut().for_each(NoncePool::reset_pool);
         }
         let own_commitments = &mut self.get_or_insert_peer(context.id).process.commitments;
         own_commitments.iter_mut().for_each(CommitmentPool::discard_commitments);

@@ -66,6 +66,12 @@ impl NoncePool {
         self.eviction_limit = self.next_id;
     }
 
+    /// Like [`Self::evict_nonces`], for a caller that also discards the results of unfinished jobs.
+    pub(super) fn reset_pool(&mut self) {
+        self.evict_nonces();
+        self.pending_count = 0;
+    }
+
     /// S1: removes the nonce before anything is computed from it.
     pub(super) fn take_nonce(&mut self, id: u64) -> Result<Nonce, NonceError> {
         let was_issued = (self.eviction_limit..self.next_id).contains(&id);

@@ -204,6 +204,22 @@ fn check_misbehavior(mut fixture: Fixture, misbehavior: Misbehavior, is_selectiv
     fixture.assert_signer_count(5);
 }
 
+/// The fallback costs several times as much, so a long suspension overloads a busy key.
+#[test]
+fn single_fault_moves_only_a_few_requests_to_the_fallback() {
+    for misbehavior in [Misbehavior::Abort, Misbehavior::WrongFragment] {
+        let mut fixture = create_fixture();
+        let mut is_first = true;
+        fixture.intercept_five_holder_messages(move |_, _, message| {
+            let is_fragment = matches!(message, FiveHolderMessage::Fragment { .. });
+            !is_fragment || !std::mem::take(&mut is_first) || misbehavior.apply_to(message)
+        });
+        fixture.sign_at_intervals(200);
+        let fallback_count = fixture.count_attempts();
+        assert!((1..=12).contains(&fallback_count), "{misbehavior:?}: {fallback_count} of 200");
+    }
+}
+
 #[test]
 fn requests_meet_the_deadline_when_two_holders_lose_their_link() {
     for delay in [build_options().link_delay, WIDE_AREA_DELAY] {

@@ -1,7 +1,5 @@
 //! The coordinator's side of an attempt, and its choice between five and three holders.
 
-use std::time::Duration;
-
 use keymend_crypto::Quorum;
 use keymend_crypto::ecdsa::five_holder::{
     AwaitingPoints, NonceMessage, RoundError, SeedId, TRIPLE_COUNT, aggregate,
@@ -16,12 +14,8 @@ use crate::sign::interface::{Aggregate, AggregateError, AttemptPlan, Progress, R
 use crate::sign::scheme::Schemes;
 use crate::sign::signer::{build_signed_event, estimate_job_cost};
 use crate::sign::{AttemptId, SignMessage};
-use crate::{Context, NodeId};
+use crate::{Context, Instant, NodeId};
 
-/// How long the keys of a holder set use three holders after a failed attempt.
-const FAILURE_SUSPENSION: Duration = Duration::from_secs(5);
-/// The same after a stall. Load causes stalls too, so any five-holder signature ends it early.
-const STALL_SUSPENSION: Duration = Duration::from_secs(1);
 /// One in this many requests uses three holders although five are up, so that path is known to work.
 const THREE_HOLDER_INTERVAL: u64 = 100;
 
@@ -82,13 +76,17 @@ fn sort_holders(mut holders: Holders) -> Holders {
 
 impl FiveHolderState {
     /// Returns whether the request `signing_id` should use five holders, if all of them are up.
-    pub(in crate::sign) fn is_preferred(&self, record: &KeyRecord, signing_id: u64) -> bool {
+    pub(in crate::sign) fn is_preferred(
+        &self,
+        now: Instant,
+        record: &KeyRecord,
+        signing_id: u64,
+    ) -> bool {
         // Signing IDs have regular gaps, which Fibonacci hashing removes.
         let hash = signing_id.wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let holders = sort_holders(record.holders);
         hash >= u64::MAX / THREE_HOLDER_INTERVAL
-            && !self.suspensions.contains_key(&holders)
-            && !self.stalls.contains_key(&holders)
+            && !self.suspensions.is_suspended(now, &holders)
             && self.find_seed_ids(record).is_some()
     }
 
@@ -127,7 +125,7 @@ impl FiveHolderState {
     }
 
     fn suspend_holders(&mut self, context: &Context, holders: Holders) {
-        self.suspensions.insert(sort_holders(holders), context.get_now() + FAILURE_SUSPENSION);
+        self.suspensions.record_failure(context.get_now(), sort_holders(holders));
     }
 }
 
@@ -142,6 +140,8 @@ impl Schemes {
         let state = &mut self.five_holder;
         state.sequence += 1;
         let (sequence, version) = (state.sequence, &plan.version);
+        // After a suspension, one request tests the protocol while the others use the fallback.
+        state.suspensions.record_trial(context.get_now(), &sort_holders(version.record.holders));
         let prepared = state.find_seed_ids(&version.record).and_then(|seed_ids| {
             Some((
                 seed_ids,
@@ -256,7 +256,7 @@ impl Schemes {
             // The culprit is unknown. Avoiding each holder would let it affect keys that it lacks.
             self.five_holder.suspend_holders(context, holders);
         } else {
-            self.five_holder.stalls.remove(&sort_holders(holders));
+            self.five_holder.suspensions.record_success(&sort_holders(holders));
         }
         self.reports.push_back(Report::Finished(attempt_id, result));
     }
@@ -267,6 +267,6 @@ impl Schemes {
         context: &Context,
         holders: Holders,
     ) {
-        self.five_holder.stalls.insert(sort_holders(holders), context.get_now() + STALL_SUSPENSION);
+        self.five_holder.suspend_holders(context, holders);
     }
 }

@@ -22,8 +22,9 @@ use super::{SchemeResult, Schemes};
 use crate::api::RequestError;
 use crate::cluster::Holders;
 use crate::sign::interface::{Aggregate, AggregateError};
+use crate::sign::suspension::Suspensions;
 use crate::sign::{AttemptId, SigningResult};
-use crate::{Context, Instant, NodeId};
+use crate::{Context, NodeId};
 
 /// The state of the protocol. None of it is ever stored.
 #[derive(Default)]
@@ -37,10 +38,9 @@ pub(super) struct FiveHolderState {
     /// The sessions of the other coordinators, by coordinator.
     sessions: BTreeMap<NodeId, BTreeMap<AttemptId, Box<holder::Session>>>,
     early_points: BTreeMap<NodeId, EarlyMessages<NonceMessage, 1024>>,
-    /// The holder sets, each in ascending order, that use the fallback until the given time.
-    suspensions: BTreeMap<Holders, Instant>,
-    /// The same, for those whose attempt has stalled rather than failed.
-    stalls: BTreeMap<Holders, Instant>,
+    /// The holder sets, each in ascending order, that use the fallback after a failure or a stall.
+    /// The fallback costs several times as much, so a long suspension would overload a busy key.
+    suspensions: Suspensions<Holders, 20, 1000>,
 }
 
 /// The output of a job.
@@ -136,8 +136,7 @@ impl FiveHolderState {
             sessions.retain(|_, session| now < session.expires_at);
         }
         self.early_points.values_mut().for_each(|points| points.expire_messages(now));
-        self.suspensions.retain(|_, ends_at| now < *ends_at);
-        self.stalls.retain(|_, ends_at| now < *ends_at);
+        self.suspensions.remove_expired_entries(now);
     }
 
     /// Ends the sessions with a peer that has lost its link, or has restarted.

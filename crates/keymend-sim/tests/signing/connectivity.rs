@@ -1,0 +1,58 @@
+//! P4: signing continues when links between holders fail, or a peer's process changes and returns.
+
+use std::time::Duration;
+
+use keymend_crypto::Scheme;
+use keymend_protocol::EcdsaMode;
+use keymend_sim::ClusterOptions;
+
+use crate::fixture::{DEADLINE, Fixture};
+
+/// The peers see the boot IDs of the original, the copy and the original. It sees no change.
+#[test]
+fn original_coordinates_after_a_copy_has_run() {
+    for scheme in [Scheme::Ed25519, Scheme::Bip340, Scheme::EcdsaSecp256k1] {
+        let mut fixture = Fixture::new(scheme);
+        for handle in fixture.start_requests(200) {
+            fixture.wait_for_signature(handle);
+        }
+        let Fixture { cluster, coordinator, .. } = &mut fixture;
+        // The demand decays, so a refill requests only a few nonces.
+        cluster.run_for(Duration::from_secs(2));
+        let copy = cluster.start_copy(*coordinator, &cluster.snapshot_disk(*coordinator));
+        cluster.run_for(Duration::from_secs(2));
+        cluster.set_machine_paused(copy, true);
+        cluster.run_for(Duration::from_secs(5));
+        for _ in 0..10 {
+            let latency = fixture.sign_payload();
+            assert!(latency <= Duration::from_millis(10), "{scheme}: {latency:?}");
+        }
+    }
+}
+
+/// Only 2 of the 6 pairs of other holders are linked.
+#[test]
+fn ecdsa_meets_the_deadline_while_two_zones_cannot_reach_each_other() {
+    const REQUEST_COUNT: usize = 240;
+    for ecdsa_mode in [EcdsaMode::Baseline, EcdsaMode::Compact] {
+        let options = ClusterOptions { ecdsa_mode, ..Default::default() };
+        let mut fixture = Fixture::with_options(Scheme::EcdsaSecp256k1, options);
+        fixture.cluster.run_for(Duration::from_secs(4));
+        for first in &fixture.peers[..2] {
+            for second in &fixture.peers[2..] {
+                fixture.cluster.block_direction(*first, *second);
+                fixture.cluster.block_direction(*second, *first);
+            }
+        }
+        let mut handles = Vec::new();
+        for _ in 0..REQUEST_COUNT {
+            handles.extend(fixture.start_requests(1));
+            fixture.cluster.run_for(Duration::from_millis(33));
+        }
+        let latencies = handles.into_iter().map(|handle| fixture.wait_for_signature(handle));
+        let latency = latencies.max().unwrap();
+        assert!(latency <= DEADLINE, "{ecdsa_mode:?}: {latency:?}");
+        let attempt_count = fixture.count_attempts();
+        assert!(attempt_count <= REQUEST_COUNT * 5 / 4, "{ecdsa_mode:?}: {attempt_count} attempts");
+    }
+}
