@@ -84,7 +84,7 @@ impl NodeServer {
         let anonymous_budget = Arc::new(TimeBudget::new());
         let metrics = Arc::new(Metrics::new());
         let connector = Connector::new(&key, config.peer_listen.ip());
-        let services = Services {
+        let mut services = Services {
             clock,
             handshakes: HandshakeThread::start_thread(connector)
                 .map_err(|cause| NodeError::System { operation: "start a thread", cause })?,

@@ -11,8 +11,10 @@ use crate::api::{ErrorCode, RequestError, Response};
 use crate::cluster::SignedChange;
 use crate::encoding::hex_array;
 use crate::key::KeyEntry;
-use crate::message::Frame;
+use crate::message::{Frame, Message};
+use crate::route::{Answer, RouteMessage};
 use crate::schedule::JobResult;
+use crate::transfer::TransferOutput;
 use crate::{ChangeDigest, KeyId, NodeId, RecordDigest, RequestId};
 
 /// Identifies a connection. The driver never reuses one.
@@ -87,6 +89,29 @@ pub enum Action {
     },
     /// The node is fenced (T2). Finish the pending writes and exit.
     Exit,
+}
+
+impl Action {
+    /// T4: returns whether this outputs a signature, a part of one or an exported dealing. The driver
+    /// first writes each earlier event for which [`AuditEvent::is_release`] holds.
+    pub fn is_release(&self) -> bool {
+        let response = match self {
+            Self::Respond { result: Ok(response), .. } => response,
+            Self::Send { frame, .. } => match &frame.message {
+                Message::Sign(message) => return message.is_release(),
+                Message::Route(RouteMessage::Answer {
+                    answer: Answer::Served(Ok(response)),
+                    ..
+                }) => response,
+                _ => return false,
+            },
+            _ => return false,
+        };
+        match response {
+            Response::Transfer(output) => matches!(**output, TransferOutput::Dealing(_)),
+            response => matches!(response, Response::Signature(_)),
+        }
+    }
 }
 
 /// The scheduling class of a job or a frame.
@@ -213,6 +238,11 @@ pub enum Alarm {
 }
 
 impl AuditEvent {
+    /// Returns whether this records an output for which [`Action::is_release`] holds.
+    pub fn is_release(&self) -> bool {
+        matches!(self, Self::Signed { .. } | Self::Exported { .. })
+    }
+
     /// Returns the event for the acceptance of `change`.
     pub fn from_change(change: &SignedChange) -> Self {
         let operators = change.list_approvers().map(|key| const_hex::encode(key.0)).collect();

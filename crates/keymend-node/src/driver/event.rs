@@ -30,6 +30,8 @@ pub(crate) enum Event {
     },
     /// Another process removed, replaced or modified this file (D2).
     FileChanged(PathBuf),
+    /// The audit file has further events that outputs wait for.
+    ReleasesLogged,
     Stop,
 }
 

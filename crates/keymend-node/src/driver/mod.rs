@@ -9,6 +9,7 @@ mod clock;
 mod commands;
 mod event;
 mod pacing;
+mod releases;
 mod requests;
 mod scheduler;
 mod status_log;
@@ -35,6 +36,7 @@ pub(crate) use self::clock::Clock;
 pub(crate) use self::event::{Event, EventSender};
 use self::pacing::Pacer;
 pub(crate) use self::pacing::{pause_thread, record_wake_up};
+use self::releases::ReleaseQueue;
 use self::requests::PendingRequests;
 use self::scheduler::Scheduler;
 use self::status_log::StatusLog;
@@ -58,6 +60,7 @@ pub(crate) struct Driver {
     pacer: Pacer,
     background: BackgroundInputs,
     requests: PendingRequests,
+    releases: ReleaseQueue<Action>,
     /// Merges that wait until the cluster state is durable.
     pending_merges: Vec<(MergeOutcome, MergeReply)>,
     /// A copy of the cluster state, so that a request does not cost one.
@@ -96,6 +99,7 @@ impl Driver {
             links: LinkSet::new(services.events.clone(), Arc::clone(&services.metrics)),
             scheduler: Scheduler::new(worker_thread_count, Job::run, deliver_completions),
             requests: PendingRequests::new(Arc::clone(&services.metrics)),
+            releases: ReleaseQueue::new(),
             services,
             pacer: Pacer::new(Instant::now()),
             background: BackgroundInputs::default(),
@@ -171,7 +175,12 @@ impl Driver {
         let node_deadline = self.node.get_next_timeout();
         let node_deadline = node_deadline.map(|time| self.services.clock.convert_instant(time));
         let slice_deadline = self.has_background_work().then_some(now);
-        let deadlines = [node_deadline, self.links.get_flush_deadline(), slice_deadline];
+        let deadlines = [
+            node_deadline,
+            self.links.get_flush_deadline(),
+            self.releases.get_deadline(),
+            slice_deadline,
+        ];
         (now, deadlines.into_iter().flatten().fold(now + MAX_SLEEP, Instant::min))
     }
 
@@ -210,6 +219,7 @@ impl Driver {
                 drop(reply.send(key_ids));
             }
             Event::FileChanged(path) => self.node.report_changed_file(path.display().to_string()),
+            Event::ReleasesLogged => {}
             Event::Stop => self.is_stopping = true,
         }
     }
@@ -255,26 +265,45 @@ impl Driver {
 
     fn execute_actions(&mut self) {
         while let Some(action) = self.node.poll_action() {
-            match action {
-                Action::Send { link_id, frame } => self.links.send_frame(link_id, &frame),
-                Action::Compute(job) if job.needs_worker => self.scheduler.submit_signing_job(job),
-                Action::Compute(job) => self.scheduler.add_job(job.priority, job),
-                Action::Respond { handle, result } => self.requests.add_result(handle, result),
-                Action::Audit(event) => self.record_event(event),
-                Action::PersistKey { write_id, key_id, entry } => {
-                    self.writes.push((write_id, Write::Key(key_id, entry)));
-                }
-                Action::PersistCluster { write_id, changes } => {
-                    self.writes.push((write_id, Write::Cluster(changes)));
-                }
-                Action::Dial { node_id, address } => self.dial_peer(node_id, address),
-                Action::Close(link_id) => self.links.close_link(link_id),
-                Action::LogRequest { request_id, duration, cause } => {
-                    // The debug form escapes text that a peer chose.
-                    tracing::warn!(%request_id, ?duration, ?cause, "slow or failed request");
-                }
-                Action::Exit => self.is_stopping = true,
+            if action.is_release() {
+                self.releases.push_output(self.services.audit.count_recorded_releases(), action);
+            } else {
+                self.execute_action(action);
             }
+        }
+    }
+
+    /// Passes this turn's events to the audit thread, and executes the releases that need not wait.
+    fn execute_releases(&mut self, now: Instant) {
+        let audit = &mut self.services.audit;
+        audit.submit_events();
+        let (recorded_count, written_count) =
+            (audit.count_recorded_releases(), audit.count_written_releases());
+        while let Some(action) = self.releases.pop_output(recorded_count, written_count, now) {
+            self.execute_action(action);
+        }
+    }
+
+    fn execute_action(&mut self, action: Action) {
+        match action {
+            Action::Send { link_id, frame } => self.links.send_frame(link_id, &frame),
+            Action::Compute(job) if job.needs_worker => self.scheduler.submit_signing_job(job),
+            Action::Compute(job) => self.scheduler.add_job(job.priority, job),
+            Action::Respond { handle, result } => self.requests.add_result(handle, result),
+            Action::Audit(event) => self.record_event(event),
+            Action::PersistKey { write_id, key_id, entry } => {
+                self.writes.push((write_id, Write::Key(key_id, entry)));
+            }
+            Action::PersistCluster { write_id, changes } => {
+                self.writes.push((write_id, Write::Cluster(changes)));
+            }
+            Action::Dial { node_id, address } => self.dial_peer(node_id, address),
+            Action::Close(link_id) => self.links.close_link(link_id),
+            Action::LogRequest { request_id, duration, cause } => {
+                // The debug form escapes text that a peer chose.
+                tracing::warn!(%request_id, ?duration, ?cause, "slow or failed request");
+            }
+            Action::Exit => self.is_stopping = true,
         }
     }
 
@@ -317,6 +346,7 @@ impl Driver {
 
     fn flush_outputs(&mut self, now: Instant) {
         loop {
+            self.execute_releases(now);
             let mut failures =
                 self.links.flush_links(now, |priority| self.pacer.get_write_interval(priority));
             if failures.is_empty() {

@@ -52,6 +52,16 @@ pub enum SignMessage {
 }
 
 impl SignMessage {
+    /// Returns whether this carries the sender's part of a signature.
+    pub(crate) fn is_release(&self) -> bool {
+        matches!(
+            self,
+            Self::FrostShare { .. }
+                | Self::EcdsaFragment { .. }
+                | Self::FiveHolder(FiveHolderMessage::Fragment { .. })
+        )
+    }
+
     /// Returns the scheduling class of the message's frame.
     pub(crate) fn get_priority(&self) -> Priority {
         match self {

@@ -30,13 +30,14 @@ impl FileCopy {
         &self.tail[offset - self.tail_offset..]
     }
 
-    /// Compresses a long tail, which must be synced. After an error the tail stays as it is.
-    pub(super) fn compress_tail(&mut self) {
-        if self.tail.len() >= CHUNK_BYTES
-            && let Ok(chunk) = zstd::encode_all(&self.tail[..], COMPRESSION_LEVEL)
+    /// Compresses a long tail up to the file's `synced_length`. After an error the tail stays as it is.
+    pub(super) fn compress_tail(&mut self, synced_length: usize) {
+        let length = synced_length - self.tail_offset;
+        if length >= CHUNK_BYTES
+            && let Ok(chunk) = zstd::encode_all(&self.tail[..length], COMPRESSION_LEVEL)
         {
             self.compressed_chunks.push(chunk.into());
-            self.tail_offset += std::mem::take(&mut self.tail).len();
+            (self.tail_offset, self.tail) = (synced_length, self.tail[length..].to_vec());
         }
     }
 

@@ -119,14 +119,41 @@ impl AuditLog {
 
     /// Signs all earlier lines and makes them durable. Does nothing if no line is unsigned.
     pub fn write_checkpoint(&mut self) -> Result<(), StoreError> {
+        self.append_checkpoint(OpenFile::sync_lines)
+    }
+
+    /// Like [`Self::write_checkpoint`], but syncs on another thread, so that appending need not wait.
+    pub fn start_checkpoint(&mut self) -> Result<(), StoreError> {
+        self.append_checkpoint(OpenFile::start_sync)
+    }
+
+    /// Returns whether the sync of [`Self::start_checkpoint`] is still running.
+    pub fn is_syncing(&self) -> bool {
+        self.current_file.is_syncing()
+    }
+
+    /// Returns the error of that sync once it has failed. The next checkpoint repeats it.
+    pub fn poll_sync(&mut self) -> Result<(), StoreError> {
+        if self.is_syncing() { Ok(()) } else { self.finish_sync() }
+    }
+
+    fn finish_sync(&mut self) -> Result<(), StoreError> {
+        self.current_file.finish_sync().inspect_err(|_| self.has_unsigned_lines = true)
+    }
+
+    fn append_checkpoint(
+        &mut self,
+        sync_lines: fn(&mut OpenFile) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
         self.restore_changed_file()?;
+        self.finish_sync()?;
         if self.has_unsigned_lines {
             let time_ms = get_time_ms();
             let message = self.current_file.head.encode_checkpoint_message(time_ms);
             let signature = (self.signer.sign_message)(&message);
             let body = CheckpointBody { time_ms, public_key: self.signer.public_key, signature };
             self.current_file.append_lines(CHECKPOINT_KIND, [&*encode_body(&body)])?;
-            self.current_file.sync_lines()?;
+            sync_lines(&mut self.current_file)?;
             self.has_unsigned_lines = false;
         }
         Ok(())

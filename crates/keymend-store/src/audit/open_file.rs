@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{self, ErrorKind, Read};
 use std::path::Path;
+use std::thread::{self, JoinHandle};
 
 use super::AuditFile;
 use super::file_copy::FileCopy;
@@ -25,6 +26,8 @@ pub(super) struct OpenFile {
     written_length: usize,
     /// Whether the file may end with bytes of a failed or torn write.
     needs_truncation: bool,
+    /// The thread of [`Self::start_sync`], which returns the length that it has synced.
+    sync_thread: Option<JoinHandle<io::Result<usize>>>,
 }
 
 impl OpenFile {
@@ -85,6 +88,7 @@ impl OpenFile {
             written_length: content.len(),
             content: FileCopy::new(content),
             needs_truncation: false,
+            sync_thread: None,
         })
     }
 
@@ -98,6 +102,7 @@ impl OpenFile {
         let stamp =
             write_atomically(path, &self.content.restore_content().add_context("restore", path)?)?;
         self.file = open_watched_file(path, Some(stamp))?;
+        self.sync_thread = None;
         (self.synced_length, self.written_length) =
             (self.content.get_length(), self.content.get_length());
         self.needs_truncation = false;
@@ -145,7 +150,32 @@ impl OpenFile {
         self.file.sync_writes().add_context("sync", &self.name.plain_path)?;
         (self.synced_length, self.written_length) =
             (self.content.get_length(), self.content.get_length());
-        self.content.compress_tail();
+        self.content.compress_tail(self.synced_length);
+        Ok(())
+    }
+
+    /// Syncs the written lines on a new thread. [`Self::finish_sync`] must precede the next sync.
+    pub(super) fn start_sync(&mut self) -> Result<(), StoreError> {
+        let (path, length) = (&self.name.plain_path, self.written_length);
+        let file = fs::File::open(path).add_context("open", path)?;
+        let builder = thread::Builder::new().name("audit-sync".into());
+        let thread = builder.spawn(move || file.sync_writes().map(|()| length));
+        self.sync_thread = Some(thread.add_context("sync", path)?);
+        Ok(())
+    }
+
+    pub(super) fn is_syncing(&self) -> bool {
+        self.sync_thread.as_ref().is_some_and(|thread| !thread.is_finished())
+    }
+
+    /// Waits for the thread of [`Self::start_sync`], if there is one.
+    pub(super) fn finish_sync(&mut self) -> Result<(), StoreError> {
+        if let Some(thread) = self.sync_thread.take() {
+            self.synced_length = (thread.join().expect("a sync does not panic"))
+                .inspect_err(|_| self.written_length = self.synced_length)
+                .add_context("sync", &self.name.plain_path)?;
+            self.content.compress_tail(self.synced_length);
+        }
         Ok(())
     }
 }

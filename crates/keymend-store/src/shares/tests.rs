@@ -2,6 +2,7 @@
 
 mod combined_faults;
 mod hidden_records;
+mod torn_writes;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -4,6 +4,7 @@
 
 mod approval;
 mod arithmetic;
+mod audit_faults;
 mod backup;
 mod control;
 mod creation_faults;

@@ -32,8 +32,8 @@ use crate::driver::{Event, EventSender};
 use crate::metrics::Metrics;
 use crate::{Config, NodeError};
 
-/// How long events accumulate before one write. The event loop wakes no thread during that time.
-const BATCH_DELAY: Duration = Duration::from_millis(50);
+/// The time between two attempts of a failing write.
+const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A checkpoint makes the log durable after this time or [`CHECKPOINT_BYTES`].
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 const CHECKPOINT_BYTES: usize = 2 << 20;
@@ -42,7 +42,9 @@ const MAX_PENDING_AGE: Duration = Duration::from_secs(3);
 
 /// Sends events to the audit thread. Dropping it waits for a final checkpoint.
 pub(crate) struct AuditWriter {
-    sender: Sender<TimedEvent>,
+    unsubmitted_events: Vec<TimedEvent>,
+    recorded_release_count: u64,
+    sender: Sender<Vec<TimedEvent>>,
     _thread: JoinGuard,
     health: HealthGuard,
     _archiver: Archiver,
@@ -51,6 +53,7 @@ pub(crate) struct AuditWriter {
 #[derive(Default)]
 struct Health {
     backlog: BacklogCounts,
+    written_release_count: AtomicU64,
     free_bytes: AtomicU64,
     /// Whether the last write failed.
     is_failing: AtomicBool,
@@ -79,6 +82,7 @@ struct TimedEvent {
 
 struct Line {
     reservation: Reservation,
+    is_release: bool,
     bytes: Vec<u8>,
 }
 
@@ -127,16 +131,41 @@ impl AuditWriter {
         };
         let (sender, receiver) = mpsc::channel();
         let _thread = JoinGuard::spawn_thread("audit", move || thread.run_loop(&receiver))?;
-        Ok(Self { sender, _thread, health: HealthGuard(health), _archiver })
+        Ok(Self {
+            unsubmitted_events: Vec::new(),
+            recorded_release_count: 0,
+            sender,
+            _thread,
+            health: HealthGuard(health),
+            _archiver,
+        })
     }
 
-    /// Queues `event`, which happened `time_ms` after the Unix epoch.
-    pub fn record_event(&self, time_ms: u64, event: AuditEvent) {
+    /// Queues `event`, which happened `time_ms` after the Unix epoch, for [`Self::submit_events`].
+    pub fn record_event(&mut self, time_ms: u64, event: AuditEvent) {
         if !self.health.0.backlog.admit_event(&event) {
             return;
         }
-        let result = self.sender.send(TimedEvent { queued_at: Instant::now(), time_ms, event });
-        assert!(result.is_ok(), "the audit thread runs until its sender is dropped");
+        self.recorded_release_count += u64::from(event.is_release());
+        self.unsubmitted_events.push(TimedEvent { queued_at: Instant::now(), time_ms, event });
+    }
+
+    /// Makes the thread write the queued events.
+    pub fn submit_events(&mut self) {
+        if !self.unsubmitted_events.is_empty() {
+            let result = self.sender.send(std::mem::take(&mut self.unsubmitted_events));
+            assert!(result.is_ok(), "the audit thread runs until its sender is dropped");
+        }
+    }
+
+    /// Counts the admitted events for which [`AuditEvent::is_release`] holds.
+    pub fn count_recorded_releases(&self) -> u64 {
+        self.recorded_release_count
+    }
+
+    /// Counts those of them that the file has. Each increase sends [`Event::ReleasesLogged`].
+    pub fn count_written_releases(&self) -> u64 {
+        self.health.0.written_release_count.load(Relaxed)
     }
 
     /// Makes the thread write and sync within a second, so that an idle log finds a faulty volume.
@@ -168,6 +197,12 @@ impl AsRef<[u8]> for Line {
     }
 }
 
+impl Drop for AuditWriter {
+    fn drop(&mut self) {
+        self.submit_events();
+    }
+}
+
 impl Drop for HealthGuard {
     fn drop(&mut self) {
         let event_count = self.0.backlog.count_unwritten_events();
@@ -178,18 +213,21 @@ impl Drop for HealthGuard {
 }
 
 impl AuditThread {
-    fn run_loop(mut self, receiver: &Receiver<TimedEvent>) {
+    fn run_loop(mut self, receiver: &Receiver<Vec<TimedEvent>>) {
         let (mut timeout, mut has_failed) = (Duration::ZERO, false);
         loop {
-            let first_event = receiver.recv_timeout(timeout);
-            let is_final = matches!(first_event, Err(RecvTimeoutError::Disconnected));
-            let since = first_event.as_ref().map_or(Instant::now(), |event| event.queued_at);
-            *self.health.pending_since.lock() = Some(since);
-            if let Ok(first_event) = first_event {
-                thread::sleep(BATCH_DELAY);
-                let events = [first_event].into_iter().chain(receiver.try_iter());
+            let first_batch = receiver.recv_timeout(timeout);
+            let is_final = matches!(first_batch, Err(RecvTimeoutError::Disconnected));
+            let since = first_batch.as_ref().map_or(Instant::now(), |batch| batch[0].queued_at);
+            self.set_pending_since(Some(since));
+            if let Ok(first_batch) = first_batch {
+                if has_failed {
+                    thread::sleep(RETRY_DELAY);
+                }
+                let events = first_batch.into_iter().chain(receiver.try_iter().flatten());
                 self.unwritten_lines.extend(events.map(|timed| Line {
                     reservation: Reservation::from_event(&timed.event),
+                    is_release: timed.event.is_release(),
                     bytes: encode_event(&timed),
                 }));
             }
@@ -210,12 +248,18 @@ impl AuditThread {
                 result.is_err_and(|error| self.log.is_none() || is_volume_full(&error));
             self.health.lacks_space.store(lacks_space, Relaxed);
             self.health.is_failing.store(has_failed, Relaxed);
-            *self.health.pending_since.lock() = None;
+            self.set_pending_since(None);
             if is_final {
                 return;
             }
-            timeout = if has_failed { BATCH_DELAY } else { CHECKPOINT_INTERVAL / 5 };
+            timeout = if has_failed { RETRY_DELAY } else { CHECKPOINT_INTERVAL / 5 };
         }
+    }
+
+    fn set_pending_since(&self, since: Option<Instant>) {
+        let is_syncing = self.log.as_ref().is_some_and(AuditLog::is_syncing);
+        let sync_start = is_syncing.then_some(self.last_checkpoint);
+        *self.health.pending_since.lock() = since.into_iter().chain(sync_start).min();
     }
 
     fn update_capacity(&mut self, has_failed: bool) {
@@ -248,6 +292,11 @@ impl AuditThread {
         self.health.open_sequence.store(log.get_open_sequence(), Relaxed);
         log.append_events(&self.unwritten_lines)?;
         let written_lines = std::mem::take(&mut self.unwritten_lines);
+        let release_count = written_lines.iter().filter(|line| line.is_release).count();
+        if release_count > 0 {
+            self.health.written_release_count.fetch_add(release_count as u64, Relaxed);
+            self.events.send_event(Event::ReleasesLogged);
+        }
         written_lines.iter().for_each(|line| self.health.backlog.release_event(line.reservation));
         let byte_count = written_lines.iter().map(|line| line.bytes.len()).sum::<usize>();
         self.unsynced_byte_count += byte_count;
@@ -262,11 +311,11 @@ impl AuditThread {
         if self.health.needs_probe.swap(false, Relaxed) {
             log.write_probe()?;
         }
-        if needs_checkpoint
-            || self.unsynced_byte_count >= CHECKPOINT_BYTES
-            || self.last_checkpoint.elapsed() >= CHECKPOINT_INTERVAL
-        {
-            log.write_checkpoint()?;
+        log.poll_sync()?;
+        let is_due = self.unsynced_byte_count >= CHECKPOINT_BYTES
+            || self.last_checkpoint.elapsed() >= CHECKPOINT_INTERVAL;
+        if needs_checkpoint || (is_due && !log.is_syncing()) {
+            if needs_checkpoint { log.write_checkpoint() } else { log.start_checkpoint() }?;
             (self.unsynced_byte_count, self.last_checkpoint) = (0, Instant::now());
         }
         log.check_writable()
