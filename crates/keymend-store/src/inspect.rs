@@ -100,7 +100,10 @@ impl DirectoryReader {
                         let sealed = header.get_sealed_message(scanner.read_blocks(extent)?);
                         (header, self.cipher.decrypt_unauthenticated(sealed), false)
                     }
-                    ExtentContent::Damaged(None) | ExtentContent::Zeros | ExtentContent::Free => {
+                    ExtentContent::Damaged(None)
+                    | ExtentContent::Zeros
+                    | ExtentContent::Free
+                    | ExtentContent::Remnant => {
                         return Ok(());
                     }
                 };

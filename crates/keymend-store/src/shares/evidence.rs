@@ -66,6 +66,8 @@ pub(super) enum Content {
     Record(RecordKey),
     /// An intact record of the share file that is newer than what was loaded for its key.
     UnloadedRecord,
+    /// See [`ExtentContent::Remnant`].
+    Remnant,
     Unidentified,
     ForeignFile,
     InaccessibleFile,
@@ -78,7 +80,8 @@ impl Evidence {
 
     /// A complete recovery proves nothing: no peer lists a key that all its holders misread.
     pub(super) fn is_superseded(&self, replaced_keys: &BTreeSet<RecordKey>) -> bool {
-        self.get_key().is_some_and(|key| replaced_keys.contains(&key))
+        self.content == Content::Remnant
+            || self.get_key().is_some_and(|key| replaced_keys.contains(&key))
     }
 }
 
@@ -111,7 +114,7 @@ impl ShareStore {
             match evidence.content {
                 Content::Record(_) => report.unreplaced_record_count += 1,
                 Content::UnloadedRecord => report.unloaded_record_count += 1,
-                Content::Unidentified => report.unidentified_run_count += 1,
+                Content::Unidentified | Content::Remnant => report.unidentified_run_count += 1,
                 Content::ForeignFile => report.foreign_file_count += 1,
                 Content::InaccessibleFile => report.inaccessible_file_count += 1,
             }
@@ -185,11 +188,16 @@ impl SlotFile {
         for &first_block in &self.quarantine {
             append_extent(&mut runs, Extent { first_block, block_count: 1 });
         }
-        for run in runs {
-            self.file.evict_cache(run.get_byte_range());
+        for mut run in runs {
+            // Only the free block before it identifies a remnant.
+            if self.free_space.find_extent(run.first_block - 1).is_some() {
+                run = Extent { first_block: run.first_block - 1, block_count: run.block_count + 1 };
+            }
+            self.file.evict_cache(run.align_outward().get_byte_range());
             let scanner = Scanner::new(&*self.file, &self.cipher, run.get_blocks());
             items.extend(identify_blocks(scanner, classify_record)?);
         }
+        items.retain(|(extent, _)| self.quarantine.range(extent.get_blocks()).next().is_some());
         let evidence = items.into_iter().map(|(extent, content)| Evidence {
             location: Location::Blocks(extent),
             content: content.unwrap_or(Content::Unidentified),
@@ -236,6 +244,7 @@ fn identify_blocks(
                 damaged_record_end = extent.first_block + header.count_blocks();
                 items.push((extent, Some(Content::Record(header.key))));
             }
+            ExtentContent::Remnant => items.push((extent, Some(Content::Remnant))),
             ExtentContent::Damaged(None) | ExtentContent::Zeros | ExtentContent::Free => {
                 let is_empty = matches!(content, ExtentContent::Free);
                 let content = (!is_empty).then_some(Content::Unidentified);

@@ -25,6 +25,8 @@ impl SlotFile {
             damage_counter.observe_content(&content);
             if let ExtentContent::Damaged(Some(header)) = &content {
                 damaged_record_end = extent.first_block + header.count_blocks();
+            } else if let ExtentContent::Remnant = content {
+                damaged_record_end = extent.get_end_block();
             }
             let header = match content {
                 ExtentContent::Record(header, _) => header,
@@ -37,7 +39,7 @@ impl SlotFile {
                     self.zeroed_space.release_extent(extent);
                     continue;
                 }
-                ExtentContent::Damaged(_) | ExtentContent::Zeros => {
+                ExtentContent::Damaged(_) | ExtentContent::Remnant | ExtentContent::Zeros => {
                     damaged_extents.push(extent);
                     continue;
                 }

@@ -67,6 +67,6 @@ pub(super) fn find_misread_extent(extent: Extent, content: &ExtentContent) -> Op
             Some(Extent { block_count: header.count_blocks(), ..extent })
         }
         ExtentContent::Damaged(None) => Some(extent),
-        ExtentContent::Zeros | ExtentContent::Free => None,
+        ExtentContent::Zeros | ExtentContent::Free | ExtentContent::Remnant => None,
     }
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use rustix::io::Errno;
 use zeroize::Zeroizing;
 
-use super::extent::{BLOCK_SIZE, Extent, FREE_BLOCK, get_block_offset};
+use super::extent::{BLOCK_SIZE, Extent, FREE_BLOCK, PAGE_BLOCK_COUNT, get_block_offset};
 use super::record::RecordHeader;
 use crate::cipher::Cipher;
 use crate::file::StorageFile;
@@ -21,6 +21,9 @@ pub(crate) enum ExtentContent {
     Record(RecordHeader, Zeroizing<Vec<u8>>),
     /// One [`FREE_BLOCK`].
     Free,
+    /// One block without a record header that follows free blocks of its page. Records fill a page from
+    /// its start and are erased together, so this is left by an interrupted write or erasure.
+    Remnant,
     /// One block of zeros.
     Zeros,
     /// One other block, with the unauthenticated record header that it starts with, if any.
@@ -33,12 +36,21 @@ pub(crate) struct Scanner<'a> {
     remaining_blocks: Range<u32>,
     buffer: Vec<u8>,
     buffered_blocks: Range<u32>,
+    /// The block after the last one that was free or a remnant.
+    free_end_block: u32,
 }
 
 impl<'a> Scanner<'a> {
     /// Prepares a scan of the extents that start in `blocks`.
     pub(super) fn new(file: &'a dyn StorageFile, cipher: &'a Cipher, blocks: Range<u32>) -> Self {
-        Self { file, cipher, remaining_blocks: blocks, buffer: Vec::new(), buffered_blocks: 0..0 }
+        Self {
+            file,
+            cipher,
+            remaining_blocks: blocks,
+            buffer: Vec::new(),
+            buffered_blocks: 0..0,
+            free_end_block: 0,
+        }
     }
 
     /// Prepares a scan of all the records in `file`.
@@ -64,10 +76,15 @@ impl<'a> Scanner<'a> {
         }
         let first_block = self.get_position();
         let mut extent = Extent { first_block, block_count: 1 };
+        // No record is written to the first page.
+        let follows_free_block = first_block > PAGE_BLOCK_COUNT
+            && first_block == self.free_end_block
+            && !first_block.is_multiple_of(PAGE_BLOCK_COUNT);
         let block = self.read_blocks(extent)?;
         let content = match RecordHeader::decode(block) {
             None if block == FREE_BLOCK => ExtentContent::Free,
             None if block == [0; BLOCK_SIZE] => ExtentContent::Zeros,
+            None if follows_free_block => ExtentContent::Remnant,
             None => ExtentContent::Damaged(None),
             Some(header) => {
                 let record_extent = Extent { first_block, block_count: header.count_blocks() };
@@ -82,6 +99,9 @@ impl<'a> Scanner<'a> {
             }
         };
         self.remaining_blocks.start = extent.get_end_block();
+        if matches!(content, ExtentContent::Free | ExtentContent::Remnant) {
+            self.free_end_block = extent.get_end_block();
+        }
         Ok(Some((extent, content)))
     }
 
@@ -134,9 +154,10 @@ pub(crate) struct DamageCounter {
 
 impl DamageCounter {
     pub(crate) fn observe_content(&mut self, content: &ExtentContent) {
-        if let ExtentContent::Damaged(header) = content {
-            self.record_count += usize::from(header.is_some() || !self.is_previous_block_damaged);
-        }
-        self.is_previous_block_damaged = matches!(content, ExtentContent::Damaged(_));
+        let is_damaged = matches!(content, ExtentContent::Damaged(_) | ExtentContent::Remnant);
+        let has_header = matches!(content, ExtentContent::Damaged(Some(_)));
+        self.record_count +=
+            usize::from(has_header || is_damaged && !self.is_previous_block_damaged);
+        self.is_previous_block_damaged = is_damaged;
     }
 }

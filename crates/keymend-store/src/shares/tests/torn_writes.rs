@@ -1,0 +1,57 @@
+//! D1, V5: what a power loss leaves of an erasure needs no operator.
+
+use super::*;
+
+/// Returns the device's bytes before and after the erasure of the second page, and the values.
+fn erase_one_page() -> ([Vec<u8>; 2], Values) {
+    let (file, mut store, mut values) = create_populated_store();
+    let batch = vec![([2; 40], Some(vec![9; 1440]))];
+    write_batch(&mut store, &batch).unwrap();
+    apply_batch(&mut values, &batch);
+    let state = file.lock_state();
+    ([state.durable_bytes.clone(), state.cached_bytes.clone()], values)
+}
+
+#[test]
+fn erasure_of_any_subset_of_sectors_leaves_no_damage() {
+    let ([before, after], expected_values) = erase_one_page();
+    for mask in 0..256 {
+        let mut bytes = before.clone();
+        for index in (0..8).filter(|index| mask >> index & 1 == 1) {
+            let range = (8 + index) * BLOCK_SIZE..(9 + index) * BLOCK_SIZE;
+            bytes[range.clone()].copy_from_slice(&after[range]);
+        }
+        let file = FaultyFile::from_bytes(bytes);
+        let (mut store, values, _) = open_store(&file);
+        assert_eq!(values, expected_values);
+        assert_eq!(erase_superseded_damage(&mut store), [], "mask {mask:08b}");
+        assert_erased(&file, &store);
+    }
+}
+
+#[test]
+fn damaged_header_after_the_free_end_of_another_page_is_retained() {
+    let (file, mut store, _) = create_populated_store();
+    write_batch(&mut store, &vec![([7; 40], Some(vec![7; 928]))]).unwrap();
+    let offset = list_record_sectors(&store, 7).first().unwrap() * BLOCK_SIZE;
+    let mut bytes = file.lock_state().durable_bytes.clone();
+    assert_eq!(bytes[offset - BLOCK_SIZE..offset], FREE_BLOCK);
+    bytes[offset] ^= 1;
+    let (mut store, ..) = open_store(&FaultyFile::from_bytes(bytes));
+    assert_eq!(erase_superseded_damage(&mut store), [Content::Unidentified]);
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: a destroyed page is retained")]
+    fn erasure_that_destroys_its_page_leaves_no_damage() {
+        let ([mut bytes, _], expected_values) = erase_one_page();
+        bytes[8 * BLOCK_SIZE..16 * BLOCK_SIZE].fill(0xa5);
+        let (mut store, values, _) = open_store(&FaultyFile::from_bytes(bytes));
+        assert_eq!(values, expected_values);
+        let retained = erase_superseded_damage(&mut store);
+        assert!(retained.is_empty(), "known issue: a destroyed page is retained");
+    }
+}

@@ -1,0 +1,25 @@
+# A torn erasure kept the cluster unhealthy
+
+**Found by** a model tester.
+
+**Symptom.** A power loss persists the erasure of a record's first sector but not of its second. After the restart `cluster status` says
+"NOT healthy" and "its store retains 1 damaged items", until an operator runs `node erase-damage --accept-key-loss`. Replaced shares in that
+page stay readable meanwhile.
+
+**Cause.** The rest of the record names no key, so the store took it for a record with a damaged header, which may be the last copy of a
+share.
+
+**Fix.** Records fill a page from its start without a gap, and all are erased together. So no acknowledged record follows a free block of
+its page, and blocks without a header that do so in two reads are erased. The same holds for a torn write, and in set-aside files.
+
+**Cost.** If a device misreads only the first sector of a record as its earlier, free content, the node erases the rest. That equals a lost
+write, which peers repair.
+
+**Wrong guess.** The first version erased these blocks while loading, and also in the first page, to which no record is written.
+`corruption_at_every_offset_loses_only_its_record` failed, so the rule was narrowed.
+
+**Not fixed.** A page that the power loss destroys as a whole has the same bytes as a misread page of current records. So has the rest of a
+record of more than 4 KiB whose first page was erased. Telling them apart needs a durable list of the pages to be written, and so a new
+format. `known_issues::erasure_that_destroys_its_page_leaves_no_damage` shows it.
+
+**Tests.** `erasure_of_any_subset_of_sectors_leaves_no_damage` and `damaged_header_after_the_free_end_of_another_page_is_retained`.
