@@ -9,13 +9,14 @@ from pathlib import Path
 import node_checks
 import request_checks
 import service_checks
+import status_checks
 import store_checks
 from declared_faults import read_fault_events
 from history import Finding, History, read_history
 
 CHECKS: dict[str, Callable[[History], Iterator[Finding]]] = {
     name: function
-    for module in (request_checks, node_checks, store_checks, service_checks)
+    for module in (request_checks, status_checks, node_checks, store_checks, service_checks)
     for name, function in vars(module).items()
     if name.startswith("check_")
 }

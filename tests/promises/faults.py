@@ -7,6 +7,7 @@ import shutil
 import signal
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import pairwise
 from pathlib import Path
@@ -88,6 +89,22 @@ class FaultInjector:
             cluster.history.write_event("quorum_loss", node_ids=node_ids)
             for node_id in node_ids:
                 cluster.replace_node(node_id)
+        survivor_ids = [n for n in outcome["result"]["holders"] if n not in node_ids]
+        with cluster.record_fault("pause_survivors", survivor_ids):
+            for node_id in survivor_ids:
+                cluster.pause_node(node_id)
+            self._read_through_healthy_nodes(item["key_id"])
+            for node_id in survivor_ids:
+                cluster.resume_node(node_id)
+        with cluster.record_fault("kill_replacement", node_ids[:1]):
+            cluster.kill_node(node_ids[0])
+            self._read_through_healthy_nodes(item["key_id"])
+            cluster.start_node(node_ids[0])
+
+    def _read_through_healthy_nodes(self, key_id: str) -> None:
+        node_ids = set(self._cluster.node_ids) - self._cluster.faulty_node_ids
+        with ThreadPoolExecutor(len(node_ids)) as executor:
+            list(executor.map(partial(self._workload.read_statuses, key_ids=[key_id]), node_ids))
 
     def _run_fault(self, function: Callable[..., None], node_count: int) -> None:
         cluster = self._cluster
@@ -317,10 +334,11 @@ class FaultInjector:
         self._take_backup(node_id)
         start = time.time()
         cluster.approve_change("client", "revoke", name)
-        cluster.history.write_event("revocation", client=client.public_key)
+        cluster.history.write_event("revocation", start=start, client=client.public_key)
         cluster.approve_change("key", "schedule-destruction", destroyed_id, "--waiting-period=1s")
         cluster.approve_change("key", "disable", disabled_id)
         times = {"start": start, "confirmed": time.time()}
+        workload.read_statuses(node_id, [disabled_id, destroyed_id])
         time.sleep(1)
         cluster.approve_change("key", "destroy", destroyed_id)
         cluster.history.write_event("destruction", key_id=destroyed_id, **times)
@@ -328,6 +346,7 @@ class FaultInjector:
         self._send_probes(client, workload.keys[5:9], node_id)
         self._send_probes(workload.client, keys, node_id)
         cluster.wait_until_ready()
+        workload.read_statuses(node_id, [disabled_id, destroyed_id])
         times["released"] = time.time()
         cluster.approve_change("key", "enable", disabled_id)
         cluster.history.write_event("disabled", key_id=disabled_id, **times)

@@ -12,7 +12,6 @@ from history import HistoryWriter
 from recorder import read_client_key
 from service_faults import ServiceFaultInjector, erase_damage
 from share_archive import ShareArchive
-from starvation import StarvationDetector
 from workload import Workload, repeat_steps
 
 
@@ -36,11 +35,9 @@ def record_history(
             workload = Workload(client, seed, key_count)
             injector = FaultInjector(cluster, workload, seed)
             service_injector = ServiceFaultInjector(cluster, workload, seed)
-            detector = StarvationDetector(cluster)
             archive = ShareArchive(output_directory)
             archive.copy_new_records()
-            samplers = [(detector.sample_delays, 0.5), (archive.copy_new_records, 1.0)]
-            with repeat_steps([*workload.build_steps(), *samplers]):
+            with repeat_steps([*workload.build_steps(), (archive.copy_new_records, 1.0)]):
                 if old_binary:
                     injector.upgrade_nodes(binary)
                 for _ in range(round_count):

@@ -11,13 +11,6 @@ from history import Finding, History, Json, Operation
 from signatures import verify_signature
 
 KEY_OPERATIONS = ("create", "refresh", "get")
-# A coordinator gives up after this duration (docs/signing.md).
-SIGNING_TIMEOUT_S = 2
-# S6 allows `overloaded`, which a shared machine causes at any request rate, but not for most items.
-MAX_OVERLOADED_FRACTION = 0.05
-MAX_OVERLOADED_FRACTION_IN_FAULT = 0.5
-# A fault with fewer items counts only toward the whole run.
-MIN_FAULT_ITEM_COUNT = 50
 
 
 def compute_seed(operation: Operation) -> str:
@@ -29,19 +22,6 @@ def get_faulty_nodes(faults: list[Json], event: Json) -> set[int]:
     """Return the nodes that were faulty at any time during `event`."""
     overlapping = (f for f in faults if f["start"] <= event["end"] and event["start"] <= f["end"])
     return {node_id for fault in overlapping for node_id in fault["node_ids"]}
-
-
-def get_starved_nodes(history: History, event: Json) -> set[int]:
-    """If `event` reached SIGNING_TIMEOUT_S, return the nodes that lacked a CPU for half of it."""
-    delays_s: dict[int, float] = defaultdict(float)
-    if event["end"] - event["start"] >= SIGNING_TIMEOUT_S:
-        for sample in history.get_events("starvation"):
-            if (
-                sample["start"] - sample["delay_s"] < event["end"]
-                and event["start"] < sample["end"]
-            ):
-                delays_s[sample["node_id"]] += sample["delay_s"]
-    return {node_id for node_id, delay_s in delays_s.items() if delay_s > SIGNING_TIMEOUT_S / 2}
 
 
 def has_lost_quorum(losses: list[Json], holders: Iterable[int], event: Json) -> bool:
@@ -154,7 +134,7 @@ def list_operations_with_quorum(history: History) -> Iterator[Operation]:
         event, key_id = operation.event, operation.item["key_id"]
         if "remaining_ms" in event.get("hint", ""):
             continue  # The client has set a short deadline; see check_bulk_requests.
-        faulty_nodes = get_faulty_nodes(faults, event) | get_starved_nodes(history, event)
+        faulty_nodes = get_faulty_nodes(faults, event)
         holder_sets = [set(select_holders(key_id, n)) for n in sorted(state.layouts)]
         has_quorum = not has_lost_quorum(losses, holder_sets[-1], event) and all(
             len(holders - faulty_nodes) >= 3 for holders in holder_sets
@@ -164,45 +144,14 @@ def list_operations_with_quorum(history: History) -> Iterator[Operation]:
 
 
 def check_availability(history: History) -> Iterator[Finding]:
-    """P4: with 3 healthy holders, a healthy entry node signs and looks up without any retry."""
-    for event, item, _, error_code in list_operations_with_quorum(history):
-        if error_code != "overloaded":
-            yield Finding(error_code is None, (error_code, event["node_id"], item["request_id"]))
+    """P4: with 3 healthy holders, a healthy entry node signs and looks up without any retry.
 
-
-def check_overload(history: History) -> Iterator[Finding]:
-    """P4, S6: few items with a quorum get `overloaded`, in the whole run and during each fault."""
+    S6: only a client that overloads the cluster may get `overloaded`.
+    """
     bulk_clients = {event["client"] for event in history.get_events("overload")}
-    operations = [
-        o for o in list_operations_with_quorum(history) if o.event["client"] not in bulk_clients
-    ]
-    periods = [("the run", operations, MAX_OVERLOADED_FRACTION)] if operations else []
-    for fault in history.get_events("fault"):
-        during = [o for o in operations if fault["start"] <= o.event["start"] <= fault["end"]]
-        if len(during) >= MIN_FAULT_ITEM_COUNT:
-            periods.append((fault["name"], during, MAX_OVERLOADED_FRACTION_IN_FAULT))
-    for name, selected, max_fraction in periods:
-        refused_count = sum(operation.error_code == "overloaded" for operation in selected)
-        is_valid = refused_count <= max_fraction * len(selected)
-        yield Finding(is_valid, f"{refused_count} of {len(selected)} items during {name}")
-
-
-def check_errors(history: History) -> Iterator[Finding]:
-    """P6, S7: no healthy node times out, and no node denies a confirmed key or a valid request."""
-    state = ClusterState(history)
-    faults, losses = history.get_events("fault"), history.get_events("quorum_loss")
-    expected_codes = {None, "unavailable", "overloaded", "version_conflict", "creation_conflict"}
-    operations = get_authorized_operations(history, "sign", *KEY_OPERATIONS)
-    outcomes = [(o.event, o.error_code, o.item) for o in operations]
-    outcomes += [(e, e["error"]["code"], e) for e in history.get_events("page_error")]
-    for event, error_code, subject in outcomes:
-        is_valid = error_code in expected_codes
-        if error_code in ("timeout", "connection"):
-            is_valid = event["node_id"] in get_faulty_nodes(faults, event)
-        elif error_code == "key_unrecoverable" and "key_id" in subject:
-            holders = state.select_holders(subject["key_id"], max(state.layouts))
-            is_valid = has_lost_quorum(losses, holders, event)
-        yield Finding(is_valid, (error_code, event["node_id"], subject))
+    for event, item, _, error_code in list_operations_with_quorum(history):
+        if error_code != "overloaded" or event["client"] not in bulk_clients:
+            yield Finding(error_code is None, (error_code, event["node_id"], item["request_id"]))
 
 
 def check_listings(history: History) -> Iterator[Finding]:

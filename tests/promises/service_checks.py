@@ -6,14 +6,14 @@ from collections.abc import Iterator
 
 from encoding import hash_item
 from history import Finding, History, Json
-from request_checks import get_authorized_operations, get_starved_nodes
+from request_checks import get_authorized_operations
+from status_checks import RETRYABLE_CODES
 from store_checks import read_content
 
 # The default of `shutdown_delay_s`.
 SHUTDOWN_DELAY_S = 7
 # The time that a signal or a new connection may take to reach the node.
 DELIVERY_TIMEOUT_S = 2
-RETRYABLE_CODES = ("overloaded", "unavailable", "version_conflict")
 
 
 def check_shutdowns(history: History) -> Iterator[Finding]:
@@ -27,7 +27,7 @@ def check_shutdowns(history: History) -> Iterator[Finding]:
                 yield Finding(not is_ready, ("/readyz", node_id, probe_time))
         for event, item, _, error_code in operations:
             is_serving = 0 < event["start"] - start < SHUTDOWN_DELAY_S - DELIVERY_TIMEOUT_S
-            if event["node_id"] == node_id and is_serving and not get_starved_nodes(history, event):
+            if event["node_id"] == node_id and is_serving:
                 yield Finding(error_code in (None, "overloaded"), (error_code, node_id, item))
 
 

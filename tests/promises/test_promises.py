@@ -12,7 +12,6 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from history import read_history
 from node_checks import list_final_keys
 from record import record_history
-from request_checks import list_operations_with_quorum
 from store_reader import list_unerased_keys
 
 KEYMEND_BINARY = Path(os.environ["KEYMEND_BINARY"])
@@ -118,28 +117,61 @@ def refuse_final_refresh(history, patch):
 @register_falsifier("check_availability")
 def refuse_key_with_quorum(history, patch):
     operation = history.get_final_phase().get_successes("sign")[0]
-    patch.setitem(operation.event, "start", operation.event["end"])
     replace_outcome(patch, operation, {"error": {"code": "unavailable"}})
 
 
-def refuse_as_overloaded(patch, events):
-    for event in events:
-        patch.setitem(event, "outcomes", [{"error": {"code": "overloaded"}}] * len(event["items"]))
+@register_falsifier("check_availability")
+def refuse_one_signature_as_overloaded(history, patch):
+    operation = history.get_final_phase().get_successes("sign")[0]
+    replace_outcome(patch, operation, {"error": {"code": "overloaded"}})
 
 
-@register_falsifier("check_overload")
-def refuse_every_fifth_signature(history, patch):
-    refuse_as_overloaded(patch, history.get_events("sign")[::5])
+def replace_read_status(history, patch, status, false_status):
+    for operation in history.get_successes("get"):
+        if operation.result["status"] == status:
+            patch.setitem(operation.result, "status", false_status)
 
 
-@register_falsifier("check_overload")
-def refuse_everything_during_one_fault(history, patch):
-    events = [operation.event for operation in list_operations_with_quorum(history)]
-    periods = (
-        [event for event in events if fault["start"] <= event["start"] <= fault["end"]]
-        for fault in history.get_events("fault")
-    )
-    refuse_as_overloaded(patch, min((p for p in periods if len(p) >= 50), key=len))
+def replace_error_code(history, patch, kind, code, false_code):
+    operation = next(o for o in history.get_operations(kind) if o.error_code == code)
+    replace_outcome(patch, operation, {"error": {"code": false_code}})
+
+
+@register_falsifier("check_statuses")
+def read_lost_key_as_enabled(history, patch):
+    replace_read_status(history, patch, "unrecoverable", "enabled")
+
+
+@register_falsifier("check_statuses")
+def read_disabled_key_as_enabled(history, patch):
+    replace_read_status(history, patch, "disabled", "enabled")
+
+
+@register_falsifier("check_statuses")
+def omit_pending_destruction(history, patch):
+    replace_read_status(history, patch, "pending_destruction", "disabled")
+
+
+@register_falsifier("check_statuses")
+def list_intact_keys_as_unrecoverable(history, patch):
+    event = history.get_events("list")[-1]
+    patch.setitem(event, "statuses", ["unrecoverable"] * len(event["statuses"]))
+
+
+@register_falsifier("check_final_answers")
+def refuse_lost_key_retryably(history, patch):
+    final_phase = history.get_final_phase()
+    replace_error_code(final_phase, patch, "create", "key_unrecoverable", "unavailable")
+
+
+@register_falsifier("check_errors")
+def deny_disabled_key(history, patch):
+    replace_error_code(history, patch, "sign", "key_disabled", "key_not_found")
+
+
+@register_falsifier("check_errors")
+def refuse_enrolled_client(history, patch):
+    replace_error_code(history, patch, "sign", "key_unrecoverable", "unauthenticated")
 
 
 @register_falsifier("check_errors")

@@ -16,6 +16,8 @@ from recorder import Recorder, wait_until
 NAMESPACE = "promises"
 # V3: holders resume an interrupted settlement after at most 20 s.
 SETTLEMENT_TIMEOUT_S = 30
+# A node knows which shares its peers lack within about 4 s (docs/monitoring.md).
+INVENTORY_DELAY_S = 5
 BATCH_SIZE = 20
 # A function, and the delay in seconds between its calls.
 Step = tuple[Callable[[], object], float]
@@ -49,9 +51,18 @@ class Workload:
         self._refresh_requests: list[list[Json]] = []
         self._generator = random.Random(seed)
         self._listed_descriptors: dict[str, Json] = {}
-        for _ in range(key_count // BATCH_SIZE):
+        self._initial_creations = [
             self._create_keys(self._generator, self._choose_node(self._generator), BATCH_SIZE)
+            for _ in range(key_count // BATCH_SIZE)
+        ]
+        self._initial_keys = list(self.keys)
         self.inspect_nodes(self._endpoints.node_ids)
+
+    def read_statuses(self, node_id: int, key_ids: list[str]) -> None:
+        """List all keys, and read each of `key_ids`, through `node_id`."""
+        self._list_keys(node_id)
+        for key_id in key_ids:
+            self.client.send_items(node_id, "get", [{"key_id": key_id}])
 
     def inspect_nodes(self, node_ids: list[int]) -> None:
         for node_id in node_ids:
@@ -85,10 +96,11 @@ class Workload:
                 for s in statuses
             )
 
+        time.sleep(INVENTORY_DELAY_S)
         wait_until("idle cluster", is_idle)
         cluster_file = endpoints.send_request(endpoints.node_ids[0], "/v1/cluster")["result"]
         endpoints.history.write_event("idle", node_ids=endpoints.node_ids, **cluster_file)
-        self._list_keys(endpoints.node_ids[0])
+        self._use_initial_keys()
         descriptors = self._listed_descriptors | {k["key_id"]: k["descriptor"] for k in self.keys}
         keys = [{"key_id": key_id, "descriptor": value} for key_id, value in descriptors.items()]
         with ThreadPoolExecutor(4) as executor:
@@ -104,6 +116,17 @@ class Workload:
             for _ in range(2):
                 self.client.send_items(self._choose_node(generator), "refresh", [item])
         wait_until("idle cluster", is_idle)
+
+    def _use_initial_keys(self) -> None:
+        """List all keys. Read, sign with and create again each initial key, also a lost one."""
+        node_ids, generator = self._endpoints.node_ids, self._generator
+        for index, node_id in enumerate(node_ids):
+            if keys := self._initial_keys[index :: len(node_ids)]:
+                self.read_statuses(node_id, [key["key_id"] for key in keys])
+                items = [create_sign_item(generator, key) for key in keys]
+                self.client.send_items(node_id, "sign", items)
+        for items in self._initial_creations:
+            self.client.send_items(self._choose_node(generator), "create", items)
 
     def _are_keys_settled(self, key_ids: set[str]) -> bool:
         """V3: holders resume an interrupted settlement after a timeout, with no open session."""
@@ -137,7 +160,8 @@ class Workload:
         index = int(len(self.keys) ** generator.random()) - 1
         return self.keys[index if generator.random() < 0.7 else -1 - index]
 
-    def _create_keys(self, generator: random.Random, node_id: int, key_count: int) -> None:
+    def _create_keys(self, generator: random.Random, node_id: int, key_count: int) -> list[Json]:
+        """Return the items of the request."""
         items = [
             {
                 "request_id": generator.randbytes(16).hex(),
@@ -151,6 +175,7 @@ class Workload:
         outcomes += self.client.send_items(self._choose_node(generator), "create", items)
         keys = {o["result"]["key_id"]: o["result"] for o in outcomes if "result" in o}
         self.keys.extend(keys.values())
+        return items
 
     def _list_keys(self, node_id: int) -> None:
         """Record all listed key IDs, and the descriptors that no earlier listing had."""
@@ -162,6 +187,7 @@ class Workload:
                 start=start,
                 node_id=node_id,
                 key_ids=[key["key_id"] for key in keys],
+                statuses=[key["status"] for key in keys],
                 keys=[
                     {"key_id": key["key_id"], "descriptor": key["descriptor"]}
                     for key in keys
