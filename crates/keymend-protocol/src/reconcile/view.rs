@@ -14,6 +14,7 @@ use crate::flow::RequestStamp;
 use crate::key::{
     CertificateCheck, CertifiedRecord, HeldVersion, KeyEntry, RecordError, Stage, VersionId,
 };
+use crate::repair::MAX_REPAIR_TIMEOUT;
 use crate::schedule::TimerId;
 use crate::{Context, KeyId, NodeId};
 
@@ -150,7 +151,7 @@ impl Reconciler {
                 ReconcileMessage::Query { key_id, round, known: known.clone() },
             );
         }
-        let timeout = if awaited.is_empty() { Duration::ZERO } else { ANSWER_TIMEOUT };
+        let timeout = compute_query_timeout(context, &awaited);
         let timer = context.start_timer(timeout, RecoveryTimer::QueryTimeout(key_id));
         let query = Query { round, awaited, stamp: self.traffic.stamp_request(context), timer };
         self.set_task_phase(context, key_id, Phase::Querying(query));
@@ -285,8 +286,13 @@ impl Reconciler {
                 .unwrap_or(ANSWER_TIMEOUT / 4);
             // A round that is repeated needs the last holder's answer, so it waits longer.
             let round_count = self.tasks.get(&key_id).map_or(1, |task| task.round_count);
+            let max_timeout = if round_count > 1 {
+                compute_query_timeout(context, &awaited)
+            } else {
+                ANSWER_TIMEOUT
+            };
             let timer = context.start_timer(
-                ((LAST_ANSWER_TIMEOUT + round_trip) * round_count).min(ANSWER_TIMEOUT),
+                ((LAST_ANSWER_TIMEOUT + round_trip) * round_count).min(max_timeout),
                 RecoveryTimer::QueryTimeout(key_id),
             );
             if let Some(query) = self.find_query(&key_id) {
@@ -328,6 +334,15 @@ impl Reconciler {
         context.emit_event(Event::KeyStateChanged(key_id));
         self.advance_task(context, key_id);
     }
+}
+
+/// R11: returns the time within which all of `holders` should answer, also over distant links.
+fn compute_query_timeout(context: &Context, holders: &BTreeSet<NodeId>) -> Duration {
+    let timeouts = holders.iter().map(|holder| {
+        let round_trip = context.links.get_round_trip(*holder).unwrap_or_default();
+        (round_trip * 3 / 2).clamp(ANSWER_TIMEOUT, MAX_REPAIR_TIMEOUT)
+    });
+    timeouts.max().unwrap_or_default()
 }
 
 /// Returns the records of `entry` that have a certificate, its forwarding record included.

@@ -283,3 +283,23 @@ fn rebuild_finishes_after_its_link_drops_to_100_kbit_s() {
     cluster.run_for(400 * SECOND);
     assert_eq!(get_recovery(&cluster, SLOW_NODE).repaired, keys.len());
 }
+
+/// Only queries can show that a key is lost.
+#[test]
+fn recovery_ends_although_a_round_trip_exceeds_the_answer_timeout() {
+    for round_trip_ms in [700, 1000, 2000] {
+        for replaced_count in [1, 2, 3] {
+            let (mut cluster, keys) = start_with_shares(5, 20);
+            set_link_delays(&mut cluster, Duration::from_millis(round_trip_ms / 2));
+            (1..=replaced_count).for_each(|node_id| cluster.crash_node(NodeId(node_id)));
+            (1..=replaced_count).for_each(|node_id| cluster.replace_node(NodeId(node_id)));
+            cluster.run_for(120 * SECOND);
+            let recovery = get_recovery(&cluster, SLOW_NODE);
+            let count = if replaced_count < 3 { recovery.repaired } else { recovery.unrecoverable };
+            assert!(
+                recovery.is_complete && count == keys.len(),
+                "{round_trip_ms} ms: {recovery:?}"
+            );
+        }
+    }
+}
