@@ -358,6 +358,24 @@ tests:
               summary: "n3 restarts or stops answering repeatedly. Read its log."
               runbook: docs/runbook.md#a-node-is-down
 
+  - name: n1 starts 3 times within 45 s and n2 twice
+    interval: 15s
+    input_series:
+      - series: 'keymend_uptime_seconds{job="keymend", instance="n1"}'
+        values: 600+15x3 5 5 5+15x20
+      - series: 'keymend_start_time_seconds{job="keymend", instance="n1"}'
+        values: 1000x3 1655 1670 1685x20
+      - series: 'keymend_start_time_seconds{job="keymend", instance="n2"}'
+        values: 1000x3 1655 1670x21
+    alert_rule_test:
+      - alertname: KeymendNodeRestarting
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { job: keymend, severity: critical, instance: n1 }
+            exp_annotations:
+              summary: "n1 restarts or stops answering repeatedly. Read its log."
+              runbook: docs/runbook.md#a-node-is-down
+
   - name: a replacement waits for its approval, repairs, and stalls
     interval: 1m
     input_series:

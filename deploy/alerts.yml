@@ -60,9 +60,10 @@ groups:
           runbook: docs/runbook.md#a-disk-is-destroyed
 
       - alert: KeymendNodeRestarting
-        # Each start gives one minute of low uptime. The second term covers a process that few scrapes reach.
+        # The other terms cover starts without an earlier sample, and processes that no scrape reaches.
         expr: >-
-          count_over_time((keymend_uptime_seconds < 60)[15m:1m]) >= 3
+          changes(keymend_start_time_seconds[15m]) >= 3
+          or count_over_time((keymend_uptime_seconds < 60)[15m:1m]) >= 3
           or changes(up{job=~"keymend.*"}[15m]) >= 6
         labels: { severity: critical }
         annotations:

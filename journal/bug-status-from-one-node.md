@@ -10,6 +10,6 @@ ask the holders themselves.
 Signed answers of the holders would have kept one request per read. They need a new response format, and 3 signatures per read.
 
 **Cost.** A read is 3 requests, so the gateway's `Sign` with an alias is 4. A client that reaches only 2 nodes cannot read.
-The status in the result of a creation or refresh is still one node's word.
+Creations and refreshes have [their own fix](bug-status-of-a-dealing-from-one-node.md).
 
 **Test.** `two_nodes_cannot_decide_the_status_of_a_read`.

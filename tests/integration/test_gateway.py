@@ -204,6 +204,23 @@ def test_messages_of_a_wrong_length_are_refused(kms):
         assert error == "Validation"
 
 
+def test_cluster_signs_nothing_with_a_key_of_another_namespace(cluster, kms):
+    with cluster.create_client() as client:
+        key_id = client.create_key("other", "ecdsa-secp256k1").key_id
+    own_key_id = create_key(kms)
+    assert capture_sign_error(kms, key_id) == "NotFound"
+
+    def count_signers(key_id):
+        paths = cluster.directory.glob("node-*/data/audit/*.jsonl")
+        logs = (path.read_text().splitlines() for path in paths)
+        return sum(any('"signed"' in line and key_id in line for line in log) for log in logs)
+
+    # Any 3 logs with this later signature include one of any earlier 3 signers.
+    kms.sign(KeyId=own_key_id, Message=b"later", SigningAlgorithm=ECDSA)
+    wait_until(lambda: count_signers(own_key_id) >= 3)
+    assert count_signers(key_id) == 0
+
+
 def test_unusable_keys_are_refused(cluster, kms):
     with cluster.create_client() as client:
         taproot_key = client.create_key(NAMESPACE, "bip340")

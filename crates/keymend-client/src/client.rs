@@ -133,6 +133,11 @@ impl Client {
         Ok(Self::new(state, Some(key), ClientOptions { cluster_file, ..ClientOptions::default() }))
     }
 
+    /// Returns the key by which the cluster knows this client, unless it is anonymous.
+    pub fn get_public_key(&self) -> Option<PublicKey> {
+        self.shared.signing_key.as_ref().map(SigningKey::get_public_key)
+    }
+
     /// Merges the state of a connected node, and waits until the cluster file has it.
     ///
     /// A client does this in the background, so only a short-lived process needs to call it.
@@ -216,16 +221,18 @@ impl Client {
         let deadline = self.compute_deadline();
         let build_refresh = |key_id: &KeyId| build_item(Operation::RefreshKey(*key_id));
         let items = key_ids.iter().map(build_refresh).collect();
-        let mut results = self.execute_items(items, deadline).await;
+        let mut results = self.execute_dealings(items, deadline).await;
         for (result, key_id) in results.iter_mut().zip(&key_ids) {
             while let Err(Error::Refused(refusal)) = result
                 && refusal.code == ErrorCode::CreationConflict
             {
-                *result =
-                    self.execute_items(vec![build_refresh(key_id)], deadline).await.swap_remove(0);
+                *result = self
+                    .execute_dealings(vec![build_refresh(key_id)], deadline)
+                    .await
+                    .swap_remove(0);
             }
         }
-        results.into_iter().map(extract_key).collect()
+        results
     }
 
     pub(crate) async fn execute_operation(&self, operation: Operation) -> Result<Response> {

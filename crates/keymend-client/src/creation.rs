@@ -13,7 +13,6 @@ use keymend_types::{Namespace, NodeId, RequestId, Seed};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::batch::map_chunks;
-use crate::client::extract_key;
 use crate::cluster::View;
 use crate::endpoint::{Endpoint, Reachability};
 use crate::{Client, Error, Key, Result};
@@ -172,7 +171,7 @@ impl Client {
     ) -> Vec<Result<Key>> {
         let build_item = |request_id| Item { request_id, operation: operation.clone() };
         let items = request_ids.into_iter().map(build_item).collect();
-        self.execute_items(items, deadline).await.into_iter().map(extract_key).collect()
+        self.execute_dealings(items, deadline).await
     }
 
     /// L2: only this client's probes and a node's own word exclude it, so no other node can steer

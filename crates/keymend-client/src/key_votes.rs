@@ -1,12 +1,82 @@
-//! S7: no certificate covers a key's status, so a read needs the answers of 3 nodes.
+//! S7: no certificate covers a key's status, so each result needs the answers of 3 nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use keymend_crypto::THRESHOLD;
 use keymend_types::NodeId;
+use keymend_types::api::{ErrorCode, Item, RequestError};
 use keymend_types::cluster::{ClusterState, count_placeable};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::{EffectiveStatus, Key};
+use crate::client::extract_key;
+use crate::endpoint::Endpoint;
+use crate::{Client, EffectiveStatus, Key, Result};
+
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// For each node that has been asked for its state, the next one is asked this much later.
+const HEDGE_DELAY: Duration = Duration::from_millis(50);
+
+impl Client {
+    /// Executes creations or refreshes. One node answers each, so the operators' statuses come
+    /// from the cluster states of 3 nodes, which need no permission.
+    pub(crate) async fn execute_dealings(
+        &self,
+        items: Vec<Item>,
+        deadline: Instant,
+    ) -> Vec<Result<Key>> {
+        let mut sync = JoinSet::new();
+        sync.spawn(timeout_at(deadline, self.clone().merge_independent_states()));
+        let results = self.execute_items(items, deadline).await;
+        let is_synced =
+            results.iter().any(Result::is_ok) && matches!(sync.join_next().await, Some(Ok(Ok(()))));
+        let state = self.get_cluster_state();
+        let resolve_status = |key: Key| {
+            is_synced.then(|| key.resolve_status(&state)).ok_or_else(|| {
+                let key_id = key.record.key_id;
+                let message =
+                    format!("fewer than {THRESHOLD} nodes confirm the status of key_id {key_id}");
+                self.describe_timeout(Some(
+                    RequestError::new(ErrorCode::Unavailable, message).into(),
+                ))
+            })
+        };
+        results.into_iter().map(|result| extract_key(result).and_then(resolve_status)).collect()
+    }
+
+    /// Returns once it has merged the states of 3 nodes that could hold a key together.
+    async fn merge_independent_states(self) {
+        let cluster = &self.shared.cluster;
+        let merge_state = |endpoint: Arc<Endpoint>| async move {
+            while cluster.sync_with(&endpoint).await.is_err() {
+                sleep(RETRY_DELAY).await;
+            }
+            endpoint.node_id
+        };
+        let (mut requested, mut merged) = (BTreeSet::new(), Vec::new());
+        let mut syncs = FuturesUnordered::new();
+        while count_independent(&cluster.get_state(), merged.iter().copied()) < THRESHOLD {
+            // Each answer and each delay adds one node, so silent nodes block nothing.
+            for endpoint in cluster.get_view().shuffle_endpoints() {
+                if requested.insert(endpoint.node_id) {
+                    syncs.push(merge_state(endpoint));
+                    if requested.len() >= THRESHOLD {
+                        break;
+                    }
+                }
+            }
+            let hedge_delay = HEDGE_DELAY * requested.len().max(1) as u32;
+            tokio::select! {
+                Some(node_id) = syncs.next() => merged.push(node_id),
+                () = sleep(hedge_delay) => {}
+            }
+        }
+    }
+}
 
 /// The latest verified answer of each node to one read.
 #[derive(Default)]

@@ -36,7 +36,8 @@ impl Client {
             }
             Err(Error::Refused(error)) if error.code == ErrorCode::KeyNotFound => {
                 let operation = Operation::CreateNamedKey { namespace, scheme, name: name.clone() };
-                extract_key(self.execute_operation(operation).await)
+                let items = vec![build_item(operation)];
+                self.execute_dealings(items, self.compute_deadline()).await.swap_remove(0)
             }
             result => result,
         }

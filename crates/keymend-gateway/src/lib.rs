@@ -10,6 +10,7 @@ mod error;
 pub mod fuzzing;
 mod key_reference;
 mod monitoring;
+mod namespace_guard;
 mod operations;
 mod public_key;
 mod request;

@@ -15,6 +15,7 @@ use serde_json::{Value, json};
 use crate::encode_public_key;
 use crate::error::{Exception, KmsError, Result};
 use crate::key_reference::{ACCOUNT_ID, KeyReference, find_alias};
+use crate::namespace_guard::NamespaceGuard;
 use crate::request::{
     CreateKeyRequest, KEY_USAGE, KeyRequest, KeySpec, ListKeysRequest, ORIGIN, SignRequest,
     decode_parameters,
@@ -23,6 +24,7 @@ use crate::request::{
 /// One authenticated request.
 pub(crate) struct Call<'a> {
     pub(crate) client: &'a Client,
+    pub(crate) guard: &'a NamespaceGuard,
     pub(crate) namespace: Namespace,
     /// The region of the ARNs in the response.
     pub(crate) region: &'a str,
@@ -95,6 +97,10 @@ impl Call<'_> {
     async fn sign_message(&self, request: SignRequest) -> Result<Value> {
         let reference = self.resolve_reference(&request.key_id).await?;
         let (spec, payload) = request.parse_payload()?;
+        if self.guard.needs_read(self.client, self.namespace, &reference.key_id).await? {
+            self.fetch_key(&reference).await?;
+            self.guard.add_key(reference.key_id);
+        }
         let arn = reference.format_arn(self.region);
         let KeyReference { key_id, derivation_path } = reference;
         let arguments = SignArguments { key_id, payload, derivation_path, tweak: Tweak::None };

@@ -22,6 +22,7 @@ use uuid::{Builder, Uuid};
 use crate::access_key::{AccessKey, TARGET_HEADER};
 use crate::error::{Exception, KmsError, Result};
 use crate::monitoring::Monitor;
+use crate::namespace_guard::NamespaceGuard;
 use crate::operations::Call;
 
 /// S6: a connection carries one request at a time, so this also bounds the requests in flight.
@@ -43,9 +44,15 @@ pub struct Gateway {
     pub namespace: Namespace,
     /// Authenticates callers.
     pub access_key: AccessKey,
+    guard: NamespaceGuard,
 }
 
 impl Gateway {
+    /// Returns a gateway with these values of its public fields.
+    pub fn new(client: Client, namespace: Namespace, access_key: AccessKey) -> Self {
+        Self { client, namespace, access_key, guard: NamespaceGuard::default() }
+    }
+
     /// Serves plain HTTP/1.1 on `listener`. It accepts connections until the future is dropped.
     pub async fn serve_connections(self, listener: TcpListener) -> Infallible {
         let (gateway, monitor) = (Arc::new(self), Arc::new(Monitor::new()));
@@ -119,7 +126,8 @@ impl Gateway {
         let body = read_body(body).await?;
         let region = self.access_key.verify_request(&head.headers, &body, SystemTime::now())?;
         let target = head.headers.get(TARGET_HEADER).and_then(|value| value.to_str().ok());
-        let call = Call { client: &self.client, namespace: self.namespace, region, request_id };
+        let Self { client, guard, namespace, .. } = self;
+        let call = Call { client, guard, namespace: *namespace, region, request_id };
         call.execute_operation(target.unwrap_or_default(), &body).await
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Debug};
 use std::hash::Hash;
 use std::sync::atomic::AtomicBool;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use keymend_protocol::api::{ErrorCode, NodeFault, NodeState, NodeStatus, Operation};
 use parking_lot::Mutex;
@@ -24,6 +24,7 @@ const DURATION_BUCKETS_S: [f64; 13] =
 
 /// The metrics that accumulate. The others are derived from the node's status at each scrape.
 pub(crate) struct Metrics {
+    started_at: SystemTime,
     requests: Family<RequestLabels, Counter>,
     failed_requests: Family<[(&'static str, OperationKind); 1], Counter>,
     request_durations: Family<[(&'static str, OperationKind); 1], Histogram>,
@@ -96,6 +97,7 @@ impl Metrics {
     pub fn new() -> Self {
         let create_histogram = || Histogram::new(DURATION_BUCKETS_S);
         let metrics = Self {
+            started_at: SystemTime::now(),
             requests: Family::default(),
             failed_requests: Family::default(),
             request_durations: Family::new_with_constructor(create_histogram),
@@ -152,6 +154,9 @@ impl Metrics {
     }
 
     fn register_accumulated_metrics(&self, registry: &mut Registry) {
+        let start_time = self.started_at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let gauge = ConstGauge::new(start_time.as_secs() as i64);
+        registry.register("start_time_seconds", "Unix time of the start", gauge);
         registry.register("requests", "Answered request items", self.requests.clone());
         let failures = self.failed_requests.clone();
         registry.register("failed_requests", "Items answered with any error", failures);

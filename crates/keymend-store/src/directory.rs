@@ -79,6 +79,18 @@ impl DataDirectory {
         Self::open_locked(path, header, sealing_key, lock_directory(path)?)
     }
 
+    /// Returns the incarnation seed, after the checks of [`Self::open`]. It takes no lock, so a
+    /// node may be running in the directory.
+    pub fn read_incarnation_seed(
+        path: &Path,
+        cluster_id: [u8; 16],
+        node_id: u32,
+        sealing_key: &SealingKey,
+    ) -> Result<Zeroizing<[u8; 32]>, StoreError> {
+        let header = FileHeader::new(cluster_id, node_id, sealing_key);
+        IdentityFile::read(path)?.unseal_seed(&header, sealing_key)
+    }
+
     fn open_locked(
         path: &Path,
         header: FileHeader,

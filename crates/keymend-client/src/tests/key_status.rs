@@ -139,3 +139,29 @@ async fn read_by_name_asks_replaced_holders_again_until_its_timeout() {
     assert!(result.unwrap_err().is_retryable());
     assert!(started.elapsed() < timeout * 5 / 3);
 }
+
+/// The answering node and one other hide the disabling, which the client has not seen.
+#[tokio::test]
+async fn two_nodes_cannot_hide_a_restriction_in_the_result_of_a_dealing() {
+    let cluster = MockCluster::start().await;
+    let clients = [(); 2].map(|()| cluster.create_client());
+    let (state, token) = (cluster.get_state(), [7; 32]);
+    let create_key = async |client: &crate::Client| {
+        client.create_key_with_token(get_namespace(), Scheme::Ed25519, token).await.unwrap()
+    };
+    let key = create_key(&cluster.create_client()).await;
+    let record = state.propose_key_status(key.record.key_id, KeyStatus::Disabled);
+    let change = approve_records(state.get_cluster_id(), vec![record]);
+    cluster.shared.state.lock().merge_changes(&[change]);
+    let outdated_states = key.record.holders[..2].iter().map(|holder| (*holder, state.clone()));
+    cluster.shared.outdated_states.lock().extend(outdated_states);
+    cluster.set_script(|_, _, mut response| {
+        if let Response::Key(key) = &mut response {
+            key.status = EffectiveStatus::Enabled;
+        }
+        Reply::Answer(response)
+    });
+    assert_eq!(create_key(&clients[0]).await.status, EffectiveStatus::Disabled);
+    let refreshed = clients[1].refresh_key(key.record.key_id).await.unwrap();
+    assert_eq!(refreshed.status, EffectiveStatus::Disabled);
+}

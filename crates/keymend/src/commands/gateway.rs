@@ -75,7 +75,7 @@ impl Arguments {
             &json!({ "endpoint_url": url, "namespace": namespace }),
             format_args!("Serving namespace {namespace} at {url}"),
         )?;
-        let gateway = Gateway { client, namespace, access_key };
+        let gateway = Gateway::new(client, namespace, access_key);
         match gateway.serve_connections(listener).await {}
     }
 }

@@ -95,3 +95,22 @@ async fn moves_keys_to_a_new_node_and_off_a_dead_one_under_load() {
     wait_until("node 7 exits", || cluster.get_exit_status(NodeId(7)).is_some());
     assert_eq!(cluster.get_exit_status(NodeId(7)).unwrap().code(), Some(5));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn watch_does_not_end_while_no_node_is_reachable() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    for node_id in cluster.get_node_ids() {
+        cluster.kill_node(node_id).await.unwrap();
+    }
+    let mut command = workspace.build_command("layout status --watch --timeout 1s");
+    let mut process = command.stdout(std::process::Stdio::null()).spawn().unwrap();
+    for _ in 0..3 {
+        workspace.expect_error(3, "layout status --timeout 1s", "no node is reachable");
+        thread::sleep(std::time::Duration::from_millis(300));
+    }
+    let exit_status = process.try_wait().unwrap();
+    process.kill().unwrap();
+    process.wait().unwrap();
+    assert_eq!(exit_status, None);
+}

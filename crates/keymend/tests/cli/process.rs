@@ -212,6 +212,35 @@ async fn preflight_warns_of_a_sealing_key_on_the_data_volume() {
     assert!(report.contains("sealing key") && !report.contains("sealing key volume"), "{report}");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn preflight_fails_if_the_node_could_not_use_its_identity() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let config = load_config(&workspace);
+    let assert_identity = |config: &Config, has_passed: bool, detail: &str| {
+        let check = run_preflight_check(&workspace, "true", config, "identity");
+        assert!(check["passed"] == has_passed && check.to_string().contains(detail), "{check}");
+    };
+    assert_identity(&config, true, "the cluster file approves");
+
+    workspace.write_file("other.key", "5a".repeat(32));
+    let sealing_key = keymend_node::SealingKeySource::File(workspace.get_path("other.key"));
+    assert_identity(&Config { sealing_key, ..config.clone() }, false, "wrong sealing key");
+    assert_identity(&Config { node_id: NodeId(2), ..config.clone() }, false, "belongs to node 1");
+    let data_directory = workspace.get_path("copy");
+    fs::create_dir(&data_directory).unwrap();
+    let cluster_file = workspace.get_path("cluster.json");
+    let copy = Config { data_directory, cluster_file, ..config.clone() };
+    assert_identity(&copy, false, "not initialized");
+
+    fs::copy(config.data_directory.join("identity"), workspace.get_path("copy/identity")).unwrap();
+    cluster.destroy_node(NodeId(1)).await.unwrap();
+    cluster.replace_node(NodeId(1)).await.unwrap();
+    cluster.wait_until_ready(&[NodeId(1)], TIMEOUT).await.unwrap();
+    workspace.run_command("cluster sync");
+    assert_identity(&copy, false, "is fenced");
+}
+
 #[test]
 fn node_notifies_its_service_manager_once_it_listens() {
     let workspace = Workspace::new();

@@ -34,10 +34,14 @@ pub async fn print_status(context: &Context, is_watching: bool) -> Result<()> {
     let mut initial_count = 0;
     loop {
         let cluster_status = ClusterStatus::fetch_status(&client).await;
-        ensure!(
-            is_watching || !cluster_status.statuses.is_empty(),
-            Failure::Unavailable("no node is reachable".into())
-        );
+        // The cluster file alone can lack a layout.
+        if cluster_status.statuses.is_empty() {
+            let message = "no node is reachable";
+            ensure!(is_watching, Failure::Unavailable(message.into()));
+            set_progress_detail(&progress, message);
+            tokio::time::sleep(POLL_INTERVAL).await;
+            continue;
+        }
         let report = LayoutReport::new(&client.get_cluster_state(), &cluster_status);
         let Some(blocker) = report.retirement_blockers.first().filter(|_| is_watching) else {
             drop(progress);

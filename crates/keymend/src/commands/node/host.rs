@@ -9,11 +9,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context as _, Result, ensure};
 use indicatif::DecimalBytes;
 use keymend_api::{ClusterFile, WriteMode, write_file};
+use keymend_crypto::identity::SigningKey;
 use keymend_node::{
-    AUDIT_WARNING_DAYS, AuditCapacity, Config, SealingKeySource, SwapProtection,
+    AUDIT_WARNING_DAYS, AuditCapacity, Config, NodeError, SealingKeySource, SwapProtection,
     check_process_limits, initialize_node, protect_from_swap,
 };
-use keymend_store::SealingKey;
+use keymend_protocol::cluster::ClusterState;
+use keymend_store::{DataDirectory, SealingKey};
 use rustix::process::{Pid, Signal, geteuid, getppid, set_parent_process_death_signal};
 use serde_json::json;
 
@@ -74,9 +76,16 @@ pub fn exit_with_parent(parent_pid: i32) -> Result<()> {
 /// Checks the files that `config` names. The node may be running.
 pub fn check_host(context: &Context, config: &Config) -> Result<()> {
     let mut checklist = Checklist::default();
-    checklist.add_check("cluster file", check_cluster_file(config));
+    let (mut state, mut sealing_key) = (None, None);
+    let result = ClusterFile::load_state(&config.cluster_file).map_err(Into::into);
+    let result = result.and_then(|loaded| check_cluster_file(config, state.insert(loaded)));
+    checklist.add_check("cluster file", result);
     announce_key_command(context, config);
-    checklist.add_check("sealing key", check_sealing_key(config));
+    let result = config.load_sealing_key().map(|key| sealing_key = Some(key)).map_err(Into::into);
+    checklist.add_check("sealing key", result.and_then(|()| check_sealing_key(config)));
+    if let Some((state, sealing_key)) = state.zip(sealing_key) {
+        checklist.add_check("identity", check_identity(config, &state, &sealing_key));
+    }
     if let Some(path) = find_key_file_on_data_volume(config) {
         let detail = format!(
             "{path:?} is on the volume of data_directory, so one disk or snapshot can reveal the shares"
@@ -141,9 +150,28 @@ fn describe_swap_protection() -> String {
     }
 }
 
-fn check_cluster_file(config: &Config) -> Result<String> {
-    let state = ClusterFile::load_state(&config.cluster_file)?;
-    let node = crate::cluster_status::get_live_node(&state, config.node_id)?;
+/// Checks that `node run` could open the data directory, and would not exit as fenced (T2).
+fn check_identity(
+    config: &Config,
+    state: &ClusterState,
+    sealing_key: &SealingKey,
+) -> Result<String> {
+    let (path, cluster_id, node_id) =
+        (&config.data_directory, state.get_cluster_id(), config.node_id);
+    let seed = DataDirectory::read_incarnation_seed(path, cluster_id.0, node_id.0, sealing_key)?;
+    let public_key = SigningKey::from_seed(&seed).get_public_key();
+    let current = state.get_current_incarnation(node_id);
+    let is_current = current.is_some_and(|(current, _)| current.public_key == public_key);
+    let was_approved = (state.get_incarnations().values())
+        .any(|other| other.node_id == node_id && other.public_key == public_key);
+    ensure!(is_current || !was_approved, NodeError::Fenced(node_id));
+    let approval = if is_current { "approves" } else { "does not approve yet" };
+    let public_key = const_hex::encode(public_key.0);
+    Ok(format!("the sealing key opens {public_key}, which the cluster file {approval}"))
+}
+
+fn check_cluster_file(config: &Config, state: &ClusterState) -> Result<String> {
+    let node = crate::cluster_status::get_live_node(state, config.node_id)?;
     Ok(format!(
         "cluster {} dials node {} at {:?}",
         state.get_cluster_id(),

@@ -1,0 +1,13 @@
+# The gateway had a key of another namespace sign before it refused
+
+The documentation listed it as a limit. A caller of the gateway could cause signatures, and audit events, with any key that the gateway's client may use.
+
+**Cause.** The gateway learned the namespace from the descriptor that came with the signature.
+
+**Fix.** If the cluster state lets its client sign outside its namespace, the gateway reads each key before its first use, and caches the key ID.
+Otherwise the nodes refuse, so a client that is enrolled as documented needs neither `read` nor another round trip.
+
+**Cost.** A client with wider grants needs `read` for `Sign`, and up to 20 MB for the cache. A `bip340` key of the gateway's own namespace
+can still be refused after it has signed.
+
+**Test.** `test_cluster_signs_nothing_with_a_key_of_another_namespace`.
