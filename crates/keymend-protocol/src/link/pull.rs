@@ -148,7 +148,10 @@ fn finish_pull(
     if !changes.is_empty() {
         let outcome = merge_peer_changes(context, link_id, changes);
         report_fork(context, link_id, &outcome);
-        has_refusal |= !outcome.refused.is_empty();
+        // T9: history exceeds the limit of freezes only if a corrupt node has a stolen operator key.
+        let is_history = is_link_key_approved(context, link_id);
+        has_refusal |= (outcome.refused.iter())
+            .any(|(_, error)| !is_history || *error != ChangeError::TooManyFreezes);
     }
     let is_approved = is_link_key_approved(context, link_id);
     let Some(link) = context.links.links.get_mut(&link_id) else { return };

@@ -166,6 +166,15 @@ impl Reconciler {
         known: &VersionList,
     ) {
         let entry = context.keys.get_entry(&key_id).cloned().unwrap_or_default();
+        // A record has the key's chain code, from which all its addresses follow.
+        let layouts =
+            context.cluster.get_active_layouts().chain(context.cluster.get_retired_layouts());
+        let is_holder = (list_certified(&entry).map(|certified| certified.record.holders))
+            .chain(layouts.map(|placement| placement.select_holders(key_id.get_seed())))
+            .any(|holders| holders.contains(&sender));
+        if !is_holder && list_certified(&entry).next().is_some() {
+            return;
+        }
         let is_known = |certified: &CertifiedRecord| {
             let version = certified.record.compute_version_id();
             known.iter().any(|(other, stage)| {

@@ -66,24 +66,30 @@ impl Transfers {
         let members = cell.into_iter().flat_map(|cell| &cell.members);
         let cell = members.map(|member| find_key(member.node_id)).collect();
         let (subject, timestamps) = ((cluster.get_cluster_id(), set_id), timestamps.to_vec());
+        let unix_ms = context.time.unix_ms;
         self.start_job(context, move || {
-            let start_ms =
-                RecoveryTimestamp::find_proven_start(&timestamps, subject, own_id, &cell);
-            TransferResult::Timestamps(requester, set_id, start_ms)
+            let proven_ms = RecoveryTimestamp::find_proven_wait_ms(
+                &timestamps,
+                subject,
+                own_id,
+                &cell,
+                unix_ms,
+            );
+            TransferResult::Timestamps(requester, set_id, proven_ms)
         })
     }
 
-    /// Moves the start of the waiting period back to `proven_start_ms`, and signs the result.
+    /// Moves the start of the waiting period back to `proven_ms` ago, and signs the result.
     pub(super) fn adopt_start(
         &mut self,
         context: &Context,
         set_id: RecoverySetId,
-        proven_start_ms: Option<u64>,
+        proven_ms: Option<u64>,
     ) -> Result<TransferOutput, RequestError> {
-        let (period, now_ms) = (self.find_recovery_set(context, set_id)?.1, context.time.unix_ms);
-        let proven_ms = proven_start_ms.map_or(0, |start_ms| now_ms.saturating_sub(start_ms));
-        period.earlier_ms += proven_ms.saturating_sub(period.get_elapsed_ms(context));
-        let started_at_ms = now_ms.saturating_sub(period.get_elapsed_ms(context));
+        let period = self.find_recovery_set(context, set_id)?.1;
+        period.earlier_ms += proven_ms.unwrap_or(0).saturating_sub(period.get_elapsed_ms(context));
+        let started_at_ms =
+            RecoveryTimestamp::REFERENCE_MS.saturating_sub(period.get_elapsed_ms(context));
         let message = RecoveryTimestamp::build_message(
             context.cluster.get_cluster_id(),
             set_id,

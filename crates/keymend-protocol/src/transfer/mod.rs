@@ -27,7 +27,7 @@ pub(crate) struct Transfers {
 }
 
 pub(crate) enum TransferResult {
-    /// The start of the waiting period that a client's timestamps prove.
+    /// The waiting time that a client's timestamps prove.
     Timestamps(Requester, RecoverySetId, Option<u64>),
     Dealing(Requester, Result<Box<BackupDealing>, TransferError>),
 }
@@ -160,8 +160,8 @@ impl Transfers {
     pub(crate) fn handle_result(&mut self, context: &mut Context, result: TransferResult) {
         self.job_count -= 1;
         let (requester, output) = match result {
-            TransferResult::Timestamps(requester, set_id, proven_start_ms) => {
-                (requester, self.adopt_start(context, set_id, proven_start_ms))
+            TransferResult::Timestamps(requester, set_id, proven_proven_ms) => {
+                (requester, self.adopt_start(context, set_id, proven_proven_ms))
             }
             TransferResult::Dealing(requester, dealing) => {
                 let output = dealing.map(|dealing| TransferOutput::Dealing(*dealing));

@@ -169,8 +169,8 @@ fn tie_or_omission_of_a_recovery_set_ends_exports() {
 fn only_the_own_timestamp_or_those_of_a_majority_shorten_the_wait() {
     let (mut cluster, key, _, holders @ [restarted, replaced, ..]) = start_with_key(5);
     let set_id = approve_set(&mut cluster, create_set(1, WAITING_PERIOD_MS));
-    let timestamps = holders.map(|holder| exchange_timestamps(&mut cluster, holder, set_id, &[]));
     cluster.run_for(31 * SECOND);
+    let timestamps = holders.map(|holder| exchange_timestamps(&mut cluster, holder, set_id, &[]));
     cluster.restart_node(restarted);
     cluster.replace_node(replaced);
     cluster.wait_until_settled(&key);
@@ -186,6 +186,40 @@ fn only_the_own_timestamp_or_those_of_a_majority_shorten_the_wait() {
     ] {
         exchange_timestamps(&mut cluster, holder, set_id, shown);
         assert_eq!(export_share(&mut cluster, holder, &key, set_id).is_ok(), expected, "{shown:?}");
+    }
+}
+
+/// X1
+#[test]
+fn wrong_clocks_do_not_shorten_the_wait() {
+    for skews_ms in [[0, 30_000], [-15_000, 15_000]] {
+        let (mut cluster, key, _, holders) = start_with_key(5);
+        let set_id = approve_set(&mut cluster, create_set(1, WAITING_PERIOD_MS));
+        let mut timestamps = Vec::new();
+        for skew_ms in skews_ms {
+            holders.iter().for_each(|holder| cluster.set_clock_skew(*holder, skew_ms));
+            let exchange = |holder| exchange_timestamps(&mut cluster, holder, set_id, &timestamps);
+            timestamps = holders.map(exchange).into();
+        }
+        let result = export_share(&mut cluster, holders[0], &key, set_id);
+        assert_eq!(get_error_code(result), Some(ErrorCode::Unavailable));
+    }
+}
+
+/// X1
+#[test]
+fn wall_clock_timestamp_of_the_previous_release_still_ends_the_wait() {
+    let (mut cluster, key, _, [holder, ..]) = start_with_key(5);
+    let set_id = approve_set(&mut cluster, create_set(1, WAITING_PERIOD_MS));
+    let mut timestamp = exchange_timestamps(&mut cluster, holder, set_id, &[]);
+    let cluster_id = cluster.get_cluster_state().get_cluster_id();
+    for (age_ms, expected) in [(WAITING_PERIOD_MS / 2, false), (WAITING_PERIOD_MS, true)] {
+        timestamp.started_at_ms = cluster.get_unix_ms() - age_ms;
+        let message = RecoveryTimestamp::build_message(cluster_id, set_id, timestamp.started_at_ms);
+        timestamp.endorsement.signature =
+            cluster.get_incarnation_key(holder).sign_message(&message);
+        exchange_timestamps(&mut cluster, holder, set_id, &[timestamp]);
+        assert_eq!(export_share(&mut cluster, holder, &key, set_id).is_ok(), expected);
     }
 }
 

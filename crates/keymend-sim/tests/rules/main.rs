@@ -22,6 +22,7 @@ mod mixed_backups;
 mod moves;
 mod names;
 mod omissions;
+mod peer_access;
 mod proposals;
 mod ranges;
 mod recovery;

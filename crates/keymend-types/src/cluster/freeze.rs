@@ -10,7 +10,7 @@ use crate::encoding::hex_array;
 use crate::{ChangeDigest, KeyId, Namespace};
 
 /// A node refuses the submission of a freeze whose operator has this many in force. So a stolen key
-/// adds at most this many through each honest node.
+/// adds at most this many through each honest node, and no merge takes more than that in total.
 pub const MAX_FREEZES_PER_OPERATOR: usize = 256;
 /// The longest body that one operator can authorize.
 const MAX_FREEZE_BYTES: usize = 2048;
@@ -92,12 +92,18 @@ impl FreezeTable {
         }
     }
 
-    /// Returns whether the change `digest` would give `operator` too many freezes in force.
-    pub(super) fn exceeds_limit(&self, digest: ChangeDigest, operator: PublicKey) -> bool {
+    /// Returns whether the change `digest` would give `operator` more freezes in force than
+    /// `node_count` nodes accept as submissions.
+    pub(super) fn exceeds_limit(
+        &self,
+        digest: ChangeDigest,
+        operator: PublicKey,
+        node_count: usize,
+    ) -> bool {
         let freezes = self.active.values().flat_map(BTreeMap::values);
         !self.lifted_changes.contains(&digest)
             && freezes.filter(|freeze| freeze.operator == operator).count()
-                >= MAX_FREEZES_PER_OPERATOR
+                >= MAX_FREEZES_PER_OPERATOR * node_count
     }
 }
 

@@ -162,7 +162,7 @@ impl ClusterState {
 
     /// Verifies and applies the new ones among `changes`, in any order. They may be of any age.
     pub fn merge_changes(&mut self, changes: &[SignedChange]) -> MergeOutcome {
-        self.merge_batch(changes, None)
+        self.merge_with_retry(changes, None)
     }
 
     /// Like [`Self::merge_changes`], for changes that no node may have stored yet.
@@ -172,7 +172,15 @@ impl ClusterState {
     pub fn merge_submission(&mut self, changes: &[SignedChange]) -> MergeOutcome {
         let initial_incarnations = self.records.newest_incarnations.clone();
         let submission = Submission { changes, initial_incarnations };
-        let outcome = self.merge_batch(changes, Some(&submission));
+        self.merge_with_retry(changes, Some(&submission))
+    }
+
+    fn merge_with_retry(
+        &mut self,
+        changes: &[SignedChange],
+        submission: Option<&Submission<'_>>,
+    ) -> MergeOutcome {
+        let outcome = self.merge_batch(changes, submission);
         let depends_on_order = |(_, error): &(_, _)| {
             matches!(error, ChangeError::TiedIncarnation { .. } | ChangeError::TooManyFreezes)
         };
@@ -180,7 +188,7 @@ impl ClusterState {
             return outcome;
         }
         // An accepted approval with a higher number makes a tie irrelevant, and a lift ends freezes.
-        let retry = self.merge_batch(changes, Some(&submission));
+        let retry = self.merge_batch(changes, submission);
         MergeOutcome { accepted: [outcome.accepted, retry.accepted].concat(), ..retry }
     }
 
@@ -201,9 +209,11 @@ impl ClusterState {
             }
         }
         self.chain.sort_changes(&mut pending);
+        // T9: a state that is being loaded has no nodes yet, and keeps every freeze.
+        let node_count = if submission.is_some() { 1 } else { self.get_nodes().len() };
         for (digest, signed, change) in pending {
             if !self.changes.contains_key(&digest) {
-                match self.apply_change((digest, signed, change), submission) {
+                match self.apply_change((digest, signed, change), submission, node_count) {
                     Ok(()) => outcome.accepted.push(signed.clone()),
                     Err(error) => outcome.refused.push((digest, error)),
                 }
@@ -229,17 +239,20 @@ impl ClusterState {
         &mut self,
         parsed: ParsedChange<'_>,
         submission: Option<&Submission<'_>>,
+        node_count: usize,
     ) -> Result<(), ChangeError> {
         let mut chain = self.chain.clone();
         chain.admit_change(&parsed)?;
         let (digest, signed, change) = parsed;
         if let Some(submission) = submission {
             submission.check_change(&change, &self.records.newest_incarnations)?;
-            if let Some(freeze) = signed.parse_freeze()
-                && self.records.freezes.exceeds_limit(digest, freeze.operator)
-            {
-                return Err(ChangeError::TooManyFreezes);
-            }
+        }
+        if let Some(freeze) = signed.parse_freeze()
+            && node_count > 0
+            && !self.is_carried(&digest)
+            && self.records.freezes.exceeds_limit(digest, freeze.operator, node_count)
+        {
+            return Err(ChangeError::TooManyFreezes);
         }
         match change {
             Change::Genesis { .. } => {}

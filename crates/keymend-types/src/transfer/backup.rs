@@ -153,13 +153,23 @@ impl RecoverySet {
 pub struct RecoveryTimestamp {
     /// The node.
     pub node_id: NodeId,
-    /// Milliseconds since the Unix epoch.
+    /// [`Self::REFERENCE_MS`] less the time that the node had waited. 0.2.0-alpha.2 signed a Unix time.
     pub started_at_ms: u64,
     /// Covers [`Self::build_message`].
     pub endorsement: Endorsement,
 }
 
 impl RecoveryTimestamp {
+    /// Stands for the moment of signing, so that no clock affects what a timestamp proves. It precedes
+    /// the Unix times in earlier archives.
+    pub const REFERENCE_MS: u64 = 1_000_000_000_000;
+
+    /// Returns the waiting time that this proves at `unix_ms`.
+    pub fn compute_elapsed_ms(&self, unix_ms: u64) -> u64 {
+        (Self::REFERENCE_MS.checked_sub(self.started_at_ms))
+            .unwrap_or(unix_ms.saturating_sub(self.started_at_ms))
+    }
+
     /// Returns the bytes that the node signs.
     pub fn build_message(cluster_id: ClusterId, set_id: RecoverySetId, time_ms: u64) -> Vec<u8> {
         let label = b"keymend/4/recovery-timestamp\0".as_slice();
@@ -172,25 +182,26 @@ impl RecoveryTimestamp {
         is_signed_by_current_incarnation(cluster, self.node_id, &self.endorsement, &message)
     }
 
-    /// X1: returns the earliest start that `own_id` itself, or a majority of its cell, has signed.
+    /// X1: returns the longest waiting time that `own_id` itself, or a majority of its cell, has signed.
     ///
     /// `cell` has the key of each member's current incarnation.
-    pub fn find_proven_start(
+    pub fn find_proven_wait_ms(
         timestamps: &[Self],
         (cluster_id, set_id): (ClusterId, RecoverySetId),
         own_id: NodeId,
         cell: &BTreeMap<NodeId, Option<PublicKey>>,
+        unix_ms: u64,
     ) -> Option<u64> {
-        let find_start = |(node_id, key): (&NodeId, &Option<PublicKey>)| {
+        let find_wait = |(node_id, key): (&NodeId, &Option<PublicKey>)| {
             let signed = timestamps.iter().find(|signed| signed.node_id == *node_id)?;
             let message = Self::build_message(cluster_id, set_id, signed.started_at_ms);
             key.as_ref()?.verify_signature(&message, &signed.endorsement.signature).ok()?;
-            Some((signed.started_at_ms, *node_id))
+            Some((signed.compute_elapsed_ms(unix_ms), *node_id))
         };
-        let starts: BTreeSet<_> = cell.iter().filter_map(find_start).collect();
-        let mut ranked = starts.into_iter().enumerate();
-        ranked.find_map(|(rank, (started_at_ms, node_id))| {
-            (node_id == own_id || rank >= cell.len() / 2).then_some(started_at_ms)
+        let waits: BTreeSet<_> = cell.iter().filter_map(find_wait).collect();
+        let mut ranked = waits.into_iter().rev().enumerate();
+        ranked.find_map(|(rank, (elapsed_ms, node_id))| {
+            (node_id == own_id || rank >= cell.len() / 2).then_some(elapsed_ms)
         })
     }
 }

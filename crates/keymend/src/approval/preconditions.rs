@@ -122,8 +122,9 @@ pub(super) fn check_offline_submission(change: &Change, state: &ClusterState) ->
         ensure!(
             !is_enabling(record, state),
             Failure::Refused(
-                "--offline cannot ask the nodes for a later disabling, so it enables no key; pass \
-                 --propose, and submit the proposal without --offline"
+                "--offline cannot ask the nodes for a later disabling, so it enables no key and \
+                 schedules no destruction; pass --propose, and submit the proposal without \
+                 --offline"
                     .into()
             )
         );
@@ -169,10 +170,14 @@ pub(super) fn check_permission_change(
     Ok(())
 }
 
-/// Returns whether `record` enables a key that is merely disabled in `state`.
+/// Returns whether `record` enables a key, or schedules its destruction, whose cancellation enables it.
 fn is_enabling(record: &Record, state: &ClusterState) -> bool {
-    matches!(record, Record::KeyStatus(key) if key.status == KeyStatus::Enabled
-        && state.get_key_status(&key.key_id) == KeyStatus::Disabled)
+    let Record::KeyStatus(key) = record else { return false };
+    match key.status {
+        KeyStatus::Enabled => state.get_key_status(&key.key_id) <= KeyStatus::Disabled,
+        KeyStatus::PendingDestruction { .. } => true,
+        KeyStatus::Disabled | KeyStatus::Destroyed => false,
+    }
 }
 
 /// Returns why `record`, one of `records`, must not be applied to `state`.

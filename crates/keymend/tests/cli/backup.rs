@@ -239,3 +239,22 @@ async fn restore_refuses_a_cluster_that_lacks_changes_of_its_archive() {
     workspace.run_command(&format!("backup disable {APPROVAL}"));
     workspace.expect_error(1, "backup status --archive archive", "no longer the cluster's");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn simultaneous_first_exports_leave_one_archive_whose_header_is_checked() {
+    let workspace = Workspace::new();
+    let _cluster = crate::fencing::start_populated_cluster(&workspace).await;
+    workspace.run_command(&format!("{} --waiting-period 1ms", workspace.prepare_recovery_set()));
+    let start_export = |_| workspace.build_command("backup export --archive archive").spawn();
+    for export in [(); 4].map(start_export) {
+        let output = export.unwrap().wait_with_output().unwrap();
+        let is_locked =
+            String::from_utf8_lossy(&output.stderr).contains("another export has locked");
+        assert!(output.status.success() || is_locked, "{output:?}");
+    }
+    workspace.run_command("backup status --archive archive");
+    let header = workspace.read_file("archive/archive.json");
+    workspace
+        .write_file("archive/archive.json", header.replace("period_ms\": 1", "period_ms\": 2"));
+    workspace.expect_error(2, "backup status --archive archive", "is damaged");
+}

@@ -307,6 +307,7 @@ async fn new_cluster_keeps_the_freezes_disablings_and_key_policies_of_the_old_no
     let status = keymend_protocol::cluster::KeyStatus::Enabled;
     let enabling = state.propose_key_status(disabled.parse().unwrap(), status);
     old_cluster.sign_records(vec![enabling]).await.unwrap();
+    ClusterFile::merge_into(old.get_path("cluster.json"), &state).unwrap();
     old.export_keys();
     old.run_command("backup status --archive archive");
 

@@ -56,14 +56,20 @@ async fn key_is_enabled_only_if_a_majority_of_the_nodes_answers() {
     let cluster = workspace.start_cluster(5).await;
     let key_id = workspace.run_command("key create --scheme ed25519");
     let key = format!("{key_id} --allow-unconfirmed {APPROVAL}");
-    workspace.run_command(&format!("key disable {key} --offline"));
-    workspace.expect_error(1, &format!("key enable {key} --offline"), "enables no key");
+    let other = format!("{} --allow-unconfirmed {APPROVAL}", "ab".repeat(40));
+    // Each of these would raise the sequence number, for an enabling that follows.
+    workspace.expect_error(1, &format!("key enable {other} --offline"), "enables no key");
+    workspace.run_command(&format!("key disable {other} --offline"));
+    workspace.run_command(&format!("key schedule-destruction {key}"));
     for node_id in 3..=5 {
         cluster.kill_node(NodeId(node_id)).await.unwrap();
     }
-    workspace.expect_error(1, &format!("key enable {key}"), "only 2 of 5 nodes");
+    for action in ["enable", "schedule-destruction"] {
+        workspace.expect_error(1, &format!("key {action} {other} --offline"), "enables no key");
+        workspace.expect_error(1, &format!("key {action} {other}"), "only 2 of 5 nodes");
+    }
+    workspace.expect_error(1, &format!("key schedule-destruction {key}"), "only 2 of 5 nodes");
     // Nothing holds back the cancellation of a destruction.
-    workspace.run_with_code(4, &format!("key schedule-destruction {key}"));
     workspace.run_with_code(4, &format!("key enable {key}"));
     let state = ClusterFile::load_state(workspace.get_path("cluster.json")).unwrap();
     assert_eq!(state.get_key_status(&key_id.parse().unwrap()), KeyStatus::Enabled);
@@ -91,4 +97,20 @@ async fn dry_run_of_a_confirmation_delivers_nothing() {
     workspace.run_command(&format!("layout set-rate 1 --offline {APPROVAL}"));
     workspace.run_command("node confirm --dry-run");
     assert_eq!(read_digest(), expected);
+}
+
+/// P10
+#[tokio::test(flavor = "multi_thread")]
+async fn cancelled_schedule_of_an_outdated_file_undoes_no_disabling() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
+    workspace.run_command(&format!("key disable {key_id} {APPROVAL}"));
+    let options = format!("--allow-unconfirmed --offline --cluster outdated.json {APPROVAL}");
+    for action in ["schedule-destruction", "enable"] {
+        workspace.build_command(&format!("key {action} {key_id} {options}")).output().unwrap();
+    }
+    workspace.run_command("cluster sync --cluster outdated.json");
+    workspace.expect_error(1, &format!("sign {key_id} --message 00"), "Disabled");
 }

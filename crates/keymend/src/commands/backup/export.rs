@@ -1,5 +1,6 @@
 //! `keymend backup export`.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use keymend_crypto::ShareIndex;
 use keymend_types::api::ErrorCode;
 use keymend_types::cluster::{ClusterState, Permission};
 use keymend_types::key::KeyDetails;
-use keymend_types::transfer::{BackupDealing, TransferOutput, TransferStep};
+use keymend_types::transfer::{BackupDealing, RecoveryTimestamp, TransferOutput, TransferStep};
 use keymend_types::{KeyId, Namespace, NodeId, RecoverySetId};
 use rayon::prelude::*;
 use serde_json::json;
@@ -38,6 +39,8 @@ const STEPS_PER_REQUEST: usize = 32;
 const MAX_ATTEMPT_COUNT: u32 = 8;
 /// Lets the other holders store a settle certificate that one of them has. Each retry doubles it.
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// A larger difference between the nodes' waiting times causes a second exchange of timestamps.
+const MAX_LAG_MS: u64 = 500;
 
 #[derive(Debug, Args)]
 pub struct Arguments {
@@ -110,7 +113,7 @@ impl Arguments {
     }
 }
 
-/// X1: shows the nodes when their waiting periods began, and keeps their answers for the next run.
+/// X1: shows the nodes how long they have waited, and keeps their answers for the next run.
 async fn exchange_timestamps(
     client: &Client,
     archive: &Archive,
@@ -118,21 +121,32 @@ async fn exchange_timestamps(
 ) -> Result<()> {
     let (state, set_id) = (client.get_cluster_state(), archive.header.recovery_set_id);
     let mut timestamps = archive.load_timestamps();
-    let step = TransferStep::OpenBackup(set_id, timestamps.clone());
-    for output in ask_all_nodes(client, namespace, step).await.outputs {
-        if let TransferOutput::Timestamp(timestamp) = output {
-            timestamps.push(timestamp);
+    let now_ms = get_unix_time_ms();
+    let get_elapsed_ms = |timestamp: &RecoveryTimestamp| timestamp.compute_elapsed_ms(now_ms);
+    // In a second round, a restarted node catches up with what its peers have just signed.
+    for _ in 0..2 {
+        let step = TransferStep::OpenBackup(set_id, timestamps.clone());
+        let mut waits_ms = BTreeSet::new();
+        for output in ask_all_nodes(client, namespace, step).await.outputs {
+            if let TransferOutput::Timestamp(timestamp) = output {
+                waits_ms.insert(get_elapsed_ms(&timestamp));
+                timestamps.push(timestamp);
+            }
+        }
+        timestamps.retain(|timestamp| timestamp.is_valid(&state, set_id));
+        timestamps.sort_by_key(|timestamp| (timestamp.node_id, Reverse(get_elapsed_ms(timestamp))));
+        timestamps.dedup_by_key(|timestamp| timestamp.node_id);
+        if waits_ms.first().zip(waits_ms.last()).is_none_or(|(min, max)| max - min < MAX_LAG_MS) {
+            break;
         }
     }
-    timestamps.retain(|timestamp| timestamp.is_valid(&state, set_id));
-    timestamps.sort_by_key(|timestamp| (timestamp.node_id, timestamp.started_at_ms));
-    timestamps.dedup_by_key(|timestamp| timestamp.node_id);
     archive.save_timestamps(&timestamps)?;
-    let start_ms = timestamps.iter().map(|timestamp| timestamp.started_at_ms).min();
-    let end_ms =
-        start_ms.unwrap_or_default().saturating_add(archive.header.recovery_set.waiting_period_ms);
-    let message = format!("the recovery set's waiting period ends at {}", format_timestamp(end_ms));
-    ensure!(get_unix_time_ms() >= end_ms, Failure::Unavailable(message));
+    let period_ms = archive.header.recovery_set.waiting_period_ms;
+    let elapsed_ms = timestamps.iter().map(get_elapsed_ms).max();
+    let remaining_ms = elapsed_ms.map_or(0, |elapsed_ms| period_ms.saturating_sub(elapsed_ms));
+    let end = format_timestamp(get_unix_time_ms().saturating_add(remaining_ms));
+    let message = format!("the recovery set's waiting period ends at {end}");
+    ensure!(remaining_ms == 0, Failure::Unavailable(message));
     Ok(())
 }
 

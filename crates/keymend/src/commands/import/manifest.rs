@@ -171,5 +171,40 @@ fn parse_xpub(scheme: Scheme, text: &str) -> Result<(PointBytes, [u8; 32], XpubP
 /// Decodes the serialization of BIP-32. Errors omit `text`.
 pub fn decode_extended_key(text: &str) -> Result<[u8; 78]> {
     let bytes = bitcoin::base58::decode_check(text).ok().and_then(|bytes| bytes.try_into().ok());
-    bytes.ok_or_else(|| anyhow!("expected an extended key with a valid Base58 checksum"))
+    let bytes: [u8; 78] = bytes.context("expected an extended key with a valid Base58 checksum")?;
+    ensure!(
+        bytes[4] != 0 || bytes[5..13] == [0; 8],
+        "this extended key has depth 0, but a parent fingerprint or a child number"
+    );
+    ensure!(
+        text.get(1..4) != Some(if bytes[45] == 0 { "pub" } else { "prv" }),
+        "the prefix of this extended key and its content disagree on whether it is private"
+    );
+    Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::NetworkKind;
+    use bitcoin::bip32::{Xpriv, Xpub};
+    use bitcoin::secp256k1::Secp256k1;
+
+    use super::*;
+
+    #[test]
+    fn extended_key_must_agree_with_its_depth_and_its_prefix() {
+        let xprv = Xpriv::new_master(NetworkKind::Main, &[1; 32]).unwrap();
+        let (private, public) = (xprv.encode(), Xpub::from_priv(&Secp256k1::new(), &xprv).encode());
+        for (key, other) in [(private, public), (public, private)] {
+            let is_accepted = |offset: usize, replacement: &[u8]| {
+                let mut bytes = key;
+                bytes[offset..][..replacement.len()].copy_from_slice(replacement);
+                decode_extended_key(&bitcoin::base58::encode_check(&bytes)).is_ok()
+            };
+            // Some wallets export an account without its parent's fingerprint.
+            assert!(is_accepted(4, &[0]) && is_accepted(4, &[3]) && is_accepted(4, &[3; 9]));
+            assert!(!is_accepted(5, &[1]) && !is_accepted(12, &[1]));
+            assert!(!is_accepted(0, &other[..4]));
+        }
+    }
 }
