@@ -220,3 +220,21 @@ fn serving_node_takes_no_expired_submission_except_a_restriction() {
     let are_stored = changes.map(|change| stored.contains_key(&change.compute_digest()));
     assert_eq!(are_stored, [false, true, true]);
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: a starting node takes an expired submission")]
+    fn starting_node_takes_no_expired_submission() {
+        let (mut cluster, node_id) = (Cluster::with_node_count(5), NodeId(1));
+        let state = cluster.get_cluster_state();
+        let change = state.propose_records(vec![state.propose_move_rate(1)]);
+        let expired = state.sign_change(&change, cluster.get_operator_keys(), 0);
+        cluster.partition_nodes(&[node_id]);
+        cluster.restart_node(node_id);
+        cluster.submit_changes(node_id, &[expired]);
+        let rate = cluster.get_node(node_id).get_cluster_state().get_move_rate();
+        assert_eq!(rate.sequence, 0, "known issue: a starting node takes an expired submission");
+    }
+}

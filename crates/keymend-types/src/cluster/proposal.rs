@@ -173,6 +173,13 @@ impl ClusterState {
         Record::KeyStatus(KeyStatusRecord { key_id, sequence, status })
     }
 
+    /// Returns whether `key_id` was ever disabled, other than by the hold of a restore.
+    pub fn was_key_disabled(&self, key_id: &KeyId) -> bool {
+        self.get_key_statuses()
+            .get(key_id)
+            .is_some_and(|record| record.sequence >= RESTRICTION_STEP)
+    }
+
     /// Returns the record that limits each node to `keys_per_second` moves.
     pub fn propose_move_rate(&self, keys_per_second: u32) -> Record {
         Record::MoveRate(MoveRate { sequence: self.get_move_rate().sequence + 1, keys_per_second })

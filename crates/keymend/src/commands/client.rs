@@ -229,7 +229,7 @@ impl Rotation {
                 other.name
             )));
         }
-        let expires_at_ms = self.expiry.compute_expiry(old.expires_at_ms);
+        let expires_at_ms = self.expiry.compute_expiry(find_expiry_without_overlap(old, state));
         let new = ClientRecord { public_key, expires_at_ms, ..old.clone() };
         // A frozen key may be stolen, so it must not sign again when the freeze is lifted.
         let old = if state.find_freeze(FreezeTarget::Client(old.public_key)).is_some() {
@@ -240,6 +240,20 @@ impl Rotation {
         };
         Ok([new, old])
     }
+}
+
+/// If a rotation has set the expiry of `old`, the client's own is that of its successor in that change.
+fn find_expiry_without_overlap(old: &ClientRecord, state: &ClusterState) -> Option<u64> {
+    let mut changes = state.get_changes().values().filter_map(|signed| signed.parse_body().ok());
+    let successor_expiry = changes.find_map(|change| match change.get_records() {
+        [.., Record::Client(new), Record::Client(rotated)]
+            if rotated == old && new.name == old.name =>
+        {
+            Some(new.expires_at_ms)
+        }
+        _ => None,
+    });
+    successor_expiry.unwrap_or(old.expires_at_ms)
 }
 
 fn list_clients(context: &Context, state: &ClusterState) -> Result<()> {

@@ -173,7 +173,7 @@ impl UnfreezeArguments {
             self.all || self.frozen_by == Some(freeze.operator) || self.digests.contains(digest)
         });
         ensure!(!freezes.is_empty(), Failure::Refused("no such freeze is in force".into()));
-        if self.all {
+        if self.digests.is_empty() {
             freezes
                 .iter()
                 .try_for_each(|(digest, (freeze, _))| check_unreplaced(digest, freeze, &state))?;
@@ -201,7 +201,10 @@ fn check_unreplaced(digest: &ChangeDigest, freeze: &Freeze, state: &ClusterState
     let is_replaced = list_active().filter(|old| old.public_key == public_key).any(|old| {
         list_active().any(|new| {
             new.name == old.name
-                && state.find_freeze(FreezeTarget::Client(new.public_key)).is_none()
+                && new.public_key != public_key
+                // A freeze by name covers the successor too.
+                && (old.expires_at_ms.is_some_and(|expiry_ms| expiry_ms <= new.get_expiry_ms())
+                    || state.find_freeze(FreezeTarget::Client(new.public_key)).is_none())
         })
     });
     ensure!(

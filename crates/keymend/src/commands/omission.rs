@@ -8,6 +8,7 @@ use keymend_api::ClusterFile;
 use keymend_protocol::ChangeDigest;
 use keymend_protocol::cluster::{Change, KeyStatus, Record, SignedChange};
 
+use super::backup::archive::{OMISSION_FILE_NAME, read_json};
 use crate::approval::{ApprovalArguments, Session, check_own_version};
 use crate::context::Context;
 use crate::failure::Failure;
@@ -17,7 +18,7 @@ use crate::failure::Failure;
 pub struct OmissionArguments {
     /// The omitted change, as `cluster status` prints it
     digest: ChangeDigest,
-    /// Read the change from this earlier cluster file instead of from the nodes
+    /// Read the change from this earlier cluster file, or from an archive's omitted-changes.json
     #[arg(long, value_name = "FILE")]
     from_file: Option<PathBuf>,
     /// Proceed although keys may be lost; approvers see this
@@ -78,8 +79,14 @@ impl OmissionArguments {
             changes.into_iter().find(|change| change.compute_digest() == digest)
         };
         if let Some(path) = &self.from_file {
-            let omitted = ClusterFile::load_omitted_changes(path)?;
-            return select_change([ClusterFile::load(path)?.changes, omitted].concat())
+            let changes = match path.ends_with(OMISSION_FILE_NAME) {
+                true => read_json(path)?,
+                false => {
+                    [ClusterFile::load(path)?.changes, ClusterFile::load_omitted_changes(path)?]
+                        .concat()
+                }
+            };
+            return select_change(changes)
                 .ok_or_else(|| anyhow::anyhow!("--from-file {path:?} lacks the change {digest}"));
         }
         if let Some(change) = select_change(session.get_restricted_state().list_stored_changes()) {

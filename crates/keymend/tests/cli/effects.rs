@@ -258,3 +258,29 @@ async fn replacements_keep_an_omitted_disabling_and_become_ready() {
     let status = workspace.run_json("node status 1");
     assert_eq!(status["omitted_changes"].as_array().map(Vec::len), Some(1));
 }
+
+#[test]
+fn unfreeze_revives_no_replaced_key_after_a_freeze_by_name() {
+    let workspace = Workspace::new();
+    create_cluster(&workspace);
+    workspace.run_command(&build_client_rotation(&workspace));
+    workspace.run_command(FREEZE);
+    let operator = workspace.run_command("operator public-key operator-1.key");
+    for selection in ["--all".into(), format!("--frozen-by {operator}")] {
+        workspace.expect_error(1, &format!("unfreeze {selection} {APPROVAL}"), "has a successor");
+    }
+}
+
+#[test]
+fn repeated_client_rotation_does_not_inherit_the_overlap() {
+    let workspace = Workspace::new();
+    create_cluster(&workspace);
+    workspace.run_command(&build_client_rotation(&workspace));
+    let [second, third] = ["public-key successor.key", "keygen third.key"]
+        .map(|arguments| workspace.run_command(&format!("operator {arguments}")));
+    workspace.run_command(&format!("client revoke {second} {APPROVAL}"));
+    workspace.run_command(&format!("client rotate wallet --public-key {third} {APPROVAL}"));
+    let clients = list_clients(&workspace);
+    let client = clients.iter().find(|client| client["public_key"] == third).unwrap();
+    assert!(client["expires_at_ms"].is_null(), "{client}");
+}

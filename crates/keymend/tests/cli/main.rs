@@ -19,6 +19,7 @@ mod handover;
 mod health;
 mod history;
 mod import;
+mod import_ids;
 mod input;
 mod key_status;
 mod keys;

@@ -359,3 +359,57 @@ async fn archive_keeps_the_approvals_and_restrictions_that_a_rotation_omits() {
     let (_, report) = new.restore_archive(&old);
     assert_eq!([&report["signed_count"], &report["disabled_count"]], [1, 1]);
 }
+
+/// P10
+#[tokio::test(flavor = "multi_thread")]
+async fn second_plan_restricts_the_keys_that_an_outdated_copy_has_restored() {
+    let new = Workspace::new();
+    let ((old, _old_cluster), _new_cluster) =
+        tokio::join!(Workspace::start_with_backup(5), new.start_cluster(5));
+    let [_, destroyed, disabled, cosigned] = ["enabled", "destroyed", "disabled", "cosigned"]
+        .map(|name| old.create_keys(&format!("--name {name}")).remove(0));
+    old.export_keys();
+    new.restore_archive(&old);
+    let cosigner = old.run_command("cosigner keygen cosigner.key");
+    old.run_command(&format!("policy set --key {cosigned} --cosigner {cosigner} {APPROVAL}"));
+    old.run_command(&format!("key disable {disabled} {APPROVAL}"));
+    old.destroy_keys(&destroyed);
+    old.export_keys();
+    let proposal = new.prepare_restore(old.get_directory());
+    new.run_command(&proposal);
+    for name in ["destroyed", "disabled"] {
+        new.expect_error(1, &format!("sign default/{name} --message 00"), "isabled");
+    }
+    new.expect_error(1, "sign default/cosigned --message 00", "co-signer");
+    new.run_command("sign default/enabled --message 00");
+
+    // A later plan does not repeat what the new operators have ended.
+    let [disabled, cosigned] = ["disabled", "cosigned"].map(|name| {
+        new.run_json(&format!("key show default/{name}"))["key_id"].as_str().unwrap().to_owned()
+    });
+    new.run_command(&format!("key enable {disabled} {APPROVAL}"));
+    new.run_command(&format!("policy remove --key {cosigned} {APPROVAL}"));
+    new.expect_error(1, &proposal, "lists every archived key");
+}
+
+/// T6
+#[tokio::test(flavor = "multi_thread")]
+async fn own_cluster_must_decide_on_an_omitted_change_that_only_the_archive_has() {
+    let (workspace, cluster) = Workspace::start_with_backup(5).await;
+    let key_id = workspace.create_keys("").remove(0);
+    let status = keymend_protocol::cluster::KeyStatus::Disabled;
+    let record = cluster.get_cluster_state().propose_key_status(key_id.parse().unwrap(), status);
+    let cluster_file = workspace.read_file("cluster.json");
+    let disabling = cluster.sign_records(vec![record]).await.unwrap();
+    workspace.write_file("cluster.json", cluster_file);
+    workspace.run_command(&crate::effects::build_rotation(&workspace));
+    workspace.export_keys();
+    // As after the replacement of all nodes that had it.
+    let (path, digest) = ("archive/omitted-changes.json", disabling.compute_digest());
+    workspace.write_file(path, serde_json::to_vec(&[disabling]).unwrap());
+    let proposal = workspace.prepare_restore(workspace.get_directory());
+    workspace.expect_error(1, &proposal, &digest.to_string());
+    workspace.run_command(&format!("operator adopt {digest} --from-file {path} {APPROVAL}"));
+    workspace.expect_error(1, &format!("sign {key_id} --message 00"), "isabled");
+    workspace.expect_error(1, &proposal, "lists every archived key");
+}

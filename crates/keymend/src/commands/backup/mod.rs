@@ -1,6 +1,6 @@
 //! `keymend backup`.
 
-mod archive;
+pub mod archive;
 mod coverage;
 mod export;
 mod node_state;

@@ -12,7 +12,7 @@ use keymend_types::transfer::ImportEntry;
 use keymend_types::{ClusterId, Namespace};
 use rayon::prelude::*;
 
-use super::archive::{Archive, ArchiveArguments, ArchivedKey};
+use super::archive::{Archive, ArchiveArguments, ArchivedKey, OMISSION_FILE_NAME};
 use super::coverage::{Coverage, CoveredKey};
 use super::receipt;
 use super::selection::Selection;
@@ -92,10 +92,16 @@ impl ProposeArguments {
         let archive = self.archive.open_archive()?;
         let session = self.proposal.approval.open_session(context).await?;
         let state = session.get_state();
+        check_archived_omissions(&archive, &session.get_restricted_state())?;
         let selection = self.select_keys(context, &archive, &state).await?;
         let Selection { entries, details, records, remarks, intact_count, destroyed_count } =
             selection;
         remarks.print_warnings();
+        if entries.is_empty() && !records.is_empty() {
+            context.output.print_note("No key needs a plan, so the change only restricts keys.");
+            self.proposal.approval.apply_change(&session, session.build_change(records)).await?;
+            return remarks.require_completeness();
+        }
         if entries.is_empty() {
             remarks.require_completeness()?;
         }
@@ -163,6 +169,21 @@ pub(super) fn load_old_state(archive: &Archive, state: &ClusterState) -> Result<
     );
     ensure!(missing.is_empty(), Failure::Refused(message));
     Ok(state.clone())
+}
+
+/// T6: the archive can have outlived all nodes that enforced an omitted change. `enforced` has theirs.
+fn check_archived_omissions(archive: &Archive, enforced: &ClusterState) -> Result<()> {
+    let archived = enforced.replace_omissions(&archive.load_state()?.list_stored_changes());
+    let digests = archived.list_omitted_changes().map(|(digest, _)| digest);
+    let missing: Vec<_> = digests.filter(|digest| !enforced.is_omission_known(digest)).collect();
+    let message = format!(
+        "the archive has omitted changes that no reachable node enforces: {}. Run `keymend operator \
+         adopt DIGEST --from-file {:?}`, or `operator lift`, for each",
+        format_list(&missing),
+        archive.directory.join(OMISSION_FILE_NAME)
+    );
+    ensure!(missing.is_empty(), Failure::Refused(message));
+    Ok(())
 }
 
 /// Returns whether a restore is as safe and as complete without `signed`, which `state` lacks.

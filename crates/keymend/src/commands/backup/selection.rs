@@ -53,6 +53,8 @@ impl Selection {
         let (old_holds, holds) = (old_state.list_restore_holds(), state.list_restore_holds());
         let old_key_ids = list_recorded_key_ids(old_state);
         let Remarks { omissions, warnings } = &mut selection.remarks;
+        let (mut destroyed_ids, mut target_ids) = (BTreeSet::new(), BTreeSet::new());
+        let mut arrived = BTreeMap::<_, Restrictions>::new();
         // Of the equivalent IDs of a key, the latest one is that in use.
         let mut keys = keys.to_vec();
         keys.sort_by_key(|key| std::cmp::Reverse(key.record.descriptor.creation_layout));
@@ -79,6 +81,7 @@ impl Selection {
                 Target::Key { entry, other_ids } => (*entry, other_ids),
                 Target::Destroyed => {
                     selection.destroyed_count += 1;
+                    destroyed_ids.extend(finder.list_arrived_ids(key));
                     continue;
                 }
                 Target::Blocked(other) => {
@@ -87,6 +90,10 @@ impl Selection {
                 }
             };
             let key_id = entry.key_id;
+            target_ids.insert(key_id);
+            // In its own cluster, the key keeps the records of its ID.
+            let old_ids = (equivalents.iter().map(|other| other.key_id).chain([archived_id]))
+                .filter(|other| *other != key_id);
             if let Some(difference) = finder.describe_difference(key, &entry) {
                 warnings.push(format!("{} {difference}", name()));
             }
@@ -99,21 +106,70 @@ impl Selection {
                 Condition::Intact if holds.contains(&key_id) => entry.original = None,
                 Condition::Intact => {
                     selection.intact_count += 1;
+                    if old_state.get_cluster_id() != state.get_cluster_id() {
+                        arrived.entry(key_id).or_default().add_keys(old_state, &old_holds, old_ids);
+                    }
                     continue;
                 }
                 Condition::Missing => {
                     entry.original = entry.original.or_else(|| inventory.find_original(&key_id))
                 }
             }
+            if let Some(other) = equivalents.iter().find(|other| is_destroyed(&other.key_id)) {
+                warnings.push(format!(
+                    "{} is restored, although its other key_id {} is destroyed",
+                    name(),
+                    other.key_id
+                ));
+            }
             let entry = SelectedKey { entry, restrictions: Restrictions::default() };
             let restrictions = &mut selected.entry(key_id).or_insert(entry).restrictions;
-            // In its own cluster, the key keeps the records of its ID.
-            let old_ids = equivalents.iter().map(|other| other.key_id).chain([archived_id]);
-            restrictions.add_keys(old_state, &old_holds, old_ids.filter(|other| *other != key_id));
+            restrictions.add_keys(old_state, &old_holds, old_ids);
             restrictions.add_keys(state, &holds, other_ids);
         }
         selection.add_keys(selected.into_values(), (old_state, state), &holds)?;
+        for key_id in destroyed_ids.difference(&target_ids) {
+            arrived.entry(*key_id).or_default().is_stopped = true;
+        }
+        selection.restrict_arrived_keys(arrived, state);
         Ok(selection)
+    }
+
+    /// P10: an earlier plan can have used an outdated copy of the archive. A restriction that this
+    /// cluster has had is not repeated, because its operators may have ended it.
+    fn restrict_arrived_keys(
+        &mut self,
+        mut keys: BTreeMap<KeyId, Restrictions>,
+        state: &ClusterState,
+    ) {
+        for change in state.get_changes().values().filter_map(|signed| signed.parse_body().ok()) {
+            for record in change.get_records() {
+                if let Record::Policy(policy) = record
+                    && let PolicyScope::Key(key_id) = policy.scope
+                {
+                    keys.entry(key_id).and_modify(|restrictions| restrictions.policies.clear());
+                }
+            }
+        }
+        let mut restricted_ids = Vec::new();
+        for (key_id, Restrictions { is_stopped, policies }) in keys {
+            let record_count = self.records.len();
+            if is_stopped && !state.was_key_disabled(&key_id) {
+                self.records.push(state.propose_key_status(key_id, KeyStatus::Disabled));
+            }
+            let scope = PolicyScope::Key(key_id);
+            self.records
+                .extend(policies.into_iter().map(|set| state.propose_policy(scope, Some(set))));
+            restricted_ids.extend((self.records.len() > record_count).then_some(key_id));
+        }
+        if !restricted_ids.is_empty() {
+            self.remarks.warnings.push(format!(
+                "the archive has a destruction, disabling, freeze or policy of {} keys that arrived \
+                 earlier, so this change disables them or sets that policy: {}",
+                restricted_ids.len(),
+                format_list(&restricted_ids)
+            ));
+        }
     }
 
     /// X3, P10: each key arrives unable to sign, and only one without a restriction awaits enabling.

@@ -11,8 +11,7 @@ use keymend_types::transfer::ImportEntry;
 use keymend_types::{KeyId, Seed};
 
 use crate::commands::import::identity::{
-    build_default_entry, build_entry, list_equivalent_entries, list_recorded_key_ids,
-    select_by_seed,
+    DefaultLayouts, build_entry, list_equivalent_entries, list_recorded_key_ids, select_by_seed,
 };
 use crate::commands::import::inventory::{Condition, Inventory};
 
@@ -92,6 +91,7 @@ pub struct TargetFinder<'a> {
     /// L2: the keys that the cluster has or that have a status, and the targets so far.
     reserving_key_ids: BTreeSet<KeyId>,
     target_ids: BTreeSet<KeyId>,
+    default_layouts: DefaultLayouts,
 }
 
 impl<'a> TargetFinder<'a> {
@@ -108,6 +108,7 @@ impl<'a> TargetFinder<'a> {
             known_key_ids: &list_recorded_key_ids(state) | &inventory.key_ids,
             reserving_key_ids: with_status.chain(&inventory.key_ids).copied().collect(),
             target_ids: BTreeSet::new(),
+            default_layouts: DefaultLayouts::new(state),
         }
     }
 
@@ -164,13 +165,24 @@ impl<'a> TargetFinder<'a> {
             if list_known(variant).iter().any(|entry| self.is_destroyed(entry)) {
                 return Ok(Target::Destroyed);
             }
-            let entry = build_default_entry(self.state, variant)?;
+            let entry = self.default_layouts.build_default_entry(self.state, variant)?;
             match find_rival(&entry) {
                 None => return Ok(Target::Key { entry: entry.into(), other_ids }),
                 Some(key_id) => rival = key_id,
             }
         }
         Ok(Target::Blocked(rival))
+    }
+
+    /// Returns the IDs under which the archived `key` has arrived from another cluster.
+    pub fn list_arrived_ids(&self, key: &CertifiedRecord) -> Vec<KeyId> {
+        let variants = list_variants(&key.record.descriptor);
+        (variants.iter().filter(|_| !self.is_own_cluster))
+            .flat_map(|variant| {
+                list_equivalent_entries(self.state, variant, &self.inventory.key_ids)
+            })
+            .map(|entry| entry.key_id)
+            .collect()
     }
 
     fn is_intact(&self, entry: &ImportEntry) -> bool {

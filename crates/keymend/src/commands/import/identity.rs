@@ -3,13 +3,13 @@
 //!
 //! The ID covers a creation layout, so one descriptor has an *equivalent* ID for each layout.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context as _, Result};
-use keymend_types::cluster::{ClusterState, FreezeTarget, LayoutId, PolicyScope};
+use keymend_types::cluster::{ClusterState, FreezeTarget, LayoutId, PolicyScope, Record};
 use keymend_types::key::KeyDescriptor;
 use keymend_types::transfer::ImportEntry;
-use keymend_types::{KeyId, Seed};
+use keymend_types::{KeyId, Namespace, Seed};
 
 /// Returns the keys that a status record, a policy or a freeze names.
 pub fn list_recorded_key_ids(state: &ClusterState) -> BTreeSet<KeyId> {
@@ -54,15 +54,39 @@ pub fn list_equivalent_entries(
     entries.filter(|entry| key_ids.contains(&entry.key_id)).collect()
 }
 
-/// Returns the entry of a key of which the cluster knows no ID. Its creation layout is that of the
-/// first import into its namespace, which no later layout or loss changes.
-pub fn build_default_entry(
-    state: &ClusterState,
-    descriptor: &KeyDescriptor,
-) -> Result<ImportEntry> {
-    let imports = state.get_imports().values();
-    let earlier = imports.filter(|import| import.namespaces.contains(&descriptor.namespace));
-    let layouts = earlier.map(|import| import.layout).filter(|id| state.get_layout(*id).is_some());
-    let newest = state.get_newest_layout().context("the cluster has no layout")?.get_id();
-    Ok(build_entry(state, descriptor, layouts.min().unwrap_or(newest)))
+/// The newest layout before the first import into each namespace. No later layout or loss changes it.
+pub struct DefaultLayouts(BTreeMap<Namespace, LayoutId>);
+
+impl DefaultLayouts {
+    pub fn new(state: &ClusterState) -> Self {
+        let mut defaults = BTreeMap::new();
+        for change in state.get_changes().values().filter_map(|signed| signed.parse_body().ok()) {
+            let records = change.get_records();
+            // X3: a plan with a lost key adds a layout after its IDs were computed.
+            let adds_layout = records.iter().any(|record| matches!(record, Record::Layout(_)));
+            for record in records {
+                let Record::Import(import) = record else { continue };
+                let layouts = state.get_active_layouts().chain(state.get_retired_layouts());
+                let earlier = (layouts.map(|placement| placement.get_id())).filter(|id| {
+                    if adds_layout { *id < import.layout } else { *id == import.layout }
+                });
+                let Some(layout_id) = earlier.max() else { continue };
+                for namespace in &import.namespaces {
+                    let first = defaults.entry(*namespace).or_insert(layout_id);
+                    *first = layout_id.min(*first);
+                }
+            }
+        }
+        Self(defaults)
+    }
+
+    /// Returns the entry of a key of which the cluster knows no ID.
+    pub fn build_default_entry(
+        &self,
+        state: &ClusterState,
+        descriptor: &KeyDescriptor,
+    ) -> Result<ImportEntry> {
+        let newest = state.get_newest_layout().context("the cluster has no layout")?.get_id();
+        Ok(build_entry(state, descriptor, *self.0.get(&descriptor.namespace).unwrap_or(&newest)))
+    }
 }

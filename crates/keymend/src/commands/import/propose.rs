@@ -16,8 +16,7 @@ use keymend_types::transfer::{Import, ImportEntry, MAX_DEALER_COUNT, build_key_t
 use serde_json::json;
 
 use super::identity::{
-    build_default_entry, build_entry, list_equivalent_entries, list_recorded_key_ids,
-    select_by_seed,
+    DefaultLayouts, build_entry, list_equivalent_entries, list_recorded_key_ids, select_by_seed,
 };
 use super::inventory::{Condition, Inventory};
 use super::manifest::read_manifest;
@@ -120,10 +119,13 @@ fn read_known_keys(
         let earlier: Vec<_> = entries.iter().map(rebuild_entry).collect();
         (build_key_tree(&earlier).get_root() == key_root).then_some(earlier)
     });
+    let defaults = DefaultLayouts::new(state);
     entries = match first_attempt {
         Some(earlier) => earlier,
-        None => (entries.iter().map(|entry| build_default_entry(state, &entry.descriptor)))
-            .collect::<Result<_>>()?,
+        None => {
+            (entries.iter().map(|entry| defaults.build_default_entry(state, &entry.descriptor)))
+                .collect::<Result<_>>()?
+        }
     };
     let recorded_key_ids = list_recorded_key_ids(state);
     entries.iter_mut().for_each(|entry| adopt_known_id(state, entry, &recorded_key_ids));
