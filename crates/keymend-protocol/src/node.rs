@@ -284,7 +284,7 @@ impl Node {
         self.health.set_audit_stalled(&mut self.context, &self.reconciler, is_stalled);
     }
 
-    /// R8: notes that this replacement has once heard all cell peers and repaired all its keys.
+    /// R8: notes that this replacement has once learned and repaired all its keys.
     /// The driver stores that across restarts.
     pub fn mark_inventory_complete(&mut self) {
         self.context.has_complete_inventory = true;

@@ -46,7 +46,7 @@ pub(crate) struct Sweep {
     move_limiter: RateLimiter,
     scrubbed_until: Option<KeyId>,
     /// T7: the destroyed keys that the latest pass could not erase.
-    unerased_key_count: usize,
+    unerased_keys: BTreeSet<KeyId>,
     /// The peers that had not confirmed their destruction.
     erasure_blockers: BTreeSet<NodeId>,
 }
@@ -110,18 +110,21 @@ impl Sweep {
         let destroyed = key_ids.filter(|key_id| context.is_key_destroyed(key_id));
         let is_stored =
             |key_id: &KeyId| context.keys.get_latest(key_id).is_some_and(|entry| !entry.is_empty());
-        let (confirmed, unconfirmed): (Vec<_>, Vec<_>) =
+        let (confirmed, unconfirmed): (BTreeSet<_>, BTreeSet<_>) =
             destroyed.filter(is_stored).partition(|key_id| context.can_erase_key(key_id));
         confirmed.into_iter().for_each(|key_id| context.rewrite_key(key_id));
-        self.unerased_key_count = unconfirmed.len();
+        for key_id in self.unerased_keys.symmetric_difference(&unconfirmed) {
+            context.emit_event(Event::KeyStateChanged(*key_id));
+        }
         self.erasure_blockers =
             unconfirmed.iter().flat_map(|key_id| context.list_erasure_blockers(key_id)).collect();
+        self.unerased_keys = unconfirmed;
         context.request_erasure_answers(&self.erasure_blockers);
     }
 
     pub(crate) fn collect_waits(&self, waits: &mut WaitList) {
         let blockers = self.erasure_blockers.iter().copied();
-        waits.add_waiters(WaitReason::Erasure, self.unerased_key_count, blockers);
+        waits.add_waiters(WaitReason::Erasure, self.unerased_keys.len(), blockers);
     }
 
     /// L4: counts the keys that await a move at this instant, writes in flight included.

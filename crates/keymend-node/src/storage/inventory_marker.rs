@@ -25,12 +25,13 @@ impl InventoryMarker {
         self.is_set
     }
 
-    /// Sets the marker once a replacement has repaired every key that any cell peer lists for it.
+    /// Sets the marker once a replacement has repaired every key that any cell peer lists for it, and
+    /// no silent peer can have another.
     pub fn update_marker(&mut self, status: &NodeStatus) {
         let NodeStatus { incarnation, recovery, .. } = status;
         // Nothing of an unrecoverable key is stored, so a restarted node can overlook it.
         let has_all_keys = recovery.is_complete
-            && recovery.unheard_peers.is_empty()
+            && (recovery.unheard_peers.is_empty() || status.has_complete_inventory)
             && recovery.unrecoverable == 0;
         if self.is_set || !has_all_keys || *incarnation <= Some(1) {
             return;

@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
+
 use super::{Heartbeat, dial, startup};
 use crate::{Context, Instant, KeyId, NodeId};
 
@@ -32,6 +34,13 @@ impl Context {
         self.is_key_destroyed(key_id)
             && !self.cluster.has_omitted_layout()
             && self.list_erasure_blockers(key_id).is_empty()
+    }
+
+    /// Returns whether all but 2 of the peers that an erasure needs have confirmed the destruction.
+    /// That permits no erasure, but the missing shares of the key are no longer a problem.
+    pub(crate) fn has_destruction_quorum(&self, key_id: &KeyId) -> bool {
+        self.is_key_destroyed(key_id)
+            && self.list_erasure_blockers(key_id).len() <= HOLDER_COUNT - THRESHOLD
     }
 
     /// Returns the peers that have yet to confirm the destruction of `key_id`: its holders in all

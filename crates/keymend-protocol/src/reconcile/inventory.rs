@@ -55,6 +55,7 @@ pub(super) struct PeerInventory {
     pub(super) may_lack_keys: bool,
     /// Whether the peer has completed a recovery since it started.
     pub(super) has_completed: bool,
+    pub(super) has_complete_inventory: bool,
     /// R8: the most that the peer has claimed throughout one finished comparison.
     pub(super) compared_claims: PeerClaims,
     /// The keys of which the peer listed neither this node's settled version nor a higher settled one,
@@ -69,22 +70,32 @@ pub(super) struct PeerInventory {
 pub(super) struct PeerClaims {
     pub(super) has_all_keys: bool,
     pub(super) has_completed: bool,
+    pub(super) has_complete_inventory: bool,
 }
 
 impl PeerClaims {
-    pub(super) const ALL: Self = Self { has_all_keys: true, has_completed: true };
+    pub(super) const ALL: Self =
+        Self { has_all_keys: true, has_completed: true, has_complete_inventory: true };
 
     pub(super) fn combine_claims(self, other: Self, operator: fn(bool, bool) -> bool) -> Self {
         Self {
             has_all_keys: operator(self.has_all_keys, other.has_all_keys),
             has_completed: operator(self.has_completed, other.has_completed),
+            has_complete_inventory: operator(
+                self.has_complete_inventory,
+                other.has_complete_inventory,
+            ),
         }
     }
 }
 
 impl PeerInventory {
     pub(super) fn get_latest_claims(&self) -> PeerClaims {
-        PeerClaims { has_all_keys: !self.may_lack_keys, has_completed: self.has_completed }
+        PeerClaims {
+            has_all_keys: !self.may_lack_keys,
+            has_completed: self.has_completed,
+            has_complete_inventory: self.has_complete_inventory,
+        }
     }
 
     /// R8: a claim says nothing about an earlier inventory, which lacks what the peer has repaired since.
@@ -189,6 +200,9 @@ impl Reconciler {
         context.links.range_senders =
             self.range_pass.iter().flat_map(RangePass::list_awaited_helpers).collect();
         let may_lack_keys = self.may_lack_keys(context);
+        context.has_complete_inventory =
+            context.has_complete_inventory || self.has_inherited_inventory(context);
+        let has_complete_inventory = self.can_claim_complete_inventory(context);
         let peers: Vec<_> = context
             .links
             .get_cell_peers()
@@ -204,9 +218,41 @@ impl Reconciler {
                 None if !inventory.is_synced => self.start_pull(context, peer),
                 _ => {}
             }
-            let summary = ReconcileMessage::Summary { digest, may_lack_keys, has_completed };
+            let summary = ReconcileMessage::Summary {
+                digest,
+                may_lack_keys,
+                has_completed,
+                has_complete_inventory,
+            };
             context.send_message(peer, summary);
         }
+    }
+
+    /// Nothing of an unrecoverable key is stored or listed, so a peer or a later process can overlook it.
+    fn has_all_known_shares(&self, context: &Context) -> bool {
+        self.is_recovery_complete(context)
+            && self.get_task_counts().all(|(state, ..)| state != KeyState::Unrecoverable)
+    }
+
+    pub(super) fn can_claim_complete_inventory(&self, context: &Context) -> bool {
+        (context.has_complete_inventory || is_first_incarnation(context))
+            && self.has_all_known_shares(context)
+    }
+
+    /// R8: returns whether this is a replacement that has repaired all that its peers list, and each
+    /// of its possible keys has another holder whose inventory was complete.
+    fn has_inherited_inventory(&self, context: &Context) -> bool {
+        if is_first_incarnation(context) || !self.has_all_known_shares(context) {
+            return false;
+        }
+        let is_uninformed = |peer: &NodeId| {
+            self.inventories.get(peer).is_none_or(|inventory| {
+                !inventory.is_synced() || !inventory.compared_claims.has_complete_inventory
+            })
+        };
+        let peers = context.links.get_cell_peers().iter().copied().filter(is_uninformed).collect();
+        let mut layouts = context.cluster.get_active_layouts();
+        !layouts.any(|placement| placement.can_place_together(context.id, &peers))
     }
 
     pub(super) fn may_lack_keys(&self, context: &Context) -> bool {
@@ -368,8 +414,12 @@ impl Reconciler {
 /// R8: returns whether a layout change explains an empty store, because this is the node's first
 /// incarnation and an active layout lacks the node.
 fn is_joining_or_leaving(context: &Context) -> bool {
-    let incarnation = context.cluster.get_current_incarnation(context.id);
-    incarnation.is_some_and(|(incarnation, _)| incarnation.number == 1)
+    is_first_incarnation(context)
         && (context.cluster.get_active_layouts())
             .any(|placement| placement.find_cell(context.id).is_none())
+}
+
+fn is_first_incarnation(context: &Context) -> bool {
+    let incarnation = context.cluster.get_current_incarnation(context.id);
+    incarnation.is_some_and(|(incarnation, _)| incarnation.number == 1)
 }

@@ -60,6 +60,8 @@ pub enum ReconcileMessage {
         may_lack_keys: bool,
         /// Whether the sender has completed a recovery since it started (R8).
         has_completed: bool,
+        /// Whether the sender has a share of each of its keys of which any node has one (R8).
+        has_complete_inventory: bool,
     },
     /// Asks for the keys in the buckets whose digests differ.
     Pull(InventoryRequest),
@@ -201,8 +203,15 @@ impl Reconciler {
         message: ReconcileMessage,
     ) {
         match message {
-            ReconcileMessage::Summary { digest, may_lack_keys, has_completed } => {
-                self.inventories.entry(sender).or_default().has_completed = has_completed;
+            ReconcileMessage::Summary {
+                digest,
+                may_lack_keys,
+                has_completed,
+                has_complete_inventory,
+            } => {
+                let inventory = self.inventories.entry(sender).or_default();
+                inventory.has_completed = has_completed;
+                inventory.has_complete_inventory = has_complete_inventory;
                 self.handle_summary(context, sender, digest, may_lack_keys)
             }
             ReconcileMessage::Pull(request) => self.answer_pull(context, sender, &request),

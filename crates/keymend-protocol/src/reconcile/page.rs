@@ -45,6 +45,8 @@ pub struct InventoryPage {
     pub may_lack_keys: bool,
     /// As in [`ReconcileMessage::Summary`].
     pub has_completed: bool,
+    /// As in [`ReconcileMessage::Summary`].
+    pub has_complete_inventory: bool,
     /// Whether the sender has recovered all its keys since it started. If not, the page is provisional.
     pub has_recovered: bool,
 }
@@ -145,6 +147,7 @@ impl Reconciler {
             keys: Vec::new(),
             may_lack_keys: self.may_lack_keys(context),
             has_completed: self.update_has_completed(context),
+            has_complete_inventory: self.can_claim_complete_inventory(context),
             has_recovered: self.update_has_recovered(context),
         };
         let Some(entries) = page.take_snapshot(context.keys.get_entries()) else {

@@ -176,6 +176,7 @@ impl Reconciler {
         }
         let inventory = self.inventories.entry(peer).or_default();
         (inventory.may_lack_keys, inventory.has_completed) = (may_lack_keys, page.has_completed);
+        inventory.has_complete_inventory = page.has_complete_inventory;
         let known = &inventory.missing_keys;
         let find_index = |bound: KeyId| known.partition_point(|key_id| *key_id < bound);
         let indexes = find_index(start)..next.map_or(known.len(), find_index);

@@ -238,7 +238,21 @@ impl Reconciler {
             awaited_holder,
         });
         // T7: other holders can have erased the key already. The task stays, for a cancellation.
-        let is_erased = state == KeyState::Unrecoverable && context.is_key_destroyed(&key_id);
+        let is_partly_erased = |(version, known): (&VersionId, &CertifiedRecord)| {
+            let has_erased = |holder: &NodeId| {
+                let view = task.views.get(holder).filter(|_| *holder != context.id);
+                view.is_some_and(|view| view.is_fresh && view.versions.is_empty())
+            };
+            task.count_shares(*version, known, &entry) < THRESHOLD
+                && known.record.holders.iter().any(has_erased)
+        };
+        let is_erased = match state {
+            KeyState::Unrecoverable => context.is_key_destroyed(&key_id),
+            KeyState::Blocked(_) => {
+                context.has_destruction_quorum(&key_id) && task.records.iter().all(is_partly_erased)
+            }
+            _ => false,
+        };
         let state = if is_erased { KeyState::Moved } else { state };
         let release = is_abandoned.then(|| self.decide_release(context, task, &entry));
         self.update_task(key_id, |task| {

@@ -118,11 +118,10 @@ impl Routes {
             return context.refuse_request(requester, &request, error);
         }
         let seed = request.get_placement_seed().unwrap_or_else(|| request.derive_seed());
-        let layout_count = if operation.is_creation() { 1 } else { usize::MAX };
+        // S7: only the newest layout deals a creation, but an older one can have lost its key.
         let placements: Vec<_> = context
             .cluster
             .get_active_layouts()
-            .take(layout_count)
             .map(|placement| placement.select_holders(seed))
             .collect();
         let rotation = context.rng.random_range(0..HOLDER_COUNT);

@@ -258,8 +258,14 @@ impl ByzantineNodes {
 
     fn edit_reconcile_message(&mut self, message: &mut ReconcileMessage) {
         match message {
-            ReconcileMessage::Summary { digest, may_lack_keys, has_completed } => {
+            ReconcileMessage::Summary {
+                digest,
+                may_lack_keys,
+                has_completed,
+                has_complete_inventory,
+            } => {
                 *has_completed = self.rng.random();
+                *has_complete_inventory = *has_completed;
                 (*digest, *may_lack_keys) = (self.rng.random_range(0..3), self.rng.random());
             }
             ReconcileMessage::Page(page) => {

@@ -1,7 +1,7 @@
 //! V2, S7: a read or a listing returns a key only with a status on which 3 holders agree now.
 
 use keymend_crypto::Scheme;
-use keymend_protocol::api::{ErrorCode, KeyPresence, Operation, Response};
+use keymend_protocol::api::{ErrorCode, InspectFilter, KeyPresence, Operation, Response};
 use keymend_protocol::cluster::KeyStatus;
 use keymend_protocol::key::EffectiveStatus::{self, Enabled, Unrecoverable};
 use keymend_protocol::key::Stage;
@@ -266,4 +266,74 @@ fn node_that_is_no_holder_does_not_report_a_key_as_absent() {
     assert_eq!(outsider.get_key_presence(&key_id), KeyPresence::Unknown);
     let missing_id = KeyId::new(key_id.get_seed(), [0; 24]);
     assert_eq!(cluster.get_node(holders[0]).get_key_presence(&missing_id), KeyPresence::Absent);
+}
+
+/// L4: a lost key never moves, so only its holders in the old layout know of it.
+#[test]
+fn creation_request_of_a_lost_key_is_final_after_a_layout_change() {
+    let (mut cluster, _, holders) = start_with_lost_key();
+    let added = [(); 4].map(|()| cluster.add_node());
+    cluster.change_layout(&added, &holders[..2]);
+    cluster.run_for(10 * SECOND);
+    for node_id in cluster.list_nodes() {
+        let result = read_statuses(&mut cluster, node_id, build_creation(Scheme::Ed25519));
+        assert_eq!(result, Err(ErrorCode::KeyUnrecoverable), "node_id {node_id}");
+    }
+}
+
+/// R8: each replacement learns its keys from a peer that has all of its own.
+#[test]
+fn successive_replacements_list_their_keys_although_one_node_stays_down() {
+    let (mut cluster, _, _, holders @ [.., silent]) = start_with_key(5);
+    cluster.crash_node(silent);
+    for holder in holders[..4].repeat(2) {
+        cluster.replace_node(holder);
+        cluster.run_for(5 * SECOND);
+    }
+    assert_eq!(read_statuses(&mut cluster, holders[0], build_listing()), Ok(vec![Enabled]));
+}
+
+/// R8: the third replacement knows the key only as blocked or lost, so it vouches for no inventory.
+#[test]
+fn later_replacement_inherits_no_complete_inventory_from_peers_that_lack_a_key() {
+    let (mut cluster, _, holders) = start_with_lost_key();
+    cluster.crash_node(holders[4]);
+    cluster.replace_node(holders[3]);
+    cluster.run_for(10 * SECOND);
+    for holder in &holders[..3] {
+        cluster.restart_node(*holder);
+        cluster.run_for(10 * SECOND);
+    }
+    for holder in &holders[..4] {
+        assert!(!cluster.get_node(*holder).get_status().has_complete_inventory);
+        assert_ne!(read_statuses(&mut cluster, *holder, build_listing()), Ok(vec![]));
+    }
+}
+
+/// T7: a restored holder keeps its share until the dead one answers or is replaced.
+#[test]
+fn remaining_share_of_a_destroyed_key_blocks_no_listing_and_is_not_at_risk() {
+    let (mut cluster, _, key_id, [dead, restored, ..]) = start_with_key(5);
+    let backup = cluster.get_disk(restored).clone();
+    cluster.schedule_destruction(key_id);
+    cluster.set_key_status(key_id, KeyStatus::Destroyed);
+    cluster.run_for(10 * SECOND);
+    cluster.destroy_node(dead);
+    cluster.restore_disk(restored, &backup);
+    cluster.run_for(20 * SECOND);
+    assert_eq!(list_shares(&cluster, restored, key_id).len(), 1);
+    for node_id in cluster.list_running_nodes() {
+        let status = cluster.get_node(node_id).get_status();
+        assert!(status.recovery.is_complete, "{:?}", status.recovery);
+        assert_eq!(status.keys.by_holder_count, [0; 6]);
+        assert_eq!(read_statuses(&mut cluster, node_id, build_listing()), Ok(vec![]));
+        let request = cluster.create_request(Operation::InspectKeys {
+            filter: InspectFilter::FewSharesWithout(vec![dead]),
+            cursor: Default::default(),
+            limit: 10,
+            salt: None,
+        });
+        let response = cluster.execute_request(node_id, request).unwrap();
+        assert!(matches!(&response, Response::Inspection(page) if page.keys.is_empty()));
+    }
 }

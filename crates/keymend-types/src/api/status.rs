@@ -72,7 +72,7 @@ pub struct NodeStatus {
     /// The damaged records, blocks and files that the store has not erased (D1).
     #[serde(default)]
     pub retained_damage: usize,
-    /// Whether this replacement has ever heard all cell peers and repaired all its keys (R8).
+    /// Whether this replacement has ever learned and repaired all its keys (R8).
     #[serde(default)]
     pub has_complete_inventory: bool,
     /// Milliseconds since the latest alarm.
