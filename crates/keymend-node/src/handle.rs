@@ -12,6 +12,7 @@ use keymend_protocol::{ClientRequest, ClientVerifier, ClusterId, KeyId};
 use tokio::sync::{oneshot, watch};
 
 use crate::driver::{Event, EventSender};
+use crate::server::Reservation;
 
 /// The result of each request of a batch, in order.
 pub(crate) type BatchResults = Vec<Result<Response, RequestError>>;
@@ -33,7 +34,12 @@ pub struct NodeHandle {
 
 /// A call of a [`NodeHandle`] method, with the channel for its result.
 pub(crate) enum Command {
-    SubmitRequests(Vec<ClientRequest>, AttemptHint, oneshot::Sender<BatchResults>),
+    SubmitRequests(
+        Vec<ClientRequest>,
+        AttemptHint,
+        Option<Arc<Reservation>>,
+        oneshot::Sender<BatchResults>,
+    ),
     RefuseRequest(Box<Request>, oneshot::Sender<RequestError>),
     GetStatus(oneshot::Sender<NodeStatus>),
     AnnounceStop,
@@ -67,17 +73,19 @@ impl NodeHandle {
     /// Executes `requests` concurrently, and returns exactly one result for each, in order.
     pub async fn submit_requests(&self, requests: Vec<Request>) -> BatchResults {
         let requests = requests.into_iter().map(Into::into).collect();
-        self.submit_hinted_requests(requests, AttemptHint::default()).await
+        self.submit_hinted_requests(requests, AttemptHint::default(), None).await
     }
 
-    /// Like [`Self::submit_requests`], with what the client knows about its call.
+    /// Like [`Self::submit_requests`], with what the client knows about its call. The node keeps
+    /// `reservation` until the last result, even if the caller stops waiting.
     pub(crate) async fn submit_hinted_requests(
         &self,
         requests: Vec<ClientRequest>,
         hint: AttemptHint,
+        reservation: Option<Arc<Reservation>>,
     ) -> BatchResults {
         let request_count = requests.len();
-        self.call_node(|reply| Command::SubmitRequests(requests, hint, reply))
+        self.call_node(|reply| Command::SubmitRequests(requests, hint, reservation, reply))
             .await
             .unwrap_or_else(|error| vec![Err(error); request_count])
     }

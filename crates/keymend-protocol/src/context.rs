@@ -62,6 +62,8 @@ pub(crate) struct Context {
     pub(crate) timers: Timers,
     /// The unfinished jobs of [`Self::start_peer_job`].
     pub(crate) peer_job_counts: BTreeMap<NodeId, usize>,
+    /// The forwarded requests that this node has yet to answer, by entry node and route ID.
+    pub(crate) served_routes: std::collections::BTreeSet<(NodeId, u64)>,
     pub(crate) links: Links,
     pub(crate) peer_health: BTreeMap<NodeId, PeerHealth>,
     /// The delay that new signing work would meet here. Every frame carries it.
@@ -104,6 +106,7 @@ impl Context {
             loopback: VecDeque::new(),
             timers: Timers::default(),
             peer_job_counts: BTreeMap::new(),
+            served_routes: Default::default(),
             links: Links::default(),
             peer_health: BTreeMap::new(),
             load: Load::default(),

@@ -76,7 +76,7 @@ pub struct Limits {
     pub voles_per_peer: usize,
     /// The ECDSA requests per second that such a pool covers while it is idle.
     pub min_vole_demand: usize,
-    /// Requests that this node has forwarded to a holder.
+    /// Requests that this node has forwarded to a holder. One client can fill half of it.
     pub forwarded_requests: usize,
     /// Requests that wait for the verification of their client's signature.
     pub unverified_requests: usize,
@@ -88,7 +88,7 @@ pub struct Limits {
     pub listing_keys_per_scan: usize,
     /// Entries that one page of key reports examines.
     pub inspection_scanned_keys: usize,
-    /// Messages that wait for a link to open.
+    /// Messages that wait for a link to open, besides the forwarded requests.
     pub queued_messages_per_peer: usize,
     /// Unfinished jobs that one peer's messages caused. The default exceeds the windows of its
     /// dealings and of this node's queries together.
@@ -137,7 +137,7 @@ impl Default for Limits {
             five_holder_sessions_per_peer: 2048,
             voles_per_peer: 256,
             min_vole_demand: 64,
-            forwarded_requests: 2 * MAX_BATCH_SIZE,
+            forwarded_requests: 4 * MAX_BATCH_SIZE,
             unverified_requests: 2 * MAX_BATCH_SIZE,
             open_listings: 32,
             listing_scanned_keys: 4096,

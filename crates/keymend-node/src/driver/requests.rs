@@ -10,6 +10,7 @@ use tokio::sync::oneshot;
 
 use crate::handle::BatchResults;
 use crate::metrics::{Metrics, OperationKind};
+use crate::server::Reservation;
 
 /// The batches that wait for results. The requests of a batch have consecutive handles.
 pub(super) struct PendingRequests {
@@ -23,6 +24,7 @@ struct Batch {
     items: Vec<(OperationKind, Option<Result<Response, RequestError>>)>,
     missing_count: usize,
     started_at: Instant,
+    _reservation: Option<Arc<Reservation>>,
     reply: oneshot::Sender<BatchResults>,
 }
 
@@ -35,6 +37,7 @@ impl PendingRequests {
     pub fn register_batch(
         &mut self,
         mut requests: Vec<ClientRequest>,
+        reservation: Option<Arc<Reservation>>,
         reply: oneshot::Sender<BatchResults>,
     ) -> impl Iterator<Item = (RequestHandle, ClientRequest)> + use<> {
         let first_handle = self.next_handle;
@@ -44,8 +47,13 @@ impl PendingRequests {
         } else {
             let create_item = |request: &ClientRequest| ((&request.item.operation).into(), None);
             let items = requests.iter().map(create_item).collect();
-            let batch =
-                Batch { items, missing_count: requests.len(), started_at: Instant::now(), reply };
+            let batch = Batch {
+                items,
+                missing_count: requests.len(),
+                started_at: Instant::now(),
+                _reservation: reservation,
+                reply,
+            };
             self.batches.insert(first_handle, batch);
             self.next_handle += requests.len() as u64;
         }

@@ -72,10 +72,12 @@ impl FromRequestParts<NodeHandle> for Hinted {
     async fn from_request_parts(parts: &mut Parts, node: &NodeHandle) -> Result<Self, HttpError> {
         let submission = Submission::from_request_parts(parts, node).await?;
         let header = parts.headers.get(HINT_HEADER).and_then(|value| value.to_str().ok());
-        let (hint, mut cosignatures) = (parse_hint(header.unwrap_or_default())?, Vec::new());
-        for value in parts.headers.get_all(COSIGNATURE_HEADER) {
-            cosignatures.extend(parse_cosignatures(&String::from_utf8_lossy(value.as_bytes()))?);
-        }
+        let hint = parse_hint(header.unwrap_or_default())?;
+        // Repeated headers form one list, with one limit.
+        let values = parts.headers.get_all(COSIGNATURE_HEADER).iter();
+        let values: Vec<_> =
+            values.map(|value| String::from_utf8_lossy(value.as_bytes())).collect();
+        let cosignatures = parse_cosignatures(&values.join(","))?;
         Ok(Self(Submission { hint, cosignatures, ..submission }))
     }
 }
@@ -175,8 +177,10 @@ impl Submission {
             self.run_work(body_bytes > MAX_INLINE_BODY_BYTES, verify_body).await?;
         let results = match verified {
             Ok(requests) => {
-                self.caller.record_verification()?;
-                self.node.submit_hinted_requests(requests, self.hint).await
+                let copied_bytes = requests.len() * size_of_val(&*self.cosignatures);
+                let reservation =
+                    self.caller.record_verification(self.authorization.client, copied_bytes)?;
+                self.node.submit_hinted_requests(requests, self.hint, Some(reservation)).await
             }
             Err(request) => vec![Err(self.node.refuse_request(request).await); operations.len()],
         };

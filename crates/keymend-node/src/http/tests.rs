@@ -59,7 +59,7 @@ async fn call_with_header(route: &str, header: Option<&str>, body: String) -> Ex
     let (sender, mut events) = EventSender::create_channel();
     let received = tokio::spawn(async move {
         match events.recv().await {
-            Some(Event::Command(Command::SubmitRequests(requests, _, _))) => {
+            Some(Event::Command(Command::SubmitRequests(requests, ..))) => {
                 requests.iter().map(|request| Request::clone(request)).collect()
             }
             Some(Event::Command(Command::RefuseRequest(request, _))) => vec![*request],
@@ -353,4 +353,44 @@ async fn event_loop_receives_only_new_changes_whose_signatures_are_all_valid() {
             assert_eq!(received, expected, "{path}");
         }
     }
+}
+
+fn build_signed_request(cosignature_header_count: usize) -> axum::http::Request<Body> {
+    let operation = build_sign_operation(Payload::Digest([7; 32]), &[], Tweak::None);
+    let authorization = sign_items(&[Item { request_id: REQUEST_ID, operation }]);
+    let mut request = axum::http::Request::post(format!("/v1/keys/{KEY_ID}/sign"))
+        .header("authorization", format_authorization(&authorization));
+    for _ in 0..cosignature_header_count {
+        let cosignature = format!("{}.{}", "01".repeat(32), "02".repeat(64));
+        request = request.header(keymend_api::COSIGNATURE_HEADER, cosignature);
+    }
+    request.body(build_sign_body(json!({ "digest": "07".repeat(32) })).to_string().into()).unwrap()
+}
+
+/// S6
+#[tokio::test]
+async fn limits_the_cosignatures_of_all_headers_together() {
+    let (sender, _) = EventSender::create_channel();
+    let mut router = create_test_router(CLUSTER_ID, sender);
+    // The node has stopped, so a request that reaches it gets 503.
+    for (header_count, expected_status) in [(16, 503), (17, 400)] {
+        let response = router.call(build_signed_request(header_count)).await.unwrap();
+        assert_eq!(response.status().as_u16(), expected_status);
+    }
+}
+
+/// S6
+#[tokio::test]
+async fn abandoned_request_keeps_its_reservation() {
+    let (sender, mut events) = EventSender::create_channel();
+    let mut router = create_test_router(CLUSTER_ID, sender);
+    let event = tokio::select! {
+        _ = router.call(build_signed_request(0)) => panic!("the node has not answered"),
+        event = events.recv() => event,
+    };
+    drop(router);
+    let Some(Event::Command(Command::SubmitRequests(_, _, reservation, reply))) = event else {
+        panic!("the request was not submitted");
+    };
+    assert!(reply.is_closed() && reservation.is_some());
 }

@@ -12,6 +12,7 @@ use axum::http::header::AUTHORIZATION;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use keymend_api::MAX_BODY_BYTES;
+use keymend_crypto::identity::PublicKey;
 use keymend_protocol::api::{ErrorCode, RequestError};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
@@ -50,7 +51,7 @@ pub(crate) struct Caller {
     /// Whether it uses the resources of anonymous traffic.
     is_anonymous: AtomicBool,
     /// The bytes that have arrived, not the length that the request declares, and their reservation.
-    memory: Mutex<(usize, Option<Reservation>)>,
+    memory: Mutex<(usize, Option<Arc<Reservation>>)>,
     eviction: Arc<Notify>,
 }
 
@@ -105,11 +106,19 @@ impl Caller {
         Self::new(Resources::new(), connection, &Request::new(()))
     }
 
-    /// Moves a request whose credential is valid to the resources of clients.
-    pub(crate) fn record_verification(&self) -> Result<(), RequestError> {
+    /// Moves a request whose credential is valid to the resources of `client`. Returns its
+    /// reservation, with `extra_bytes` more, which must last for as long as the node executes it.
+    pub(crate) fn record_verification(
+        &self,
+        client: PublicKey,
+        extra_bytes: usize,
+    ) -> Result<Arc<Reservation>, RequestError> {
         self.is_anonymous.store(false, Relaxed);
         self.connection.record_verification();
-        self.add_bytes(STREAM_OVERHEAD_BYTES, None)
+        let (total_count, reservation) = &mut *self.memory.lock();
+        (*total_count, *reservation) = (*total_count + STREAM_OVERHEAD_BYTES + extra_bytes, None);
+        let reserved = self.resources.request_memory.reserve_client_bytes(client, *total_count)?;
+        Ok(Arc::clone(reservation.insert(reserved.into())))
     }
 
     /// Runs `work` outside the event loop. Anonymous callers share half of one thread.
@@ -217,7 +226,7 @@ impl Caller {
     ) -> Result<(), RequestError> {
         let (total_count, reservation) = &mut *self.memory.lock();
         (*total_count, *reservation) = (*total_count + byte_count, None);
-        *reservation = Some(self.get_pool().reserve_bytes(*total_count, eviction)?);
+        *reservation = Some(self.get_pool().reserve_bytes(*total_count, eviction)?.into());
         Ok(())
     }
 }
@@ -238,9 +247,28 @@ mod tests {
 
     /// S6
     #[tokio::test]
+    async fn open_requests_of_one_client_leave_room_for_another() {
+        let resources = Resources::new();
+        let fill_share = |client| {
+            let open_request = || {
+                let connection =
+                    Connection::new(super::super::TimeBudget::new().into(), Arc::default());
+                let caller = Caller::new(resources.clone(), connection, &Request::new(()));
+                caller.record_verification(PublicKey([client; 32]), 1 << 20).ok()
+            };
+            std::iter::from_fn(open_request).take(100).collect::<Vec<_>>()
+        };
+        let reservations = [1, 2, 3].map(fill_share);
+        assert_eq!(reservations.each_ref().map(Vec::len), [35, 9, 2]);
+        drop(reservations);
+        assert_eq!(fill_share(2).len(), 35);
+    }
+
+    /// S6
+    #[tokio::test]
     async fn unsent_responses_block_only_large_responses() {
         let caller = Caller::create_isolated();
-        caller.record_verification().unwrap();
+        caller.record_verification(PublicKey([1; 32]), 0).unwrap();
         let charge_bytes = |length| caller.charge_response(vec![0; length].into());
         let unsent_body = charge_bytes(CLIENT_POOL_BYTES).await.unwrap();
         assert_eq!(charge_bytes(1 << 20).await.unwrap_err().code, ErrorCode::Overloaded);

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use keymend_crypto::identity::PublicKey;
 use keymend_protocol::api::{ErrorCode, RequestError};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -24,6 +25,8 @@ pub(super) struct MemoryPool {
 struct PoolState {
     byte_count: usize,
     next_id: u64,
+    /// The bytes of [`MemoryPool::reserve_client_bytes`].
+    client_byte_counts: BTreeMap<PublicKey, usize>,
     /// Oldest first.
     evictable: BTreeMap<u64, EvictableEntry>,
 }
@@ -35,11 +38,12 @@ struct EvictableEntry {
 }
 
 /// Bytes of a [`MemoryPool`], until it is dropped or evicted.
-pub(super) struct Reservation {
+pub(crate) struct Reservation {
     pool: Arc<MemoryPool>,
     byte_count: usize,
     /// `None` if it cannot be evicted.
     id: Option<u64>,
+    client: Option<PublicKey>,
 }
 
 impl MemoryPool {
@@ -80,7 +84,28 @@ impl MemoryPool {
             progressed_at: Instant::now(),
         });
         state.evictable.extend(id.zip(entry));
-        Ok(Reservation { pool: Arc::clone(self), byte_count, id })
+        Ok(Reservation { pool: Arc::clone(self), byte_count, id, client: None })
+    }
+
+    /// Reserves `byte_count` without eviction. A client can fill three quarters of what the others
+    /// have left, so a further client finds room.
+    pub fn reserve_client_bytes(
+        self: &Arc<Self>,
+        client: PublicKey,
+        byte_count: usize,
+    ) -> Result<Reservation, RequestError> {
+        let mut reservation = self.reserve_bytes(byte_count, None)?;
+        let counts = &mut self.state.lock().client_byte_counts;
+        let own_count = counts.get(&client).copied().unwrap_or(0);
+        let share = (self.capacity + own_count - counts.values().sum::<usize>()) / 4 * 3;
+        if own_count + reservation.byte_count > share {
+            let message =
+                format!("the client's {} exceed its share of {share} bytes", self.subject);
+            return Err(RequestError::new(ErrorCode::Overloaded, message));
+        }
+        counts.insert(client, own_count + reservation.byte_count);
+        reservation.client = Some(client);
+        Ok(reservation)
     }
 
     pub fn has_unevictable_bytes(&self) -> bool {
@@ -107,6 +132,12 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         let mut state = self.pool.state.lock();
+        if let Some(client) = self.client
+            && let Some(count) = state.client_byte_counts.remove(&client)
+            && count > self.byte_count
+        {
+            state.client_byte_counts.insert(client, count - self.byte_count);
+        }
         if self.id.is_none_or(|id| state.evictable.remove(&id).is_some()) {
             state.byte_count -= self.byte_count;
         }

@@ -42,6 +42,7 @@ use self::caller::Resources;
 use self::connection::Connection;
 pub(crate) use self::drain::Drain;
 pub(crate) use self::health::create_health_router;
+pub(crate) use self::memory::Reservation;
 use self::slots::ConnectionSlots;
 use self::time_budget::SlicedReader;
 pub(crate) use self::time_budget::TimeBudget;

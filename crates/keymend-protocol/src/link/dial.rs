@@ -103,9 +103,9 @@ pub(super) fn dial_permanent_peers(context: &mut Context) {
     dial_substitutes(context);
 }
 
-/// S9: dials beside each link that is due for renewal.
+/// Dials beside each link that is silent, or due for renewal (S9).
 pub(super) fn dial_replacement_links(context: &mut Context) {
-    let peers = context.links.peers.keys().copied().filter(|peer| is_renewal_due(context, *peer));
+    let peers = context.links.peers.keys().copied().filter(|peer| needs_link(context, *peer));
     for node_id in peers.collect::<Vec<_>>() {
         schedule_dial(context, node_id);
     }
@@ -142,8 +142,11 @@ fn needs_link(context: &Context, node_id: NodeId) -> bool {
     let links = &context.links;
     let may_work = context.is_responsive(node_id)
         || (links.range_senders.contains(&node_id) && links.find_link(node_id).is_some());
+    let is_in_use = links.is_permanent(node_id)
+        || (links.peers.get(&node_id))
+            .is_some_and(|peer| peer.link_id.is_some() || !peer.dialer.queue.is_empty());
     context.state != NodeState::Fenced
-        && (is_renewal_due(context, node_id) || (links.is_permanent(node_id) && !may_work))
+        && (is_renewal_due(context, node_id) || (is_in_use && !may_work))
 }
 
 /// T3: keeps an on-demand link into the cell of each gossip peer that cannot be dialed.
@@ -198,7 +201,9 @@ pub(super) fn send_after_dial(context: &mut Context, node_id: NodeId, message: M
         return;
     }
     let dialer = &mut context.links.peers.entry(node_id).or_default().dialer;
-    if dialer.queue.len() < context.limits.queued_messages_per_peer {
+    let forwarded_count =
+        if matches!(message, Message::Route(_)) { context.limits.forwarded_requests } else { 0 };
+    if dialer.queue.len() < context.limits.queued_messages_per_peer + forwarded_count {
         dialer.queue.push(message);
     }
     if !std::mem::replace(&mut dialer.is_active, true) {

@@ -2,7 +2,7 @@
 
 use keymend_crypto::THRESHOLD;
 
-use super::forward::Route;
+use super::forward::{ForwardedAttempt, Route};
 use super::{Answer, Routes, RoutingResult, is_dealing};
 use crate::api::{ErrorCode, Operation, RequestError, Response};
 use crate::attempts::{Cause, Token};
@@ -55,18 +55,24 @@ impl Routes {
         route_id: u64,
         answer: Answer,
     ) {
-        let Some(route) =
-            self.forwarded.get_mut(&route_id).filter(|route| route.awaited.contains_key(&holder))
+        let Some(route) = self.forwarded.get_mut(&route_id) else { return };
+        let Some(ForwardedAttempt { token, is_speculative, .. }) = route.awaited.remove(&holder)
         else {
             return;
         };
-        let token = route.awaited.remove(&holder).flatten();
         let is_overloaded =
             matches!(&answer, Answer::Served(Err(error)) if error.code == ErrorCode::Overloaded);
         let is_dealing = is_dealing(&route.request.item.operation);
         match answer {
             Answer::Served(Ok(response)) => {
                 return self.verify_response(context, holder, route_id, response, token);
+            }
+            // S6: the holder would queue an attempt that is no hedge.
+            Answer::Served(Err(_)) if is_overloaded && is_speculative => {
+                route.untried.push_back(holder);
+                if route.awaited.is_empty() {
+                    return self.ask_holders(context, route_id, Cause::Failure);
+                }
             }
             // S7: one holder's word never means that a key does not exist.
             Answer::Served(Err(error)) if error.code == ErrorCode::KeyNotFound => {}
@@ -75,7 +81,11 @@ impl Routes {
                 let agreeing_count =
                     1 + route.errors.iter().filter(|other| other.code == error.code).count();
                 // L2: a dealing is not repeated elsewhere, but one holder's word is never final.
-                if (is_dealing && error.code.is_retryable()) || agreeing_count >= THRESHOLD {
+                let can_succeed =
+                    error.code.is_retryable() && route.awaited.len() + route.verifying_count > 0;
+                if (is_dealing && error.code.is_retryable())
+                    || (agreeing_count >= THRESHOLD && !can_succeed)
+                {
                     return self.finish_route(context, route_id, Err(error));
                 }
                 route.errors.push(error);

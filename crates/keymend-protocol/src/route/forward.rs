@@ -15,20 +15,21 @@ use crate::key::NameVotes;
 use crate::link::HEARTBEAT_INTERVAL;
 use crate::schedule::{Timer, TimerId};
 use crate::sign::SignMessage;
-use crate::{Context, Counter, NodeId};
+use crate::{Context, Counter, Instant, NodeId};
 
 /// How often a holder that owes an answer is probed and checked for silence.
 const WATCH_INTERVAL: Duration = Duration::from_millis(20);
 /// Holders whose expected latencies differ by less than this share the requests.
 const LATENCY_STEP: Duration = Duration::from_millis(10);
+/// Within this time, a correct holder answers a single request, and some item of each batch.
 const READ_TIMEOUT: Duration = Duration::from_secs(4);
-/// Covers a holder's queue of dealings.
+/// Covers a holder's queue of dealings or of batch items.
 const QUEUED_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) enum RoutingTimer {
     /// Requests may still await this holder.
     Watch(NodeId),
-    /// The attempts of the request with this route ID are overdue.
+    /// The attempts of the request with this route ID are overdue, or its deadline has passed.
     Hedge(u64),
 }
 
@@ -36,6 +37,14 @@ impl From<RoutingTimer> for Timer {
     fn from(timer: RoutingTimer) -> Self {
         Self::Routing(timer)
     }
+}
+
+/// A request that one holder has yet to answer.
+pub(super) struct ForwardedAttempt {
+    pub(super) token: Option<Token>,
+    pub(super) sent_at: Instant,
+    /// Whether this node made it speculative, so that a holder with a queue refuses it.
+    pub(super) is_speculative: bool,
 }
 
 pub(super) struct Route {
@@ -46,8 +55,7 @@ pub(super) struct Route {
     /// The conclusive tag of the cluster state from which `placements` stems.
     pub(super) state_tag: Option<u64>,
     pub(super) untried: VecDeque<NodeId>,
-    /// Each with the token that its attempt has cost.
-    pub(super) awaited: BTreeMap<NodeId, Option<Token>>,
+    pub(super) awaited: BTreeMap<NodeId, ForwardedAttempt>,
     pub(super) verifying_count: usize,
     pub(super) absent: BTreeSet<NodeId>,
     /// Whether the holders in retired layouts have been added to `untried`.
@@ -72,18 +80,25 @@ impl Route {
         let silent = self.awaited.keys().copied().filter(|holder| context.is_silent(*holder));
         let mut failed_nodes = silent.chain(hint.failed_nodes.into_iter().flatten());
         hint.failed_nodes = std::array::from_fn(|_| failed_nodes.next());
-        hint.is_speculative |= cause == Cause::Slowness;
+        let is_speculative = cause == Cause::Slowness;
+        hint.is_speculative |= is_speculative;
         context.add_count(Counter::Forwards(cause), 1);
         context.send_message(
             holder,
             RouteMessage::Forward { route_id, hint, request: Box::new(self.request.clone()) },
         );
         self.untried.retain(|untried| *untried != holder);
-        self.awaited.insert(holder, token);
+        self.awaited
+            .insert(holder, ForwardedAttempt { token, sent_at: context.get_now(), is_speculative });
     }
 
     fn may_queue(&self) -> bool {
         is_dealing(&self.request.item.operation) || self.requester.call.is_batch(&self.request)
+    }
+
+    fn get_deadline(&self) -> Instant {
+        let timeout = if self.may_queue() { QUEUED_TIMEOUT } else { READ_TIMEOUT };
+        self.requester.call.get_deadline().min(self.requester.call.received_at + timeout)
     }
 }
 
@@ -106,11 +121,16 @@ impl Routes {
         };
         let admission =
             admission.and_then(|_| context.check_key_status(operation)).and_then(|()| {
+                // S6: a client can fill half of what the others leave.
+                let client_count =
+                    self.client_counts.get(&request.authorization.client).unwrap_or(&0);
                 match self.forwarded.len() {
-                    count if count >= context.limits.forwarded_requests => Err(RequestError::new(
-                        ErrorCode::Overloaded,
-                        format!("node_id {} is forwarding {count} requests", context.id),
-                    )),
+                    count if count + client_count >= context.limits.forwarded_requests => {
+                        Err(RequestError::new(
+                            ErrorCode::Overloaded,
+                            format!("node_id {} is forwarding {count} requests", context.id),
+                        ))
+                    }
                     _ => Ok(()),
                 }
             });
@@ -157,6 +177,7 @@ impl Routes {
             errors: Vec::new(),
             hedge_timer: None,
         };
+        *self.client_counts.entry(route.request.authorization.client).or_default() += 1;
         self.forwarded.insert(route_id, route);
         self.budget.record_calls(1);
         self.ask_holders(context, route_id, Cause::First);
@@ -172,6 +193,10 @@ impl Routes {
     /// Forwards to as many more holders as the plan for `cause` has.
     pub(super) fn ask_holders(&mut self, context: &mut Context, route_id: u64, cause: Cause) {
         let Some(route) = self.forwarded.get_mut(&route_id) else { return };
+        let remaining = route.get_deadline() - context.get_now();
+        if remaining.is_zero() {
+            return self.fail_route(context, route_id);
+        }
         // The holder takes up to 2 round trips with the others, which are about as far from it as from here.
         let mut round_trips: Vec<_> = (route.placements.iter().take(1).flatten())
             .filter_map(|holder| context.links.get_round_trip(*holder))
@@ -200,10 +225,9 @@ impl Routes {
         }
         route.hedge_timer.take().into_iter().for_each(|timer| context.cancel_timer(timer));
         // L2: a dealing is never hedged. For a batch item, a delay is no sign of a fault.
-        if !route.may_queue() && !route.untried.is_empty() {
-            route.hedge_timer =
-                Some(context.start_timer(situation.detection_time, RoutingTimer::Hedge(route_id)));
-        }
+        let can_hedge = !route.may_queue() && !route.untried.is_empty();
+        let delay = if can_hedge { situation.detection_time.min(remaining) } else { remaining };
+        route.hedge_timer = Some(context.start_timer(delay, RoutingTimer::Hedge(route_id)));
         self.await_answers(context, route_id);
     }
 
@@ -223,7 +247,10 @@ impl Routes {
             return self.fail_route(context, route_id);
         }
         for holder in route.awaited.keys() {
-            if !is_dealing(&route.request.item.operation) && self.watched_holders.insert(*holder) {
+            if !is_dealing(&route.request.item.operation)
+                && !self.watched_holders.contains_key(holder)
+            {
+                self.watched_holders.insert(*holder, context.get_now());
                 context.start_timer(WATCH_INTERVAL, RoutingTimer::Watch(*holder));
             }
         }
@@ -258,26 +285,25 @@ impl Routes {
         }
     }
 
-    /// P6: stops waiting for unreachable holders, and ends the requests that have timed out.
+    /// P6: stops waiting for holders that are unreachable, withhold all answers or have lost a request.
     pub(crate) fn expire_routes(&mut self, context: &mut Context) {
         self.budget.record_time(HEARTBEAT_INTERVAL);
         let now = context.get_now();
-        let expired = self.forwarded.iter().filter(
-            |(_, Route { requester: Requester { call, .. }, request, .. })| {
-                let timeout =
-                    if is_dealing(&request.item.operation) { QUEUED_TIMEOUT } else { READ_TIMEOUT };
-                now > call.get_deadline().min(call.received_at + timeout)
-            },
-        );
-        for route_id in expired.map(|(route_id, _)| *route_id).collect::<Vec<_>>() {
-            self.fail_route(context, route_id);
+        let mut abandoned = Vec::new();
+        for (route_id, route) in &self.forwarded {
+            for (holder, attempt) in &route.awaited {
+                let is_stalled = !is_dealing(&route.request.item.operation)
+                    && (self.watched_holders.get(holder))
+                        .is_some_and(|time| now - attempt.sent_at.max(*time) > READ_TIMEOUT);
+                if is_stalled || !context.is_reachable(*holder) {
+                    abandoned.push((*holder, *route_id));
+                }
+            }
         }
-        let awaited = self.forwarded.values().flat_map(|route| route.awaited.keys().copied());
-        for holder in
-            awaited.filter(|holder| !context.is_reachable(*holder)).collect::<BTreeSet<_>>()
-        {
-            self.reroute_from_peer(context, holder);
+        for (holder, route_id) in abandoned {
+            self.handle_answer(context, holder, route_id, Answer::Unable);
         }
+        self.check_awaited_holders(context);
     }
 
     /// Stops waiting for `holder`, whose link has closed.
@@ -292,6 +318,10 @@ impl Routes {
     pub(super) fn remove_route(&mut self, context: &mut Context, route_id: u64) -> Option<Route> {
         let route = self.forwarded.remove(&route_id)?;
         route.hedge_timer.into_iter().for_each(|timer| context.cancel_timer(timer));
+        let client = route.request.authorization.client;
+        if *self.client_counts.entry(client).and_modify(|count| *count -= 1).or_default() == 0 {
+            self.client_counts.remove(&client);
+        }
         Some(route)
     }
 

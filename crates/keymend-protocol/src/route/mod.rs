@@ -3,9 +3,11 @@
 mod answer;
 mod forward;
 mod handler;
+mod loss;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use keymend_crypto::identity::PublicKey;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{
@@ -13,7 +15,7 @@ use crate::api::{
 };
 use crate::attempts::AttemptBudget;
 use crate::event::Event;
-use crate::invariant::{InvariantResult, require_at_most};
+use crate::invariant::{InvariantResult, require_at_most, require_equal};
 use crate::key::HeldVersion;
 use crate::reconcile::Reconciler;
 use crate::schedule::JobResult;
@@ -41,6 +43,10 @@ pub enum RouteMessage {
         /// The answer.
         answer: Answer,
     },
+    /// Asks whether the holder still serves the requests with these route IDs.
+    Check(Vec<u64>),
+    /// Those that it does not serve. Any answer to them has preceded this message.
+    Closed(Vec<u64>),
 }
 
 /// A holder's answer to a forwarded request.
@@ -62,6 +68,8 @@ impl RouteMessage {
             Self::Forward { request, .. } if is_dealing(&request.item.operation) => {
                 Priority::Background
             }
+            // These must overtake no request and no answer.
+            Self::Check(_) | Self::Closed(_) => Priority::Background,
             _ => Priority::Signing,
         }
     }
@@ -95,8 +103,11 @@ impl From<RoutingResult> for JobResult {
 #[derive(Default)]
 pub(crate) struct Routes {
     forwarded: BTreeMap<u64, forward::Route>,
-    /// The holders that are being probed because forwarded requests await them.
-    watched_holders: BTreeSet<NodeId>,
+    /// The entries of `forwarded` per client.
+    client_counts: BTreeMap<PublicKey, usize>,
+    /// The holders that are being probed because forwarded requests await them, each with the time
+    /// since which it has answered none.
+    watched_holders: BTreeMap<NodeId, crate::Instant>,
     budget: AttemptBudget,
     /// Client requests of which this node has not yet checked the signature.
     unverified_count: usize,
@@ -116,6 +127,7 @@ impl Routes {
     pub(crate) fn check_invariants(&self, limits: &Limits, has_jobs: bool) -> InvariantResult {
         let max_unverified_count = if has_jobs { limits.unverified_requests } else { 0 };
         require_at_most("unverified_count", self.unverified_count, max_unverified_count)?;
+        require_equal("client_counts", self.client_counts.values().sum(), self.forwarded.len())?;
         require_at_most(
             "the forwarded request count",
             self.forwarded.len(),
@@ -145,6 +157,7 @@ impl Routes {
                 let call = Call { hint, received_at: context.get_now(), is_verified: false };
                 let requester =
                     Requester { origin: Origin::Peer { node_id: sender, route_id }, call };
+                context.served_routes.insert((sender, route_id));
                 // S6: the signing queue accounts for the payload only.
                 match crate::authorize::check_limits(&request) {
                     Ok(()) => return Some((requester, request)),
@@ -152,8 +165,11 @@ impl Routes {
                 }
             }
             RouteMessage::Answer { route_id, answer } => {
+                self.watched_holders.entry(sender).and_modify(|time| *time = context.get_now());
                 self.handle_answer(context, sender, route_id, answer)
             }
+            RouteMessage::Check(route_ids) => loss::answer_check(context, sender, route_ids),
+            RouteMessage::Closed(route_ids) => self.repeat_requests(context, sender, route_ids),
         }
         None
     }
@@ -202,9 +218,7 @@ impl Routes {
         }
         match requester.origin {
             Origin::Client(_) => self.forward_request(context, requester, request, &answer),
-            Origin::Peer { node_id, route_id } => {
-                context.send_message(node_id, RouteMessage::Answer { route_id, answer })
-            }
+            Origin::Peer { node_id, route_id } => context.send_answer(node_id, route_id, answer),
         }
     }
 }
@@ -260,15 +274,27 @@ impl Context {
     pub(crate) fn send_response(
         &mut self,
         requester: Requester,
-        result: Result<Response, RequestError>,
+        mut result: Result<Response, RequestError>,
     ) {
+        // After a pause, an input can precede the timer of the deadline.
+        if matches!(result, Ok(Response::Signature(_)))
+            && self.get_now() > requester.call.get_deadline()
+        {
+            let message =
+                format!("remaining_ms elapsed before node_id {} had the signature", self.id);
+            result = Err(RequestError::new(ErrorCode::Unavailable, message));
+        }
         match requester.origin {
             Origin::Client(handle) => self.actions.push_back(Action::Respond { handle, result }),
-            Origin::Peer { node_id, route_id } => self.send_message(
-                node_id,
-                RouteMessage::Answer { route_id, answer: Answer::Served(result) },
-            ),
+            Origin::Peer { node_id, route_id } => {
+                self.send_answer(node_id, route_id, Answer::Served(result))
+            }
         }
+    }
+
+    fn send_answer(&mut self, entry_node: NodeId, route_id: u64, answer: Answer) {
+        self.served_routes.remove(&(entry_node, route_id));
+        self.send_message(entry_node, RouteMessage::Answer { route_id, answer });
     }
 
     /// Answers with `error`, and writes a final one to the audit log.

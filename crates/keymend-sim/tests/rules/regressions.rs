@@ -93,7 +93,11 @@ fn retry_in_another_cell_prepares_nothing_while_the_key_awaits_its_move() {
 fn delayed_lookup_does_not_report_a_key_absent_that_has_moved_meanwhile() {
     let (mut cluster, request, old_holders, new_holders) = start_two_cells();
     let key_id = cluster.execute_key_request(old_holders[0], request).unwrap().record.key_id;
-    hold_messages(&mut cluster, |_, message| matches!(message, Message::Route(_)));
+    cluster.set_frame_hook(|_, _, frame| match frame.message {
+        Message::Route(RouteMessage::Check(_)) => Verdict::Drop,
+        Message::Route(_) => Verdict::Hold,
+        _ => Verdict::Deliver,
+    });
     cluster.run_for(SECOND);
     let lookup = cluster.create_request(Operation::GetKey(key_id));
     let handle = cluster.send_request(new_holders[0], lookup);

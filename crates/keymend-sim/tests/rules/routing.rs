@@ -128,7 +128,8 @@ fn does_not_hedge_batch_items_at_a_slow_holder_of_another_cell() {
     drop_messages(&mut cluster, move |_, _, message| {
         let is_forward = matches!(message, Message::Route(RouteMessage::Forward { .. }));
         counter.set(counter.get() + usize::from(is_forward));
-        matches!(message, Message::Route(RouteMessage::Answer { .. }))
+        // A slow holder neither answers nor reports that it has.
+        matches!(message, Message::Route(RouteMessage::Answer { .. } | RouteMessage::Closed(_)))
     });
     send_batch_to_each_node(&mut cluster, &key);
     cluster.run_for(SECOND);

@@ -193,3 +193,50 @@ fn bounds_queued_payload_bytes() {
     let byte_count = handles.len() * MAX_MESSAGE_BYTES;
     assert!((16 << 20..=64 << 20).contains(&byte_count), "{byte_count}");
 }
+
+#[test]
+fn bounds_the_payload_bytes_that_wait_for_silent_holders() {
+    let limits = keymend_protocol::Limits { coordinated_signatures: 1024, ..Default::default() };
+    let options = keymend_sim::ClusterOptions { limits, ..Default::default() };
+    let mut fixture = Fixture::with_options(Scheme::Ed25519, options);
+    fixture.set_interceptor(|_, _, _| false);
+    let mut arguments = fixture.create_arguments();
+    arguments.payload = Payload::Message(vec![0; MAX_MESSAGE_BYTES].into());
+    let request = fixture.cluster.create_request(Operation::Sign(arguments));
+    let mut handles: Vec<_> = (0..40).map(|_| fixture.start_request(request.clone())).collect();
+    fixture.cluster.run_for(Duration::from_millis(800));
+    handles.retain(|handle| fixture.cluster.find_reply(*handle).is_none());
+    assert!(
+        (1 << 20..=2 << 20).contains(&(handles.len() * MAX_MESSAGE_BYTES)),
+        "{}",
+        handles.len()
+    );
+}
+
+/// Slow jobs shrink the window, although the nodes have idle workers.
+#[test]
+fn smallest_window_carries_the_load_between_distant_zones() {
+    assert_eq!(count_refusals_with_slow_jobs(Duration::from_millis(30)), 0);
+}
+
+/// Sends 125 requests per second for 8 s. Each job takes 30 ms, whatever the load.
+pub fn count_refusals_with_slow_jobs(link_delay: Duration) -> usize {
+    let options =
+        keymend_sim::ClusterOptions { link_delay, worker_count: 256, ..Default::default() };
+    let mut cluster = keymend_sim::Cluster::start(options);
+    let key = cluster.create_key(Scheme::EcdsaSecp256k1);
+    let holders = key.record.holders;
+    cluster.run_for(Duration::from_secs(5));
+    holders[3..].iter().for_each(|holder| cluster.crash_node(*holder));
+    let mut handles = Vec::new();
+    for index in 0..1000 {
+        if index == 100 {
+            holders[..3]
+                .iter()
+                .for_each(|holder| cluster.set_job_time(*holder, Duration::from_millis(30)));
+        }
+        handles.push(cluster.send_sign_request(holders[0], &key));
+        cluster.run_for(Duration::from_millis(8));
+    }
+    handles.into_iter().filter(|handle| cluster.wait_for_reply(*handle).result.is_err()).count()
+}

@@ -99,3 +99,26 @@ fn nonces_and_sessions_do_not_outlive_a_jump_of_the_wall_clock() {
         assert_eq!(part_count, expected_count, "{scheme:?} with skew_ms {skew_ms}");
     }
 }
+
+/// Another run of a restored machine may have had a failed check on the same setup.
+#[test]
+fn setups_do_not_outlive_a_jump_of_the_wall_clock() {
+    let mut fixture = Fixture::new(Scheme::EcdsaSecp256k1);
+    fixture.keep_three_holders();
+    let list_setup_ids = |fixture: &mut Fixture| {
+        fixture.take_messages();
+        assert!(fixture.sign_payload() < DEADLINE);
+        let signer = fixture.peers[0];
+        let get_setup_id = |(sender, _, message)| match message {
+            SignMessage::EcdsaRound1 { message, .. } if sender == signer => Some(message.setup_id),
+            _ => None,
+        };
+        fixture.take_messages().into_iter().filter_map(get_setup_id).collect::<Vec<_>>()
+    };
+    let old_ids = list_setup_ids(&mut fixture);
+    fixture.cluster.set_clock_skew(fixture.peers[0], 5_000);
+    let new_ids = list_setup_ids(&mut fixture);
+    assert!(old_ids.len() == 2 && new_ids.len() >= 2);
+    assert!(new_ids.iter().all(|setup_id| !old_ids.contains(setup_id)));
+    assert_eq!(fixture.list_alarms(), []);
+}

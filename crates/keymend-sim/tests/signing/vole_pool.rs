@@ -370,7 +370,7 @@ fn count_requested_voles(messages: &[Envelope], urgency: Urgency) -> usize {
     refills.map(|refill| refill.requests.len()).sum()
 }
 
-/// R9: for 25 s, heartbeats wait in queues. Each of the 20 pools then covers a round trip of 50 ms.
+/// R9: for 25 s, heartbeats wait in queues.
 #[test]
 fn congestion_does_not_enlarge_idle_pools() {
     let mut fixture = start_five_holders(LOCAL_DELAY, Limits::default());
@@ -380,7 +380,7 @@ fn congestion_does_not_enlarge_idle_pools() {
     fixture.cluster.set_frame_faults(faults);
     fixture.cluster.run_for(25 * SECOND);
     let count = count_requested_voles(&fixture.take_messages(), Urgency::Reserve);
-    assert!(count <= 20 * 22, "{count}");
+    assert!(count <= 40, "{count}");
 }
 
 /// R9: the demand enlarges the 6 pools, but unpaced refills exceed the use by one batch at most.

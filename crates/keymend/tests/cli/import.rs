@@ -168,7 +168,8 @@ async fn wrong_share_or_restarted_holder_fails_only_its_own_keys() {
     workspace.expect_error(1, "key show default/key-7", "no key with the name");
     workspace.run_command("import open --plan plan");
     assert_eq!([deal_shares(1, 0, "1b"), deal_shares(2, 7, "2b")], [failed_count, failed_count]);
-    assert_eq!(workspace.run_import(4, "1a 2a 1b 2b")["signed_count"], 59);
+    let report = workspace.run_import(4, "1a 2a 1b 2b");
+    assert_eq!(report["signed_count"], 59, "{report:#}");
     workspace.run_command("import open --plan plan");
     assert_eq!(deal_shares(2, 0, "2c"), 1);
     let report = workspace.run_import(0, "1a 2a 2c");

@@ -286,7 +286,15 @@ impl Planner {
                     // all signers are slow, silence is a sign of load, and a free slot would add to it.
                     let now = context.get_now();
                     if now - coordination.admitted_at >= 2 * self.common_delay.get_grace_period(now)
+                        && coordination.has_slot
                     {
+                        // This bounds their payloads, and leaves an eighth for the other keys.
+                        if self.released_slot_count > context.limits.coordinated_signatures / 8 * 7
+                        {
+                            return Err(Outcome::Failed(
+                                self.describe_failure(context, coordination),
+                            ));
+                        }
                         self.release_slot(coordination);
                     }
                     return Ok(None);
@@ -416,6 +424,7 @@ impl Planner {
             };
         if !coordination.has_slot && has_room {
             window.used_slot_count += count_slots(&coordination.request);
+            self.released_slot_count -= count_slots(&coordination.request);
             coordination.has_slot = true;
         }
         coordination.has_slot
@@ -424,6 +433,7 @@ impl Planner {
     fn release_slot(&mut self, coordination: &mut SigningCoordination) {
         if std::mem::take(&mut coordination.has_slot) {
             self.get_window(coordination).used_slot_count -= count_slots(&coordination.request);
+            self.released_slot_count += count_slots(&coordination.request);
         }
     }
 
@@ -434,6 +444,7 @@ impl Planner {
         outcome: Outcome,
     ) {
         self.release_slot(&mut coordination);
+        self.released_slot_count -= count_slots(&coordination.request);
         let SigningCoordination {
             requester,
             request,

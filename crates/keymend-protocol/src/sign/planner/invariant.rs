@@ -22,6 +22,9 @@ impl Planner {
                 admission.window.used_slot_count,
             )?;
         }
+        let waiting = self.coordinations.values().filter(|coordination| !coordination.has_slot);
+        let slot_count = waiting.map(|coordination| count_slots(&coordination.request)).sum();
+        require_equal("released_slot_count", self.released_slot_count, slot_count)?;
         for (peer_id, health) in &context.peer_health {
             let attempts = self.coordinations.values().flat_map(|request| &request.attempts);
             require_equal(

@@ -44,6 +44,8 @@ pub(crate) struct Planner {
     /// By [`Protocol`].
     admission_queues: [AdmissionQueue; 2],
     coordinations: BTreeMap<u64, Box<SigningCoordination>>,
+    /// The slots that `coordinations` have released, because they wait for silent holders.
+    released_slot_count: usize,
     has_queue_timer: bool,
     budget: AttemptBudget,
     /// The delay of each attempt's first response, which one slow peer cannot raise.
@@ -70,6 +72,7 @@ impl Default for Planner {
             schemes: Schemes::default(),
             admission_queues: Protocol::ALL.map(AdmissionQueue::new),
             coordinations: BTreeMap::new(),
+            released_slot_count: 0,
             has_queue_timer: false,
             budget: AttemptBudget::default(),
             common_delay: DelayEstimate::default(),

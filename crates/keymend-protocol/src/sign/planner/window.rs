@@ -63,15 +63,17 @@ impl Window {
 
     /// A session occupies its slots for its round trips, so the size grows with them.
     fn get_initial_size(&self) -> f32 {
-        (self.get_min_size() + 2000.0 * self.round_trip.as_secs_f32()).min(self.get_max_size())
+        (self.get_min_size() + 1500.0 * self.round_trip.as_secs_f32()).min(self.get_max_size())
     }
 
     /// A delay can have other causes than load, and a smaller window would turn those into an overload.
     fn get_min_size(&self) -> f32 {
-        match self.protocol {
+        let local_size = match self.protocol {
             Protocol::Frost => 64.0,
             Protocol::Ecdsa => 16.0,
-        }
+        };
+        // A session whose messages are in transit adds no load.
+        (local_size + 500.0 * self.round_trip.as_secs_f32()).min(self.get_max_size())
     }
 
     /// A full window fits a link's queue, and an idle signer's limits.

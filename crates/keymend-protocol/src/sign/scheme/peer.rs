@@ -126,7 +126,7 @@ impl Schemes {
         self.abort_sessions_with(context, peer_id);
     }
 
-    /// S9: erases every nonce, VOLE and open session, including those that jobs are generating.
+    /// S9: erases every nonce, ECDSA setup, VOLE and open session, including those that jobs are generating.
     pub(crate) fn erase_secrets(&mut self, context: &mut Context) {
         self.five_holder.erase_seeds();
         for peer_id in self.peers.keys().copied().collect::<Vec<_>>() {
@@ -136,6 +136,7 @@ impl Schemes {
             if !process.voles.sender_halves.is_empty() && context.has_link(peer_id) {
                 context.send_message(peer_id, SignMessage::Vole(VoleMessage::Erased));
             }
+            process.pairing.erase_setups();
             process.erase_voles();
             process.nonces.iter_mut().for_each(NoncePool::reset_pool);
         }

@@ -120,6 +120,12 @@ impl Pairing {
         }
     }
 
+    /// Destroys the setups in use, and the secrets of an open exchange.
+    pub(super) fn erase_setups(&mut self) {
+        self.destroy_setup();
+        self.set_stage(SetupStage::Missing);
+    }
+
     fn mark_urgent(&mut self) {
         if !matches!(self.stage, SetupStage::Ready(..))
             && !std::mem::replace(&mut self.is_urgent, true)

@@ -184,11 +184,13 @@ impl VolePool {
             .then_some((count.min(free_count), urgency))
     }
 
-    /// Follows a shorter `round_trip` at once, and a longer one by 2 ms per second.
+    /// Follows a shorter `round_trip` at once, and a longer one by 2 ms per second of demand.
     fn update_round_trip_floor(&mut self, now: Instant, round_trip: Duration) -> Duration {
         let previous = self.round_trip_floor.filter(|(floor, _)| !floor.is_zero());
-        let floor =
-            previous.map_or(round_trip, |(floor, time)| round_trip.min(floor + (now - time) / 500));
+        let has_demand = self.demand.get_weight(now) > 0;
+        let floor = previous.map_or(round_trip, |(floor, time)| {
+            round_trip.min(floor + (now - time) / 500 * has_demand.into())
+        });
         self.round_trip_floor = Some((floor, now));
         floor
     }
