@@ -413,3 +413,23 @@ async fn own_cluster_must_decide_on_an_omitted_change_that_only_the_archive_has(
     workspace.expect_error(1, &format!("sign {key_id} --message 00"), "isabled");
     workspace.expect_error(1, &proposal, "lists every archived key");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_needs_only_the_holders_while_every_listing_fails() {
+    let (workspace, cluster) = Workspace::start_with_backup(8).await;
+    let key_id = workspace.create_keys("").remove(0);
+    workspace.export_keys();
+    let seed = key_id.parse::<keymend_protocol::KeyId>().unwrap().get_seed();
+    let holders = cluster.get_cluster_state().get_newest_layout().unwrap().select_holders(seed);
+    workspace.lose_disks(&cluster, holders.map(|holder| holder.0)).await;
+    for node_id in cluster.get_node_ids().into_iter().filter(|node_id| !holders.contains(node_id)) {
+        cluster.kill_node(node_id).await.unwrap();
+    }
+    let proposal = workspace.prepare_restore(workspace.get_directory()) + " --dry-run --timeout 5s";
+    let (_, notes) = workspace.run_with_code(0, &proposal);
+    assert!(notes.contains("cannot be listed") && notes.contains("The plan has 1 "), "{notes}");
+    for holder in &holders[..3] {
+        cluster.kill_node(*holder).await.unwrap();
+    }
+    workspace.expect_error(4, &proposal, "depends on the silent nodes");
+}

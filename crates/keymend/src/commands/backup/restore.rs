@@ -144,7 +144,8 @@ impl ProposeArguments {
         let seeds =
             keys.iter().flat_map(|key| list_target_seeds(&key.record, archived_id == cluster_id));
         let seeds = seeds.chain(coverage.unusable_keys.keys().map(|key_id| key_id.get_seed()));
-        let inventory = Inventory::collect_keys(context, &context.create_client()?, seeds).await?;
+        let inventory =
+            Inventory::collect_keys(context, &context.create_client()?, seeds, true).await?;
         let mut selection = Selection::select_keys(&keys, (&old_state, state), &inventory)?;
         (coverage.unusable_keys)
             .retain(|key_id, _| inventory.get_condition(state, key_id) != Condition::Intact);

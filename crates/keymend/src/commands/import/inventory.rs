@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use futures_util::future::join_all;
-use keymend_client::Client;
+use keymend_client::{Client, Error};
 use keymend_crypto::THRESHOLD;
 use keymend_types::cluster::ClusterState;
 use keymend_types::key::{CertifiedRecord, KeyDescriptor, KeyDetails, Stage, VersionId};
@@ -17,7 +17,7 @@ use keymend_types::transfer::{
 use keymend_types::{KeyId, NodeId, RecordDigest, Seed};
 use rayon::prelude::*;
 
-use super::identity::select_by_seed;
+use super::identity::{list_recorded_key_ids, select_by_seed};
 use crate::cluster_status::list_keys;
 use crate::commands::key::DEFAULT_NAMESPACE;
 use crate::context::Context;
@@ -38,6 +38,7 @@ pub struct Inventory {
     shares: BTreeMap<KeyId, BTreeSet<(VersionId, NodeId)>>,
     /// The error of each node whose answer is missing.
     node_errors: BTreeMap<NodeId, String>,
+    has_listing_failed: bool,
 }
 
 /// What the holders' answers show about one key.
@@ -51,13 +52,24 @@ pub enum Condition {
     Unknown(String),
 }
 
+impl Condition {
+    fn from_silent_holders(holders: &[String]) -> Self {
+        let nodes = format_list(holders);
+        Self::Unknown(format!("whether it is intact depends on the silent nodes {nodes}"))
+    }
+}
+
 impl Inventory {
     /// Lists all namespaces, because any of them can have a public key of the import (I3). Then asks
     /// the holders of `seeds` for their shares.
+    ///
+    /// X3: one undecided key fails a listing, so a restore proceeds without it. It then also asks for
+    /// the keys that records name, whose restrictions a restored key with their public key inherits.
     pub async fn collect_keys(
         context: &Context,
         client: &Client,
         seeds: impl IntoIterator<Item = Seed>,
+        is_restore: bool,
     ) -> Result<Self> {
         let (mut inventory, progress) =
             (Self::default(), context.output.start_counter("listing keys"));
@@ -66,7 +78,18 @@ impl Inventory {
             keys.iter().for_each(|key| inventory.add_key(key));
             Ok(true)
         };
-        list_keys(client, None, add_page).await?;
+        let mut seeds = BTreeSet::from_iter(seeds);
+        match list_keys(client, None, add_page).await {
+            Err(error) if is_restore && error.downcast_ref().is_some_and(Error::is_retryable) => {
+                context.output.print_note(format_args!(
+                    "warning: the keys cannot be listed, so only their holders are asked: {error:#}"
+                ));
+                inventory.has_listing_failed = true;
+                let recorded_ids = list_recorded_key_ids(&client.get_cluster_state());
+                seeds.extend(recorded_ids.iter().map(|key_id| key_id.get_seed()));
+            }
+            result => result?,
+        }
         let find_listed_version = |seed: Seed| {
             let key_id = select_by_seed(&inventory.key_ids, seed).next();
             (seed, key_id.and_then(|key_id| Some(inventory.settled_versions.get(&key_id)?.digest)))
@@ -151,7 +174,9 @@ impl Inventory {
 
     /// Returns the condition of `key_id`, whose seed the holders were asked for.
     pub fn get_condition(&self, state: &ClusterState, key_id: &KeyId) -> Condition {
-        let Some(settled) = self.settled_versions.get(key_id) else { return Condition::Missing };
+        let Some(settled) = self.settled_versions.get(key_id) else {
+            return self.get_unseen_condition(state, key_id);
+        };
         let shares = || self.shares.get(key_id).into_iter().flatten();
         let count_shares = |version| shares().filter(|(shown, _)| shown == version).count();
         if shares().any(|(version, _)| version >= settled && count_shares(version) >= THRESHOLD) {
@@ -163,13 +188,27 @@ impl Inventory {
         let silent_holders: Vec<_> = (list_holders(state, key_id, settled).into_iter())
             .filter(|holder| newest.is_some_and(|newest| newest.contains(holder)))
             .filter(|holder| !shares().any(|share| *share == (*settled, *holder)))
-            .filter_map(|holder| Some(format!("{holder} ({})", self.node_errors.get(&holder)?)))
+            .filter_map(|holder| self.describe_silence(holder))
             .collect();
         if count_shares(settled) + silent_holders.len() < THRESHOLD {
             return Condition::Missing;
         }
-        let nodes = format_list(silent_holders);
-        Condition::Unknown(format!("whether it is intact depends on the silent nodes {nodes}"))
+        Condition::from_silent_holders(&silent_holders)
+    }
+
+    /// Without a listing, 3 silent holders can have a key that no answer shows.
+    fn get_unseen_condition(&self, state: &ClusterState, key_id: &KeyId) -> Condition {
+        let layouts = state.get_active_layouts().filter(|_| self.has_listing_failed);
+        let mut silent_sets = layouts.map(|layout| {
+            let holders = layout.select_holders(key_id.get_seed()).into_iter();
+            Vec::from_iter(holders.filter_map(|holder| self.describe_silence(holder)))
+        });
+        (silent_sets.find(|holders| holders.len() >= THRESHOLD))
+            .map_or(Condition::Missing, |holders| Condition::from_silent_holders(&holders))
+    }
+
+    fn describe_silence(&self, holder: NodeId) -> Option<String> {
+        Some(format!("{holder} ({})", self.node_errors.get(&holder)?))
     }
 
     /// Returns the highest settled version of `key_id`.

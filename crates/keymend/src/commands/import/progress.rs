@@ -21,7 +21,7 @@ pub async fn update_progress(
     plan: &mut Plan,
 ) -> Result<BTreeMap<usize, String>> {
     let seeds = plan.entries.iter().map(|entry| entry.key_id.get_seed());
-    let inventory = Inventory::collect_keys(context, client, seeds).await?;
+    let inventory = Inventory::collect_keys(context, client, seeds, plan.import.is_restore).await?;
     let (state, mut problems) = (client.get_cluster_state(), BTreeMap::new());
     for offset in 0..plan.entries.len() {
         let result = check_arrival(&state, &inventory, plan, &plan.entries[offset]);

@@ -59,7 +59,8 @@ impl Arguments {
         // `import run` repeats the check of conflicts, and finds the keys that need an original.
         if !self.proposal.approval.offline {
             let seeds = entries.iter().map(|entry| entry.key_id.get_seed());
-            inventory = Inventory::collect_keys(context, &context.create_client()?, seeds).await?;
+            inventory =
+                Inventory::collect_keys(context, &context.create_client()?, seeds, false).await?;
         }
         let recorded_key_ids = list_recorded_key_ids(&state);
         let mut conflicts = Vec::new();
