@@ -250,6 +250,24 @@ fn check_count_survived(
     }
 }
 
+/// Returns the store after the first kill of `node` from `at_ms` on, and the number of repairs that the
+/// node had reported for that disk.
+fn find_kill(run: &RunRecord, node: NodeId, at_ms: f64) -> Option<(&StoreImage, usize)> {
+    let mut report_count = 0;
+    for event in run.events.nodes.get(&node)? {
+        match &event.kind {
+            EventKind::DiskChanged(_) => report_count = 0,
+            EventKind::Repaired(reports) => report_count += reports.len(),
+            EventKind::UnlistedRepairs(count) => report_count += count,
+            EventKind::Killed(index) if event.at_ms >= at_ms => {
+                return Some((&run.fault_images[*index], report_count));
+            }
+            _ => {}
+        }
+    }
+    None
+}
+
 /// Checks `max_recovery_s`, and that each `when_recovered` fault hit a running recovery.
 pub fn check_recoveries(run: &RunRecord, recoveries: &[Recovery], violations: &mut Violations) {
     for recovery in recoveries {
@@ -278,15 +296,15 @@ pub fn check_recoveries(run: &RunRecord, recoveries: &[Recovery], violations: &m
         let ended_ms =
             first_recovery.and_then(|recovery| recovery.ended_ms).unwrap_or(f64::INFINITY);
         // A kill ends the node's reports, so only its store shows that the recovery had ended.
-        let is_complete_at_kill = || {
+        let find_kill_problem = || {
             let at_ms = executions.clone().find(|executed| executed.node == trigger.node)?.at_ms;
-            let mut events = run.events.nodes.get(&trigger.node)?.iter();
-            let image = events.find_map(|event| match event.kind {
-                EventKind::Killed(index) if event.at_ms >= at_ms => Some(&run.fault_images[index]),
-                _ => None,
-            })?;
+            let (image, report_count) = find_kill(run, trigger.node, at_ms)?;
             let mut shares = first_recovery?.shares.iter();
-            Some(shares.all(|(key_id, share)| image.covers_version(*key_id, share.version)))
+            if shares.all(|(key_id, share)| image.covers_version(*key_id, share.version)) {
+                return Some("when the node had stored every share");
+            }
+            // P2: the kill must test at least one report.
+            (report_count == 0).then_some("before the node had reported a share")
         };
         let is_kill = matches!(
             fault.action,
@@ -298,8 +316,9 @@ pub fn check_recoveries(run: &RunRecord, recoveries: &[Recovery], violations: &m
             Some(at_ms) if at_ms >= ended_ms => {
                 format!("took effect at {at_ms:.1} ms, but the recovery ended at {ended_ms:.1} ms")
             }
-            Some(at_ms) if is_kill && is_complete_at_kill() == Some(true) => {
-                format!("took effect at {at_ms:.1} ms, when the node had stored every share")
+            Some(at_ms) if is_kill => {
+                let Some(problem) = find_kill_problem() else { continue };
+                format!("took effect at {at_ms:.1} ms, {problem}")
             }
             Some(_) => continue,
         };

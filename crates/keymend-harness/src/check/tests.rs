@@ -300,14 +300,20 @@ fn rejects_a_trigger_that_misses_its_recovery() {
 }
 
 #[test]
-fn rejects_a_triggered_kill_after_the_last_share_was_stored() {
+fn rejects_a_triggered_kill_before_the_first_report_or_after_the_last_write() {
     let (node, action) = (NodeId(1), Action::Kill);
     let when_recovered = Some(RecoveryTrigger { node, fraction: 0.5 });
-    for (stored_count, expected) in [(1, &[][..]), (2, &[TriggerMissed])] {
+    for (report_count, stored_count, expected) in [
+        (1, 1, &[][..]),
+        (0, 1, &[TriggerMissed]),
+        (1, 2, &[TriggerMissed]),
+        (1, 0, &[ReportedShareMissing]),
+    ] {
         let mut run = build_run();
         run.scenario.faults.push(Fault { at_s: None, when_recovered, action, nodes: vec![node] });
         run.events.faults.push(ExecutedFault { at_ms: 2400.0, action, node, when_recovered });
         run.replace_node(1, 1000.0);
+        (0..report_count).for_each(|index| run.report_repair(1, 2300.0, index));
         run.kill_node(1, 2400.0).shares.truncate(stored_count);
         run.add_event(1, 3000.0, EventKind::Started);
         run.report_completion(1, 3100.0);

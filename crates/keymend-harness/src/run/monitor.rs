@@ -193,6 +193,7 @@ impl Monitor {
         // P2: a kill must test reported shares. Without a rate limit, few precede the last write.
         let count = match self.context.max_repair_rate {
             Some(_) => stored_count.clamp(reported_count, reported_count + reported_count / 4),
+            None if reported_count == 0 => 0,
             None => stored_count.max(reported_count),
         };
         // Only the end of the recovery reaches the fraction 1.
