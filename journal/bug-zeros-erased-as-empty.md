@@ -39,7 +39,7 @@ too; `large_batches_leave_no_zeros` shows that they do not.
 | `insert_version`, `set_successor` | Older versions | A settle certificate (V1) |
 | `drop_prepared_versions` | Versions without a certificate | V7 |
 | `write_entry` | A destroyed key | `journal/bug-erasure-despite-cancellation.md` |
-| `salvage_shares` | Older versions | A verified higher version; for an imported key also `--replace` |
+| `salvage_shares` | Nothing | It sets the share file aside before it replaces a share |
 
 Two misreads remain undetectable, as `docs/storage.md` says: an earlier content of a block, and zeros in only a part of a page.
 

@@ -37,13 +37,16 @@ pub struct SalvageReport {
     pub invalid_keys: BTreeMap<KeyId, String>,
     /// The imported keys whose settled share the source would have erased.
     pub skipped_keys: BTreeSet<KeyId>,
+    /// The keys of which the node and the source had different settled versions. The node holds one.
+    pub conflicting_keys: BTreeSet<KeyId>,
 }
 
 /// Merges the shares in `source`, a data directory or a share file of the same node, into the data
 /// directory of `config`, whose node must be stopped. `source` is only read.
 ///
 /// `source_key` is the sealing key of `source`, if it differs from that of `config`. The settled
-/// share of an imported key is replaced only if the key is among `replaceable_keys`.
+/// share of an imported key is replaced only if the key is among `replaceable_keys`. For those
+/// keys, the source's settled version also replaces higher ones.
 pub fn salvage_shares(
     config: &Config,
     source: &Path,
@@ -62,7 +65,7 @@ pub fn salvage_shares(
 
     let mut entries: BTreeMap<_, _> = entries.into_iter().collect();
     let (mut source_keys, mut salvaged_keys) = (BTreeSet::new(), BTreeSet::new());
-    let mut report = SalvageReport::default();
+    let (mut report, mut replaces_shares) = (SalvageReport::default(), false);
     for file in source_files {
         let Ok(file) = file.map_err(|error| report.file_errors.push(error.to_string())) else {
             continue;
@@ -82,9 +85,23 @@ pub fn salvage_shares(
                         && !replaceable_keys.contains(&key_id)
                     {
                         report.skipped_keys.insert(key_id);
-                    } else if entry.merge_salvaged_versions(versions) {
+                        continue;
+                    }
+                    let source_entry = KeyEntry { versions, successor: None };
+                    let held_versions = entry.versions.clone();
+                    let settled = entry.get_settled().zip(source_entry.get_settled());
+                    if settled.is_some_and(|(held, salvaged)| held.id != salvaged.id) {
+                        report.conflicting_keys.insert(key_id);
+                        if replaceable_keys.contains(&key_id) {
+                            entry.versions.clear();
+                        }
+                    }
+                    if entry.merge_salvaged_versions(source_entry.versions) {
                         salvaged_keys.insert(key_id);
                     }
+                    let is_replaced =
+                        |held: &HeldVersion| entry.find_version(&held.id.digest).is_none();
+                    replaces_shares |= held_versions.iter().any(is_replaced);
                 }
                 Err(error) => drop(report.invalid_keys.insert(key_id, error.to_string())),
             }
@@ -94,7 +111,8 @@ pub fn salvage_shares(
 
     // D1: damage or zeros may hold a newer share than the salvaged one, and become readable again.
     report.has_set_file_aside = store.may_have_unloaded_records() && !salvaged_keys.is_empty();
-    if report.has_set_file_aside {
+    // V1: the version of a replaced share can be the only one that has 3.
+    if report.has_set_file_aside || replaces_shares {
         let entries = entries.iter().filter(|(_, entry)| !entry.is_empty());
         store
             .rewrite_file(&directory, entries.map(|(key_id, entry)| (key_id.0, entry.encode())))?;

@@ -33,6 +33,7 @@ mod proposals;
 mod replacement;
 mod report;
 mod restore;
+mod salvage_ages;
 mod simultaneous;
 mod stale_state;
 mod support;

@@ -20,7 +20,7 @@ pub struct Arguments {
     /// The file with the sealing key of the source [default: the sealing key in --config]
     #[arg(long, value_name = "FILE")]
     source_sealing_key: Option<PathBuf>,
-    /// Replace this node's settled shares of these imported keys. Name only keys that cannot sign
+    /// Take the source's version of these keys, even if it is older or the key is imported. Name only keys that cannot sign
     #[arg(long, value_delimiter = ',', value_name = "KEY_IDS")]
     replace: Vec<keymend_types::KeyId>,
 }
@@ -43,6 +43,14 @@ impl Arguments {
                 "warning: this node's share file has damaged records or zeros, and was set aside; if \
                  they become readable, salvage {:?}",
                 config.data_directory
+            ));
+        }
+        if !report.conflicting_keys.is_empty() {
+            context.output.print_note(format_args!(
+                "warning: this node and the source had different versions of these keys, and the node \
+                 holds only one: {}; if one stays unrecoverable, salvage sources of the same age on 3 of \
+                 its holders with --replace KEY_ID",
+                crate::output::format_list(&report.conflicting_keys)
             ));
         }
         if let Some((key_id, problem)) = report.invalid_keys.first_key_value() {

@@ -1,0 +1,57 @@
+//! T8, V1: salvages of several backups of one node, of which any can have a key's third share.
+
+use std::fs;
+
+use keymend_protocol::KeyId;
+use keymend_testbed::LocalCluster;
+
+use crate::fencing::{back_up_and_refresh_key, read_entries, start_populated_cluster};
+use crate::support::{Workspace, wait_until};
+
+const SALVAGE: &str = "node salvage --config node-1/node.toml";
+
+/// Gives node 1 the only copy of version 1 of a key, and salvages version 2.
+async fn salvage_newer_version(workspace: &Workspace) -> (LocalCluster, KeyId) {
+    let (cluster, key_id) = start_populated_cluster(workspace).await;
+    wait_until("the creations have settled", || {
+        workspace.run_json("node status 1").to_string().contains(r#""unsettled":0"#)
+    });
+    back_up_and_refresh_key(workspace, &cluster, &key_id).await;
+    for (source, target) in [("node-1/data/shares", "newer"), ("backup", "node-1/data/shares")] {
+        fs::rename(workspace.get_path(source), workspace.get_path(target)).unwrap();
+    }
+    workspace.run_command(&format!("{SALVAGE} newer"));
+    (cluster, key_id.parse().unwrap())
+}
+
+fn list_version_numbers(workspace: &Workspace, cluster: &LocalCluster, key_id: KeyId) -> Vec<u64> {
+    let entries = read_entries(cluster, 1).1;
+    workspace.wait_for_unlock(1);
+    let (_, entry) = entries.iter().find(|(key, _)| *key == key_id.0).unwrap();
+    entry.versions.iter().map(|version| version.id.number).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn share_that_a_salvage_replaced_can_be_salvaged_again() {
+    let workspace = Workspace::new();
+    let (cluster, key_id) = salvage_newer_version(&workspace).await;
+    assert!(list_version_numbers(&workspace, &cluster, key_id).contains(&2));
+    let entries = fs::read_dir(workspace.get_path("node-1/data")).unwrap();
+    let mut names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    let name = names.find(|name| name.starts_with("shares.replaced-")).expect("a set-aside file");
+    workspace.run_command(&format!("{SALVAGE} node-1/data/{name} --replace {key_id}"));
+    assert_eq!(list_version_numbers(&workspace, &cluster, key_id), [1]);
+}
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: a node holds one salvaged version")]
+    async fn node_holds_each_salvaged_version_until_one_has_three_shares() {
+        let workspace = Workspace::new();
+        let (cluster, key_id) = salvage_newer_version(&workspace).await;
+        let numbers = list_version_numbers(&workspace, &cluster, key_id);
+        assert_eq!(numbers, [1, 2], "known issue: a node holds one salvaged version");
+    }
+}
