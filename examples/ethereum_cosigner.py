@@ -23,6 +23,7 @@ from web3 import Web3
 Json = dict[str, Any]
 
 DAY_S = 24 * 3600
+MAX_EXPIRY_S = 300
 
 
 def require(condition: bool, problem: str) -> None:
@@ -80,14 +81,14 @@ def check_transfer(rules: Json, item: Json, transaction: bytes) -> int:
 def record_costs(ledger_path: Path, limit_wei: int, costs: dict[bytes, int]) -> None:
     """Add `costs` to the ledger, unless the last 24 hours would exceed `limit_wei`.
 
-    A transaction executes once per sender, so a repeated one is not counted again.
+    A transaction executes once per sender, so a repeated one counts once, from its last approval.
     """
     now = time.time()
     with contextlib.closing(sqlite3.connect(ledger_path)) as ledger, ledger:
         ledger.execute("CREATE TABLE IF NOT EXISTS costs (arguments PRIMARY KEY, time, wei TEXT)")
         # The insertion takes the write lock, so concurrent processes cannot exceed the limit.
         rows = [(arguments, now, str(wei)) for arguments, wei in costs.items()]
-        ledger.executemany("INSERT OR IGNORE INTO costs VALUES (?, ?, ?)", rows)
+        ledger.executemany("INSERT OR REPLACE INTO costs VALUES (?, ?, ?)", rows)
         recent = ledger.execute("SELECT wei FROM costs WHERE time > ?", [now - DAY_S])
         total_wei = sum(int(wei) for (wei,) in recent)
         require(total_wei <= limit_wei, f"{total_wei} wei exceed the daily limit of {limit_wei}")
@@ -107,6 +108,9 @@ def cosign_batch(directory: Path, batch: Json, transactions: list[str]) -> str:
             compute_root(batch["items"]),
         ]
     )
+    # A client could otherwise collect the approvals of several days, and use them together.
+    remaining_s = batch["expires_at_ms"] / 1000 - time.time()
+    require(remaining_s <= MAX_EXPIRY_S, f"expires_at_ms is more than {MAX_EXPIRY_S} s ahead")
     require(len(transactions) == len(batch["items"]), "expected one transaction for each item")
     costs = {
         encode_arguments(item): check_transfer(rules, item, bytes.fromhex(text.removeprefix("0x")))

@@ -1,6 +1,8 @@
 """T9: the example co-signer approves only what its rules allow, and the nodes accept its answer."""
 
+import contextlib
 import json
+import sqlite3
 import subprocess
 import sys
 
@@ -95,3 +97,20 @@ def test_cosigner_counts_each_approved_transfer_once(cluster, tmp_path):
         assert wallet.run_cosigner(transactions).returncode == 0
     wallet.assert_refusal("daily limit", [build_transaction(nonce=2)])
     wallet.assert_refusal("daily limit", [first], wallet.prepare_batch([first], path="m/8"))
+
+
+def test_cosigner_counts_a_transfer_from_its_latest_approval(cluster, tmp_path):
+    wallet = Wallet(cluster, tmp_path)
+    first, second = (build_transaction(nonce, 15 * ETHER) for nonce in range(2))
+    assert wallet.run_cosigner([first]).returncode == 0
+    with contextlib.closing(sqlite3.connect(tmp_path / "ledger.sqlite")) as ledger, ledger:
+        ledger.execute("UPDATE costs SET time = time - 25 * 3600")
+    assert wallet.run_cosigner([first]).returncode == 0
+    wallet.assert_refusal("daily limit", [second])
+
+
+def test_cosigner_refuses_a_distant_expiry(cluster, tmp_path):
+    wallet, transactions = Wallet(cluster, tmp_path), [build_transaction()]
+    batch = wallet.prepare_batch(transactions)
+    batch["expires_at_ms"] += 3_600_000
+    wallet.assert_refusal("expires_at_ms", transactions, batch)

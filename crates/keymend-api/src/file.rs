@@ -17,7 +17,7 @@ use tempfile::Builder;
 use utoipa::ToSchema;
 use zeroize::Zeroizing;
 
-use crate::locked_file::LockedFile;
+use crate::locked_file::{LockedFile, wait_for_lock};
 use crate::{extract_pem_block, quote_path};
 
 /// The start of every private key file that keymend writes.
@@ -157,7 +157,8 @@ fn edit_file(
 fn load_json<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     load_unlocked(path).or_else(|_| {
         // A writer that cannot replace the file may be overwriting it.
-        let _lock = fs::File::open(path).and_then(|file| file.lock_shared().map(|()| file));
+        let _lock = fs::File::open(path)
+            .and_then(|file| wait_for_lock(|| file.try_lock_shared()).map(|()| file));
         load_unlocked(path)
     })
 }

@@ -1,11 +1,29 @@
 //! A JSON file that several processes update, also on NFS and as a single-file bind mount.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use crate::{FileError, WriteMode, write_file};
+
+/// A process can be paused while it holds the lock.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(5);
+
+/// Repeats `try_lock` while another process holds the lock, for at most [`LOCK_TIMEOUT`].
+pub(crate) fn wait_for_lock(try_lock: impl Fn() -> Result<(), TryLockError>) -> io::Result<()> {
+    let started = Instant::now();
+    while started.elapsed() < LOCK_TIMEOUT {
+        match try_lock() {
+            Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_RETRY_DELAY),
+            result => return Ok(result?),
+        }
+    }
+    let message = format!("another process has held the file's lock for {LOCK_TIMEOUT:?}");
+    Err(io::Error::new(ErrorKind::TimedOut, message))
+}
 
 /// Holds the exclusive lock until it is dropped.
 pub(crate) struct LockedFile<'a> {
@@ -20,7 +38,7 @@ impl<'a> LockedFile<'a> {
             // NFS grants an exclusive lock only to a writer. Elsewhere, a reader can replace the file.
             let writer = OpenOptions::new().read(true).write(true).open(path);
             let file = writer.or_else(|_| File::open(path))?;
-            file.lock()?;
+            wait_for_lock(|| file.try_lock())?;
             if file.metadata()?.ino() == fs::metadata(path)?.ino() {
                 return Ok(Self { path, file });
             }
@@ -57,6 +75,13 @@ impl<'a> LockedFile<'a> {
     }
 }
 
+impl Drop for LockedFile<'_> {
+    /// Closing releases nothing while a forked process has a copy of the descriptor.
+    fn drop(&mut self) {
+        let _ = self.file.unlock();
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use tempfile::NamedTempFile;
@@ -69,6 +94,28 @@ mod tests {
         let locked = LockedFile::open(temporary_file.path()).unwrap();
         locked.file.write_all_at(b"{}", 0).unwrap();
         assert!(temporary_file.as_file().try_lock().is_err());
+    }
+
+    #[test]
+    fn releases_the_lock_although_a_forked_process_has_the_descriptor() {
+        let temporary_file = NamedTempFile::new().unwrap();
+        let locked = LockedFile::open(temporary_file.path()).unwrap();
+        let _inherited = locked.file.try_clone().unwrap();
+        drop(locked);
+        temporary_file.as_file().try_lock().unwrap();
+    }
+
+    #[test]
+    fn gives_up_on_a_lock_that_is_never_released() {
+        let temporary_file = NamedTempFile::new().unwrap();
+        temporary_file.as_file().lock().unwrap();
+        let (path, (sender, receiver)) =
+            (temporary_file.path().to_owned(), std::sync::mpsc::channel());
+        std::thread::spawn(move || {
+            sender.send(LockedFile::open(&path).err().map(|error| error.kind()))
+        });
+        let result = receiver.recv_timeout(std::time::Duration::from_secs(40));
+        assert_eq!(result, Ok(Some(ErrorKind::TimedOut)));
     }
 
     #[test]

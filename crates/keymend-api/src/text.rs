@@ -87,13 +87,18 @@ pub fn parse_derivation_path(text: &str) -> Result<Vec<u32>, RequestError> {
     let reject_path =
         |problem: String| reject(format!("derivation_path {}: {problem}", quote_value(text)));
     let path = text.trim();
-    if ["", "m", "M", "m/", "M/"].contains(&path) {
+    if ["", "m", "M"].contains(&path) {
         return Ok(Vec::new());
     }
     let parts = path.strip_prefix("m/").or_else(|| path.strip_prefix("M/")).unwrap_or(path);
     let parse_index = |part: &str| {
         let digits = part.trim_end_matches(['\'', '\u{2019}', 'h', 'H']);
         match digits.parse::<u32>() {
+            Ok(_) if parts == path && digits.len() > 1 && digits.starts_with('0') => {
+                Err(reject_path(
+                    "a leading zero suggests a spreadsheet's date; start the path with m/".into(),
+                ))
+            }
             Ok(index) if digits == part && index < 1 << 31 => Ok(index),
             Ok(_) => Err(reject_path(format!(
                 "index {} is hardened, which needs the full private key; use indexes from 0 to 2147483647 without ' or h",

@@ -17,6 +17,7 @@ use crate::cluster::View;
 use crate::dispatch::{SentAttempt, build_first_hint, select_endpoint};
 use crate::endpoint::{Endpoint, Reservation};
 use crate::exchange::{decode_results, encode_requests};
+use crate::task::unwrap_output;
 use crate::{Client, Error, Result};
 
 /// The items under one signature and one deadline.
@@ -78,7 +79,9 @@ impl Client {
             (index, self.dispatch_request(&requests[index], None, deadline).await)
         };
         let mut results = join_all(unrouted.into_iter().map(dispatch_alone)).await;
-        results.extend(tasks.join_all().await.into_iter().flatten());
+        while let Some(joined) = tasks.join_next().await {
+            results.extend(unwrap_output(joined).await);
+        }
         results.sort_unstable_by_key(|(index, _)| *index);
         results.into_iter().map(|(_, result)| result).collect()
     }

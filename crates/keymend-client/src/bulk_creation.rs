@@ -8,6 +8,7 @@ use keymend_types::api::ErrorCode;
 use rand::seq::SliceRandom;
 use tokio::task::JoinSet;
 
+use crate::task::unwrap_output;
 use crate::{Client, Error, Key};
 
 /// The keys in one call of `create_keys_with_ids`, which splits them among their holders.
@@ -95,7 +96,7 @@ impl Client {
             let Some(result) = tasks.join_next().await else {
                 return first_error.map_or(Ok(()), |error| Err(E::from(error)));
             };
-            let ((keys, error), duration) = result.expect("key creation does not panic");
+            let ((keys, error), duration) = unwrap_output(result).await;
             window.record_duration(duration);
             keys.into_iter().try_for_each(&mut handle_key)?;
             first_error = first_error.or(error);
@@ -144,9 +145,11 @@ async fn create_batch(
             }
             Err(error) => return (keys, Some(error)),
         };
-        let (started, mut is_refused) = (Instant::now(), false);
+        let (mut retry_start, mut is_refused) = (None, false);
         loop {
             let results = client.create_keys_with_ids(namespace, scheme, &request_ids).await;
+            // The first call alone can take longer than the retry period.
+            let started = *retry_start.get_or_insert_with(Instant::now);
             for (request_id, result) in std::mem::take(&mut request_ids).into_iter().zip(results) {
                 match result {
                     Ok(key) => keys.push(key),

@@ -142,7 +142,7 @@ impl Client {
     ///
     /// A client does this in the background, so only a short-lived process needs to call it.
     pub async fn update_cluster_file(&self) {
-        self.shared.cluster.update_file().await;
+        self.shared.cluster.update_file(self.timeout).await;
     }
 
     /// Returns a clone whose calls have another timeout. Nodes drop a signing request at its end.

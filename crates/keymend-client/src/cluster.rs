@@ -24,7 +24,6 @@ use crate::{ClientOptions, Error, Result};
 
 /// Errors trigger at most one fetch per interval.
 const MIN_SYNC_INTERVAL: Duration = Duration::from_millis(250);
-const SYNC_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The cluster state and the endpoints, shared by all clones of a client.
 pub(crate) struct Cluster {
@@ -120,22 +119,38 @@ impl Cluster {
     }
 
     /// Merges the state of a connected node, if there is one, and saves the result.
-    pub(crate) async fn update_file(self: &Arc<Self>) {
+    pub(crate) async fn update_file(self: &Arc<Self>, sync_timeout: Duration) {
         let Some(file) = &self.file else { return };
         let endpoints = self.get_view().shuffle_endpoints();
         if let Some(endpoint) = endpoints.first().filter(|endpoint| endpoint.is_connected()) {
-            let _ = timeout(SYNC_TIMEOUT, self.sync_with(endpoint)).await;
+            let _ = timeout(sync_timeout, self.sync_unless_stalled(endpoint)).await;
         }
         let _ = file.start_save(self.get_state()).await;
     }
 
     /// Merges the valid changes of `endpoint`. Concurrent callers share a download that starts after their call.
     pub(crate) async fn sync_with(self: &Arc<Self>, endpoint: &Arc<Endpoint>) -> Result<()> {
+        self.share_download(endpoint, |request| endpoint.send_direct(request)).await
+    }
+
+    /// Like [`Self::sync_with`], for a caller that asks no other node meanwhile.
+    pub(crate) async fn sync_unless_stalled(
+        self: &Arc<Self>,
+        endpoint: &Arc<Endpoint>,
+    ) -> Result<()> {
+        self.share_download(endpoint, |request| endpoint.send_unless_stalled(request)).await
+    }
+
+    async fn share_download<F: Future<Output = Result<HttpResponse>>>(
+        self: &Arc<Self>,
+        endpoint: &Endpoint,
+        send_request: impl Fn(HttpRequest) -> F,
+    ) -> Result<()> {
         let called_at = Instant::now();
         let mut synced_at = endpoint.synced_at.lock().await;
         if synced_at.is_none_or(|synced_at| synced_at <= called_at) {
             let started_at = Instant::now();
-            self.fetch_changes(endpoint.node_id, |request| endpoint.send_direct(request)).await?;
+            self.fetch_changes(endpoint.node_id, send_request).await?;
             *synced_at = Some(started_at);
         }
         Ok(())
@@ -147,22 +162,11 @@ impl Cluster {
         node_id: NodeId,
         send_request: impl Fn(HttpRequest) -> F,
     ) -> Result<()> {
-        self.fetch_pages(node_id, Duration::MAX, send_request).await
-    }
-
-    async fn fetch_pages<F: Future<Output = Result<HttpResponse>>>(
-        self: &Arc<Self>,
-        node_id: NodeId,
-        first_page_timeout: Duration,
-        send_request: impl Fn(HttpRequest) -> F,
-    ) -> Result<()> {
         let state = self.get_state();
         let mut tags = vec![format_entity_tag(state.get_digest())];
         tags.extend(self.merged_tags.lock().get(&node_id).cloned());
         let tags = HeaderValue::try_from(tags.join(", ")).ok();
-        if let Some(Download { file, tag }) =
-            download_state(&state, tags, first_page_timeout, send_request).await?
-        {
+        if let Some(Download { file, tag }) = download_state(&state, tags, send_request).await? {
             self.merge_changes(&file.changes);
             self.merged_tags.lock().extend(tag.map(|tag| (node_id, tag)));
         }
@@ -192,8 +196,8 @@ async fn run_sync(cluster: Weak<Cluster>, requests: Arc<Notify>, interval: Durat
         let fetches = endpoints.first().into_iter().chain(endpoints.last().filter(|_| is_periodic));
         // The next fetch picks other nodes, so a failure needs no handling.
         join_all(fetches.map(|endpoint| {
-            let send_request = |request| endpoint.send_direct(request);
-            cluster.fetch_pages(endpoint.node_id, SYNC_TIMEOUT, send_request)
+            let send_request = |request| endpoint.send_unless_stalled(request);
+            cluster.fetch_changes(endpoint.node_id, send_request)
         }))
         .await;
         drop(cluster);

@@ -2,6 +2,7 @@
 
 use std::error::Error as StdError;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,9 +11,10 @@ use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{HeaderName, HeaderValue, Method, Uri};
 use keymend_api::{INCARNATION_SERVER_NAME, Resolver, connect_first};
 use keymend_crypto::identity::PublicKey;
+use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use crate::tls::{CONNECTOR, extract_public_key};
 use crate::{Error, Result};
@@ -24,6 +26,10 @@ const MAX_RESERVED_BYTES: usize = 2 << 20;
 const FLOW_CONTROL_WINDOW_BYTES: u32 = 8 << 20;
 /// Streams that were dropped after a hedge won, and whose late frames must not end the connection.
 const MAX_RESET_STREAM_COUNT: usize = 4096;
+/// A response of which nothing has arrived for this long has stalled.
+pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time that a byte may take on a slow link.
+pub(crate) const TIME_PER_BYTE: Duration = Duration::from_micros(10);
 
 type BoxError = Box<dyn StdError + Send + Sync>;
 
@@ -36,6 +42,24 @@ pub(crate) struct Connection {
     authority: Authority,
     sender: SendRequest<Bytes>,
     driver: JoinHandle<Result<(), h2::Error>>,
+    transfers: Arc<Mutex<Transfers>>,
+}
+
+/// The progress of large bodies, behind which a probe and its answer wait.
+#[derive(Default)]
+struct Transfers {
+    /// When a part of an incomplete response last arrived.
+    received_at: Option<Instant>,
+    /// When the request bodies have crossed a slow link.
+    uploaded_at: Option<Instant>,
+}
+
+impl Transfers {
+    /// Returns when all transfers count as stalled, or `None` if they do already.
+    fn get_stall_time(&self) -> Option<Instant> {
+        let stall_time = self.received_at.map(|time| time + STALL_TIMEOUT).max(self.uploaded_at);
+        stall_time.filter(|time| Instant::now() < *time)
+    }
 }
 
 /// A request that can be sent to any node. A request with a body is a `POST`.
@@ -85,17 +109,29 @@ impl Connection {
             .max_local_error_reset_streams(Some(MAX_RESET_STREAM_COUNT))
             .handshake(stream)
             .await?;
-        let driver = tokio::spawn(driver);
-        Ok(Self { address: address.into(), public_key, round_trip, authority, sender, driver })
+        let (address, driver, transfers) = (address.into(), tokio::spawn(driver), Arc::default());
+        Ok(Self { address, public_key, round_trip, authority, sender, driver, transfers })
     }
 
     pub(crate) fn is_open(&self) -> bool {
         !self.driver.is_finished()
     }
 
-    /// Fails the requests in flight.
-    pub(crate) fn close(&self) {
-        self.driver.abort();
+    /// Returns whether a part of an incomplete response has arrived after `start`.
+    pub(crate) fn has_received_since(&self, start: Instant) -> bool {
+        self.transfers.lock().received_at > Some(start)
+    }
+
+    /// Fails the requests in flight, as soon as no body is in transit.
+    pub(crate) fn close_when_stalled(&self) {
+        let (transfers, driver) = (self.transfers.clone(), self.driver.abort_handle());
+        let get_stall_time = move || transfers.lock().get_stall_time();
+        tokio::spawn(async move {
+            while let Some(stall_time) = get_stall_time() {
+                sleep_until(stall_time).await;
+            }
+            driver.abort();
+        });
     }
 
     /// Sends `request` and reads the whole response. Dropping the future resets the stream.
@@ -115,7 +151,10 @@ impl Connection {
         let mut sender = self.sender.clone().ready().await?;
         let (response, mut upload) = sender.send_request(head, request.body.is_none())?;
         if let Some(body) = request.body {
+            let uploaded_at = Instant::now() + TIME_PER_BYTE * body.len() as u32;
             upload.send_data(body, true)?;
+            let mut transfers = self.transfers.lock();
+            transfers.uploaded_at = transfers.uploaded_at.max(Some(uploaded_at));
         }
         let (head, mut download) = response.await?.into_parts();
         let length = head.headers.get(http::header::CONTENT_LENGTH);
@@ -126,6 +165,9 @@ impl Connection {
                 return Err(format!("the response exceeds {MAX_RESPONSE_BYTES} bytes").into());
             }
             body.extend_from_slice(&chunk);
+            if body.len() < length {
+                self.transfers.lock().received_at = Some(Instant::now());
+            }
             download.flow_control().release_capacity(chunk.len())?;
         }
         Ok(HttpResponse::from_parts(head, body))

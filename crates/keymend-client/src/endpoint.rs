@@ -13,10 +13,11 @@ use keymend_types::NodeId;
 use keymend_types::cluster::ClusterState;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::Cluster;
-use crate::connection::{Connection, HttpRequest, HttpResponse};
+use crate::connection::{Connection, HttpRequest, HttpResponse, STALL_TIMEOUT};
 use crate::{Error, Result};
 
 /// A node that has not answered a probe for this long, plus 2 round trips, is silent.
@@ -28,6 +29,8 @@ const REACHABILITY_TIMEOUT: Duration = Duration::from_millis(400);
 const REDIAL_INTERVAL: Duration = Duration::from_millis(300);
 const REDIAL_COUNT: usize = 30;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// Bounds [`Endpoint::send_unless_stalled`] if a node sends its response slowly on purpose.
+const MAX_TRANSFER_DURATION: Duration = Duration::from_secs(30);
 /// Applies until the first connection.
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(25);
 /// How long a node stays less preferred after a retryable refusal or an invalid response.
@@ -63,7 +66,8 @@ struct Health {
     last_answer: Option<Instant>,
     /// When the oldest unanswered probe started.
     probed_at: Option<Instant>,
-    is_probing: bool,
+    /// The running probe. It ends early with the runtime of the caller that started it.
+    probe: Option<JoinHandle<()>>,
     /// Includes the node's scheduling delay, so that a busy node is not mistaken for a silent one.
     smoothed_round_trip: Option<Duration>,
     min_round_trip: Option<Duration>,
@@ -120,6 +124,10 @@ impl Health {
 
     fn get_open_connection(&self) -> Option<Arc<Connection>> {
         self.connection.clone().filter(|connection| connection.is_open())
+    }
+
+    fn has_received_since(&self, start: Instant) -> bool {
+        self.get_open_connection().is_some_and(|connection| connection.has_received_since(start))
     }
 
     fn record_answer(&mut self, is_warming_up: bool) {
@@ -272,6 +280,24 @@ impl Endpoint {
         self.open_connection().await?.send_request(request).await
     }
 
+    /// Like [`Self::send_direct`], but fails once the response stalls, however large it is.
+    pub(crate) async fn send_unless_stalled(
+        self: &Arc<Self>,
+        request: HttpRequest,
+    ) -> Result<HttpResponse> {
+        let mut response = std::pin::pin!(self.send_direct(request));
+        let deadline = Instant::now() + MAX_TRANSFER_DURATION;
+        loop {
+            let start = Instant::now();
+            if let Ok(result) = timeout(STALL_TIMEOUT, &mut response).await {
+                return result;
+            }
+            if Instant::now() >= deadline || !self.health.lock().has_received_since(start) {
+                return Err(self.describe_silence());
+            }
+        }
+    }
+
     /// Connects unless a responsive connection exists, ignoring earlier failures.
     pub(crate) async fn ensure_connected(self: &Arc<Self>) -> Result<()> {
         self.send_direct(HttpRequest::from_path("/livez")).await.map(drop)
@@ -288,7 +314,7 @@ impl Endpoint {
                 self.start_probe(&mut health);
                 health.failure.clone().map_or(Ok(()), Err)?;
             }
-            progress.await;
+            let _ = timeout(REDIAL_INTERVAL, progress).await;
         }
     }
 
@@ -324,14 +350,14 @@ impl Endpoint {
     }
 
     fn start_probe(self: &Arc<Self>, health: &mut Health) {
-        if !std::mem::replace(&mut health.is_probing, true) {
+        if health.probe.as_ref().is_none_or(JoinHandle::is_finished) {
             health.probed_at.get_or_insert_with(Instant::now);
             let endpoint = self.clone();
-            tokio::spawn(async move {
+            health.probe = Some(tokio::spawn(async move {
                 endpoint.run_probe().await;
-                endpoint.health.lock().is_probing = false;
+                endpoint.health.lock().probe = None;
                 endpoint.probe_progress.notify_waiters();
-            });
+            }));
         }
     }
 
@@ -354,7 +380,12 @@ impl Endpoint {
                 self.probe_progress.notify_waiters();
                 self.cluster.upgrade().inspect(|cluster| cluster.request_sync());
             }
-            let health = self.health.lock();
+            let mut health = self.health.lock();
+            // The answer to the probe waits behind a large response.
+            if health.has_received_since(interval.deadline() - REDIAL_INTERVAL) {
+                let is_warming_up = health.min_warm_up_end.is_some();
+                health.record_answer(is_warming_up);
+            }
             let has_answered = health.probed_at.is_none() && health.failure.is_none();
             if has_answered || self.cluster.strong_count() == 0 {
                 return;
@@ -375,7 +406,7 @@ impl Endpoint {
         }
         self.open_connection().await?;
         // The node looks responsive again, so nothing else would end an attempt on a dead connection.
-        connection.inspect(|replaced| replaced.close());
+        connection.inspect(|replaced| replaced.close_when_stalled());
         Ok(())
     }
 }

@@ -12,7 +12,8 @@ use keymend_types::{KeyId, Namespace};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::{Client, Error, Key, Result};
+use crate::task::unwrap_output;
+use crate::{Client, Key, Result};
 
 const MAX_WINDOW: usize = 24;
 /// S6: a slower page halves the window, so that a slow link or cluster causes no timeout.
@@ -66,7 +67,7 @@ impl KeyScan {
         self.start_requests();
         let Some(range) = self.ranges.front_mut() else { return Ok(None) };
         let joined = range.request.join_next().await.expect("the first range has a request");
-        let result = joined.map_err(Error::from_invalid_response)?;
+        let result = unwrap_output(joined).await;
         let is_fast = result.as_ref().is_ok_and(|page| page.duration < MAX_PAGE_DURATION);
         self.window = if is_fast { self.window + 2 } else { self.window / 2 }.min(MAX_WINDOW);
         let RangePage { keys, frontier, .. } = result?;

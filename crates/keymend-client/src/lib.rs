@@ -42,6 +42,7 @@ mod names;
 mod operator;
 mod pacing;
 mod state_file;
+mod task;
 #[cfg(test)]
 mod tests;
 mod tls;

@@ -11,12 +11,13 @@ use keymend_types::cluster::{MAX_HOLDERS_PER_ZONE, Member, count_placeable};
 use keymend_types::list::{Cursor, Filter, Frontier};
 use keymend_types::{KeyId, Namespace, NodeId};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::client::build_item;
 use crate::endpoint::{Endpoint, Reachability};
 use crate::exchange::{decode_results, encode_requests};
 use crate::key_votes::count_independent;
+use crate::task::unwrap_output;
 use crate::verify::require;
 use crate::{Client, EffectiveStatus, Error, Key, Result};
 
@@ -109,10 +110,14 @@ impl PageRequest<'_> {
                 return Err(self.client.describe_timeout(last_error));
             }
             let (endpoint, response) = tokio::select! {
-                Some(joined) = self.responses.join_next() => joined.map_err(Error::from_invalid_response)?,
+                Some(joined) = self.responses.join_next() => unwrap_output(joined).await,
                 () = sleep(CHECK_INTERVAL) => continue,
             };
-            let Err(error) = self.merge_page(&endpoint, response).await else {
+            let Ok(merged) = timeout_at(deadline, self.merge_page(&endpoint, response)).await
+            else {
+                return Err(self.client.describe_timeout(last_error));
+            };
+            let Err(error) = merged else {
                 self.attempts.insert(endpoint.node_id, Attempt::Merged);
                 continue;
             };

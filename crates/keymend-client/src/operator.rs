@@ -97,8 +97,7 @@ impl Client {
     /// Returns the cluster state of `node_id` as that node reports it, and merges its valid changes.
     pub async fn fetch_cluster_state(&self, node_id: NodeId) -> Result<ClusterFile> {
         let send_request = |request| self.call_node(node_id, request);
-        let download =
-            download_state(&self.get_cluster_state(), None, Duration::MAX, send_request).await?;
+        let download = download_state(&self.get_cluster_state(), None, send_request).await?;
         let file = download.ok_or_else(|| Error::from_invalid_response("the status is 304"))?.file;
         self.merge_changes(&file.changes);
         Ok(file)

@@ -11,6 +11,7 @@ use keymend_types::cluster::ClusterState;
 use keymend_types::key::{KeyRecord, Stage};
 
 use crate::endpoint::Endpoint;
+use crate::task::unwrap_output;
 use crate::{Client, Error, Key, Result};
 
 /// Concurrent pages already use several threads, and each wake-up costs as much as a few certificates.
@@ -68,7 +69,7 @@ impl Client {
         if !keys.iter().all(|key| key.has_status_of(&state))
             || self.verify_in_parallel(request, keys).await.is_err()
         {
-            Box::pin(self.shared.cluster.sync_with(endpoint)).await?;
+            Box::pin(self.shared.cluster.sync_unless_stalled(endpoint)).await?;
             self.verify_in_parallel(request, keys).await?;
         }
         Ok(())
@@ -84,7 +85,7 @@ impl Client {
                 keys.iter().try_for_each(|key| client.verify_certificate(&state, &request, key))
             })
         });
-        try_join_all(jobs).await.map_err(Error::from_invalid_response)?.into_iter().collect()
+        unwrap_output(try_join_all(jobs).await).await.into_iter().collect()
     }
 
     fn verify_certificate(&self, state: &ClusterState, request: &Request, key: &Key) -> Result<()> {

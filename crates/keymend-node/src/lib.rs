@@ -30,7 +30,9 @@ pub use handle::NodeHandle;
 pub use identity::initialize_node;
 pub use node_server::NodeServer;
 pub use peer::probe_peer_address;
-pub use process::{LimitError, SwapProtection, check_process_limits, protect_from_swap, run_node};
+pub use process::{
+    LimitError, LogQueue, SwapProtection, check_process_limits, protect_from_swap, run_node,
+};
 pub use salvage::{SalvageReport, salvage_shares};
 pub use server::check_certificate;
 pub use storage::{AUDIT_WARNING_DAYS, AuditCapacity, erase_damage};

@@ -44,10 +44,16 @@ fn config_accepts_ordinary_variants_and_its_own_encoding() {
 fn config_errors_name_the_setting() {
     for (text, expected) in [
         (CONFIG_TEXT.replace("node_id = 7", ""), "missing field `node_id`"),
-        (CONFIG_TEXT.replace(":7400", ""), "peer_listen = \"0.0.0.0\""),
+        (
+            CONFIG_TEXT.replace(":7400", ""),
+            "line 4: invalid socket address syntax in `peer_listen`",
+        ),
         (CONFIG_TEXT.replace("/var/lib/keymend", ""), "data_directory is an empty path"),
         (format!("{CONFIG_TEXT}worker_thread = 2"), "unknown field `worker_thread`"),
-        (format!("{CONFIG_TEXT}worker_threads = 0"), "worker_threads = 0"),
+        (
+            format!("{CONFIG_TEXT}worker_threads = 0"),
+            "expected a nonzero usize in `worker_threads`",
+        ),
     ] {
         let message = load_text(&text).unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");

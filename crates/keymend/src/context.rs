@@ -10,16 +10,17 @@ use clap::Args;
 use keymend_api::{ClusterFile, read_key_file};
 use keymend_client::{Client, ClientOptions};
 use keymend_crypto::identity::SigningKey;
+use keymend_node::LogQueue;
 use keymend_protocol::Namespace;
 use keymend_protocol::cluster::{ClusterState, Permission};
 use keymend_testbed::{CLIENT_KEY_FILE_NAME, CLUSTER_FILE_NAME};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
 use crate::cluster_status::ClusterStatus;
 use crate::failure::Failure;
+use crate::interruption::watch_signals;
 use crate::output::Output;
 use crate::parsers::parse_duration;
 
@@ -136,21 +137,25 @@ impl Context {
         // A connection to each of 1,000 nodes exceeds the usual soft limit of 1,024 descriptors.
         let limit = getrlimit(Resource::Nofile);
         let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
-        let log = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(std::io::stderr);
+        let log_queue = LogQueue::start_thread(std::io::stderr())?;
+        let writer = log_queue.clone();
+        let log =
+            tracing_subscriber::fmt::layer().with_ansi(false).with_writer(move || writer.clone());
         let filter = Targets::new().with_target("keymend_client", LevelFilter::WARN);
         let _ = tracing_subscriber::registry().with(log).with(filter).try_init();
-        tokio::runtime::Runtime::new()?.block_on(async {
-            let mut interrupt = signal(SignalKind::interrupt())?;
-            let mut terminate = signal(SignalKind::terminate())?;
+        let interruption = watch_signals()?;
+        let result = tokio::runtime::Runtime::new()?.block_on(async {
             let result = tokio::select! {
+                biased;
+                _ = interruption => Err(Failure::Interrupted.into()),
                 result = future => result,
-                _ = interrupt.recv() => Err(Failure::Interrupted.into()),
-                _ = terminate.recv() => Err(Failure::Interrupted.into()),
             };
             if let Some(client) = self.client.get() {
                 client.update_cluster_file().await;
             }
             result
-        })
+        });
+        log_queue.wait_until_written();
+        result
     }
 }

@@ -7,9 +7,10 @@ use std::{io, thread};
 use keymend_node::NodeError;
 use keymend_protocol::api::ErrorCode;
 use keymend_testbed::TestbedError;
+use keymend_types::redact_secrets;
 use serde_json::json;
 
-use crate::output::Output;
+use crate::output::{Output, print_diagnostic};
 
 /// How long a blocked standard error may delay the exit of a node, which its supervisor awaits.
 const NODE_EXIT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -63,16 +64,29 @@ pub fn report_error(error: &anyhow::Error, output: Output) -> ExitCode {
             process::exit(class as i32)
         });
     }
+    let mut message = format!("{error:#}");
+    if error.chain().any(may_quote_secret) {
+        message = redact_secrets(&message);
+    }
     if output.json {
         let code = find_client_error(error).and_then(keymend_client::Error::get_code);
-        eprintln!(
-            "{}",
-            json!({ "error": { "class": class, "code": code, "message": format!("{error:#}") } })
-        );
+        print_diagnostic(json!({ "error": { "class": class, "code": code, "message": message } }));
     } else {
-        eprintln!("error: {error:#}");
+        print_diagnostic(format_args!("error: {message}"));
     }
     ExitCode::from(class as u8)
+}
+
+/// A path that does not exist, or a value in a file of another type, can be a misplaced key.
+fn may_quote_secret(cause: &(dyn std::error::Error + 'static)) -> bool {
+    let kind = cause.downcast_ref().map(io::Error::kind);
+    matches!(kind, Some(io::ErrorKind::NotFound | io::ErrorKind::InvalidFilename))
+        || cause.is::<serde_json::Error>()
+}
+
+/// Ends the process without running destructors.
+pub fn exit_as_interrupted() -> ! {
+    process::exit(Class::Interrupted as i32)
 }
 
 fn classify_error(error: &anyhow::Error) -> Class {

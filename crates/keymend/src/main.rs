@@ -9,6 +9,7 @@ mod cluster_status;
 mod commands;
 mod context;
 mod failure;
+mod interruption;
 mod output;
 mod parsers;
 mod private_key;
@@ -26,7 +27,7 @@ use keymend_types::redact_secrets;
 
 use crate::commands::Command;
 use crate::context::Context;
-use crate::output::Output;
+use crate::output::{Output, print_diagnostic};
 
 /// A 3-of-5 threshold-signing cluster that repairs a destroyed node's key shares in place.
 #[derive(Debug, Parser)]
@@ -50,7 +51,7 @@ fn main() -> ExitCode {
         Ok(cli) => cli,
         Err(error) if !error.use_stderr() => error.exit(),
         Err(error) => {
-            eprint!("{}", redact_secrets(&error.to_string()));
+            print_diagnostic(redact_secrets(&error.to_string()).trim_end());
             return ExitCode::from(error.exit_code() as u8);
         }
     };

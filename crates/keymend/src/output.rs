@@ -46,7 +46,7 @@ impl Output {
     /// Prints a line on standard error, unless the output is JSON.
     pub fn print_note(self, text: impl Display) {
         if !self.json {
-            eprintln!("{text}");
+            print_diagnostic(text);
         }
     }
 
@@ -72,6 +72,11 @@ impl Output {
         let style = ProgressStyle::with_template("{prefix:>14} {human_pos}");
         self.start_progress(label, 0).with_style(style.expect("the template is valid"))
     }
+}
+
+/// Prints a line on standard error. A failure has no place to be reported, and stops no command.
+pub fn print_diagnostic(text: impl Display) {
+    let _ = writeln!(io::stderr(), "{text}");
 }
 
 /// Shows `detail` on a line below `bar`, where a narrow terminal does not cut it off.

@@ -8,15 +8,14 @@ use http::{HeaderValue, StatusCode};
 use keymend_api::{ClusterFile, ClusterPage, STATE_PAGE_BYTES, UploadPage, UploadReceipt};
 use keymend_types::ChangeDigest;
 use keymend_types::cluster::{ChangeCursor, ChangePage, ClusterState};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
-use crate::connection::{HttpRequest, HttpResponse};
+use crate::connection::{HttpRequest, HttpResponse, TIME_PER_BYTE};
 use crate::exchange::{check_status, decode_response, encode_post};
 use crate::{Error, Result};
 
 /// The pages after the first have this much time together, and more for each valid byte so far.
 const LATER_PAGES_TIMEOUT: Duration = Duration::from_secs(10);
-const TIME_PER_BYTE: Duration = Duration::from_micros(10);
 
 /// A node's cluster state, and its entity tag when the download began.
 pub(crate) struct Download {
@@ -31,7 +30,6 @@ pub(crate) struct Download {
 pub(crate) async fn download_state<F: Future<Output = Result<HttpResponse>>>(
     state: &ClusterState,
     known_tags: Option<HeaderValue>,
-    first_page_timeout: Duration,
     send_request: impl Fn(HttpRequest) -> F,
 ) -> Result<Option<Download>> {
     let build_request = |cursor: ChangeCursor, header: Option<_>| {
@@ -40,8 +38,7 @@ pub(crate) async fn download_state<F: Future<Output = Result<HttpResponse>>>(
     };
     let describe_timeout = |_| Error::from_invalid_response("a page of cluster state is late");
     let request = build_request(ChangeCursor::FIRST, known_tags.map(|tags| (IF_NONE_MATCH, tags)));
-    let response =
-        timeout(first_page_timeout, send_request(request)).await.map_err(describe_timeout)??;
+    let response = send_request(request).await?;
     if response.status() == StatusCode::NOT_MODIFIED {
         return Ok(None);
     }

@@ -113,7 +113,7 @@ async fn merges_all_pages_together_and_ends_a_download_that_repeats_a_page() {
             };
             std::future::ready(Ok(http::Response::new(serde_json::to_vec(&page).unwrap())))
         };
-        let download = download_state(&state, None, Duration::MAX, send_request).await;
+        let download = download_state(&state, None, send_request).await;
         assert_eq!(
             download.ok().flatten().map(|download| download.file.changes.len()),
             expected_count

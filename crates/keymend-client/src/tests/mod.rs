@@ -7,6 +7,7 @@ mod dialing;
 mod fixture;
 mod key_status;
 mod listing;
+mod liveness;
 mod mock;
 mod signing;
 

@@ -14,7 +14,7 @@ const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A writer that never blocks. Each call of `write` must pass whole lines.
 #[derive(Clone, Default)]
-pub(super) struct LogQueue(Arc<(Mutex<State>, Condvar)>);
+pub struct LogQueue(Arc<(Mutex<State>, Condvar)>);
 
 #[derive(Default)]
 struct State {

@@ -12,7 +12,7 @@ use sd_notify::NotifyState;
 use tracing::Level;
 
 pub use self::limits::{LimitError, check_process_limits};
-use self::log_queue::LogQueue;
+pub use self::log_queue::LogQueue;
 pub use self::swap::{SwapProtection, protect_from_swap};
 use crate::driver::{pause_thread, record_wake_up};
 use crate::{Config, LogFormat, LogLevel, NodeError, NodeServer};

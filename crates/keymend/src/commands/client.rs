@@ -169,7 +169,7 @@ pub fn select_unrevoked_clients<'a>(
         matches.partition(|client| client.grants.is_empty());
     let mut selected = if unrevoked.is_empty() { revoked } else { unrevoked };
     if selected.is_empty() {
-        bail!("no client has the name or public key {name_or_key:?}");
+        bail!("no client has the name or public key {}", keymend_api::quote_value(name_or_key));
     }
     selected.sort_by_key(|client| Reverse(client.get_expiry_ms()));
     Ok(selected)

@@ -3,7 +3,7 @@
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, bail};
 use clap::Args;
 use futures_util::{Stream, StreamExt, stream};
 use keymend_api::{
@@ -91,15 +91,18 @@ impl Arguments {
             return sign_rows(context, &client, &rows).await;
         }
         let (request_id, arguments) = rows[0].clone();
-        print_signature(context, &rows[0], client.sign_with_id(request_id, arguments).await)
+        print_signature(context, &rows[0], client.sign_with_id(request_id, arguments).await, false)
     }
 }
 
 #[derive(Serialize)]
-struct SignatureReport {
+struct SignatureReport<'a> {
     request_id: RequestId,
     #[serde(flatten)]
-    body: SignatureBody,
+    body: &'a SignatureBody,
+    /// A prepared batch can have one row, and its reader expects the field that all rows have.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    result: Option<&'a SignatureBody>,
 }
 
 fn build_row(request_id: Option<RequestId>, arguments: SignArguments) -> SignRow {
@@ -112,7 +115,7 @@ async fn sign_prepared_file(context: &Context, path: &Path, cosignatures: &[Stri
     let mut results = context.create_client()?.sign_prepared(&batch, &cosignatures).await?;
     let request_ids = batch.get_items().iter().map(|item| item.request_id);
     match request_ids.zip(batch.list_arguments().cloned()).collect::<Vec<_>>().as_slice() {
-        [row] => print_signature(context, row, results.swap_remove(0)),
+        [row] => print_signature(context, row, results.swap_remove(0), true),
         rows => print_results(context, rows, stream::iter([Ok(results)])).await,
     }
 }
@@ -130,10 +133,12 @@ fn print_signature(
     context: &Context,
     (request_id, arguments): &SignRow,
     result: keymend_client::Result<SignatureOutput>,
+    is_prepared: bool,
 ) -> Result<()> {
     let output = result.with_context(|| format!("request_id {request_id}"))?;
+    let body = &SignatureBody::new(arguments, &output)?;
     let report =
-        SignatureReport { request_id: *request_id, body: SignatureBody::new(arguments, &output)? };
+        SignatureReport { request_id: *request_id, body, result: is_prepared.then_some(body) };
     context.output.print_result(&report, &report.body.signature)
 }
 
@@ -146,6 +151,7 @@ async fn print_results(
     let progress = context.output.start_progress("signing", rows.len());
     let (mut stdout, mut remaining_rows, mut failed_count) =
         (BufWriter::new(io::stdout()), rows.iter(), 0);
+    let mut is_retryable = false;
     while let Some(chunk) = results.next().await {
         for (result, (request_id, arguments)) in chunk?.into_iter().zip(&mut remaining_rows) {
             match result {
@@ -159,6 +165,7 @@ async fn print_results(
                 }
                 Err(error) => {
                     failed_count += 1;
+                    is_retryable |= error.is_retryable();
                     let body = json!({ "code": error.get_code(), "retryable": error.is_retryable(), "message": error.to_string() });
                     let text =
                         format!("error: {}", error.to_string().replace(char::is_control, " "));
@@ -173,11 +180,13 @@ async fn print_results(
         }
         progress.suspend(|| stdout.flush())?;
     }
-    ensure!(
-        failed_count == 0,
-        Failure::Incomplete(format!("{failed_count} of {} rows failed", rows.len()))
-    );
-    Ok(())
+    let message = format!("{failed_count} of {} rows failed", rows.len());
+    match failed_count {
+        0 => Ok(()),
+        _ if failed_count < rows.len() => bail!(Failure::Incomplete(message)),
+        _ if is_retryable => bail!(Failure::Unavailable(message)),
+        _ => bail!(Failure::Refused(message)),
+    }
 }
 
 fn parse_row(row: &Row) -> Result<SignRow> {

@@ -114,7 +114,7 @@ async fn policy_requires_the_cosignatures_of_a_prepared_batch() {
     });
     workspace.expect_error(2, "cosigner approve batch.json --cosigner-key 1.key", "not a terminal");
     let (errors, _) =
-        workspace.run_with_code(4, &format!("sign --prepared batch.json {first} {first}"));
+        workspace.run_with_code(1, &format!("sign --prepared batch.json {first} {first}"));
     assert_eq!(errors.matches("the request has 1").count(), 300);
     workspace.expect_error(
         1,

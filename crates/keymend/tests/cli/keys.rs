@@ -1,5 +1,6 @@
 //! The commands of a client.
 
+mod client_commands;
 mod refresh_progress;
 
 use std::collections::BTreeSet;

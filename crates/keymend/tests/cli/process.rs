@@ -58,7 +58,7 @@ fn fetch_path(address: SocketAddr, path: &str) -> io::Result<String> {
 }
 
 /// Returns a pipe whose next write blocks while its reader exists.
-fn create_full_pipe() -> (PipeReader, Stdio) {
+pub fn create_full_pipe() -> (PipeReader, Stdio) {
     let (reader, mut writer) = io::pipe().unwrap();
     rustix::io::ioctl_fionbio(&writer, true).unwrap();
     while writer.write(&[0]).is_ok() {}

@@ -274,7 +274,11 @@ fn find_clients(state: &ClusterState, text: &str) -> Result<BTreeSet<PublicKey>>
             _ => None,
         })
         .collect();
-    ensure!(!public_keys.is_empty(), "--client: the cluster file has no client {name:?}");
+    ensure!(
+        !public_keys.is_empty(),
+        "--client: the cluster file has no client {}",
+        keymend_api::quote_value(name)
+    );
     Ok(public_keys)
 }
 

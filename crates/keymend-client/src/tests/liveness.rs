@@ -1,0 +1,153 @@
+//! Calls end, and succeed where they can: on slow links, with a stalled node, and across runtimes.
+
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+use bytes::Bytes;
+use keymend_types::KeyId;
+use keymend_types::api::Response;
+use keymend_types::cluster::KeyStatus;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::{Builder, Runtime};
+
+use super::fixture::*;
+use super::mock::{MockCluster, Reply, wait_until};
+use crate::{EffectiveStatus, NodeId};
+
+/// Gives each node the address of a proxy that delivers at most 200 KB/s on each connection.
+async fn throttle_responses(cluster: &MockCluster) {
+    let mut addresses = Vec::new();
+    for node in cluster.get_state().get_nodes().values() {
+        let (listener, target) =
+            (TcpListener::bind("127.0.0.1:0").await.unwrap(), node.api_address.clone());
+        addresses.push(listener.local_addr().unwrap().to_string());
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                let (mut requests, mut client) = socket.into_split();
+                let (mut responses, mut node) =
+                    TcpStream::connect(&target).await.unwrap().into_split();
+                tokio::spawn(async move { tokio::io::copy(&mut requests, &mut node).await });
+                tokio::spawn(async move {
+                    let mut buffer = [0; 2000];
+                    while let Ok(length @ 1..) = responses.read(&mut buffer).await
+                        && client.write_all(&buffer[..length]).await.is_ok()
+                    {
+                        tokio::time::sleep(Duration::from_millis(10)).await;
+                    }
+                });
+            }
+        });
+    }
+    *cluster.shared.state.lock() = build_state(&addresses);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn page_on_a_slow_link_is_not_interrupted() {
+    let cluster = MockCluster::start().await;
+    throttle_responses(&cluster).await;
+    let page = cluster.create_client().list_keys(None, Bytes::new(), 255).await.unwrap();
+    assert_eq!(page.keys.len(), 255);
+    let node_ids = Vec::from_iter(cluster.get_log().into_iter().map(|(node_id, _)| node_id));
+    let distinct_ids = std::collections::BTreeSet::from_iter(&node_ids);
+    assert_eq!(distinct_ids.len(), node_ids.len(), "a page was requested again: {node_ids:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn background_fetch_finishes_on_a_slow_link() {
+    let cluster = MockCluster::start().await;
+    throttle_responses(&cluster).await;
+    let (client, state) = (cluster.create_client(), cluster.get_state());
+    let build_record = |index: u16| {
+        let key_id = KeyId(index.to_le_bytes().repeat(20).try_into().unwrap());
+        state.propose_key_status(key_id, KeyStatus::Disabled)
+    };
+    let change = approve_records(state.get_cluster_id(), (0..3000).map(build_record).collect());
+    assert_eq!(cluster.shared.state.lock().merge_changes(&[change]).refused, []);
+    client.shared.cluster.request_sync();
+    wait_until(async || client.get_cluster_state().get_digest() != state.get_digest()).await;
+}
+
+#[tokio::test]
+async fn listing_ends_although_a_node_stalls_after_its_page() {
+    let cluster = MockCluster::start().await;
+    for (timeout_ms, must_succeed) in [(30_000, true), (500, false)] {
+        let shared = cluster.shared.clone();
+        cluster.set_script(move |index, _, mut response| {
+            if let (0, Response::KeyPage(page)) = (index, &mut response) {
+                // The client asks this node for the change that explains the status.
+                page.keys[0].status = EffectiveStatus::Destroyed;
+                shared.paused.send_replace(vec![shared.log.lock()[0].0]);
+            }
+            Reply::Answer(response)
+        });
+        let client = cluster.create_client().with_timeout(Duration::from_millis(timeout_ms));
+        let listing = client.list_keys(None, Bytes::new(), 1);
+        let result = tokio::time::timeout(Duration::from_secs(40), listing).await.unwrap();
+        assert!(result.is_ok() || !must_succeed, "{result:?}");
+    }
+}
+
+fn create_short_lived_runtime() -> Runtime {
+    Builder::new_current_thread().enable_all().build().unwrap()
+}
+
+#[test]
+fn probe_restarts_after_the_runtime_of_its_caller_has_ended() {
+    let runtime = Runtime::new().unwrap();
+    let (mut cluster, node_id) = (runtime.block_on(MockCluster::start()), NodeId(1));
+    let options = crate::ClientOptions { sync_interval: Duration::MAX, ..Default::default() };
+    let client = runtime.block_on(async { crate::Client::new(cluster.get_state(), None, options) });
+    runtime.block_on(async {
+        client.connect_all().await;
+        cluster.stop_node(node_id).await;
+    });
+    let endpoint = client.shared.cluster.get_endpoint(node_id).unwrap();
+    let is_reachable = async || endpoint.confirm_reachable(Duration::ZERO).await;
+    assert!(!create_short_lived_runtime().block_on(is_reachable()));
+    runtime.block_on(async {
+        cluster.restart_node(node_id, 1).await;
+        wait_until(is_reachable).await;
+    });
+}
+
+/// A multi-threaded runtime can poll a call once more after it has cancelled the call's tasks.
+#[test]
+fn batch_does_not_panic_when_its_runtime_shuts_down() {
+    let runtime = Runtime::new().unwrap();
+    let cluster = runtime.block_on(MockCluster::start());
+    let client = runtime.block_on(async { cluster.create_client() });
+    let arguments = (0..2).map(|seed_byte| cluster.build_arguments(seed_byte, b"").0).collect();
+    let mut batch = Box::pin(client.sign_batch(arguments));
+    let mut is_pending =
+        || batch.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending();
+    let ending_runtime = create_short_lived_runtime();
+    let handle = ending_runtime.handle().clone();
+    let _guard = handle.enter();
+    assert!(is_pending());
+    ending_runtime.shutdown_background();
+    assert!(is_pending());
+}
+
+/// Each further request ID can leave a key that the caller never sees.
+#[tokio::test]
+async fn bulk_creation_retries_its_request_id_after_a_long_timeout() {
+    let cluster = MockCluster::start().await;
+    let first_expiry = std::sync::OnceLock::new();
+    cluster.set_script(move |_, request, response| {
+        let expiry = request.authorization.expires_at_ms;
+        if expiry == *first_expiry.get_or_init(|| expiry) {
+            Reply::Stall
+        } else {
+            Reply::Answer(response)
+        }
+    });
+    let client = cluster.create_client().with_timeout(Duration::from_secs(21));
+    let counts = [(crate::Scheme::Ed25519, 1)];
+    client
+        .create_keys_in_bulk(get_namespace(), &counts, 1, |_| crate::Result::<()>::Ok(()))
+        .await
+        .unwrap();
+    let log = cluster.get_log();
+    assert!(log.iter().all(|(_, request)| request.item.request_id == log[0].1.item.request_id));
+}
