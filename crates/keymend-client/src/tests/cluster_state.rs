@@ -205,5 +205,6 @@ async fn concurrent_reads_share_one_download_of_a_missed_change() {
     let keys = futures_util::future::join_all((0..200).map(|_| client.get_key(key_id))).await;
     assert!(keys.into_iter().all(|key| key.unwrap().status == crate::EffectiveStatus::Disabled));
     let download_count = cluster.shared.state_requests.lock().len();
-    assert!(download_count <= 2 * NODE_COUNT as usize, "{download_count} downloads");
+    // The count includes conditional requests. Without sharing, each of the 200 reads sends one.
+    assert!(download_count <= 8 * NODE_COUNT as usize, "{download_count} downloads");
 }

@@ -277,7 +277,7 @@ fn find_clients(state: &ClusterState, text: &str) -> Result<BTreeSet<PublicKey>>
     ensure!(
         !public_keys.is_empty(),
         "--client: the cluster file has no client {}",
-        keymend_api::quote_value(name)
+        keymend_api::quote_value(name.as_ref())
     );
     Ok(public_keys)
 }
