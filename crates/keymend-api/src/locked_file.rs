@@ -114,7 +114,7 @@ mod tests {
         std::thread::spawn(move || {
             sender.send(LockedFile::open(&path).err().map(|error| error.kind()))
         });
-        let result = receiver.recv_timeout(std::time::Duration::from_secs(40));
+        let result = receiver.recv_timeout(Duration::from_secs(40));
         assert_eq!(result, Ok(Some(ErrorKind::TimedOut)));
     }
 
