@@ -5,7 +5,7 @@ prepared shares after 60 s, so the creations were `abandoned`, and reserved thei
 
 ## Prevention
 
-A prepared creation does not time out while one of its holders is silent, unless the newest layout has other holders. Nor does a prepared share whose certificate a query has shown.
+A prepared creation does not time out while one of its holders is silent, unless that holder is drained. The 60 s then count from the last write, so that the drain ends the wait at once. Nor does a prepared share whose certificate a query has shown.
 No safety rule depends on the timeout. **Cost:** a creation whose client saw an error can settle when that holder returns, however late.
 
 ## Names that are already blocked
@@ -15,7 +15,7 @@ When a creation needs its seed, a holder **releases** an abandoned creation: it 
 1. The creation is the key's only version. All 5 holders answered one query, none has a settle certificate, and at least 3 lack it.
 2. This process has not signed its settle claim. The release voids the holder's acknowledgements.
 3. Its holders are those of the newest layout, or it is stranded.
-4. One holder that lacks it is the incarnation that prepared it, and has found no lost share of any key since it started.
+4. Three holders that lack it are the incarnations that prepared it, [retain no damage](bug-release-erased-confirmed-key.md), and have found no lost share since they started. Or one [has dropped it itself](bug-retry-blocks-name.md).
 
 **No confirmed key is erased (V1, P7).** Suppose that a settle certificate exists, now or later. At some instant T all correct holders had the version committed, and each keeps it until it has signed, or 2 voids the set.
 Take the first correct holder that releases it after T. It has signed, and by 2 in an earlier process, so it sent its query after T. One of the 3 holders that lacked the version is
@@ -31,7 +31,7 @@ correct and has its disk, so it released the version earlier, which is a contrad
 
 Rule 4 is for more than 2 faults: if the 3 holders with the settle certificate are replaced, or restored with other keys missing, the last 2 shares stay for a salvage, and the name stays reserved.
 
-**Limit.** Three restored disks that lack only this key, while the other 2 holders missed its settle certificate and have restarted, leave the same bytes as the late restart. If a client then creates that
+**Limit.** Three restored disks that lack only this key, or whose nodes have repaired the others and restarted, while the other 2 holders missed its settle certificate and have restarted, leave the same bytes as the late restart. If a client then creates that
 name again, it gets a new key, and the last 2 shares of the lost one are erased.
 
 | Option | Result |

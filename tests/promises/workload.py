@@ -143,7 +143,7 @@ class Workload:
         """An `unrecoverable` key is `blocked` again while one of its holders is silent (R6)."""
         states = [key["state"] for key in NodeObserver(self.client, node_id).inspect_keys()]
         return bool(states) and not any(
-            state == "pending" or "blocked" in state for state in states
+            state in ("pending", "uncompared") or "blocked" in state for state in states
         )
 
     def _run_request(

@@ -125,7 +125,9 @@ impl NodeServer {
             services.audit.record_event(time.unix_ms, AuditEvent::from_change(&change));
         }
         let entropy = EntropySource::new(|bytes| UnwrapErr(SysRng).fill_bytes(bytes));
-        let node = Node::new(node_config, key, cluster, entries, entropy, time);
+        let mut node = Node::new(node_config, key, cluster, entries, entropy, time);
+        // The store has yet to examine its damage.
+        node.set_possible_damage(true);
 
         // Until here connections are refused, so that no client waits for a loading node.
         let peer_listener = bind_listener("peer_listen", config.peer_listen)?;

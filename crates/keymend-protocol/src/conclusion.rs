@@ -20,7 +20,9 @@ impl Context {
     /// one that the node has yet to merge (T3), or one that a rotation has omitted (T6).
     pub(crate) fn get_conclusive_tag(&self, conclusion: Conclusion) -> Option<u64> {
         let has_omission = match conclusion {
-            Conclusion::NoOtherVersion => self.cluster.has_omitted_layout(),
+            Conclusion::NoOtherVersion => {
+                self.cluster.has_omitted_layout() || self.has_unconfirmed_layout()
+            }
             Conclusion::NoCancellation => self.cluster.has_omitted_cancellation(),
         };
         (self.state == NodeState::Serving && !has_omission).then(|| self.gossip.get_tag())

@@ -198,6 +198,11 @@ impl Node {
         }
     }
 
+    /// D1: any damage can be a share, so the node then vouches for the absence of no creation (V3).
+    pub fn set_possible_damage(&mut self, may_have_damage: bool) {
+        self.reconciler.may_have_damage = may_have_damage;
+    }
+
     /// Returns the next output.
     pub fn poll_action(&mut self) -> Option<Action> {
         self.dispatch_events();

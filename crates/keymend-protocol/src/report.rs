@@ -177,7 +177,10 @@ impl NodeView<'_> {
                 }
                 KeyState::Abandoned => status.abandoned += count,
                 KeyState::Unrecoverable => status.unrecoverable += count,
-                KeyState::Recovered | KeyState::Moved | KeyState::Unknown => {}
+                KeyState::Recovered
+                | KeyState::Moved
+                | KeyState::Uncompared
+                | KeyState::Unknown => {}
             }
         }
         status

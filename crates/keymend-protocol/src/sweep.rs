@@ -130,7 +130,8 @@ impl Sweep {
     /// L4: counts the keys that await a move at this instant, writes in flight included.
     ///
     /// Returns `None` while the count is unknown. A count of 0 proves nothing before the node knows
-    /// all its keys. An abandoned creation is not counted, since it never moves.
+    /// all its keys, except those that only silent, drained nodes could show.
+    /// An abandoned creation is not counted, since it never moves.
     pub(crate) fn count_awaiting_move(
         &self,
         context: &Context,
@@ -146,7 +147,10 @@ impl Sweep {
         // A status names the stored state, and a rotation in memory can have omitted its layout.
         let is_state_stored = context.gossip.get_stored_digest() == context.cluster.get_digest();
         Some(durable.len() + staged.count() - abandoned.count()).filter(|count| {
-            *count > 0 || (is_state_stored && reconciler.is_recovery_complete(context))
+            *count > 0
+                || (is_state_stored
+                    && (reconciler.is_recovery_complete(context)
+                        || reconciler.awaits_only_drained_peers(context)))
         })
     }
 

@@ -28,6 +28,10 @@ pub(crate) enum Event {
         key_ids: Vec<KeyId>,
         reply: std::sync::mpsc::Sender<Vec<KeyId>>,
     },
+    /// Whether the store is free of retained damage has become known, or has changed.
+    DamageExamined {
+        is_intact: bool,
+    },
     /// Another process removed, replaced or modified this file (D2).
     FileChanged(PathBuf),
     /// The audit file has further events that outputs wait for.

@@ -213,6 +213,7 @@ impl Driver {
                     self.answer_merges(false);
                 }
             }
+            Event::DamageExamined { is_intact } => self.node.set_possible_damage(!is_intact),
             Event::DamageRetained { mut key_ids, reply } => {
                 key_ids.iter().for_each(|key_id| self.node.check_damaged_key(*key_id));
                 key_ids.retain(|key_id| self.node.can_erase_damage(key_id));

@@ -23,6 +23,8 @@ pub(super) struct DamageTracker {
     unqueried_keys: Vec<RecordKey>,
     answer: Option<Receiver<Vec<KeyId>>>,
     logged_report: DamageReport,
+    /// What the event loop was told last. It assumes damage until then.
+    is_reported_intact: bool,
 }
 
 impl DamageTracker {
@@ -42,6 +44,10 @@ impl DamageTracker {
         let result = store.erase_superseded_damage(&replaced_keys);
         let report = store.report_damage();
         metrics.retained_damage.set(report.count_items() as i64);
+        let is_intact = report.count_items() == 0;
+        if std::mem::replace(&mut self.is_reported_intact, is_intact) != is_intact {
+            events.send_event(Event::DamageExamined { is_intact });
+        }
         if self.unqueried_keys.is_empty() {
             self.unqueried_keys = store.list_retained_keys();
             if report != self.logged_report && report.count_items() > 0 {

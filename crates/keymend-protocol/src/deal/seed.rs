@@ -52,7 +52,7 @@ pub(super) fn check_seed_unreserved(
     retried: Option<KeyId>,
     cluster: &ClusterState,
 ) -> Result<(), RequestError> {
-    let mut key_ids = cluster.list_keys_with_status(get_key_range(seed));
+    let mut key_ids = cluster.list_reserved_keys(get_key_range(seed));
     let Some(key_id) = key_ids.find(|key_id| Some(*key_id) != retried) else {
         return Ok(());
     };
@@ -67,7 +67,7 @@ pub(super) fn check_seed_of_erased_key(
     reconciler: &Reconciler,
     seed: Seed,
 ) -> Result<(), RequestError> {
-    let Some(key_id) = context.cluster.list_keys_with_status(get_key_range(seed)).next() else {
+    let Some(key_id) = context.cluster.list_reserved_keys(get_key_range(seed)).next() else {
         return Ok(());
     };
     // This node compares inventories only with the holders of its own layouts.

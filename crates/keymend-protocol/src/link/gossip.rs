@@ -39,6 +39,7 @@ const HOLD_TIMEOUT: Duration = Duration::from_secs(3);
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Gossip {
+    pub(super) unconfirmed_omissions: super::omissions::UnconfirmedOmissions,
     tag: u64,
     /// The tags of the states that this node has had, or would have had with its recent changes in
     /// another order. A peer with one of them knows nothing new.
@@ -68,6 +69,7 @@ impl Gossip {
             staging: Staging::default(),
             is_verifying: false,
             confirmed_tags: BTreeSet::new(),
+            unconfirmed_omissions: Default::default(),
             reported_omissions: BTreeSet::new(),
         }
     }

@@ -4,20 +4,67 @@
 //! one only when 3 peers that can hold one key announce it. One of them is honest, so some honest node
 //! applied the change while its operators were current.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use keymend_crypto::THRESHOLD;
 
 use super::gossip::{apply_cluster_state, persist_cluster_state};
-use super::{Link, LinkMessage};
-use crate::cluster::{SignedChange, count_placeable};
+use super::{HEARTBEAT_INTERVAL, Link, LinkMessage, UNRESPONSIVE_AFTER};
+use crate::cluster::{Change, Record, SignedChange, count_placeable};
 use crate::message::Message;
-use crate::{ChangeDigest, Context, LinkId};
+use crate::{ChangeDigest, Context, Instant, LinkId};
 
 /// The most digests in one heartbeat or request. Further ones follow in the next heartbeats.
 const MAX_DIGEST_COUNT: usize = 64;
 /// S6: the most announced and unknown digests that one link remembers.
 const MAX_ANNOUNCED_COUNT: usize = 4096;
+
+/// The omitted changes that fewer than 3 peers have announced. None of them is applied.
+#[derive(Default)]
+pub(crate) struct UnconfirmedOmissions {
+    /// Whether each has a layout and the signatures of a retired quorum.
+    checked: BTreeMap<ChangeDigest, bool>,
+    verified_at: Option<Instant>,
+}
+
+/// S7: notes the layouts among `changes`. The other holders can have lost them in a restore.
+fn check_unconfirmed_changes(context: &mut Context, changes: Vec<SignedChange>) {
+    let now = context.get_now();
+    let UnconfirmedOmissions { checked, verified_at } = &mut context.gossip.unconfirmed_omissions;
+    if checked.len() >= MAX_ANNOUNCED_COUNT {
+        checked.retain(|_, has_layout| *has_layout);
+    }
+    for change in changes.into_iter().take(MAX_ANNOUNCED_COUNT.saturating_sub(checked.len())) {
+        let digest = change.compute_digest();
+        let has_layout = matches!(change.parse_body(), Ok(Change::Records { records, .. })
+            if records.iter().any(|record| matches!(record, Record::Layout(_))));
+        if !has_layout {
+            checked.insert(digest, false);
+        } else if verified_at.is_none_or(|time| now - time >= HEARTBEAT_INTERVAL) {
+            // S6: all peers together cause at most one copy of the state per heartbeat.
+            *verified_at = Some(now);
+            if context.cluster.clone().add_omissions(&[change]) {
+                checked.insert(digest, true);
+            }
+        }
+    }
+}
+
+impl Context {
+    /// Returns whether a connected peer has an omitted layout that this node has not applied.
+    pub(crate) fn has_unconfirmed_layout(&self) -> bool {
+        // A corrupt peer can announce any digest, so an unchecked one counts only just after the start.
+        let is_starting = self.get_now() - self.started_at < UNRESPONSIVE_AFTER;
+        let checked = &self.gossip.unconfirmed_omissions.checked;
+        let mut announced =
+            self.links.links.values().flat_map(|link| &link.sync.announced_omissions);
+        (is_starting || !checked.is_empty())
+            && announced.any(|digest| {
+                *checked.get(digest).unwrap_or(&is_starting)
+                    && !self.cluster.is_omission_known(digest)
+            })
+    }
+}
 
 /// Returns the digests for the next heartbeat on `link_id`.
 pub(super) fn take_announcement(context: &mut Context, link_id: LinkId) -> Vec<ChangeDigest> {
@@ -48,7 +95,10 @@ pub(super) fn handle_announcement(
         sync.announced_omissions.clear();
     }
     sync.announced_omissions.extend(&missing);
-    missing.retain(|digest| is_confirmed(context, digest));
+    missing.retain(|digest| {
+        is_confirmed(context, digest)
+            || !context.gossip.unconfirmed_omissions.checked.contains_key(digest)
+    });
     if !missing.is_empty() {
         context.send_on_link(link_id, Message::Link(LinkMessage::OmissionRequest(missing)));
     }
@@ -81,7 +131,9 @@ pub(super) fn handle_changes(
         return;
     }
     changes.truncate(MAX_DIGEST_COUNT);
-    changes.retain(|change| is_confirmed(context, &change.compute_digest()));
+    let (changes, unconfirmed): (Vec<_>, Vec<_>) =
+        changes.into_iter().partition(|change| is_confirmed(context, &change.compute_digest()));
+    check_unconfirmed_changes(context, unconfirmed);
     if context.cluster.add_omissions(&changes) {
         persist_cluster_state(context);
         apply_cluster_state(context);

@@ -130,8 +130,13 @@ impl Reconciler {
                 key.kept_at = now;
             }
             // L4: a drain ends the wait for a silent holder.
-            let is_drained = !is_needed && context.needs_move(&top.record);
-            let unneeded_at = if is_drained { key.changed_at } else { key.kept_at };
+            let has_drained_holder = top
+                .record
+                .holders
+                .iter()
+                .any(|holder| is_drained(context, *holder) && !context.is_responsive(*holder));
+            let unneeded_at =
+                if !is_needed && has_drained_holder { key.changed_at } else { key.kept_at };
             if now - unneeded_at > PREPARED_TIMEOUT && !context.keys.is_writing(&key_id) {
                 context.write_entry(
                     key_id,
@@ -153,11 +158,15 @@ impl Reconciler {
             task.is_some_and(|task| task.is_settled && matches!(task.state, KeyState::Blocked(_)));
         let versions = context.keys.get_entry(key_id).into_iter().flat_map(|entry| &entry.versions);
         versions.filter(|held| held.certificate.is_none()).any(|held| {
-            let is_silent = |holder: &NodeId| !context.is_responsive(*holder);
             // L4: a drained holder may never return.
-            let may_wait = is_blocked || !context.needs_move(&held.record);
+            let is_awaited = |holder: &NodeId| {
+                !context.is_responsive(*holder)
+                    && (is_blocked
+                        || (!is_drained(context, *holder)
+                            && context.links.get_cell_peers().contains(holder)))
+            };
             task.is_some_and(|task| task.records.contains_key(&held.id))
-                || (may_wait && held.record.holders.iter().any(is_silent))
+                || held.record.holders.iter().any(is_awaited)
         })
     }
 
@@ -275,4 +284,9 @@ impl Reconciler {
         // A node that holds nothing of the key has no part in the other holders' rounds.
         entry.get_committed().next().is_some()
     }
+}
+
+/// Returns whether the newest layout lacks `node_id`.
+pub(super) fn is_drained(context: &Context, node_id: NodeId) -> bool {
+    context.cluster.get_newest_layout().is_some_and(|newest| newest.find_cell(node_id).is_none())
 }

@@ -19,6 +19,7 @@ mod pull;
 mod queue;
 mod ranges;
 mod release;
+mod retired;
 mod round;
 mod settled_shares;
 mod task;
@@ -34,6 +35,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use input::{RecoveryResult, RecoveryTimer, RecoveryWrite};
 pub use page::{InventoryPage, InventoryRequest};
+pub use release::Absence;
 pub(crate) use release::Release;
 pub use view::KeyView;
 
@@ -109,6 +111,8 @@ pub(crate) struct Reconciler {
     round_count: u64,
     /// D1: the keys with a damaged record whose move to other holders all 5 of those have confirmed.
     moved_damaged_keys: BTreeSet<KeyId>,
+    /// D1: whether the store retains damage, or has not been examined yet.
+    pub(crate) may_have_damage: bool,
     /// The keys with a version that has not settled.
     unsettled: BTreeMap<KeyId, follow_up::UnsettledKey>,
     /// V3: the creations that this process has prepared, and then dropped without a commit.
@@ -220,7 +224,10 @@ impl Reconciler {
                 self.answer_query(context, sender, key_id, round, &known)
             }
             ReconcileMessage::View(view) => self.handle_view(context, sender, view),
-            ReconcileMessage::Changed(key_id) => self.check_key_for(context, sender, key_id),
+            ReconcileMessage::Changed(key_id) => {
+                self.check_key_for(context, sender, key_id);
+                self.add_former_holder(context, sender, key_id);
+            }
         }
     }
 
@@ -255,6 +262,15 @@ impl Reconciler {
         })
     }
 
+    /// L4: returns whether the recovery waits only for silent peers that the newest layout lacks.
+    pub(crate) fn awaits_only_drained_peers(&self, context: &Context) -> bool {
+        context.state == crate::api::NodeState::Serving
+            && !self.has_unrecovered_keys()
+            && self
+                .list_unheard_peers(context)
+                .all(|peer| !context.is_responsive(peer) && follow_up::is_drained(context, peer))
+    }
+
     /// Returns whether this node has completed a recovery since it started.
     fn update_has_completed(&mut self, context: &Context) -> bool {
         self.has_completed = self.has_completed || self.is_recovery_complete(context);
@@ -276,7 +292,12 @@ impl Reconciler {
         match self.tasks.get(key_id) {
             Some(task) => task.state,
             // A forwarding record is no exception: a later layout can have moved the key back.
-            None if !self.has_heard_holders(context, key_id) => KeyState::Pending,
+            None if !self.has_heard_holders(context, key_id) => {
+                match self.is_recovery_complete(context) {
+                    true => KeyState::Uncompared,
+                    false => KeyState::Pending,
+                }
+            }
             None if entry.is_some_and(|entry| entry.versions.is_empty()) => KeyState::Moved,
             None => KeyState::Recovered,
         }

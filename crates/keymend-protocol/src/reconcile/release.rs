@@ -1,6 +1,7 @@
 //! L2, V3: the evidence that an abandoned creation has never settled, so that its seed can be used again.
 
 use keymend_crypto::THRESHOLD;
+use serde::{Deserialize, Serialize};
 
 use super::Reconciler;
 use super::task::Task;
@@ -20,13 +21,34 @@ pub(crate) enum Release {
     Forbidden,
 }
 
+/// V3: why a holder that lacks a creation has probably never committed it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Absence {
+    /// Its disk may have lost the share.
+    #[default]
+    Inconclusive,
+    /// Its store has no damage, and its recovery is complete and has found no lost share of any key.
+    StoreIntact,
+    /// Its present process has prepared the creation, and dropped it.
+    NeverCommitted,
+}
+
 impl Reconciler {
-    /// Returns whether nothing shows that this node's disk has lost a share, which could be that of `key_id`.
-    pub(super) fn is_store_intact(&self, context: &Context, key_id: &KeyId) -> bool {
+    /// Returns what it means if this node lacks the creation `key_id`.
+    pub(super) fn assess_absence(&self, context: &Context, key_id: &KeyId) -> Absence {
         if self.dropped_creations.contains(key_id) {
-            return true;
+            Absence::NeverCommitted
+        } else if self.is_store_intact(context) {
+            Absence::StoreIntact
+        } else {
+            Absence::Inconclusive
         }
+    }
+
+    /// Returns whether nothing shows that this node's disk has lost a share.
+    fn is_store_intact(&self, context: &Context) -> bool {
         self.repaired_keys.is_empty()
+            && !self.may_have_damage
             && self.get_task_counts().all(|(state, ..)| state != KeyState::Unrecoverable)
             && self.is_recovery_complete(context)
     }
@@ -52,19 +74,28 @@ impl Reconciler {
             _ if context.cluster.is_removed(*holder) => is_stranded,
             view => view.is_none_or(|view| view.get_stage(version).is_none()),
         };
-        let is_intact = |holder: &NodeId| match *holder == context.id {
-            true => self.is_store_intact(context, &known.record.key_id),
-            false => task.views.get(holder).is_some_and(|view| view.is_store_intact),
+        let get_absence = |holder: NodeId| match holder == context.id {
+            true => self.assess_absence(context, &known.record.key_id),
+            false => task.views.get(&holder).map(|view| view.absence).unwrap_or_default(),
         };
         let holders = &known.record.holders;
         let signers = known.certificate.list_current_signers(holders, &context.cluster);
-        let witnesses: Vec<_> = signers.filter(lacks_version).collect();
+        let witnesses: Vec<_> = signers.filter(lacks_version).map(get_absence).collect();
+        // L4: the retirement has shown that the removed holders had no confirmed key.
+        let is_retired = |holder: &&NodeId| is_stranded && context.cluster.is_removed(**holder);
+        let min_count = THRESHOLD.saturating_sub(holders.iter().filter(is_retired).count()).max(1);
+        let has_proof = witnesses.contains(&Absence::NeverCommitted);
+        let intact_count =
+            witnesses.iter().filter(|absence| **absence == Absence::StoreIntact).count();
         if version.number > 1 || witnesses.is_empty() {
             Release::Forbidden
-        } else if task.find_silent_holder(known, context.id).is_none()
-            && holders.iter().copied().filter(lacks_version).count() >= THRESHOLD
-            && witnesses.iter().any(is_intact)
+        } else if task.find_silent_holder(known, context.id).is_some()
+            || holders.iter().copied().filter(lacks_version).count() < THRESHOLD
         {
+            Release::Undecided
+        } else if !has_proof && witnesses.len() < min_count {
+            Release::Forbidden
+        } else if has_proof || intact_count >= min_count {
             Release::Permitted(version)
         } else {
             Release::Undecided

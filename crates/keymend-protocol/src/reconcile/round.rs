@@ -254,6 +254,7 @@ impl Reconciler {
             _ => false,
         };
         let state = if is_erased { KeyState::Moved } else { state };
+        task.announce_retired_version(context, &entry);
         let release = is_abandoned.then(|| self.decide_release(context, task, &entry));
         self.update_task(key_id, |task| {
             task.concluded_state_tag = task.queried_state_tag;

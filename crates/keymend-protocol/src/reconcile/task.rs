@@ -39,6 +39,8 @@ pub(super) struct Task {
     /// Set when something changes during a round, so that another round follows at once.
     pub(super) is_outdated: bool,
     pub(super) listings: Vec<InventoryClaim>,
+    /// The holders in retired layouts that have suggested the key.
+    pub(super) former_holders: Vec<NodeId>,
     /// What holders answered to queries.
     pub(super) views: BTreeMap<NodeId, View>,
     /// The versions whose certificates are verified, each with its strongest certificate.
@@ -114,6 +116,7 @@ impl Task {
             source,
             is_outdated: false,
             listings: Vec::new(),
+            former_holders: Vec::new(),
             views: BTreeMap::new(),
             records: BTreeMap::new(),
             has_new_record: false,

@@ -7,7 +7,7 @@ use keymend_crypto::THRESHOLD;
 use serde::{Deserialize, Serialize};
 
 use super::task::{Phase, Task};
-use super::{ANSWER_TIMEOUT, ReconcileMessage, VersionList};
+use super::{ANSWER_TIMEOUT, Absence, ReconcileMessage, VersionList};
 use super::{Reconciler, RecoveryResult, RecoveryTimer};
 use crate::event::Event;
 use crate::flow::RequestStamp;
@@ -38,9 +38,8 @@ pub struct KeyView {
     pub records: Vec<CertifiedRecord>,
     /// The known versions that the holder lacks although it has recovered the key (R6).
     pub denied: Vec<VersionId>,
-    /// Whether the holder's recovery is complete, and has found no lost share of any key, or else its
-    /// present process has prepared and dropped this creation (V3).
-    pub is_store_intact: bool,
+    /// What it means if the holder lacks a creation.
+    pub absence: Absence,
 }
 
 /// A [`KeyView`] without the claims that have no valid certificate.
@@ -49,7 +48,7 @@ pub(super) struct View {
     pub(super) versions: VersionList,
     pub(super) successor: Option<VersionId>,
     pub(super) denied: Vec<VersionId>,
-    pub(super) is_store_intact: bool,
+    pub(super) absence: Absence,
     /// Whether this is an answer to the current round.
     pub(super) is_fresh: bool,
 }
@@ -121,7 +120,13 @@ impl Reconciler {
             .get(key_id)
             .into_iter()
             .flat_map(|task| task.records.values().map(|known| known.record.holders));
-        placed.chain(known).flatten().filter(|holder| *holder != context.id).collect()
+        let former = self.tasks.get(key_id).into_iter().flat_map(|task| &task.former_holders);
+        placed
+            .chain(known)
+            .flatten()
+            .chain(former.copied())
+            .filter(|holder| *holder != context.id)
+            .collect()
     }
 
     pub(super) fn query_holders(&mut self, context: &mut Context, key_id: KeyId) {
@@ -210,7 +215,7 @@ impl Reconciler {
                 .map(|(version, _)| *version)
                 .filter(|version| has_recovered && is_lacking(version))
                 .collect(),
-            is_store_intact: self.is_store_intact(context, &key_id),
+            absence: self.assess_absence(context, &key_id),
         };
         context.send_message(sender, ReconcileMessage::View(view));
     }
@@ -265,7 +270,7 @@ impl Reconciler {
         view: KeyView,
         records: Vec<CertifiedRecord>,
     ) {
-        let KeyView { key_id, round, mut versions, successor, denied, is_store_intact, .. } = view;
+        let KeyView { key_id, round, mut versions, successor, denied, absence, .. } = view;
         let Some(task) = self.tasks.get_mut(&key_id) else { return };
         let Phase::Querying(query) = &mut task.phase else { return };
         if query.round != round || !query.awaited.remove(&holder) {
@@ -278,7 +283,7 @@ impl Reconciler {
         };
         versions.retain(|(version, stage)| *stage == Stage::Prepared || is_proved(version, *stage));
         let successor = successor.filter(|version| is_proved(version, Stage::Settled));
-        let view = View { versions, successor, denied, is_store_intact, is_fresh: true };
+        let view = View { versions, successor, denied, absence, is_fresh: true };
         task.views.insert(holder, view);
         let fresh_count = task.views.values().filter(|view| view.is_fresh).count();
         if !task.records.is_empty() {

@@ -24,6 +24,24 @@ pub(crate) struct CheckedResponse {
 }
 
 impl Route {
+    /// S7: adds the holders in the retired layouts to those that the route asks, once.
+    fn add_former_holders(&mut self, context: &Context) {
+        if let Some(seed) = self.request.get_placement_seed()
+            && !self.request.item.operation.is_creation()
+            && !std::mem::replace(&mut self.includes_retired_layouts, true)
+        {
+            let key_id = KeyId::new(seed, [0; 24]);
+            let mut holders = context.cluster.list_possible_former_holders(&key_id, &self.absent);
+            holders.retain(|holder| {
+                *holder != context.id
+                    && context.is_reachable(*holder)
+                    && !self.awaited.contains_key(holder)
+                    && !self.untried.contains(holder)
+            });
+            self.untried.extend(holders);
+        }
+    }
+
     /// S7: once 3 holders of one layout have lost their shares, the other 2 cannot sign.
     fn find_loss_error(&self) -> Option<RequestError> {
         let node_ids = self.placements.iter().find_map(|holders| {
@@ -91,6 +109,7 @@ impl Routes {
                 route.errors.push(error);
             }
             Answer::Unable => {}
+            Answer::Unmoved => route.add_former_holders(context),
             Answer::Unrecoverable => {
                 route.unrecoverable.insert(holder);
                 if let Some(error) = route.find_loss_error() {
@@ -125,20 +144,12 @@ impl Routes {
         let Some(route) = self.forwarded.get(&route_id) else { return };
         let operation = &route.request.item.operation;
         let key_id = operation.get_key_id().copied().unwrap_or(KeyId::new(seed, [0; 24]));
-        let mut holders = context.cluster.list_possible_former_holders(&key_id, &route.absent);
-        if holders.is_empty() {
+        if context.cluster.list_possible_former_holders(&key_id, &route.absent).is_empty() {
             let error = create_absence_error(context, operation, key_id);
             return self.finish_route(context, route_id, Err(error));
         }
-        holders.retain(|holder| {
-            *holder != context.id
-                && context.is_reachable(*holder)
-                && !route.awaited.contains_key(holder)
-        });
         let Some(route) = self.forwarded.get_mut(&route_id) else { return };
-        if !std::mem::replace(&mut route.includes_retired_layouts, true) {
-            route.untried = holders.into_iter().collect();
-        }
+        route.add_former_holders(context);
         self.ask_all_holders(context, route_id);
     }
 

@@ -60,6 +60,8 @@ pub enum Answer {
     Absent,
     /// The holder lacks its share, and has found the key unrecoverable (R6).
     Unrecoverable,
+    /// The holder has only a forwarding record, which names a retired layout (S7).
+    Unmoved,
 }
 
 impl RouteMessage {
@@ -206,6 +208,8 @@ impl Routes {
             Answer::Absent
         } else if used_key_id.is_some_and(|key_id| reconciler.is_unrecoverable(&key_id)) {
             Answer::Unrecoverable
+        } else if is_key_unmoved(context, &request) {
+            Answer::Unmoved
         } else if is_creation_blocked(reconciler, &request) {
             // L2: at most 2 holders have an abandoned creation, and its conflict needs 3 votes.
             let message = "an abandoned creation reserves this request_id or name";
@@ -229,6 +233,23 @@ fn is_seed_absent(context: &Context, reconciler: &Reconciler, seed: Seed) -> boo
     context.keys.find_by_seed(seed, None).is_none()
         && reconciler.list_seed_tasks(seed).next().is_none()
         && health::is_certainly_absent(context, reconciler, &lowest_key_id)
+}
+
+/// S7: returns whether this node forwards the key of `request` to a retired layout.
+fn is_key_unmoved(context: &Context, request: &Request) -> bool {
+    let key_id = match &request.item.operation {
+        Operation::GetNamedKey { namespace, name } => {
+            context.keys.find_by_seed(name.derive_seed(*namespace), None)
+        }
+        operation => operation.get_key_id().copied(),
+    };
+    let successor = key_id.and_then(|key_id| context.keys.get_entry(&key_id)?.successor.as_ref());
+    successor.is_some_and(|successor| {
+        context
+            .cluster
+            .get_retired_layouts()
+            .any(|layout| layout.get_id() == successor.record.layout)
+    })
 }
 
 /// Returns whether `request` is a creation whose seed has an abandoned one that can be a lost key.

@@ -4,9 +4,10 @@ use keymend_crypto::Scheme;
 use keymend_protocol::NodeId;
 use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
-use keymend_sim::Cluster;
+use keymend_sim::{Cluster, ClusterOptions};
 
-use crate::retirement::can_retire;
+use crate::moves::set_move_rate;
+use crate::retirement::{can_retire, list_blockers_without};
 use crate::support::*;
 
 /// The 3 other holders of a key that is newer than both backups are down.
@@ -127,6 +128,27 @@ fn layout_is_retired_after_two_nodes_die_during_creations() {
     }
 }
 
+/// The zone has 3 nodes, and at most 2 holders of each creation.
+#[test]
+fn layout_is_retired_after_a_zone_dies_during_creations() {
+    for delay_us in (1000..9000).step_by(1000) {
+        let options = ClusterOptions { node_count: 12, zone_count: 4, ..Default::default() };
+        let mut cluster = Cluster::start(options);
+        let dead = [NodeId(1), NodeId(5), NodeId(9)];
+        for node_id in cluster.list_nodes().repeat(3) {
+            cluster.set_disk_step_time(node_id, SECOND * node_id.0 / 10_000);
+            let request = cluster.create_key_request(Scheme::Ed25519);
+            cluster.send_request(node_id, request);
+            cluster.run_for(SECOND / 5000);
+        }
+        cluster.run_for(SECOND * delay_us / 1_000_000);
+        dead.into_iter().for_each(|node_id| cluster.destroy_node(node_id));
+        cluster.run_for(70 * SECOND);
+        cluster.change_layout(&[], &dead);
+        assert!(cluster.run_until(30 * SECOND, can_retire), "delay_us {delay_us}");
+    }
+}
+
 #[test]
 fn layout_is_retired_after_two_added_nodes_that_never_started_are_drained() {
     let (mut cluster, ..) = start_with_key(6);
@@ -138,38 +160,24 @@ fn layout_is_retired_after_two_added_nodes_that_never_started_are_drained() {
     cluster.wait_until("nothing blocks the retirement", can_retire);
 }
 
-mod known_issues {
-    use keymend_protocol::api::KeyState;
-
-    use super::*;
-
-    /// L4 needs the counts of 3 of any 5 possible holders, and the drain leaves their layout active.
-    #[test]
-    #[should_panic(expected = "known issue: 3 nodes that never started block the retirement")]
-    fn layout_is_retired_after_three_added_nodes_that_never_started_are_drained() {
-        let (mut cluster, ..) = start_with_key(6);
-        let added = [(); 3].map(|()| cluster.add_node());
-        added.into_iter().for_each(|node_id| cluster.destroy_node(node_id));
+/// L4: beside 6 silent nodes, no recovery is complete. A key that awaits its move still blocks.
+#[test]
+fn layout_is_retired_without_added_nodes_that_never_started() {
+    for added_count in [3, 6] {
+        let (mut cluster, key, _, holders) = start_with_key(7);
+        let added: Vec<_> = (0..added_count).map(|_| cluster.add_node()).collect();
+        added.iter().for_each(|node_id| cluster.destroy_node(*node_id));
+        set_move_rate(&mut cluster, 1, 0);
         cluster.change_layout(&added, &[]);
-        cluster.change_layout(&[], &added);
-        assert!(
-            cluster.run_until(20 * SECOND, can_retire),
-            "known issue: 3 nodes that never started block the retirement"
-        );
-    }
-
-    /// R6 needs 3 other holders for `recovered`, and R8 must not wait for 2 nodes that are down.
-    #[test]
-    #[should_panic(expected = "known issue: a complete node shows a stored key as pending")]
-    fn complete_node_has_no_pending_key() {
-        let (mut cluster, _, key_id, [node, _, _, first, second]) = start_with_key(5);
-        [first, second].into_iter().for_each(|node_id| cluster.crash_node(node_id));
-        cluster.restart_node(node);
-        cluster.run_for(5 * SECOND);
-        assert!(
-            !get_recovery(&cluster, node).is_complete
-                || get_key_state(&cluster, node, key_id) != KeyState::Pending,
-            "known issue: a complete node shows a stored key as pending"
-        );
+        cluster.change_layout(&[], &[&added, &holders[..1]].concat());
+        let can_retire_without_added =
+            |cluster: &Cluster| list_blockers_without(cluster, &added).is_empty();
+        assert!(!cluster.run_until(5 * SECOND, can_retire_without_added));
+        set_move_rate(&mut cluster, 2, 50);
+        cluster.wait_until("only the added nodes block", can_retire_without_added);
+        assert!(!can_retire(&cluster));
+        cluster.retire_old_layouts();
+        cluster.sign_with_key(holders[1], &key).unwrap();
+        assert!(get_recovery(&cluster, holders[1]).is_complete);
     }
 }

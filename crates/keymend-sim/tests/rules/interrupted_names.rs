@@ -66,16 +66,22 @@ fn assert_shares_are_kept(cluster: &mut Cluster, key_id: KeyId) {
 
 #[test]
 fn prepared_creation_waits_for_holders_that_restart_late() {
-    let mut cluster = Cluster::with_node_count(5);
-    let key_id = interrupt_creation(&mut cluster, Committed, &NODES[3..]);
-    NODES.into_iter().for_each(|node_id| cluster.crash_node(node_id));
-    cluster.clear_frame_hook();
-    NODES[..3].iter().for_each(|node_id| cluster.restart_node(*node_id));
-    cluster.run_for(200 * SECOND);
-    assert_eq!(list_versions(&cluster, NODES[0], key_id), [(1, Prepared)]);
-    NODES[3..].iter().for_each(|node_id| cluster.restart_node(*node_id));
-    cluster.run_for(10 * SECOND);
-    assert_eq!(create_name(&mut cluster, NODES[0]).unwrap().record.key_id, key_id);
+    for adds_node in [false, true] {
+        let mut cluster = Cluster::with_node_count(5);
+        let key_id = interrupt_creation(&mut cluster, Committed, &NODES[3..]);
+        NODES.into_iter().for_each(|node_id| cluster.crash_node(node_id));
+        cluster.clear_frame_hook();
+        NODES[..3].iter().for_each(|node_id| cluster.restart_node(*node_id));
+        while adds_node && cluster.get_holders(key_id) == NODES {
+            let added = cluster.add_node();
+            cluster.change_layout(&[added], &[]);
+        }
+        cluster.run_for(200 * SECOND);
+        assert_eq!(list_versions(&cluster, NODES[0], key_id), [(1, Prepared)]);
+        NODES[3..].iter().for_each(|node_id| cluster.restart_node(*node_id));
+        cluster.run_for(10 * SECOND);
+        assert_eq!(create_name(&mut cluster, NODES[0]).unwrap().record.key_id, key_id);
+    }
 }
 
 /// Releases up to 0.2.0-alpha.2 left this state after such a restart.
@@ -235,4 +241,87 @@ fn holder_keeps_a_creation_that_it_has_confirmed() {
         create_name(&mut cluster, entry_node).unwrap_err();
     }
     assert_eq!(list_versions(&cluster, NODES[4], key_id), [(1, Committed)]);
+}
+
+#[test]
+fn confirmed_key_keeps_its_name_after_replacements_and_restores() {
+    for replaced_count in [1, 2] {
+        let mut cluster = Cluster::with_node_count(5);
+        let key_id = interrupt_creation(&mut cluster, Stage::Settled, &NODES[..3]);
+        NODES.into_iter().for_each(|node_id| cluster.crash_node(node_id));
+        NODES[..replaced_count].iter().for_each(|node_id| cluster.replace_node(*node_id));
+        restart_without_key(&mut cluster, &NODES[replaced_count..3], key_id);
+        cluster.submit_changes(NODES[4], &cluster.list_changes());
+        cluster.run_for(10 * SECOND);
+        assert_eq!(get_key_state(&cluster, NODES[4], key_id), KeyState::Abandoned);
+        assert_shares_are_kept(&mut cluster, key_id);
+    }
+}
+
+/// D1: the damaged record can be the third share.
+#[test]
+fn confirmed_key_keeps_its_name_while_a_holder_retains_damage() {
+    let mut cluster = Cluster::with_node_count(5);
+    let key_id = interrupt_creation(&mut cluster, Stage::Settled, &NODES[..3]);
+    restart_without_key(&mut cluster, &NODES[..3], key_id);
+    cluster.with_node(NODES[2], |node| node.set_possible_damage(true));
+    cluster.run_for(21 * SECOND);
+    assert_shares_are_kept(&mut cluster, key_id);
+}
+
+mod known_issues {
+    use keymend_protocol::key::KeyAttributes;
+    use keymend_protocol::transfer::ImportEntry;
+
+    use super::*;
+    use crate::imports::{import_key, open_and_deal};
+
+    /// The disks have the same content as in `abandoned_creation_frees_its_name`.
+    #[test]
+    #[should_panic(expected = "known issue: a retry erases the last 2 shares of a lost key")]
+    fn confirmed_key_keeps_its_name_after_three_restores() {
+        let mut cluster = Cluster::with_node_count(5);
+        let key_id = interrupt_creation(&mut cluster, Stage::Settled, &NODES[..3]);
+        restart_without_key(&mut cluster, &NODES[..3], key_id);
+        assert!(
+            create_name(&mut cluster, NODES[0]).is_err(),
+            "known issue: a retry erases the last 2 shares of a lost key"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a name gets a second key after 5 lost disks")]
+    fn name_has_one_key_after_five_lost_disks() {
+        let mut cluster = Cluster::with_node_count(5);
+        create_name(&mut cluster, NODES[0]).unwrap();
+        NODES.into_iter().for_each(|node_id| cluster.destroy_node(node_id));
+        NODES.into_iter().for_each(|node_id| cluster.replace_node(node_id));
+        cluster.wait_until_ready();
+        assert!(
+            create_name(&mut cluster, NODES[0]).is_err(),
+            "known issue: a name gets a second key after 5 lost disks"
+        );
+    }
+
+    /// Only the CLI compares the public keys of named imports, and 2 runs can pass that check together.
+    #[test]
+    #[should_panic(expected = "known issue: a public key is imported under 2 names")]
+    fn public_key_is_imported_under_one_name() {
+        let mut cluster = Cluster::with_node_count(5);
+        let source = cluster.create_key_source(Scheme::Ed25519, None);
+        let [first, second] = ["first", "second"].map(|name| {
+            let mut descriptor = source.entry.descriptor.clone();
+            descriptor.attributes = Some(KeyAttributes::from_name(name.parse().unwrap()).into());
+            let entry = ImportEntry::from_descriptor(
+                cluster.get_cluster_state().get_cluster_id(),
+                descriptor,
+            );
+            let named = cluster.describe_key_source(entry, source.dealers.clone());
+            cluster.approve_import(&named);
+            let arguments = open_and_deal(&mut cluster, &named);
+            import_key(&mut cluster, &arguments)
+        });
+        first.unwrap();
+        assert!(second.is_err(), "known issue: a public key is imported under 2 names");
+    }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use keymend_crypto::{Scheme, THRESHOLD};
-use keymend_protocol::api::Operation;
+use keymend_protocol::api::{Operation, Response};
 use keymend_protocol::key::Stage::{self, Committed, Prepared, Settled};
 use keymend_protocol::settle::{SettleMessage, Step};
 use keymend_protocol::{KeyId, NodeId};
@@ -12,6 +12,9 @@ use keymend_sim::{Cluster, ClusterOptions, Disk};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+use crate::moves::set_move_rate;
+use crate::regressions::swap_cells;
+use crate::retirement::can_retire;
 use crate::support::*;
 
 /// Returns whether the holders in the newest layout have one settled version, and no other node in
@@ -207,4 +210,66 @@ fn prepared_shares_wait_for_the_holder_with_their_certificate() {
     cluster.run_for(100 * SECOND);
     cluster.restart_node(holders[2]);
     cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
+}
+
+/// Moves a key to another cell, retires its layout, pauses the moves, and restores its 10 holders.
+fn restore_key_to_retired_layout() -> (Cluster, KeyId) {
+    let options = ClusterOptions { node_count: 12, cell_count: 2, ..Default::default() };
+    let mut cluster = Cluster::start(options);
+    let key = cluster.create_key(Scheme::Ed25519).record;
+    let mut backups = take_backups(&cluster, &cluster.list_nodes());
+    swap_cells(&mut cluster);
+    cluster.wait_until("nothing blocks the retirement", can_retire);
+    cluster.retire_old_layouts();
+    set_move_rate(&mut cluster, 1, 0);
+    cluster.run_for(SECOND);
+    let holders = [key.holders, cluster.get_holders(key.key_id)].concat();
+    backups.retain(|(node_id, _)| holders.contains(node_id));
+    restore_disks(&mut cluster, &backups);
+    (cluster, key.key_id)
+}
+
+/// Returns the keys of both cells, or `None` if a page fails.
+fn list_key_ids(cluster: &mut Cluster) -> Option<Vec<KeyId>> {
+    let (mut key_ids, mut next_cursor) = (Vec::new(), Some(Default::default()));
+    while let Some(cursor) = next_cursor {
+        let request =
+            cluster.create_request(Operation::ListKeys { namespace: None, cursor, limit: 10 });
+        let Ok(Response::KeyPage(page)) = cluster.execute_request(NodeId(1), request) else {
+            return None;
+        };
+        key_ids.extend(page.keys.iter().map(|key| key.record.key_id));
+        next_cursor = page.next_cursor;
+    }
+    Some(key_ids)
+}
+
+/// S7: only nodes of another cell have the key.
+#[test]
+fn listing_has_a_key_that_was_restored_to_a_retired_layout() {
+    let (mut cluster, key_id) = restore_key_to_retired_layout();
+    cluster.run_for(10 * SECOND);
+    assert_eq!(list_key_ids(&mut cluster), Some(vec![key_id]));
+    set_move_rate(&mut cluster, 2, 50);
+    cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The new holders complete their recovery before the former ones tell them of the key.
+    #[test]
+    #[should_panic(expected = "known issue: a listing just after a restore omits a key")]
+    fn first_listing_has_a_key_that_was_restored_to_a_retired_layout() {
+        let (mut cluster, key_id) = restore_key_to_retired_layout();
+        let key_ids = (0..1000).find_map(|_| {
+            cluster.run_for(SECOND / 100);
+            list_key_ids(&mut cluster)
+        });
+        assert_eq!(
+            key_ids.unwrap(),
+            [key_id],
+            "known issue: a listing just after a restore omits a key"
+        );
+    }
 }

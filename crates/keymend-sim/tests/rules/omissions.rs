@@ -5,7 +5,7 @@ use keymend_protocol::api::{ErrorCode, KeyState, Operation};
 use keymend_protocol::cluster::KeyStatus;
 use keymend_protocol::message::Message;
 use keymend_protocol::{Alarm, KeyId, NodeId};
-use keymend_sim::{Cluster, Verdict};
+use keymend_sim::{Cluster, ClusterOptions, Verdict};
 
 use crate::support::*;
 
@@ -253,4 +253,60 @@ fn omitted_disabling_stops_no_creation_refresh_or_lookup_of_other_keys() {
     let request = cluster.create_request(Operation::GetKey(KeyId::MIN));
     let code = get_error_code(cluster.execute_request(holders[0], request));
     assert_eq!(code, Some(ErrorCode::KeyNotFound));
+}
+
+/// S7: the key is in the other cell, and neither the entry node nor its cell has applied that layout.
+#[test]
+fn key_of_an_omitted_layout_is_not_denied_by_restored_holders() {
+    let options = ClusterOptions { node_count: 12, cell_count: 2, ..Default::default() };
+    let mut cluster = Cluster::start(options);
+    let request = cluster.create_key_request(Scheme::Ed25519);
+    let old_holders = cluster.get_holders(KeyId::new(request.derive_seed(), [0; 24]));
+    let backups = old_holders.map(|node_id| (node_id, cluster.snapshot_disk(node_id)));
+    let rotation = cluster.propose_rotation();
+    crate::regressions::swap_cells(&mut cluster);
+    cluster.run_for(2 * SECOND);
+    let key_id = cluster.execute_key_request(NodeId(1), request).unwrap().record.key_id;
+    cluster.publish_rotation(rotation);
+    cluster.run_for(2 * SECOND);
+    backups[..4].iter().for_each(|(node_id, backup)| cluster.restore_disk(*node_id, backup));
+    for attempt in 0..100 {
+        cluster.run_for(SECOND / 10);
+        let result = cluster.get_key(old_holders[0], key_id);
+        assert_ne!(get_error_code(result), Some(ErrorCode::KeyNotFound), "attempt {attempt}");
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    /// V7: the old holders miss the end of the move, and the operators lift its layout.
+    #[test]
+    #[should_panic(expected = "known issue: a late adoption undoes a refresh")]
+    fn adoption_of_a_lifted_layout_undoes_no_refresh() {
+        let options = ClusterOptions { node_count: 12, cell_count: 2, ..Default::default() };
+        let mut cluster = Cluster::start(options);
+        let key = cluster.create_key(Scheme::Ed25519).record;
+        let (key_id, old_holders) = (key.key_id, key.holders);
+        let rotation = cluster.propose_rotation();
+        drop_messages(&mut cluster, move |_, recipient, message| {
+            old_holders.contains(&recipient) && matches!(message, Message::Reconcile(_))
+        });
+        crate::regressions::swap_cells(&mut cluster);
+        cluster.run_for(3 * SECOND);
+        let new_holder = cluster.get_holders(key_id)[0];
+        let moved = cluster.get_key(new_holder, key_id).unwrap().record;
+        cluster.publish_rotation(rotation);
+        cluster.run_for(2 * SECOND);
+        let (_, layout) = cluster.get_cluster_state().list_omitted_changes().next().unwrap();
+        let adoption = layout.propose_adoption().unwrap();
+        cluster.lift_omitted_changes();
+        cluster.clear_frame_hook();
+        cluster.run_for(5 * SECOND);
+        refresh_and_settle(&mut cluster, key_id);
+        cluster.publish_records(adoption);
+        cluster.run_for(20 * SECOND);
+        let current = cluster.get_key(new_holder, key_id).unwrap().record;
+        assert_ne!(current, moved, "known issue: a late adoption undoes a refresh");
+    }
 }

@@ -67,8 +67,10 @@ fn stored_key_is_pending_until_three_other_holders_are_heard() {
     cluster.crash_node(first);
     cluster.crash_node(second);
     cluster.restart_node(node);
-    cluster.run_for(3 * SECOND);
     assert_eq!(get_key_state(&cluster, node, key_id), KeyState::Pending);
+    cluster.run_for(3 * SECOND);
+    assert!(get_recovery(&cluster, node).is_complete);
+    assert_eq!(get_key_state(&cluster, node, key_id), KeyState::Uncompared);
     cluster.sign_with_key(node, &key).unwrap();
     cluster.restart_node(first);
     cluster.run_for(2 * SECOND);

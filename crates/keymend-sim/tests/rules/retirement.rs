@@ -15,11 +15,18 @@ use crate::support::*;
 
 /// Applies the rule of `keymend layout retire` to the statuses of the running nodes.
 pub fn list_blockers(cluster: &Cluster) -> Vec<String> {
+    list_blockers_without(cluster, &[])
+}
+
+pub fn list_blockers_without(cluster: &Cluster, lost_nodes: &[NodeId]) -> Vec<String> {
+    let lost_nodes = lost_nodes.iter().copied().collect();
     let get_status = |node_id| (node_id, cluster.get_node(node_id).get_status());
     let statuses = cluster.list_running_nodes().into_iter().map(get_status).collect();
     let state = cluster.get_cluster_state();
     (state.get_active_layouts().skip(1))
-        .flat_map(|layout| state.list_retirement_blockers(layout.get_id(), &statuses))
+        .flat_map(|layout| {
+            state.list_retirement_blockers_without(layout.get_id(), &statuses, &lost_nodes)
+        })
         .collect()
 }
 

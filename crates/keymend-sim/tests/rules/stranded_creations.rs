@@ -297,8 +297,12 @@ fn omitted_destruction_does_not_free_the_seed() {
     cluster.run_for(5 * SECOND);
     cluster.publish_rotation(rotation);
     cluster.run_for(5 * SECOND);
-    let error = cluster.execute_key_request(holders[0], request).unwrap_err();
+    let error = cluster.execute_key_request(holders[0], request.clone()).unwrap_err();
     assert!(error.message.contains(&key_id.to_string()), "{error}");
+    cluster.lift_omitted_changes();
+    cluster.run_for(5 * SECOND);
+    let result = cluster.execute_key_request(holders[0], request);
+    assert_eq!(get_error_code(result), Some(ErrorCode::CreationConflict));
     assert!(list_settled_keys(&cluster).is_empty());
 }
 
@@ -340,4 +344,21 @@ fn undecided_creation_names_the_holder_whose_replacement_permits_the_retirement(
     assert!(blockers.iter().all(|blocker| blocker.contains(&remedy)), "{blockers:?}");
     cluster.replace_node(dead);
     cluster.wait_until("nothing blocks the retirement", can_retire);
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: 2 layouts with one number yield a second key")]
+    fn two_layouts_with_one_number_yield_one_key() {
+        let (mut cluster, _, layout, _) = create_key_beside_hidden_creation();
+        cluster.publish_records(vec![Record::Layout(Layout { number: 2, ..layout.clone() })]);
+        cluster.publish_records(vec![Record::Layout(Layout { number: 3, ..layout })]);
+        cluster.run_for(40 * SECOND);
+        assert!(
+            list_settled_keys(&cluster).len() < 2,
+            "known issue: 2 layouts with one number yield a second key"
+        );
+    }
 }

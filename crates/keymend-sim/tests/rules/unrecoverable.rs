@@ -185,3 +185,21 @@ fn creation_with_one_share_and_one_dead_holder_does_not_block_a_retirement() {
     });
     assert_eq!(get_key_state(&cluster, survivor, key_id), KeyState::Abandoned);
 }
+
+/// L4: the holder dies first, so the others keep their prepared shares until it is drained.
+#[test]
+fn creation_that_waits_for_a_dead_holder_does_not_block_a_retirement() {
+    let mut cluster = Cluster::with_node_count(5);
+    let (survivor, dead) = (NodeId(1), NodeId(5));
+    drop_messages(&mut cluster, |_, _, message| {
+        matches!(message, Message::Settle(_) | Message::Reconcile(_))
+    });
+    let request = cluster.create_key_request(Scheme::Ed25519);
+    assert!(cluster.execute_request(survivor, request).is_err());
+    cluster.destroy_node(dead);
+    cluster.run_for(70 * SECOND);
+    cluster.clear_frame_hook();
+    let added = cluster.add_node();
+    cluster.change_layout(&[added], &[dead]);
+    assert!(cluster.run_until(20 * SECOND, crate::retirement::can_retire));
+}

@@ -212,25 +212,40 @@ fn version_with_two_shares_left_is_superseded() {
 /// V3, R8
 #[test]
 fn creation_that_cannot_settle_is_abandoned_and_blocks_nothing() {
-    let mut cluster = Cluster::with_node_count(5);
-    drop_messages(&mut cluster, |_, _, message| {
-        matches!(get_step(message), Some(Step::Confirm(_)))
-    });
-    let request = cluster.create_key_request(Scheme::Ed25519);
-    cluster.send_request(NodeId(1), request.clone());
-    cluster.run_for(SECOND / 2);
-    let key_id = *cluster.get_disk(NodeId(1)).entries.keys().next().unwrap();
-    (1..=3).for_each(|id| cluster.destroy_node(NodeId(id)));
-    (1..=3).for_each(|id| cluster.replace_node(NodeId(id)));
-    cluster.clear_frame_hook();
-    cluster.run_for(10 * SECOND);
-    for node_id in cluster.list_nodes() {
-        assert_eq!(get_key_state(&cluster, node_id, key_id), KeyState::Abandoned);
-        assert!(get_recovery(&cluster, node_id).is_complete);
-        assert_eq!(
-            get_error_code(cluster.execute_request(node_id, request.clone())),
-            Some(ErrorCode::CreationConflict)
-        );
+    for is_restored in [false, true] {
+        let mut cluster = Cluster::with_node_count(5);
+        let backups = [1, 2, 3].map(|id| (NodeId(id), cluster.snapshot_disk(NodeId(id))));
+        drop_messages(&mut cluster, |_, _, message| {
+            matches!(get_step(message), Some(Step::Confirm(_)))
+        });
+        let request = cluster.create_key_request(Scheme::Ed25519);
+        cluster.send_request(NodeId(1), request.clone());
+        cluster.run_for(SECOND / 2);
+        let key_id = *cluster.get_disk(NodeId(1)).entries.keys().next().unwrap();
+        if is_restored {
+            backups.iter().for_each(|(node_id, backup)| cluster.restore_disk(*node_id, backup));
+        } else {
+            (1..=3).for_each(|id| cluster.destroy_node(NodeId(id)));
+            (1..=3).for_each(|id| cluster.replace_node(NodeId(id)));
+        }
+        cluster.clear_frame_hook();
+        cluster.run_for(10 * SECOND);
+        for node_id in cluster.list_nodes() {
+            assert_eq!(get_key_state(&cluster, node_id, key_id), KeyState::Abandoned);
+            assert!(get_recovery(&cluster, node_id).is_complete);
+        }
+        let codes: Vec<_> = (cluster.list_nodes().into_iter())
+            .map(|node_id| {
+                cluster.run_for(SECOND / 10);
+                get_error_code(cluster.execute_request(node_id, request.clone()))
+            })
+            .collect();
+        // The first retry releases the creation that 3 intact holders lack.
+        let expected = match is_restored {
+            true => [Some(ErrorCode::Unavailable), None, None, None, None],
+            false => [Some(ErrorCode::CreationConflict); 5],
+        };
+        assert_eq!(codes, expected);
     }
 }
 

@@ -410,6 +410,10 @@ pub enum KeyState {
     Unrecoverable,
     /// The key has moved to other nodes.
     Moved,
+    /// The recovery is complete and no peer shows a missing version, but fewer than 3 other holders
+    /// have answered since the node started.
+    // Earlier releases decode its index as `Unknown`.
+    Uncompared,
     /// A value that only a later release knows (C3).
     Unknown,
 }

@@ -52,11 +52,25 @@ impl ClusterState {
         layout_id: LayoutId,
         statuses: &BTreeMap<NodeId, NodeStatus>,
     ) -> Vec<String> {
+        self.list_retirement_blockers_without(layout_id, statuses, &BTreeSet::new())
+    }
+
+    /// Like [`Self::list_retirement_blockers`], if the operators give up the disks of `lost_nodes`.
+    /// Their silence then blocks nothing, but every key that another node counts still does.
+    pub fn list_retirement_blockers_without(
+        &self,
+        layout_id: LayoutId,
+        statuses: &BTreeMap<NodeId, NodeStatus>,
+        lost_nodes: &BTreeSet<NodeId>,
+    ) -> Vec<String> {
         let get_remaining_count = |node_id: NodeId| {
             let status = statuses.get(&node_id)?;
+            let unheard = &status.recovery.unheard_peers;
+            let awaits_only_lost_nodes =
+                !unheard.is_empty() && unheard.iter().all(|peer| lost_nodes.contains(peer));
             let is_current = status.stored_state_digest == self.get_digest()
                 && status.state == NodeState::Serving
-                && status.recovery.is_complete;
+                && (status.recovery.is_complete || awaits_only_lost_nodes);
             status.keys.awaiting_move.filter(|count| *count > 0 || is_current)
         };
         let list_cell_blockers = |cell: &Cell| {
@@ -68,6 +82,8 @@ impl ClusterState {
                     Some(count) => {
                         blockers.push(describe_remaining_keys(&statuses[&member.node_id], count))
                     }
+                    None if lost_nodes.contains(&member.node_id)
+                        && !statuses.contains_key(&member.node_id) => {}
                     None => unconfirmed.push(member),
                 }
             }
@@ -75,8 +91,19 @@ impl ClusterState {
                 unconfirmed.iter().map(|member| member.node_id.to_string()).collect();
             let node_ids = node_ids.join(", ");
             if count_placeable(unconfirmed.iter().map(|member| member.zone.as_str())) >= THRESHOLD {
+                let is_drained_and_silent = |member: &&Member| {
+                    !statuses.contains_key(&member.node_id)
+                        && (self.get_newest_layout())
+                            .is_some_and(|newest| newest.find_cell(member.node_id).is_none())
+                };
+                let remedy = match unconfirmed.iter().any(is_drained_and_silent) {
+                    true => {
+                        "; if drained nodes never started, name them in `layout retire --accept-key-loss`"
+                    }
+                    false => "",
+                };
                 blockers.push(format!(
-                    "nodes {node_ids} are unreachable or have not counted their keys yet"
+                    "nodes {node_ids} are unreachable or have not counted their keys yet{remedy}"
                 ));
             }
             // A replacement has no share of an unrecoverable key, and so does not count it.

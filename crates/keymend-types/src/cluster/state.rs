@@ -463,6 +463,15 @@ impl ClusterState {
         valid.chain(omitted.range(key_ids).map(|(key_id, _)| *key_id))
     }
 
+    /// L2: returns the keys in `key_ids` that reserve their seeds by a status or a lifted destruction.
+    pub fn list_reserved_keys(
+        &self,
+        key_ids: RangeInclusive<KeyId>,
+    ) -> impl Iterator<Item = KeyId> {
+        let lifted = self.records.lifted_destructions.range(key_ids.clone()).copied();
+        self.list_keys_with_status(key_ids).chain(lifted)
+    }
+
     /// Returns the newest status that the operators approved for `key_id`. An omitted change can
     /// only disable the key (T6).
     pub fn get_key_status(&self, key_id: &KeyId) -> KeyStatus {

@@ -52,6 +52,8 @@ pub(super) struct RecordView {
     pub(super) resolved_changes: BTreeSet<ChangeDigest>,
     /// The layouts in the lifted changes.
     pub(super) lifted_layouts: BTreeSet<LayoutId>,
+    /// L2: the keys that the lifted changes destroy. Their shares may be erased.
+    pub(super) lifted_destructions: BTreeSet<KeyId>,
 }
 
 impl RecordView {
@@ -148,6 +150,10 @@ impl RecordView {
             if is_adopted {
                 self.freezes.lift_adoptions(lifted.compute_digest(), &records);
             }
+            self.lifted_destructions.extend(records.iter().filter_map(|record| match record {
+                Record::KeyStatus(key) if key.status == KeyStatus::Destroyed => Some(key.key_id),
+                _ => None,
+            }));
             let placements = build_placements(&records).flatten();
             self.lifted_layouts.extend(placements.map(|placement| placement.get_id()));
         }

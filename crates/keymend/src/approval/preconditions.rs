@@ -89,7 +89,15 @@ pub(super) fn check_against_nodes(
         }
         let blockers = match cluster_status {
             Some(cluster_status) => {
-                state.list_retirement_blockers(*layout_id, &cluster_status.statuses)
+                let lost_nodes = records.iter().filter_map(|record| match record {
+                    Record::AcceptKeyLoss(node_id) => Some(*node_id),
+                    _ => None,
+                });
+                state.list_retirement_blockers_without(
+                    *layout_id,
+                    &cluster_status.statuses,
+                    &lost_nodes.collect(),
+                )
             }
             None => vec!["--offline cannot ask the nodes".into()],
         };

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
+use keymend_crypto::identity::SigningKey;
 use keymend_protocol::NodeId;
 
 use crate::support::{APPROVAL, Workspace, wait_until};
@@ -113,4 +114,32 @@ async fn watch_does_not_end_while_no_node_is_reachable() {
     process.kill().unwrap();
     process.wait().unwrap();
     assert_eq!(exit_status, None);
+}
+
+/// L4
+#[tokio::test(flavor = "multi_thread")]
+async fn retires_a_layout_whose_added_nodes_never_started() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(6).await;
+    workspace.run_command("key create --scheme ed25519 --count 10");
+    let state = cluster.get_cluster_state();
+    let mut rows = String::from("node_id,zone,peer_address,api_address,public_key\n");
+    for (node_id, node) in (7..=9).zip(state.get_nodes().values()) {
+        let (host, _) = node.peer_address.rsplit_once(':').unwrap();
+        let key = const_hex::encode(SigningKey::generate(&mut rand::rng()).get_public_key().0);
+        rows += &format!("{node_id},{},{host}:91{node_id},{host}:92{node_id},{key}\n", node.zone);
+    }
+    workspace.write_file("added.csv", rows);
+    workspace.run_command(&format!("layout add-nodes added.csv {APPROVAL}"));
+    let drain =
+        workspace.build_command(&format!("layout drain 7,8,9 {APPROVAL}")).output().unwrap();
+    assert!(matches!(drain.status.code(), Some(0 | 4)), "{drain:?}");
+    let retire = format!("layout retire {APPROVAL}");
+    workspace.expect_error(1, &retire, "--accept-key-loss");
+    workspace.expect_error(2, &format!("{retire} --accept-key-loss 1"), "not a drained node");
+    wait_until("the layouts are retired", || {
+        let mut command = workspace.build_command(&format!("{retire} --accept-key-loss 7,8,9"));
+        command.output().unwrap().status.success()
+    });
+    assert_eq!(workspace.run_command("key list").lines().count(), 10);
 }

@@ -53,7 +53,13 @@ pub enum Command {
         watch: bool,
     },
     /// Retire the old layouts once no key remains in them, and remove the drained nodes
-    Retire(ApprovalArguments),
+    Retire {
+        /// Do not wait for these drained nodes. A key that no other node knows is lost
+        #[arg(long, value_name = "NODE_IDS", value_delimiter = ',', value_parser = parse_node_id)]
+        accept_key_loss: Vec<NodeId>,
+        #[command(flatten)]
+        approval: ApprovalArguments,
+    },
 }
 
 impl Command {
@@ -77,7 +83,11 @@ impl Command {
                     .await
             }
             Self::Status { watch } => status::print_status(context, watch).await,
-            Self::Retire(approval) => approval.apply_records(context, propose_retirement).await,
+            Self::Retire { accept_key_loss, approval } => {
+                approval
+                    .apply_records(context, |state| propose_retirement(state, &accept_key_loss))
+                    .await
+            }
         }
     }
 }
@@ -126,7 +136,14 @@ fn propose_drain(state: &ClusterState, node_ids: &[NodeId]) -> Result<Vec<Record
     ])
 }
 
-fn propose_retirement(state: &ClusterState) -> Result<Vec<Record>> {
+fn propose_retirement(state: &ClusterState, lost_nodes: &[NodeId]) -> Result<Vec<Record>> {
+    for node_id in lost_nodes {
+        ensure!(
+            get_live_nodes(state).any(|node| node.node_id == *node_id)
+                && !is_in_newest_layout(state, *node_id),
+            "--accept-key-loss names node_id {node_id}, which is not a drained node"
+        );
+    }
     let mut layout_ids: Vec<_> =
         state.get_active_layouts().skip(1).map(|layout| layout.get_id()).collect();
     // L2: the highest ID implies the newest layout, also if a lower layout has arrived late.
@@ -136,7 +153,8 @@ fn propose_retirement(state: &ClusterState) -> Result<Vec<Record>> {
     let drained = get_live_nodes(state).filter(|node| !is_in_newest_layout(state, node.node_id));
     let removals =
         drained.map(|node| state.propose_node(NodeRecord { removed: true, ..node.clone() }));
-    let records: Vec<_> = old_layouts.chain(removals).collect();
+    let acceptances = lost_nodes.iter().copied().map(Record::AcceptKeyLoss);
+    let records: Vec<_> = acceptances.chain(old_layouts).chain(removals).collect();
     ensure!(!records.is_empty(), "the cluster has no old layout to retire");
     Ok(records)
 }
