@@ -7,3 +7,5 @@
 **Fix.** It has its own state, `uncompared`. Neither rule changes, and `--unrecovered` still lists the key. Earlier clients read the state as `unknown`.
 
 Test: `recovery::stored_key_is_pending_until_three_other_holders_are_heard`.
+
+**Second reader** (model review): accepted. `uncompared` replaces only the `pending` of a key without a task, and nothing counts it as `recovered`.

@@ -12,3 +12,5 @@
 **Open.** A listing in the first seconds after the restore still omits the key. Asking the retired layouts' cells for every page would link each entry node to the whole cluster.
 
 Tests: `omissions::key_of_an_omitted_layout_is_not_denied_by_restored_holders` and `mixed_backups::listing_has_a_key_that_was_restored_to_a_retired_layout`.
+
+**Second reader** (model review): accepted. An unconfirmed layout only withholds conclusions. A forwarding record needs a verified settle certificate, and erases no share.

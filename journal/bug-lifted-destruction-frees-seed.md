@@ -5,3 +5,5 @@
 **Cause.** Only a valid or omitted status reserved a seed. **Fix.** A lift contains its change, so every node now reserves the seeds of the keys that it destroys.
 
 Test: `stranded_creations::omitted_destruction_does_not_free_the_seed`.
+
+**Second reader** (model review): accepted. The reservation follows from the valid changes alone, in any order.

@@ -10,3 +10,5 @@ Beside 4 silent nodes no recovery completes, so a node now also reports a count 
 Listings fail until the retirement.
 
 Tests: `completion::layout_is_retired_without_added_nodes_that_never_started` and the CLI's `retires_a_layout_whose_added_nodes_never_started`.
+
+**Second reader** (model review): accepted. The option covers only nodes that are named in the signed change and silent. A count above 0 still blocks.

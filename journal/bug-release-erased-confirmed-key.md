@@ -11,3 +11,5 @@
 **Open.** Three restored disks leave the same bytes as the names that earlier releases blocked, so any rule that frees those names erases these 2 shares.
 
 Tests in `interrupted_names`: `confirmed_key_keeps_its_name_after_replacements_and_restores`, `confirmed_key_keeps_its_name_while_a_holder_retains_damage`, and the expected failure `confirmed_key_keeps_its_name_after_three_restores`.
+
+**Second reader** (model review): accepted. Both conditions only remove releases. One corrupt holder can still claim to have dropped a creation, which matters only beside 2 further faults.
