@@ -11,7 +11,9 @@ use crate::support::{BINARY, TIMEOUT, Workspace, wait_until};
 
 /// A library for `LD_PRELOAD` that delays each write of an audit file by `DELAY_MS`. In `DIRECTORY`, it
 /// counts the calls in the files `write` and `sync`, and blocks them once `NAME-stalls` exists.
+/// Each volume holds 256 KiB.
 const VOLUME_LIBRARY_SOURCE: &str = r#"
+#include <errno.h>
 #include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -32,7 +34,10 @@ static int observe_call(int file, const char *name) {
     return 1;
 }
 ssize_t pwrite64(int file, const void *bytes, size_t length, off_t offset) {
-    if (observe_call(file, "write")) usleep(1000 * atoi(getenv("DELAY_MS")));
+    if (observe_call(file, "write")) {
+        usleep(1000 * atoi(getenv("DELAY_MS")));
+        if (offset + length > 256 << 10) return errno = ENOSPC, -1;
+    }
     return syscall(SYS_pwrite64, file, bytes, length, offset);
 }
 int fdatasync(int file) {
@@ -117,6 +122,27 @@ async fn signature_is_in_three_audit_files_before_the_client_has_it() {
 
 mod known_issues {
     use super::*;
+    use crate::approval::build_enrollment;
+    use crate::support::APPROVAL;
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: one client fills the audit volumes")]
+    async fn one_client_cannot_use_the_audit_space_of_another() {
+        let workspace = Workspace::new();
+        let (_cluster, client) = start_slow_cluster(&workspace).await;
+        let arguments = create_key(&workspace, "ed25519");
+        let enrollment = build_enrollment(&workspace, "other");
+        workspace.run_command(&format!("{enrollment} --all-namespaces {APPROVAL}"));
+        let sign = format!("sign {} --message 01 --client-key other.key", arguments.key_id);
+        workspace.run_command(&sign);
+        for _ in 0..20 {
+            if client.sign_batch(vec![arguments.clone(); 100]).await.iter().any(Result::is_err) {
+                break;
+            }
+        }
+        let output = workspace.build_command(&format!("{sign} --timeout 2s")).output().unwrap();
+        assert!(output.status.success(), "known issue: one client fills the audit volumes");
+    }
 
     #[tokio::test(flavor = "multi_thread")]
     #[should_panic(expected = "known issue: a kill during a stall loses audit events")]

@@ -6,6 +6,7 @@ mod approval;
 mod arithmetic;
 mod audit_faults;
 mod backup;
+mod cluster_file_faults;
 mod control;
 mod creation_faults;
 mod docs;
