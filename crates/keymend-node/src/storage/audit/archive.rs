@@ -124,13 +124,19 @@ impl ArchiveThread {
         let Some(command) = &self.command else { return Ok(compression_result?) };
         for file in &files {
             let path = file.get_path();
-            file.archive(|path| self.run_command(command, path))?;
+            file.archive(|path| self.run_command(command, path, open_sequence))?;
             tracing::info!(?path, "archived and deleted an audit file");
         }
         Ok(())
     }
 
-    fn run_command(&self, command: &[String], path: &Path) -> Result<(), ArchiveError> {
+    /// The command has fallen behind once the open file is no longer that of `open_sequence`.
+    fn run_command(
+        &self,
+        command: &[String],
+        path: &Path,
+        open_sequence: u64,
+    ) -> Result<(), ArchiveError> {
         let (program, arguments) =
             command.split_first().ok_or_else(|| io::Error::other("it is empty"))?;
         // The node's environment can lead to its sealing key.
@@ -148,6 +154,9 @@ impl ArchiveThread {
             .spawn()?;
         let deadline = Instant::now() + COMMAND_TIMEOUT;
         let error = loop {
+            if self.health.open_sequence.load(Relaxed) != open_sequence {
+                self.health.is_archiving.store(false, Relaxed);
+            }
             match child.try_wait()? {
                 Some(status) if status.success() => return Ok(()),
                 Some(status) => return Err(ArchiveError::Failed { path: path.to_owned(), status }),
