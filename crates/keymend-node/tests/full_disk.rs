@@ -54,10 +54,11 @@ async fn nothing_is_acknowledged_until_the_disk_works_again() {
     let metrics = cluster.fetch_path(1, "/metrics").await;
     assert!(metrics.contains(r#"keymend_fault{fault="store_failing"} 0"#), "{metrics}");
     cluster.sign_with_keys(1, &key_ids).await.unwrap();
+    let event = format!(r#""event":"change_accepted","change":"{}""#, change.compute_digest());
     cluster.get_handle(1).submit_changes(vec![change]).await.unwrap();
 
     // The event that arrived while the disk was full is not lost.
     let directory = cluster.configs[&1].get_audit_directory();
     let path = std::fs::read_dir(directory).unwrap().next().unwrap().unwrap().path();
-    assert_eq!(std::fs::read_to_string(path).unwrap().matches("change_accepted").count(), 1);
+    assert_eq!(std::fs::read_to_string(path).unwrap().matches(&event).count(), 1);
 }
