@@ -204,7 +204,10 @@ async fn concurrent_reads_share_one_download_of_a_missed_change() {
     cluster.shared.state.lock().merge_changes(&[change]);
     let keys = futures_util::future::join_all((0..200).map(|_| client.get_key(key_id))).await;
     assert!(keys.into_iter().all(|key| key.unwrap().status == crate::EffectiveStatus::Disabled));
-    let download_count = cluster.shared.state_requests.lock().len();
-    // The count includes conditional requests. Without sharing, each of the 200 reads sends one.
-    assert!(download_count <= 8 * NODE_COUNT as usize, "{download_count} downloads");
+    let requests = cluster.shared.state_requests.lock().clone();
+    // Without sharing, each of the 200 reads sends a request.
+    assert!(requests.len() <= 8 * NODE_COUNT as usize, "{} requests", requests.len());
+    let downloads: Vec<_> = requests.iter().filter(|(_, is_download)| *is_download).collect();
+    let nodes = std::collections::BTreeSet::from_iter(&downloads);
+    assert!(!nodes.is_empty() && nodes.len() == downloads.len(), "downloads: {downloads:?}");
 }

@@ -51,6 +51,8 @@ pub(super) enum Reply {
 /// Decides the reply, given the request's arrival index, the request and the correct response.
 type Script = Box<dyn Fn(usize, &Request, Response) -> Reply + Send + Sync>;
 
+pub(super) type BodyEdit = fn(&mut serde_json::Value);
+
 pub(crate) struct MockCluster {
     pub(super) shared: Arc<Shared>,
     addresses: Vec<String>,
@@ -62,8 +64,10 @@ pub(super) struct Shared {
     pub(super) state: Mutex<ClusterState>,
     /// The nodes that have missed changes, with the state that each serves instead.
     pub(super) outdated_states: Mutex<BTreeMap<NodeId, ClusterState>>,
-    /// The node of every request for the cluster state.
-    pub(super) state_requests: Mutex<Vec<NodeId>>,
+    /// The node of every request for the cluster state, and whether the client lacked that state.
+    pub(super) state_requests: Mutex<Vec<(NodeId, bool)>>,
+    /// Each changes the body of one response to a batch, and is then removed.
+    pub(super) body_edits: Mutex<Vec<BodyEdit>>,
     /// Every item that a node has received, in order of arrival.
     pub(super) log: Mutex<Vec<(NodeId, Request)>>,
     /// The hint of every signing request.
@@ -90,6 +94,7 @@ impl MockCluster {
             state: Mutex::new(build_state(&addresses)),
             outdated_states: Mutex::default(),
             state_requests: Mutex::default(),
+            body_edits: Mutex::default(),
             log: Mutex::default(),
             hints: Mutex::default(),
             paused: watch::Sender::default(),
@@ -260,7 +265,11 @@ async fn execute_batch<I: ItemBody + DeserializeOwned, T: ResponseBody + Seriali
     for request in batch.into_requests(read_authorization(&headers)).unwrap() {
         results.push(shared.execute_request::<T>(node_id, request).await.into());
     }
-    serde_json::to_vec(&BatchResults { results }).unwrap()
+    let mut body = serde_json::to_value(BatchResults { results }).unwrap();
+    if let Some(edit_body) = shared.body_edits.lock().pop() {
+        edit_body(&mut body);
+    }
+    serde_json::to_vec(&body).unwrap()
 }
 
 async fn get_key(
@@ -308,11 +317,14 @@ async fn execute_read<T: ResponseBody + Serialize>(
     }
 }
 
-async fn get_cluster(State((node_id, shared)): MockNode) -> Vec<u8> {
+async fn get_cluster(State((node_id, shared)): MockNode, headers: HeaderMap) -> Vec<u8> {
     shared.wait_until_resumed(node_id).await;
-    shared.state_requests.lock().push(node_id);
     let outdated_state = shared.outdated_states.lock().get(&node_id).cloned();
     let state = outdated_state.unwrap_or_else(|| shared.state.lock().clone());
+    let tag = keymend_api::format_entity_tag(state.get_digest());
+    let is_known =
+        headers.get("if-none-match").is_some_and(|tags| tags.to_str().unwrap().contains(&tag));
+    shared.state_requests.lock().push((node_id, !is_known));
     serde_json::to_vec(&ClusterFile::from_state(&state)).unwrap()
 }
 

@@ -5,6 +5,7 @@ mod combining;
 mod creation;
 mod dialing;
 mod fixture;
+mod invalid_answers;
 mod key_status;
 mod listing;
 mod liveness;

@@ -1,7 +1,7 @@
 //! `audit query`, `cluster history` and request IDs.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use keymend_crypto::identity::SigningKey;
 use keymend_protocol::NodeId;
@@ -32,6 +32,16 @@ fn wait_for_checkpoints(workspace: &Workspace, row_count: usize) -> Vec<Value> {
 fn find_log_file(workspace: &Workspace, node_id: &Value) -> PathBuf {
     let directory = workspace.get_path(&format!("node-{node_id}/data/audit"));
     list_log_files(&directory).unwrap()[0].get_path()
+}
+
+/// Replaces `directory` with a log of copies of the event of `line`, with `value` at `pointer`.
+fn write_edited_event(directory: &Path, line: &str, pointer: &str, value: Value) {
+    let _ = fs::remove_dir_all(directory);
+    let mut event = line.parse::<Value>().unwrap()["event"].take();
+    *event.pointer_mut(pointer).unwrap() = value;
+    let signer = CheckpointSigner::new([0; 32], |_| [0; 64]);
+    let mut log = AuditLog::open(directory, AuditOptions::default(), signer).unwrap();
+    log.append_events(&vec![event.to_string(); 10]).unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -105,14 +115,7 @@ async fn query_rejects_forged_events_and_reports_a_modified_log() {
     let text = fs::read_to_string(&path).unwrap();
     let line = text.lines().find(|line| line.contains("\"c0ffee\"")).unwrap();
     let directory = workspace.get_path("forged");
-    let write_forged_log = |pointer, value| {
-        let _ = fs::remove_dir_all(&directory);
-        let mut event = line.parse::<Value>().unwrap()["event"].take();
-        *event.pointer_mut(pointer).unwrap() = value;
-        let signer = CheckpointSigner::new([0; 32], |_| [0; 64]);
-        let mut log = AuditLog::open(&directory, AuditOptions::default(), signer).unwrap();
-        log.append_events(&vec![event.to_string(); 10]).unwrap();
-    };
+    let write_forged_log = |pointer, value| write_edited_event(&directory, line, pointer, value);
     for (pointer, value) in [
         ("/request/payload/message", json!("c0ffef")),
         ("/request/expires_at_ms", json!(1)),
@@ -149,6 +152,22 @@ async fn query_rejects_forged_events_and_reports_a_modified_log() {
     workspace.expect_error(4, "audit query --logs .", "sequence number is");
     let rows = run_for_rows(&workspace, 4, "audit query --logs .");
     assert_eq!(rows[0]["logged_by"], json!(row["logged_by"].as_array().unwrap()[1..]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn query_rejects_a_long_message_in_place_of_its_hash() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    let message = "ab".repeat(129);
+    workspace.run_command(&format!("sign {key_id} --message {message}"));
+    let [row] = wait_for_checkpoints(&workspace, 1).try_into().unwrap();
+    cluster.kill_all_nodes();
+    let text = fs::read_to_string(find_log_file(&workspace, &row["logged_by"][0])).unwrap();
+    let line = text.lines().find(|line| line.contains("message_sha256")).unwrap();
+    let payload = json!({"message": message});
+    write_edited_event(&workspace.get_path("forged"), line, "/request/payload", payload);
+    workspace.expect_error(4, "audit query --logs forged", "has a forged event");
 }
 
 #[tokio::test(flavor = "multi_thread")]
