@@ -9,6 +9,11 @@ still inherits the restrictions of another key with its public key. A key that n
 
 **Cost.** Each step first waits `--timeout` for the listing. An unrestricted key with the same public key and another name then causes no warning.
 
-**Limits.** A plain import still needs the listing, to refuse duplicates. This does not explain why that key's status stayed undecided.
+**Limits.** A plain import still needs the listing, to refuse duplicates.
+
+**The undecided status was not reproduced.** 1,710 simulator seeds paused 1 or 2 layout changes, replaced 2 to 6 disks and restored 1 to 5 old ones,
+some from the middle of a dealing. With all nodes up, every listing succeeded after 45 s. `listing_succeeds_after_lost_and_restored_disks_during_a_paused_move` keeps
+8 such seeds. While one of the 3 replacements of a lost key is down, its status cannot be decided: that node may have repaired its share, or salvaged it.
+A page with that key then fails with a retryable error. Omitting the key would hide a loss, and any status could be false.
 
 **Test.** `restore_needs_only_the_holders_while_every_listing_fails`, in which stopped nodes fail the listing.

@@ -447,7 +447,8 @@ fn scan_keys(
     let (namespace, ..) = authorize_listing(context, request).ok()?;
     let filter = Filter::new(&context.cluster, namespace, cursor).ok()?;
     // A recovering node must not vouch for the absence of a key, nor one that lacks its layout (T6).
-    if !reconciler.is_recovery_complete(context)
+    // A node that only waits for silent holders has each of its settled keys.
+    if !health::has_settled_shares(context, reconciler)
         || !context.can_conclude(Conclusion::NoOtherVersion)
     {
         return None;

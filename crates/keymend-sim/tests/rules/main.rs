@@ -18,6 +18,7 @@ mod key_loss;
 mod key_statuses;
 mod limits;
 mod links;
+mod listing_liveness;
 mod lying_peers;
 mod mixed_backups;
 mod moves;
