@@ -10,4 +10,4 @@ Otherwise the nodes refuse, so a client that is enrolled as documented needs nei
 **Cost.** A client with wider grants needs `read` for `Sign`, and up to 20 MB for the cache. A `bip340` key of the gateway's own namespace
 can still be refused after it has signed.
 
-**Test.** `test_cluster_signs_nothing_with_a_key_of_another_namespace`.
+**Test.** `test_cluster_signs_nothing_with_a_refused_key`.

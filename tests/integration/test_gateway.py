@@ -204,11 +204,8 @@ def test_messages_of_a_wrong_length_are_refused(kms):
         assert error == "Validation"
 
 
-def test_cluster_signs_nothing_with_a_key_of_another_namespace(cluster, kms):
-    with cluster.create_client() as client:
-        key_id = client.create_key("other", "ecdsa-secp256k1").key_id
-    own_key_id = create_key(kms)
-    assert capture_sign_error(kms, key_id) == "NotFound"
+def assert_refused_before_signing(cluster, kms, key_id, expected):
+    assert capture_sign_error(kms, key_id) == expected
 
     def count_signers(key_id):
         paths = cluster.directory.glob("node-*/data/audit/*.jsonl")
@@ -216,9 +213,42 @@ def test_cluster_signs_nothing_with_a_key_of_another_namespace(cluster, kms):
         return sum(any('"signed"' in line and key_id in line for line in log) for log in logs)
 
     # Any 3 logs with this later signature include one of any earlier 3 signers.
-    kms.sign(KeyId=own_key_id, Message=b"later", SigningAlgorithm=ECDSA)
-    wait_until(lambda: count_signers(own_key_id) >= 3)
+    with cluster.create_client() as client:
+        later_key_id = client.create_key(NAMESPACE, "ed25519").key_id
+        client.sign(later_key_id, message=b"later")
+    wait_until(lambda: count_signers(later_key_id) >= 3)
     assert count_signers(key_id) == 0
+
+
+@pytest.mark.parametrize(
+    ("namespace", "scheme", "expected"),
+    [("other", "ecdsa-secp256k1", "NotFound"), (NAMESPACE, "bip340", "InvalidKeyUsage")],
+)
+def test_cluster_signs_nothing_with_a_refused_key(cluster, kms, namespace, scheme, expected):
+    with cluster.create_client() as client:
+        key_id = client.create_key(namespace, scheme).key_id
+    assert_refused_before_signing(cluster, kms, key_id, expected)
+
+
+@pytest.mark.parametrize("permissions", [["sign"], ["sign", "read"]], ids="-".join)
+def test_cluster_signs_nothing_in_another_namespace_after_the_grants_widen(cluster, permissions):
+    with cluster.create_client() as client:
+        key_id, own_key_id = (
+            client.create_key(namespace, "ecdsa-secp256k1").key_id
+            for namespace in ("other", NAMESPACE)
+        )
+    name = "-".join(["widened", *permissions])
+    key_path = cluster.directory / f"{name}.key"
+    public_key = cluster.run_keymend("client", "keygen", key_path)["public_key"]
+    command = ["client", "enroll", f"--name={name}", f"--public-key={public_key}"]
+    command += [f"--allow={permission}" for permission in permissions]
+    cluster.approve_change(*command, f"--namespace={NAMESPACE}")
+    with cluster.start_gateway("--client-key", key_path) as gateway:
+        kms = gateway.create_client()
+        kms.sign(KeyId=own_key_id, Message=b"earlier", SigningAlgorithm=ECDSA)
+        cluster.approve_change(*command, "--all-namespaces")
+        expected = "NotFound" if "read" in permissions else "AccessDenied"
+        assert_refused_before_signing(cluster, kms, key_id, expected)
 
 
 def test_unusable_keys_are_refused(cluster, kms):

@@ -17,7 +17,9 @@ const MAX_KEY_COUNT: usize = 400_000;
 pub(crate) struct NamespaceGuard(Mutex<HashSet<KeyId>>);
 
 impl NamespaceGuard {
-    /// Returns whether `key_id` may be outside `namespace`, and the nodes would let `client` sign with it.
+    /// Returns whether `client` must read `key_id` before it signs with it.
+    ///
+    /// A client without the permission `read` is exempt while the nodes let it sign only in `namespace`.
     pub(crate) async fn needs_read(
         &self,
         client: &Client,
@@ -30,24 +32,25 @@ impl NamespaceGuard {
         let is_foreign = |grant: &Grant| {
             grant.permission == Permission::Sign && grant.namespace != Some(namespace)
         };
-        let has_foreign_grant = |state: &ClusterState| {
+        let requires_read = |state: &ClusterState| {
             let record = state.get_clients().get(&client.get_public_key()?)?;
-            Some(record.grants.iter().any(is_foreign))
+            let can_read = record.has_permission(Permission::Read, Some(namespace));
+            Some(can_read || record.grants.iter().any(is_foreign))
         };
-        if let Some(result) = has_foreign_grant(&client.get_cluster_state()) {
-            return Ok(result);
+        if requires_read(&client.get_cluster_state()) == Some(true) {
+            return Ok(true);
         }
+        // The grants can have widened since the last periodic merge.
         let state = client.sync_cluster_state().await;
         let state = state.map_err(|error| KmsError::from_client(error, Exception::KmsInternal))?;
-        Ok(has_foreign_grant(&state).unwrap_or(true))
+        Ok(requires_read(&state).unwrap_or(true))
     }
 
     /// Records that `key_id` is in the gateway's namespace.
     pub(crate) fn add_key(&self, key_id: KeyId) {
         let mut key_ids = self.0.lock();
-        if key_ids.len() == MAX_KEY_COUNT {
+        if key_ids.insert(key_id) && key_ids.len() > MAX_KEY_COUNT {
             key_ids.clear();
         }
-        key_ids.insert(key_id);
     }
 }

@@ -118,13 +118,13 @@ impl Call<'_> {
                 return Err(error);
             }
         };
-        // A `bip340` key accepts either payload. The descriptor arrives with the signature, so
-        // checking it now needs neither a cache nor another round trip.
+        // A `bip340` key accepts either payload, and a client without `read` learns its scheme only now.
         if self.select_key_spec(key_id, &output.descriptor)? != spec {
             let algorithm = spec.signing_algorithm;
             let message = format!("key {key_id} does not support SigningAlgorithm {algorithm}");
             return Err(Exception::InvalidKeyUsage.with_message(message));
         }
+        self.guard.add_key(key_id);
         let signature = match spec.scheme {
             Scheme::EcdsaSecp256k1 => encode_der(&output.signature)
                 .map_err(|error| Exception::KmsInternal.with_message(error))?,
