@@ -66,11 +66,17 @@ impl Client {
             holders.into_iter().map(|holder| ask_after(Duration::ZERO, holder)).collect();
         while let Ok(Some((holder, answer))) = timeout_at(deadline, answers.next()).await {
             match answer {
-                // The status remains that of the first read, on which 3 nodes have agreed.
                 Ok(other) if votes.admit_key(&self.get_cluster_state(), &other, Some(holder)) => {
-                    let is_same = other.record.key_id == key.record.key_id
-                        && other.is_unrecoverable() == key.is_unrecoverable();
-                    return Ok(if is_same { key } else { other });
+                    let key_id = other.record.key_id;
+                    if (key_id, other.is_unrecoverable())
+                        == (key.record.key_id, key.is_unrecoverable())
+                    {
+                        return Ok(key);
+                    }
+                    // S7: the status of `other` is that of one holder.
+                    let items = vec![build_item(Operation::GetKey(key_id))];
+                    let request = self.sign_items(items)?.swap_remove(0);
+                    return extract_key(self.dispatch_request(&request, None, deadline).await);
                 }
                 Ok(_) => {}
                 _ => answers.push(ask_after(RETRY_DELAY, holder)),

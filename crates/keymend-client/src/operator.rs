@@ -174,7 +174,7 @@ impl Client {
         while let Some((node_id, response)) = responses.next().await {
             match response.and_then(|response| decode_response(&response)) {
                 Ok(KeyPresence::Present) => present_count += 1,
-                Ok(KeyPresence::Absent) => drop(absent.insert(node_id)),
+                Ok(KeyPresence::Absent | KeyPresence::NotHeld) => drop(absent.insert(node_id)),
                 _ => {}
             }
             if present_count >= THRESHOLD {

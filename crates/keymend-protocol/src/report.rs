@@ -1,6 +1,7 @@
 //! What a node reports about itself: its status, and its state per key.
 
 use std::ops::Bound;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -9,7 +10,7 @@ use crate::api::{
     NodeState, NodeStatus, Operation, PeerStatus, RecoveryStatus, Request, RequestError,
     Requirement, VersionReport, Wait, WaitList,
 };
-use crate::cluster::Permission;
+use crate::cluster::{Permission, Placement};
 use crate::encoding::hash_parts;
 use crate::key::{HeldVersion, Stage};
 use crate::lifecycle::Lifecycle;
@@ -107,8 +108,10 @@ impl NodeView<'_> {
     /// Returns whether `key_id` exists. This discloses nothing else, so it needs no permission.
     pub(crate) fn get_key_presence(&self, key_id: &KeyId) -> KeyPresence {
         let Context { cluster, id, .. } = self.context;
-        let is_holder = (cluster.get_active_layouts().chain(cluster.get_retired_layouts()))
-            .any(|placement| placement.select_holders(key_id.get_seed()).contains(id));
+        let is_holder_in =
+            |placement: &Arc<Placement>| placement.select_holders(key_id.get_seed()).contains(id);
+        let is_holder =
+            cluster.get_active_layouts().chain(cluster.get_retired_layouts()).any(is_holder_in);
         if self.context.state != NodeState::Serving {
             KeyPresence::Unknown
         } else if self
@@ -119,7 +122,10 @@ impl NodeView<'_> {
         {
             KeyPresence::Present
         } else if is_holder && health::is_certainly_absent(self.context, self.reconciler, key_id) {
-            KeyPresence::Absent
+            match cluster.get_active_layouts().all(is_holder_in) {
+                true => KeyPresence::Absent,
+                false => KeyPresence::NotHeld,
+            }
         } else {
             KeyPresence::Unknown
         }

@@ -137,10 +137,18 @@ impl DataDirectory {
 
     /// Returns a part of the cluster state, or `None` if it is absent, damaged or unreadable.
     pub fn read_cluster_state(&self, part: ClusterStatePart) -> Option<Vec<u8>> {
-        let content = fs::read(self.path.join(part.get_file_name())).ok()?;
-        let (checksum, state) =
-            content.strip_prefix(&*self.header.encode())?.split_first_chunk()?;
-        (blake3::hash(state).as_bytes() == checksum).then(|| state.to_vec())
+        part.read_content(&self.path, &self.header)
+    }
+
+    /// Like [`Self::read_cluster_state`]. It takes no lock, so a node may be running in the directory.
+    pub fn read_unlocked_cluster_state(
+        path: &Path,
+        cluster_id: [u8; 16],
+        node_id: u32,
+        sealing_key: &SealingKey,
+        part: ClusterStatePart,
+    ) -> Option<Vec<u8>> {
+        part.read_content(path, &FileHeader::new(cluster_id, node_id, sealing_key))
     }
 
     /// Atomically and durably replaces a part of the cluster state, which is not encrypted. Calls
@@ -212,6 +220,12 @@ pub enum ClusterStatePart {
 
 impl ClusterStatePart {
     const ALL: [Self; 2] = [Self::Base, Self::Recent];
+
+    fn read_content(self, directory_path: &Path, header: &FileHeader) -> Option<Vec<u8>> {
+        let content = fs::read(directory_path.join(self.get_file_name())).ok()?;
+        let (checksum, state) = content.strip_prefix(&*header.encode())?.split_first_chunk()?;
+        (blake3::hash(state).as_bytes() == checksum).then(|| state.to_vec())
+    }
 
     fn get_file_name(self) -> &'static str {
         match self {

@@ -1,16 +1,17 @@
 //! The status in each read of a key.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use keymend_types::api::{ErrorCode, Response};
+use keymend_types::api::{ErrorCode, Operation, Response};
 use keymend_types::cluster::{KeyStatus, Record};
 use keymend_types::key::{Claim, KeyAttributes, KeyDescriptor, KeyName};
 
 use super::fixture::*;
 use super::mock::{MockCluster, Reply};
-use crate::{EffectiveStatus, Scheme};
+use crate::{EffectiveStatus, Key, Scheme};
 
 /// Makes the node of the arrival `lying_index` report `status` for every key.
 fn script_status(cluster: &MockCluster, lying_index: usize, status: EffectiveStatus) {
@@ -98,8 +99,7 @@ async fn two_nodes_cannot_decide_the_status_of_a_read() {
 }
 
 /// I4: no signer of the certificate is current, so the holders must vouch for the key themselves.
-#[tokio::test]
-async fn read_by_name_asks_replaced_holders_again_until_its_timeout() {
+async fn start_with_replaced_holders() -> (MockCluster, KeyName, Key) {
     let mut cluster = MockCluster::start().await;
     let (state, name) = (cluster.get_state(), "customer".parse::<KeyName>().unwrap());
     let attributes = KeyAttributes { name: Some(name.clone()), ..Default::default() };
@@ -115,6 +115,31 @@ async fn read_by_name_asks_replaced_holders_again_until_its_timeout() {
     for holder in key.record.holders {
         cluster.restart_node(holder, 2).await;
     }
+    (cluster, name, key)
+}
+
+/// S7: the holders vouch for another status than the first read has returned.
+#[tokio::test]
+async fn last_vouching_holder_does_not_decide_the_status_of_a_named_key() {
+    let (cluster, name, key) = start_with_replaced_holders().await;
+    let shared = Arc::downgrade(&cluster.shared);
+    cluster.set_script(move |index, request, _| {
+        let log = shared.upgrade().unwrap().log.lock().clone();
+        let is_repeated = log[..index].iter().any(|(node_id, _)| *node_id == log[index].0);
+        let status = match request.item.operation {
+            Operation::GetKey(_) => EffectiveStatus::Disabled,
+            _ if is_repeated => EffectiveStatus::Enabled,
+            _ => EffectiveStatus::Unrecoverable,
+        };
+        Reply::Answer(Response::Key(Key { status, ..key.clone() }))
+    });
+    let key = cluster.create_client().get_key_by_name(get_namespace(), &name).await.unwrap();
+    assert_eq!(key.status, EffectiveStatus::Disabled);
+}
+
+#[tokio::test]
+async fn read_by_name_asks_replaced_holders_again_until_its_timeout() {
+    let (cluster, name, key) = start_with_replaced_holders().await;
     let expected = key.clone();
     cluster.set_script(move |index, _, _| match index {
         3..13 => super::signing::refuse(ErrorCode::Unavailable),

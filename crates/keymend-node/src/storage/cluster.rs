@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use keymend_protocol::cluster::{Approval, Change, ChangeError, ClusterState, SignedChange};
 use keymend_protocol::encoding::decode_json_strictly;
-use keymend_store::{ClusterStatePart, DataDirectory, StoreError};
+use keymend_store::{ClusterStatePart, DataDirectory, SealingKey, StoreError};
 
-use crate::NodeError;
+use crate::{Config, NodeError};
 
 /// The size of the recent changes beyond which they become part of the base.
 const MAX_RECENT_BYTES: usize = 32 * 1024;
@@ -46,8 +46,15 @@ impl ClusterStore {
         directory: &DataDirectory,
         file_state: ClusterState,
     ) -> Result<(Self, ClusterState), NodeError> {
+        Self::merge_parts(|part| directory.read_cluster_state(part), file_state)
+    }
+
+    fn merge_parts(
+        read_part: impl Fn(ClusterStatePart) -> Option<Vec<u8>>,
+        file_state: ClusterState,
+    ) -> Result<(Self, ClusterState), NodeError> {
         let read_changes = |part| -> Result<Vec<SignedChange>, ChangeError> {
-            let bytes = directory.read_cluster_state(part);
+            let bytes = read_part(part);
             Ok(bytes.map_or(Ok(Vec::new()), |bytes| decode_json_strictly(&bytes))?)
         };
         let (base, recent) =
@@ -117,6 +124,20 @@ impl ClusterStore {
     }
 }
 
+/// Returns the cluster state with which the node of `config` would start. It may be running.
+pub fn read_starting_state(
+    config: &Config,
+    sealing_key: &SealingKey,
+    file_state: ClusterState,
+) -> Result<ClusterState, NodeError> {
+    let (path, cluster_id, node_id) =
+        (&config.data_directory, file_state.get_cluster_id().0, config.node_id.0);
+    let read_part = |part| {
+        DataDirectory::read_unlocked_cluster_state(path, cluster_id, node_id, sealing_key, part)
+    };
+    Ok(ClusterStore::merge_parts(read_part, file_state)?.1)
+}
+
 fn index_approvals(changes: &[SignedChange]) -> BTreeMap<Arc<str>, Vec<Approval>> {
     changes.iter().map(|change| (change.body.clone(), change.approvals.clone())).collect()
 }
@@ -131,7 +152,6 @@ mod tests {
     use keymend_crypto::identity::SigningKey;
     use keymend_protocol::ClusterId;
     use keymend_protocol::cluster::{MoveRate, OperatorSet, Record};
-    use keymend_store::SealingKey;
 
     use super::*;
 

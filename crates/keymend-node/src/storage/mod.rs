@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 pub(crate) use audit::AuditWriter;
 pub use audit::{AUDIT_WARNING_DAYS, AuditCapacity};
 pub(crate) use cluster::ClusterStore;
+pub use cluster::read_starting_state;
 pub use damage::erase_damage;
 pub(crate) use data::StoredData;
 pub(crate) use inventory_marker::InventoryMarker;

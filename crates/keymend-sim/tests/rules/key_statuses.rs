@@ -268,6 +268,30 @@ fn node_that_is_no_holder_does_not_report_a_key_as_absent() {
     assert_eq!(cluster.get_node(holders[0]).get_key_presence(&missing_id), KeyPresence::Absent);
 }
 
+/// L4: the holders in one layout know nothing of a key in another.
+#[test]
+fn no_node_reports_a_key_as_absent_before_or_after_its_move() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let assert_not_absent = |cluster: &mut Cluster| {
+        cluster.run_for(10 * SECOND);
+        for node_id in cluster.list_running_nodes() {
+            let presence = cluster.get_node(node_id).get_key_presence(&key_id);
+            assert_ne!(presence, KeyPresence::Absent, "node_id {node_id}");
+        }
+    };
+    cluster.publish_records(vec![cluster.get_cluster_state().propose_move_rate(0)]);
+    let added = cluster.add_node();
+    cluster.change_layout(&[added], &holders[..1]);
+    assert_not_absent(&mut cluster);
+    cluster.publish_records(vec![cluster.get_cluster_state().propose_move_rate(50)]);
+    assert_not_absent(&mut cluster);
+    cluster.retire_old_layouts();
+    cluster.wait_until("the forwarding record is erased", |cluster| {
+        cluster.get_stored_entry(holders[0], key_id).is_none()
+    });
+    assert_not_absent(&mut cluster);
+}
+
 /// L4: a lost key never moves, so only its holders in the old layout know of it.
 #[test]
 fn creation_request_of_a_lost_key_is_final_after_a_layout_change() {

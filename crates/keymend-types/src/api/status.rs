@@ -352,9 +352,11 @@ pub struct PeerStatus {
 pub enum KeyPresence {
     /// The node has a settled version of the key, or its forwarding record.
     Present,
-    /// The node has compared its inventory with 3 other holders, and none has the key (S7).
+    /// The node has compared its inventory with 3 other holders in every active layout, and none has the key (S7).
     Absent,
-    /// Neither is certain at present.
+    /// The key is in no layout that makes the node a holder, but can be in another one.
+    NotHeld,
+    /// None of these is certain at present.
     #[serde(other)]
     Unknown,
 }

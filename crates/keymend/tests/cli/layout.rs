@@ -7,7 +7,7 @@ use std::thread;
 use keymend_crypto::identity::SigningKey;
 use keymend_protocol::NodeId;
 
-use crate::support::{APPROVAL, Workspace, wait_until};
+use crate::support::{APPROVAL, Workspace, check_output, wait_until};
 
 const BENCH: &str = "bench --keys 60 --rate 30 --duration 1s --distribution uniform";
 
@@ -142,4 +142,33 @@ async fn retires_a_layout_whose_added_nodes_never_started() {
         command.output().unwrap().status.success()
     });
     assert_eq!(workspace.run_command("key list").lines().count(), 10);
+}
+
+/// The cluster file and the only running node have both missed a drain.
+#[tokio::test(flavor = "multi_thread")]
+async fn status_is_not_taken_from_one_outdated_node() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(6).await;
+    workspace.write_file("old.json", workspace.read_file("cluster.json"));
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    workspace.run_with_code(4, &format!("layout drain 6 {APPROVAL}"));
+    workspace.write_file("cluster.json", workspace.read_file("old.json"));
+    for node_id in 2..=6 {
+        cluster.kill_node(NodeId(node_id)).await.unwrap();
+    }
+    cluster.restart_node(NodeId(1)).await.unwrap();
+    let has_succeeded = |arguments| {
+        let output = workspace.build_command(arguments).output().unwrap();
+        output.status.success()
+    };
+    wait_until("node 1 answers", || has_succeeded("node status 1"));
+    let watch = workspace.build_command("layout status --watch --json").spawn().unwrap();
+    let output = workspace.build_command("layout status").output().unwrap();
+    for node_id in 2..=6 {
+        cluster.restart_node(NodeId(node_id)).await.unwrap();
+    }
+    let (report, _) = check_output(watch.wait_with_output().unwrap(), 0, "layout status --watch");
+    let report: serde_json::Value = serde_json::from_str(&report).unwrap();
+    assert_eq!(report["active_layouts"].as_array().unwrap().len(), 2);
+    check_output(output, 3, "layout status");
 }

@@ -241,6 +241,34 @@ async fn preflight_fails_if_the_node_could_not_use_its_identity() {
     assert_identity(&copy, false, "is fenced");
 }
 
+/// A node never writes its cluster file, so that lacks the replacements.
+#[tokio::test(flavor = "multi_thread")]
+async fn preflight_fails_for_a_fencing_that_only_the_peers_or_the_data_directory_have() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    workspace.write_file("old.json", workspace.read_file("cluster.json"));
+    let config = load_config(&workspace);
+    let [data_directory, cluster_file] = ["copy", "old.json"].map(|name| workspace.get_path(name));
+    let copy = Config { data_directory, cluster_file, ..config.clone() };
+    fs::create_dir(&copy.data_directory).unwrap();
+    fs::copy(config.data_directory.join("identity"), workspace.get_path("copy/identity")).unwrap();
+    cluster.destroy_node(NodeId(1)).await.unwrap();
+    cluster.replace_node(NodeId(1)).await.unwrap();
+    cluster.wait_until_ready(&[NodeId(1)], TIMEOUT).await.unwrap();
+    let assert_fenced = || {
+        let check = run_preflight_check(&workspace, "true", &copy, "identity");
+        assert!(check["passed"] == false && check.to_string().contains("is fenced"), "{check}");
+    };
+    assert_fenced();
+
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    workspace.run_with_code(5, "node run --config preflight.toml");
+    for node_id in 2..=5 {
+        cluster.kill_node(NodeId(node_id)).await.unwrap();
+    }
+    assert_fenced();
+}
+
 #[test]
 fn node_notifies_its_service_manager_once_it_listens() {
     let workspace = Workspace::new();

@@ -5,7 +5,8 @@ use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use keymend_protocol::cluster::{ClusterState, Layout};
+use keymend_crypto::THRESHOLD;
+use keymend_protocol::cluster::{ClusterState, Layout, Member, count_placeable};
 use serde::Serialize;
 
 use crate::cluster_status::ClusterStatus;
@@ -42,10 +43,15 @@ pub async fn print_status(context: &Context, is_watching: bool) -> Result<()> {
             tokio::time::sleep(POLL_INTERVAL).await;
             continue;
         }
-        let report = LayoutReport::new(&client.get_cluster_state(), &cluster_status);
+        let state = client.get_cluster_state();
+        let mut report = LayoutReport::new(&state, &cluster_status);
+        let unread_nodes = describe_unread_nodes(&state, &cluster_status);
+        report.retirement_blockers.extend(unread_nodes.clone());
         let Some(blocker) = report.retirement_blockers.first().filter(|_| is_watching) else {
             drop(progress);
-            return context.output.print_report(&report);
+            context.output.print_report(&report)?;
+            return unread_nodes
+                .map_or(Ok(()), |message| Err(Failure::Unavailable(message).into()));
         };
         initial_count = report.shares_awaiting_move.max(initial_count);
         progress.set_length(initial_count as u64);
@@ -53,6 +59,20 @@ pub async fn print_status(context: &Context, is_watching: bool) -> Result<()> {
         set_progress_detail(&progress, blocker);
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+}
+
+/// S7: names the nodes whose cluster state is unknown, if they can be 3 holders of a key.
+fn describe_unread_nodes(state: &ClusterState, cluster_status: &ClusterStatus) -> Option<String> {
+    let ClusterStatus { statuses, downloads, .. } = cluster_status;
+    let is_unread = |Member { node_id, .. }: &&Member| {
+        !statuses.contains_key(node_id) || downloads.errors.contains_key(node_id)
+    };
+    state.get_newest_layout()?.get_layout().cells.iter().find_map(|cell| {
+        let members = cell.members.iter().filter(is_unread);
+        let node_ids = format_list(members.clone().map(|member| member.node_id));
+        (count_placeable(members.map(|member| member.zone.as_str())) >= THRESHOLD)
+            .then(|| format!("nodes {node_ids} have not answered, and may have a later layout"))
+    })
 }
 
 impl LayoutReport {
@@ -98,7 +118,7 @@ impl fmt::Display for LayoutReport {
             }
         }
         let retirement = match self.retirement_blockers.as_slice() {
-            _ if self.active_layouts.len() < 2 => "none".into(),
+            [] if self.active_layouts.len() < 2 => "none".into(),
             [] => "empty; run `keymend layout retire`".into(),
             blockers => format_list(blockers),
         };

@@ -9,16 +9,18 @@ use std::time::{Duration, Instant};
 use anyhow::{Context as _, Result, ensure};
 use indicatif::DecimalBytes;
 use keymend_api::{ClusterFile, WriteMode, write_file};
+use keymend_client::Client;
 use keymend_crypto::identity::SigningKey;
 use keymend_node::{
     AUDIT_WARNING_DAYS, AuditCapacity, Config, NodeError, SealingKeySource, SwapProtection,
-    check_process_limits, initialize_node, protect_from_swap,
+    check_process_limits, initialize_node, protect_from_swap, read_starting_state,
 };
 use keymend_protocol::cluster::ClusterState;
 use keymend_store::{DataDirectory, SealingKey};
 use rustix::process::{Pid, Signal, geteuid, getppid, set_parent_process_death_signal};
 use serde_json::json;
 
+use crate::cluster_status::{ClusterStatus, get_live_node};
 use crate::commands::checklist::Checklist;
 use crate::context::Context;
 
@@ -84,7 +86,7 @@ pub fn check_host(context: &Context, config: &Config) -> Result<()> {
     let result = config.load_sealing_key().map(|key| sealing_key = Some(key)).map_err(Into::into);
     checklist.add_check("sealing key", result.and_then(|()| check_sealing_key(config)));
     if let Some((state, sealing_key)) = state.zip(sealing_key) {
-        checklist.add_check("identity", check_identity(config, &state, &sealing_key));
+        checklist.add_check("identity", check_identity(context, config, state, &sealing_key));
     }
     if let Some(path) = find_key_file_on_data_volume(config) {
         let detail = format!(
@@ -152,26 +154,43 @@ fn describe_swap_protection() -> String {
 
 /// Checks that `node run` could open the data directory, and would not exit as fenced (T2).
 fn check_identity(
+    context: &Context,
     config: &Config,
-    state: &ClusterState,
+    file_state: ClusterState,
     sealing_key: &SealingKey,
 ) -> Result<String> {
     let (path, cluster_id, node_id) =
-        (&config.data_directory, state.get_cluster_id(), config.node_id);
+        (&config.data_directory, file_state.get_cluster_id(), config.node_id);
     let seed = DataDirectory::read_incarnation_seed(path, cluster_id.0, node_id.0, sealing_key)?;
     let public_key = SigningKey::from_seed(&seed).get_public_key();
-    let current = state.get_current_incarnation(node_id);
-    let is_current = current.is_some_and(|(current, _)| current.public_key == public_key);
-    let was_approved = (state.get_incarnations().values())
-        .any(|other| other.node_id == node_id && other.public_key == public_key);
-    ensure!(is_current || !was_approved, NodeError::Fenced(node_id));
-    let approval = if is_current { "approves" } else { "does not approve yet" };
-    let public_key = const_hex::encode(public_key.0);
-    Ok(format!("the sealing key opens {public_key}, which the cluster file {approval}"))
+    let check_approval = |state: &ClusterState| {
+        let current = state.get_current_incarnation(node_id);
+        let is_current = current.is_some_and(|(current, _)| current.public_key == public_key);
+        let was_approved = (state.get_incarnations().values())
+            .any(|other| other.node_id == node_id && other.public_key == public_key);
+        ensure!(is_current || !was_approved, NodeError::Fenced(node_id));
+        Ok(if is_current { "approves" } else { "does not approve yet" })
+    };
+    let approval = check_approval(&file_state)?;
+    // A node that was down during its replacement learns of it only from its peers.
+    let state = read_starting_state(config, sealing_key, file_state)?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(async {
+        let client = Client::new(state, None, context.get_client_options());
+        let ClusterStatus { statuses, downloads, .. } = ClusterStatus::fetch_status(&client).await;
+        check_approval(&client.get_cluster_state())?;
+        downloads.check_usable(statuses.len()).map(|()| statuses.len())
+    });
+    runtime.shutdown_background();
+    let (public_key, answer_count) = (const_hex::encode(public_key.0), result?);
+    Ok(format!(
+        "the sealing key opens {public_key}, which the cluster file {approval}; neither the stored \
+         state nor any of {answer_count} reachable nodes fences it"
+    ))
 }
 
 fn check_cluster_file(config: &Config, state: &ClusterState) -> Result<String> {
-    let node = crate::cluster_status::get_live_node(state, config.node_id)?;
+    let node = get_live_node(state, config.node_id)?;
     Ok(format!(
         "cluster {} dials node {} at {:?}",
         state.get_cluster_id(),
