@@ -12,8 +12,7 @@ Other frames do not wait. The periodic sync has a thread of its own, so that it 
 
 **Cost.** Each turn of the event loop with an event costs a write and up to two wake-ups. Signing also waits for the syncs of a rotation.
 
-**Not fixed.** Signing must survive a stalled log (D3), so the wait ends after 100 ms, and a kill during a stall still loses events. A power
-loss still loses the unsynced ones. `audit_faults::known_issues` shows both.
+[A later fix](bug-power-loss-lost-audit-events.md) covers power losses and rotations.
 
 **Tests.** `signature_is_in_three_audit_files_before_the_client_has_it` and
 `outputs_wait_for_their_events_unless_the_oldest_write_is_overdue`.

@@ -34,7 +34,7 @@ pub(crate) enum Event {
     },
     /// Another process removed, replaced or modified this file (D2).
     FileChanged(PathBuf),
-    /// The audit file has further events that outputs wait for.
+    /// Further audit events that outputs wait for are durable.
     ReleasesLogged,
     Stop,
 }

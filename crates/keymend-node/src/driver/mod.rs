@@ -141,6 +141,11 @@ impl Driver {
         self.finish_writes();
         self.node.flush_audit_summaries(None);
         self.execute_actions();
+        loop {
+            self.execute_releases(Instant::now());
+            let Some(deadline) = self.releases.get_deadline() else { break };
+            drop(tokio::time::timeout_at(deadline.into(), receiver.recv()).await);
+        }
         drop((receiver, self.requests, self.pending_merges));
         self.links.close_all().await;
         self.node.get_state()
@@ -267,7 +272,7 @@ impl Driver {
     fn execute_actions(&mut self) {
         while let Some(action) = self.node.poll_action() {
             if action.is_release() {
-                self.releases.push_output(self.services.audit.count_recorded_releases(), action);
+                self.releases.push_output(self.services.audit.count_releases().recorded, action);
             } else {
                 self.execute_action(action);
             }
@@ -276,11 +281,9 @@ impl Driver {
 
     /// Passes this turn's events to the audit thread, and executes the releases that need not wait.
     fn execute_releases(&mut self, now: Instant) {
-        let audit = &mut self.services.audit;
-        audit.submit_events();
-        let (recorded_count, written_count) =
-            (audit.count_recorded_releases(), audit.count_written_releases());
-        while let Some(action) = self.releases.pop_output(recorded_count, written_count, now) {
+        self.services.audit.submit_events();
+        let counts = self.services.audit.count_releases();
+        while let Some(action) = self.releases.pop_output(counts, now) {
             self.execute_action(action);
         }
     }

@@ -1,11 +1,13 @@
-//! Delays each signature, part of one and exported dealing until the audit file has its event, so that
-//! killing the process cannot lose that event (T4).
+//! Delays each signature, part of one and exported dealing until its audit event is durable, so that
+//! neither a kill nor a power loss can lose that event (T4).
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-/// D3: once a write has taken this long, nothing waits for it. A signature can wait at a signer and
-/// then at its coordinator, and must still take less than 300 ms.
+use crate::storage::ReleaseCounts;
+
+/// D3: once an event has been pending this long, nothing waits for it. A signature can wait at a signer
+/// and then at its coordinator, and must still take less than 300 ms.
 const WRITE_TIMEOUT: Duration = Duration::from_millis(100);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -13,34 +15,51 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 pub(super) struct ReleaseQueue<T> {
     /// Each output with the number of release events before it.
     outputs: VecDeque<(u64, T)>,
-    /// For each unwritten batch, the number of release events up to its end, and its deadline.
-    batches: VecDeque<(u64, Instant)>,
+    writes: PendingBatches,
+    /// While only syncs are overdue, outputs still wait for the write, which survives a kill.
+    syncs: PendingBatches,
     warned_at: Option<Instant>,
+}
+
+/// The release events that await one stage.
+#[derive(Default)]
+struct PendingBatches {
+    finished_count: u64,
+    /// For each batch, the number of release events up to its end, and its deadline.
+    batches: VecDeque<(u64, Instant)>,
+}
+
+impl PendingBatches {
+    fn update_counts(&mut self, recorded_count: u64, finished_count: u64, now: Instant) {
+        self.finished_count = finished_count;
+        while self.batches.pop_front_if(|(count, _)| *count <= finished_count).is_some() {}
+        if recorded_count > self.batches.back().map_or(finished_count, |(count, _)| *count) {
+            self.batches.push_back((recorded_count, now + WRITE_TIMEOUT));
+        }
+    }
+
+    /// Returns the oldest deadline, unless the first `event_count` events have finished.
+    fn get_deadline(&self, event_count: u64) -> Option<Instant> {
+        self.batches.front().filter(|_| event_count > self.finished_count).map(|batch| batch.1)
+    }
 }
 
 impl<T> ReleaseQueue<T> {
     pub fn new() -> Self {
-        Self { outputs: VecDeque::new(), batches: VecDeque::new(), warned_at: None }
+        let (writes, syncs) = Default::default();
+        Self { outputs: VecDeque::new(), writes, syncs, warned_at: None }
     }
 
     pub fn push_output(&mut self, recorded_count: u64, output: T) {
         self.outputs.push_back((recorded_count, output));
     }
 
-    /// Returns the next output that need not wait, given that the audit thread has received
-    /// `recorded_count` release events and has written `written_count` of them.
-    pub fn pop_output(
-        &mut self,
-        recorded_count: u64,
-        written_count: u64,
-        now: Instant,
-    ) -> Option<T> {
-        while self.batches.pop_front_if(|(count, _)| *count <= written_count).is_some() {}
-        if recorded_count > self.batches.back().map_or(written_count, |(count, _)| *count) {
-            self.batches.push_back((recorded_count, now + WRITE_TIMEOUT));
-        }
-        if self.outputs.front()?.0 > written_count {
-            if now < self.get_deadline()? {
+    /// Returns the next output that need not wait.
+    pub fn pop_output(&mut self, counts: ReleaseCounts, now: Instant) -> Option<T> {
+        self.writes.update_counts(counts.recorded, counts.written, now);
+        self.syncs.update_counts(counts.recorded, counts.durable, now);
+        if let Some(deadline) = self.get_deadline() {
+            if now < deadline {
                 return None;
             }
             if self.warned_at.is_none_or(|time| now >= time + WARNING_INTERVAL) {
@@ -51,9 +70,10 @@ impl<T> ReleaseQueue<T> {
         self.outputs.pop_front().map(|(_, output)| output)
     }
 
-    /// Returns when the waiting outputs are due without their events.
+    /// Returns when the first output is due without its events, if it has to wait for any.
     pub fn get_deadline(&self) -> Option<Instant> {
-        self.outputs.front().and(self.batches.front()).map(|(_, deadline)| *deadline)
+        let event_count = self.outputs.front()?.0;
+        self.writes.get_deadline(event_count).max(self.syncs.get_deadline(event_count))
     }
 }
 
@@ -65,7 +85,7 @@ mod tests {
     fn outputs_wait_for_their_events_unless_the_oldest_write_is_overdue() {
         let (mut queue, start) = (ReleaseQueue::new(), Instant::now());
         let mut previous_count = 0;
-        for (time_ms, recorded_count, written_count, expected) in [
+        for (time_ms, recorded_count, durable_count, expected) in [
             (0, 1, 0, &[][..]),
             (50, 2, 1, &[1]),
             (149, 3, 1, &[]),
@@ -78,8 +98,12 @@ mod tests {
                 queue.push_output(recorded_count, recorded_count);
             }
             let now = start + Duration::from_millis(time_ms);
-            let outputs =
-                std::iter::from_fn(|| queue.pop_output(recorded_count, written_count, now));
+            let counts = ReleaseCounts {
+                recorded: recorded_count,
+                written: durable_count,
+                durable: durable_count,
+            };
+            let outputs = std::iter::from_fn(|| queue.pop_output(counts, now));
             assert_eq!(Vec::from_iter(outputs), expected, "at {time_ms} ms");
         }
     }

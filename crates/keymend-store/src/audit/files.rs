@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File, Metadata};
-use std::io::{self, BufRead, BufReader, ErrorKind};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
 use crate::StoreError;
@@ -154,6 +154,14 @@ fn move_to_subdirectory(path: &Path) -> Result<(), StoreError> {
 
 /// Returns the files of the log in `directory`, oldest first.
 pub fn list_log_files(directory: &Path) -> Result<Vec<AuditFile>, StoreError> {
+    Ok(scan_directory(directory)?.0)
+}
+
+/// Also returns the file of an unfinished rotation, which has no content and is no part of the log.
+/// Its predecessor is still plain, unlike that of a file which has lost its content later.
+pub(super) fn scan_directory(
+    directory: &Path,
+) -> Result<(Vec<AuditFile>, Option<AuditFile>), StoreError> {
     let parse_file_name = |path: PathBuf| {
         let name = path.file_name()?.to_str()?.strip_prefix("audit-")?;
         let digits = name.strip_suffix(".jsonl").or_else(|| name.strip_suffix(".jsonl.zst"))?;
@@ -161,7 +169,17 @@ pub fn list_log_files(directory: &Path) -> Result<Vec<AuditFile>, StoreError> {
     };
     let sequences: BTreeSet<u64> =
         list_directory(directory)?.into_iter().filter_map(parse_file_name).collect();
-    Ok(sequences.into_iter().map(|sequence| AuditFile::new(directory, sequence)).collect())
+    let mut files: Vec<_> =
+        sequences.into_iter().map(|sequence| AuditFile::new(directory, sequence)).collect();
+    let is_blank = |file: &AuditFile| {
+        let mut first_byte = [0];
+        File::open(&file.plain_path).and_then(|mut file| file.read(&mut first_byte)).is_ok()
+            && first_byte == [0]
+            && !file.get_compressed_path().exists()
+    };
+    let is_rotating = matches!(&files[..], [.., previous, newest] if !previous.is_compressed() && is_blank(newest));
+    let unfinished_file = files.pop_if(|_| is_rotating);
+    Ok((files, unfinished_file))
 }
 
 /// Returns the bytes that an unprivileged process can still write to the volume of `directory`.

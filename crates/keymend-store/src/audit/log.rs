@@ -5,15 +5,18 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use super::files::scan_directory;
 use super::line::{CHECKPOINT_KIND, ChainHead, CheckpointBody, EVENT_KIND, encode_body};
 use super::open_file::OpenFile;
-use super::{AuditFile, count_free_bytes, list_log_files};
+use super::{AuditFile, SyncJob, count_free_bytes, list_log_files};
 use crate::StoreError;
 use crate::error::IoContext;
 use crate::file::{create_private_directory, lock_file, restore_directory};
 
 /// The limit of the space that [`AuditLog::check_writable`] keeps for the events in flight.
 const MAX_HEADROOM_BYTES: u64 = 1 << 20;
+/// While this many closed files await a sync, the open file grows beyond its size.
+const MAX_UNSYNCED_FILE_COUNT: usize = 16;
 
 /// An open audit log. Call [`AuditLog::write_checkpoint`] periodically and before exit.
 pub struct AuditLog {
@@ -21,7 +24,13 @@ pub struct AuditLog {
     options: AuditOptions,
     signer: CheckpointSigner,
     pub(super) current_file: OpenFile,
-    /// Whether any line follows the last durable checkpoint.
+    /// The closed files that await a sync, oldest first.
+    unsynced_files: Vec<OpenFile>,
+    /// How many of them the running sync covers, together with their successors.
+    syncing_file_count: usize,
+    /// The files that retention deletes once the open file is durable.
+    excess_files: Vec<AuditFile>,
+    /// Whether any line follows the last checkpoint.
     has_unsigned_lines: bool,
     directory_lock: File,
     /// The file that was last written again because it had changed under this process.
@@ -74,7 +83,9 @@ impl AuditLog {
     ) -> Result<Self, StoreError> {
         let directory = directory.as_ref().to_owned();
         let directory_lock = lock_directory(&directory)?;
-        let current_file = match list_log_files(&directory)?.pop() {
+        let (mut files, unfinished_file) = scan_directory(&directory)?;
+        unfinished_file.iter().try_for_each(AuditFile::remove)?;
+        let current_file = match files.pop() {
             Some(newest_file) => OpenFile::resume(&directory, newest_file)?,
             None => OpenFile::create(&directory, ChainHead::default())?,
         };
@@ -91,13 +102,16 @@ impl AuditLog {
             options,
             signer,
             current_file,
+            unsynced_files: Vec::new(),
+            syncing_file_count: 0,
+            excess_files: Vec::new(),
             has_unsigned_lines,
             directory_lock,
             changed_path: None,
         })
     }
 
-    /// Appends serialized JSON objects with one write. Only a rotation syncs.
+    /// Appends serialized JSON objects with one write. It waits for no sync, not even in a rotation.
     ///
     /// After an error none of `events` is in the chain, and a later call may succeed.
     pub fn append_events(&mut self, events: &[impl AsRef<[u8]>]) -> Result<(), StoreError> {
@@ -109,7 +123,9 @@ impl AuditLog {
             return Ok(());
         }
         self.restore_changed_file()?;
-        if self.current_file.get_length() >= self.options.max_file_size {
+        if self.current_file.get_length() >= self.options.max_file_size
+            && self.unsynced_files.len() < MAX_UNSYNCED_FILE_COUNT
+        {
             self.rotate_file()?;
         }
         self.current_file.append_lines(EVENT_KIND, events)?;
@@ -117,52 +133,64 @@ impl AuditLog {
         Ok(())
     }
 
-    /// Signs all earlier lines and makes them durable. Does nothing if no line is unsigned.
+    /// Signs all earlier lines and makes them durable. No job of [`Self::start_sync`] may be running.
     pub fn write_checkpoint(&mut self) -> Result<(), StoreError> {
-        self.append_checkpoint(OpenFile::sync_lines)
+        self.append_checkpoint()?;
+        if !self.is_durable() {
+            self.unsynced_files.iter_mut().try_for_each(OpenFile::sync_lines)?;
+            self.current_file.sync_lines()?;
+            self.unsynced_files.clear();
+        }
+        self.excess_files.drain(..).try_for_each(|file| file.remove())
     }
 
-    /// Like [`Self::write_checkpoint`], but syncs on another thread, so that appending need not wait.
-    pub fn start_checkpoint(&mut self) -> Result<(), StoreError> {
-        self.append_checkpoint(OpenFile::start_sync)
-    }
-
-    /// Returns whether the sync of [`Self::start_checkpoint`] is still running.
-    pub fn is_syncing(&self) -> bool {
-        self.current_file.is_syncing()
-    }
-
-    /// Returns the error of that sync once it has failed. The next checkpoint repeats it.
-    pub fn poll_sync(&mut self) -> Result<(), StoreError> {
-        if self.is_syncing() { Ok(()) } else { self.finish_sync() }
-    }
-
-    fn finish_sync(&mut self) -> Result<(), StoreError> {
-        self.current_file.finish_sync().inspect_err(|_| self.has_unsigned_lines = true)
-    }
-
-    fn append_checkpoint(
-        &mut self,
-        sync_lines: fn(&mut OpenFile) -> Result<(), StoreError>,
-    ) -> Result<(), StoreError> {
+    /// Signs all earlier lines, without a sync. Does nothing if no line is unsigned.
+    pub fn append_checkpoint(&mut self) -> Result<(), StoreError> {
         self.restore_changed_file()?;
-        self.finish_sync()?;
         if self.has_unsigned_lines {
             let time_ms = get_time_ms();
             let message = self.current_file.head.encode_checkpoint_message(time_ms);
             let signature = (self.signer.sign_message)(&message);
             let body = CheckpointBody { time_ms, public_key: self.signer.public_key, signature };
             self.current_file.append_lines(CHECKPOINT_KIND, [&*encode_body(&body)])?;
-            sync_lines(&mut self.current_file)?;
             self.has_unsigned_lines = false;
         }
         Ok(())
     }
 
-    /// Writes a checkpoint even if no line is unsigned, which tests the volume.
+    /// Appends a checkpoint even if no line is unsigned. With the next sync, that tests the volume.
     pub fn write_probe(&mut self) -> Result<(), StoreError> {
         self.has_unsigned_lines = true;
-        self.write_checkpoint()
+        self.append_checkpoint()
+    }
+
+    /// Returns the job that makes all lines durable. [`Self::finish_sync`] must precede the next.
+    pub fn start_sync(&mut self) -> Result<SyncJob, StoreError> {
+        let files = self.unsynced_files.iter_mut().chain([&mut self.current_file]);
+        let files = files.map(OpenFile::start_sync).collect::<Result<_, _>>()?;
+        self.syncing_file_count = self.unsynced_files.len();
+        // D2: a file that this log still watches would be written again.
+        let open_sequence = self.get_open_sequence();
+        let excess_files =
+            self.excess_files.extract_if(.., |file| file.first_sequence < open_sequence);
+        Ok(SyncJob { files, excess_files: excess_files.collect() })
+    }
+
+    /// Notes the outcome of that job. After a failure, the next sync writes the lines again.
+    pub fn finish_sync(&mut self, has_succeeded: bool) {
+        self.unsynced_files.drain(..if has_succeeded { self.syncing_file_count } else { 0 });
+        let files = self.unsynced_files.iter_mut().chain([&mut self.current_file]);
+        files.for_each(|file| file.finish_sync(has_succeeded));
+    }
+
+    /// Returns whether a rotation needs a further sync to finish.
+    pub fn is_rotating(&self) -> bool {
+        !self.unsynced_files.is_empty() || !self.excess_files.is_empty()
+    }
+
+    /// Returns whether every line would survive a power loss.
+    pub(super) fn is_durable(&self) -> bool {
+        self.unsynced_files.is_empty() && !self.current_file.has_unsynced_lines()
     }
 
     /// Fails if the next events would find no space or no intact file. It fails a sixteenth of a
@@ -189,9 +217,9 @@ impl AuditLog {
         Ok(())
     }
 
-    /// Returns the first sequence number of the open file. All files before it are closed.
+    /// Returns the first sequence number of the oldest file that may still be written.
     pub fn get_open_sequence(&self) -> u64 {
-        self.current_file.name.first_sequence
+        self.unsynced_files.first().unwrap_or(&self.current_file).name.first_sequence
     }
 
     /// Returns, once, the path of a file that another process changed and this log wrote again.
@@ -201,12 +229,13 @@ impl AuditLog {
 
     /// D2
     fn restore_changed_file(&mut self) -> Result<(), StoreError> {
-        if self.current_file.file.has_changed() {
+        let files = self.unsynced_files.iter_mut().chain([&mut self.current_file]);
+        for file in files.filter(|file| file.file.has_changed()) {
             if let Some(lock) = restore_directory(&self.directory_lock, &self.directory)? {
                 self.directory_lock = lock;
             }
-            self.current_file.rewrite_file(get_time_ms())?;
-            self.changed_path = Some(self.current_file.name.plain_path.clone());
+            file.rewrite_file(get_time_ms())?;
+            self.changed_path = Some(file.name.plain_path.clone());
         }
         Ok(())
     }
@@ -220,18 +249,18 @@ impl AuditLog {
         let is_full = count_free_bytes(&self.directory)? < min_free_bytes;
         let mut files = list_log_files(&self.directory)?;
         let excess_count = (files.len() + 1).saturating_sub(max_file_count.get());
-        files.truncate(excess_count.max(is_full.into()));
+        files.truncate(excess_count.max(self.excess_files.len() + usize::from(is_full)));
         Ok(files)
     }
 
     fn rotate_file(&mut self) -> Result<(), StoreError> {
-        self.write_checkpoint()?;
+        self.append_checkpoint()?;
         let excess_files = self.list_excess_files()?;
-        self.current_file = OpenFile::create(&self.directory, self.current_file.head)?;
-        self.has_unsigned_lines = true;
-        excess_files.iter().try_for_each(AuditFile::remove)?;
+        let successor = self.current_file.create_successor(&self.directory)?;
+        self.unsynced_files.push(std::mem::replace(&mut self.current_file, successor));
+        self.excess_files = excess_files;
         // The new file verifies by itself, once its predecessors are archived.
-        self.write_checkpoint()
+        self.write_probe()
     }
 }
 

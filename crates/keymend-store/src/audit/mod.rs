@@ -5,6 +5,7 @@ mod files;
 mod line;
 mod log;
 mod open_file;
+mod sync_job;
 #[cfg(test)]
 mod tests;
 mod verify;
@@ -12,6 +13,7 @@ mod verify;
 pub use self::files::{AuditFile, count_free_bytes, list_log_files};
 pub use self::line::ChainHead;
 pub use self::log::{AuditLog, AuditOptions, CheckpointSigner};
+pub use self::sync_job::SyncJob;
 pub use self::verify::{BreakReason, LogEntry, VerifyError, VerifyReport, read_log, verify_log};
 
 /// The conventional name of the audit log's directory inside a data directory.

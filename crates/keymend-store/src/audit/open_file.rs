@@ -1,9 +1,10 @@
-//! The newest file of a log, to which lines are appended.
+//! A file of a log that takes further lines, or whose last lines are not durable yet.
 
-use std::fs;
+use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind, Read};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
-use std::thread::{self, JoinHandle};
+use std::sync::Arc;
 
 use super::AuditFile;
 use super::file_copy::FileCopy;
@@ -11,9 +12,10 @@ use super::line::{
     CHECKPOINT_KIND, ChainHead, Line, RESTART_KIND, RestartBody, START_KIND, StartBody,
     encode_body, trim_line,
 };
+use super::sync_job::FileSync;
 use crate::error::IoContext;
 use crate::file::{StorageFile, open_writable, sync_parent_directory, write_atomically};
-use crate::watched_file::{FileStamp, WatchedFile};
+use crate::watched_file::{FileStamp, WatchedFile, stamp_file};
 use crate::{FORMAT_VERSION, StoreError};
 
 pub(super) struct OpenFile {
@@ -26,18 +28,31 @@ pub(super) struct OpenFile {
     written_length: usize,
     /// Whether the file may end with bytes of a failed or torn write.
     needs_truncation: bool,
-    /// The thread of [`Self::start_sync`], which returns the length that it has synced.
-    sync_thread: Option<JoinHandle<io::Result<usize>>>,
+    /// A second descriptor of `file`, for [`Self::start_sync`].
+    sync_descriptor: Arc<File>,
+    /// The length that the running sync covers.
+    syncing_length: Option<usize>,
 }
 
 impl OpenFile {
     pub(super) fn create(directory: &Path, mut head: ChainHead) -> Result<Self, StoreError> {
         let name = AuditFile::new(directory, head.sequence);
-        let body = StartBody { format_version: FORMAT_VERSION, previous_hash: head.previous_hash };
-        let mut content = Vec::new();
-        head.append_line(START_KIND, &encode_body(&body), &mut content);
+        let content = encode_start_line(&mut head);
         let stamp = write_atomically(&name.plain_path, &content)?;
         Self::open(name, Some(stamp), head, content)
+    }
+
+    /// Creates the next file without waiting for the volume. Its first sync makes it durable.
+    pub(super) fn create_successor(&self, directory: &Path) -> Result<Self, StoreError> {
+        let (name, mut head) = (AuditFile::new(directory, self.head.sequence), self.head);
+        let (path, start_line) = (name.plain_path.clone(), encode_start_line(&mut head));
+        let created = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path);
+        let stamp = created.add_context("create", &path).map(|file| stamp_file(&file).ok())?;
+        let result = Self::open(name, stamp, head, Vec::new()).and_then(|mut file| {
+            file.content.tail = start_line;
+            file.write_pending_bytes().add_context("write", &path).map(|()| file)
+        });
+        result.inspect_err(|_| drop(fs::remove_file(&path)))
     }
 
     /// Continues from the last well-formed line. Damaged complete lines stay for the verifier.
@@ -82,13 +97,14 @@ impl OpenFile {
     ) -> Result<Self, StoreError> {
         Ok(Self {
             file: open_watched_file(&name.plain_path, stamp)?,
+            sync_descriptor: open_writable(&name.plain_path)?.into(),
             name,
             head,
             synced_length: content.len(),
             written_length: content.len(),
             content: FileCopy::new(content),
             needs_truncation: false,
-            sync_thread: None,
+            syncing_length: None,
         })
     }
 
@@ -101,8 +117,9 @@ impl OpenFile {
         }
         let stamp =
             write_atomically(path, &self.content.restore_content().add_context("restore", path)?)?;
+        self.sync_descriptor = open_writable(path)?.into();
         self.file = open_watched_file(path, Some(stamp))?;
-        self.sync_thread = None;
+        self.syncing_length = None;
         (self.synced_length, self.written_length) =
             (self.content.get_length(), self.content.get_length());
         self.needs_truncation = false;
@@ -145,39 +162,51 @@ impl OpenFile {
         Ok(())
     }
 
-    pub(super) fn sync_lines(&mut self) -> Result<(), StoreError> {
-        self.written_length = self.synced_length;
-        self.file.sync_writes().add_context("sync", &self.name.plain_path)?;
-        (self.synced_length, self.written_length) =
-            (self.content.get_length(), self.content.get_length());
-        self.content.compress_tail(self.synced_length);
-        Ok(())
-    }
-
-    /// Syncs the written lines on a new thread. [`Self::finish_sync`] must precede the next sync.
-    pub(super) fn start_sync(&mut self) -> Result<(), StoreError> {
-        let (path, length) = (&self.name.plain_path, self.written_length);
-        let file = fs::File::open(path).add_context("open", path)?;
-        let builder = thread::Builder::new().name("audit-sync".into());
-        let thread = builder.spawn(move || file.sync_writes().map(|()| length));
-        self.sync_thread = Some(thread.add_context("sync", path)?);
-        Ok(())
-    }
-
-    pub(super) fn is_syncing(&self) -> bool {
-        self.sync_thread.as_ref().is_some_and(|thread| !thread.is_finished())
-    }
-
-    /// Waits for the thread of [`Self::start_sync`], if there is one.
-    pub(super) fn finish_sync(&mut self) -> Result<(), StoreError> {
-        if let Some(thread) = self.sync_thread.take() {
-            self.synced_length = (thread.join().expect("a sync does not panic"))
-                .inspect_err(|_| self.written_length = self.synced_length)
-                .add_context("sync", &self.name.plain_path)?;
-            self.content.compress_tail(self.synced_length);
+    /// Writes the lines again that a failed sync may have discarded.
+    fn repeat_lost_writes(&mut self) -> Result<(), StoreError> {
+        if self.written_length < self.content.get_length() {
+            self.write_pending_bytes().add_context("write", &self.name.plain_path)?;
         }
         Ok(())
     }
+
+    pub(super) fn has_unsynced_lines(&self) -> bool {
+        self.synced_length < self.content.get_length()
+    }
+
+    pub(super) fn sync_lines(&mut self) -> Result<(), StoreError> {
+        let FileSync { path, is_entry_durable, .. } = self.start_sync()?;
+        let result = (self.file.sync_writes().add_context("sync", &path))
+            .and_then(|()| if is_entry_durable { Ok(()) } else { sync_parent_directory(&path) });
+        self.finish_sync(result.is_ok());
+        result
+    }
+
+    /// Describes a sync of all lines. [`Self::finish_sync`] must precede the next one.
+    pub(super) fn start_sync(&mut self) -> Result<FileSync, StoreError> {
+        self.repeat_lost_writes()?;
+        self.syncing_length = Some(self.written_length);
+        let (file, path) = (Arc::clone(&self.sync_descriptor), self.name.plain_path.clone());
+        Ok(FileSync { file, path, is_entry_durable: self.synced_length > 0 })
+    }
+
+    pub(super) fn finish_sync(&mut self, has_succeeded: bool) {
+        match self.syncing_length.take() {
+            Some(length) if has_succeeded => {
+                self.synced_length = length;
+                self.content.compress_tail(length);
+            }
+            Some(_) => self.written_length = self.synced_length,
+            None => {}
+        }
+    }
+}
+
+fn encode_start_line(head: &mut ChainHead) -> Vec<u8> {
+    let body = StartBody { format_version: FORMAT_VERSION, previous_hash: head.previous_hash };
+    let mut line = Vec::new();
+    head.append_line(START_KIND, &encode_body(&body), &mut line);
+    line
 }
 
 fn open_watched_file(

@@ -81,6 +81,7 @@ fn rotation_bounds_retention_and_a_missing_file_is_a_break() {
     for _ in 0..10 {
         let mut log = open_log(&directory, 1000);
         (0..7).for_each(|_| log.append_events(&["{}", "{}"]).unwrap());
+        log.write_checkpoint().unwrap();
     }
     let report = verify_directory(&directory).unwrap();
     let files = list_log_files(directory.path()).unwrap();
@@ -296,6 +297,46 @@ fn open_file_has_a_checkpoint_when_its_predecessors_are_archived() {
 }
 
 #[test]
+fn crash_before_the_first_write_of_a_rotated_file_leaves_one_chain() {
+    for content in [&[][..], &[0; 600]] {
+        let directory = TempDir::new().unwrap();
+        let (_, files) = create_rotated_log(&directory);
+        fs::write(&files[3].plain_path, content).unwrap();
+        assert_eq!(verify_directory(&directory).unwrap().event_count, 2);
+        let (_, files) = create_rotated_log(&directory);
+        assert_eq!(verify_directory(&directory).unwrap().event_count, 5);
+
+        // A file is compressed only once its successor is durable, so this is a loss.
+        files[4].compress().unwrap();
+        fs::write(&files[5].plain_path, content).unwrap();
+        assert_eq!(find_break(&directory), (files[5].get_path(), 1, BreakReason::MissingStart));
+    }
+}
+
+#[test]
+fn closed_file_is_written_again_after_a_failed_sync() {
+    let directory = TempDir::new().unwrap();
+    let options = AuditOptions { max_file_size: 1000, max_file_count: None, min_free_bytes: 0 };
+    let mut log = open_with_options(&directory, options);
+    let path = AuditFile::new(directory.path(), 0).plain_path;
+    let file = FaultyFile::from_bytes(fs::read(&path).unwrap());
+    log.current_file.file = Box::new(file.clone());
+    log.append_events(&["{}"; 20]).unwrap();
+    drop(log.start_sync().unwrap());
+    log.append_events(&["{}"]).unwrap();
+    let durable_bytes = file.lock_state().durable_bytes.clone();
+    file.lock_state().cached_bytes = durable_bytes;
+    log.finish_sync(false);
+    assert_eq!((log.get_open_sequence(), log.is_durable()), (0, false));
+
+    log.start_sync().unwrap().run().unwrap();
+    log.finish_sync(true);
+    assert!(log.get_open_sequence() > 0 && log.is_durable());
+    fs::write(&path, &file.lock_state().cached_bytes).unwrap();
+    assert_eq!(verify_directory(&directory).unwrap().event_count, 21);
+}
+
+#[test]
 fn verifier_tolerates_concurrent_archiving() {
     let directory = TempDir::new().unwrap();
     let (_log, files) = create_rotated_log(&directory);
@@ -317,6 +358,10 @@ fn full_volume_is_writable_only_with_a_retention() {
     let max_file_count = std::num::NonZeroUsize::new(1000);
     let mut log = open_with_options(&directory, AuditOptions { max_file_count, ..options });
     (0..10).for_each(|_| log.append_events(&["{}"]).unwrap());
+    while log.is_rotating() {
+        log.start_sync().unwrap().run().unwrap();
+        log.finish_sync(true);
+    }
     assert_eq!(verify_directory(&directory).unwrap().file_count, 4);
 }
 

@@ -1,29 +1,34 @@
 //! T4: what the audit files hold when a client receives a signature, on slow and stalled volumes.
 
 use std::sync::Arc;
+use std::{fs, io};
 
 use keymend_client::{Client, ClientOptions};
 use keymend_protocol::api::{Payload, SignArguments};
 use keymend_protocol::{KeyId, RequestId};
+use keymend_store::audit::{AuditFile, list_log_files};
 use keymend_testbed::{ClusterOptions, LocalCluster};
 
-use crate::support::{BINARY, TIMEOUT, Workspace, wait_until};
+use crate::approval::build_enrollment;
+use crate::support::{APPROVAL, BINARY, TIMEOUT, Workspace, wait_until};
+
+const SCHEME_NAMES: [&str; 3] = ["ed25519", "bip340", "ecdsa-secp256k1"];
 
 /// A library for `LD_PRELOAD` that delays each write of an audit file by `DELAY_MS`. In `DIRECTORY`, it
 /// counts the calls in the files `write` and `sync`, and blocks them once `NAME-stalls` exists.
-/// Each volume holds 256 KiB.
+/// `FILE.synced` gets the synced length of each audit file.
 const VOLUME_LIBRARY_SOURCE: &str = r#"
-#include <errno.h>
 #include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
-static int observe_call(int file, const char *name) {
-    char path[4096], target[4096] = {0};
+static int observe_call(int file, const char *name, char *target) {
+    char path[4096];
     sprintf(path, "/proc/self/fd/%d", file);
-    if (readlink(path, target, 4095) < 0 || !strstr(target, "/audit-0")) return 0;
+    if (readlink(path, target, 4000) < 0 || !strstr(target, "/audit-0")) return 0;
     sprintf(path, "%s/%s-stalls", getenv("DIRECTORY"), name);
     int is_stalled = access(path, F_OK) == 0;
     if (!is_stalled) *strrchr(path, '-') = 0;
@@ -34,24 +39,28 @@ static int observe_call(int file, const char *name) {
     return 1;
 }
 ssize_t pwrite64(int file, const void *bytes, size_t length, off_t offset) {
-    if (observe_call(file, "write")) {
-        usleep(1000 * atoi(getenv("DELAY_MS")));
-        if (offset + length > 256 << 10) return errno = ENOSPC, -1;
-    }
+    char target[4096] = {0};
+    if (observe_call(file, "write", target)) usleep(1000 * atoi(getenv("DELAY_MS")));
     return syscall(SYS_pwrite64, file, bytes, length, offset);
 }
 int fdatasync(int file) {
-    observe_call(file, "sync");
-    return syscall(SYS_fdatasync, file);
+    char target[4096] = {0};
+    struct stat status;
+    if (!observe_call(file, "sync", target)) return syscall(SYS_fdatasync, file);
+    fstat(file, &status);
+    usleep(10000);
+    int marker = open(strcat(target, ".synced"), O_WRONLY | O_CREAT, 0600);
+    return ftruncate(marker, status.st_size) | close(marker);
 }
 "#;
 
-async fn start_slow_cluster(workspace: &Workspace) -> (LocalCluster, Client) {
+async fn start_slow_cluster(workspace: &Workspace, audit_settings: &str) -> (LocalCluster, Client) {
     // A cluster starts only in an empty directory.
     let build_workspace = Workspace::new();
     let library = build_workspace.get_path(build_workspace.compile_library(VOLUME_LIBRARY_SOURCE));
     let directory = workspace.get_directory().display().to_string();
     let mut options = ClusterOptions::new(BINARY, &directory, 5);
+    options.node_settings = format!("[audit]\n{audit_settings}").parse().unwrap();
     options.environment = Some(Arc::new(move |node_id| {
         vec![
             ("LD_PRELOAD".into(), library.display().to_string()),
@@ -61,6 +70,12 @@ async fn start_slow_cluster(workspace: &Workspace) -> (LocalCluster, Client) {
     }));
     let cluster = LocalCluster::start(options).await.unwrap();
     cluster.wait_until_ready(&cluster.get_node_ids(), TIMEOUT).await.unwrap();
+    wait_until("each log has its first checkpoint", || {
+        (1..=5).all(|node_id| {
+            let verify = format!("audit verify node-{node_id}/data/audit --node {node_id}");
+            workspace.build_command(&verify).output().unwrap().status.success()
+        })
+    });
     let client = cluster.create_client(ClientOptions::default());
     (cluster, client)
 }
@@ -76,40 +91,47 @@ fn create_key(workspace: &Workspace, scheme: &str) -> SignArguments {
     SignArguments { key_id, payload, derivation_path: Vec::new(), tweak: Default::default() }
 }
 
-/// Signs, and counts the audit files that have the request at that moment. A kill leaves them as they are.
+/// What ends all nodes when the client has its signature.
+#[derive(Clone, Copy, PartialEq)]
+enum Crash {
+    Kill,
+    PowerLoss,
+}
+
+/// Signs, and counts the logs that would have the request after a `crash` at that moment.
 async fn count_logs_of_signature(
     workspace: &Workspace,
     client: &Client,
     arguments: &SignArguments,
+    crash: Crash,
 ) -> usize {
     let request_id = RequestId(rand::random());
     client.sign_with_id(request_id, arguments.clone()).await.unwrap();
-    let read_log =
-        |node_id| workspace.read_file(&format!("node-{node_id}/data/audit/audit-{:020}.jsonl", 0));
     let pattern = request_id.to_string();
-    let has_request = |line: &str| line.contains(&pattern) && line.contains(r#""request":"#);
-    (1..=5).map(read_log).filter(|text| text.lines().any(has_request)).count()
+    let has_request = |file: &AuditFile| {
+        let marker = fs::metadata(file.get_path().with_added_extension("synced"));
+        let mut text = io::read_to_string(file.open_reader().unwrap()).unwrap();
+        if crash == Crash::PowerLoss {
+            text.truncate(marker.unwrap().len() as usize);
+        }
+        text.lines().any(|line| line.contains(&pattern) && line.contains(r#""request":"#))
+    };
+    let list_files = |node_id| {
+        list_log_files(&workspace.get_path(&format!("node-{node_id}/data/audit"))).unwrap()
+    };
+    (1..=5).map(list_files).filter(|files| files.iter().any(has_request)).count()
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn signature_is_in_three_audit_files_before_the_client_has_it() {
-    let workspace = Workspace::new();
-    let (_cluster, client) = start_slow_cluster(&workspace).await;
-    wait_until("each log has its first checkpoint", || {
-        (1..=5).all(|node_id| {
-            let verify = format!("audit verify node-{node_id}/data/audit --node {node_id}");
-            workspace.build_command(&verify).output().unwrap().status.success()
-        })
-    });
-    let keys = ["ed25519", "bip340", "ecdsa-secp256k1"].map(|name| create_key(&workspace, name));
-    workspace.write_file("sync-stalls", "");
-    create_key(&workspace, "ed25519");
-    wait_until("3 checkpoints wait for their sync", || {
-        workspace.read_file("sync-stalls").len() >= 3
-    });
+async fn check_logs_of_signatures(
+    workspace: &Workspace,
+    client: &Client,
+    keys: &[SignArguments],
+    crash: Crash,
+) {
     let mut late_count = 0;
     for arguments in keys.iter().cycle().take(30) {
-        late_count += u32::from(count_logs_of_signature(&workspace, &client, arguments).await < 3);
+        late_count +=
+            u32::from(count_logs_of_signature(workspace, client, arguments, crash).await < 3);
     }
     assert!(late_count < 15, "{late_count} of 30 signatures preceded their events");
     // D3: on a busy machine a write can exceed its timeout, which the node must then report.
@@ -120,55 +142,75 @@ async fn signature_is_in_three_audit_files_before_the_client_has_it() {
     });
 }
 
+async fn check_kill_during_stalled_syncs(audit_settings: &str) {
+    let workspace = Workspace::new();
+    let (_cluster, client) = start_slow_cluster(&workspace, audit_settings).await;
+    let keys = SCHEME_NAMES.map(|name| create_key(&workspace, name));
+    workspace.write_file("sync-stalls", "");
+    create_key(&workspace, "ed25519");
+    wait_until("3 checkpoints wait for their sync", || {
+        workspace.read_file("sync-stalls").len() >= 3
+    });
+    check_logs_of_signatures(&workspace, &client, &keys, Crash::Kill).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn signature_is_in_three_audit_files_before_the_client_has_it() {
+    check_kill_during_stalled_syncs("").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stalled_rotation_delays_no_write() {
+    check_kill_during_stalled_syncs("max_file_size = 4000").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn signature_is_synced_in_three_logs_before_the_client_has_it() {
+    let workspace = Workspace::new();
+    let (_cluster, client) = start_slow_cluster(&workspace, "").await;
+    let keys = SCHEME_NAMES.map(|name| create_key(&workspace, name));
+    check_logs_of_signatures(&workspace, &client, &keys, Crash::PowerLoss).await;
+}
+
+/// The reserve forbids a rotation, so each volume has space for one file.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "cannot write its audit log")]
+async fn one_client_cannot_use_the_audit_space_of_another() {
+    let workspace = Workspace::new();
+    let settings = format!("max_file_size = 1000000\nmin_free_bytes = {}", i64::MAX);
+    let (_cluster, client) = start_slow_cluster(&workspace, &settings).await;
+    let arguments = create_key(&workspace, "ed25519");
+    let enrollment = build_enrollment(&workspace, "other");
+    workspace.run_command(&format!("{enrollment} --all-namespaces {APPROVAL}"));
+    let sign = format!("sign {} --message 01 --client-key other.key", arguments.key_id);
+    workspace.run_command(&sign);
+    while client.sign_batch(vec![arguments.clone(); 40]).await.iter().all(Result::is_ok) {}
+    workspace.run_command(&sign);
+    workspace.run_command("key create --scheme ed25519");
+}
+
 mod known_issues {
     use super::*;
-    use crate::approval::build_enrollment;
-    use crate::support::APPROVAL;
 
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue: one client fills the audit volumes")]
-    async fn one_client_cannot_use_the_audit_space_of_another() {
+    async fn count_logs_during_stall(marker_name: &str, crash: Crash) -> usize {
         let workspace = Workspace::new();
-        let (_cluster, client) = start_slow_cluster(&workspace).await;
+        let (_cluster, client) = start_slow_cluster(&workspace, "").await;
         let arguments = create_key(&workspace, "ed25519");
-        let enrollment = build_enrollment(&workspace, "other");
-        workspace.run_command(&format!("{enrollment} --all-namespaces {APPROVAL}"));
-        let sign = format!("sign {} --message 01 --client-key other.key", arguments.key_id);
-        workspace.run_command(&sign);
-        for _ in 0..20 {
-            if client.sign_batch(vec![arguments.clone(); 100]).await.iter().any(Result::is_err) {
-                break;
-            }
-        }
-        let output = workspace.build_command(&format!("{sign} --timeout 2s")).output().unwrap();
-        assert!(output.status.success(), "known issue: one client fills the audit volumes");
+        workspace.write_file(marker_name, "");
+        count_logs_of_signature(&workspace, &client, &arguments, crash).await
     }
 
     #[tokio::test(flavor = "multi_thread")]
     #[should_panic(expected = "known issue: a kill during a stall loses audit events")]
     async fn signature_during_a_stall_of_all_volumes_survives_a_kill() {
-        let workspace = Workspace::new();
-        let (cluster, client) = start_slow_cluster(&workspace).await;
-        let arguments = create_key(&workspace, "ed25519");
-        workspace.write_file("write-stalls", "");
-        client.sign(arguments).await.unwrap();
-        cluster.kill_all_nodes();
-        let rows = workspace.run_command("audit query --logs .");
-        assert!(!rows.is_empty(), "known issue: a kill during a stall loses audit events");
+        let log_count = count_logs_during_stall("write-stalls", Crash::Kill).await;
+        assert!(log_count > 0, "known issue: a kill during a stall loses audit events");
     }
 
     #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue: a power loss loses audit events")]
-    async fn each_consecutive_signature_follows_a_sync() {
-        let workspace = Workspace::new();
-        let (_cluster, client) = start_slow_cluster(&workspace).await;
-        let arguments = create_key(&workspace, "ed25519");
-        wait_until("a log is synced", || workspace.get_path("sync").exists());
-        for _ in 0..20 {
-            let sync_count = workspace.read_file("sync").len();
-            client.sign(arguments.clone()).await.unwrap();
-            let is_synced = workspace.read_file("sync").len() > sync_count;
-            assert!(is_synced, "known issue: a power loss loses audit events");
-        }
+    #[should_panic(expected = "known issue: a power loss during a stall loses audit events")]
+    async fn signature_during_a_stall_of_all_syncs_survives_a_power_loss() {
+        let log_count = count_logs_during_stall("sync-stalls", Crash::PowerLoss).await;
+        assert!(log_count > 0, "known issue: a power loss during a stall loses audit events");
     }
 }

@@ -5,9 +5,9 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use keymend_protocol::AuditEvent;
 
-/// With this many unwritten events in [`Backlog::General`], the node stops signing and dealing.
+/// With this many unsynced events in [`Backlog::General`], the node stops signing and dealing.
 const FULL_EVENT_COUNT: usize = 1 << 15;
-/// With this many unwritten events in one backlog, its further events are only counted.
+/// With this many unsynced events in one backlog, its further events are only counted.
 const MAX_EVENT_COUNT: usize = 1 << 16;
 /// This many key IDs of a range have the length of an ordinary line.
 const KEY_IDS_PER_LINE: usize = 5;
@@ -50,7 +50,7 @@ impl Reservation {
     }
 }
 
-/// The numbers of events that are not in the file.
+/// The numbers of events that are not durable.
 #[derive(Default)]
 pub(super) struct BacklogCounts {
     queued_counts: [AtomicUsize; 2],
@@ -70,7 +70,7 @@ impl BacklogCounts {
         true
     }
 
-    /// Notes that an event is written.
+    /// Notes that an event is durable.
     pub fn release_event(&self, Reservation { backlog, line_count }: Reservation) {
         self.queued_counts[backlog as usize].fetch_sub(line_count, Relaxed);
     }

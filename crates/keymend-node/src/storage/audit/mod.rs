@@ -1,18 +1,19 @@
 //! The audit thread, which appends events in batches and reports whether the log keeps up.
 //!
-//! Only that thread and the archive thread touch the audit volume, so a node starts and repairs
-//! whatever the state of that volume (R10).
+//! Only that thread, the sync thread and the archive thread touch the audit volume, so a node starts
+//! and repairs whatever the state of that volume (R10).
 
 mod archive;
 mod backlog;
 mod capacity;
+mod sync;
 
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -27,6 +28,7 @@ use self::archive::Archiver;
 use self::backlog::{BacklogCounts, Reservation};
 pub use self::capacity::{AUDIT_WARNING_DAYS, AuditCapacity};
 use self::capacity::{GrowthRate, MAX_REMAINING_DAYS, compute_remaining_days};
+use self::sync::{SyncRequest, report_durable_releases, start_sync_thread};
 use super::JoinGuard;
 use crate::driver::{Event, EventSender};
 use crate::metrics::Metrics;
@@ -34,7 +36,7 @@ use crate::{Config, NodeError};
 
 /// The time between two attempts of a failing write.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-/// A checkpoint makes the log durable after this time or [`CHECKPOINT_BYTES`].
+/// The log is signed and synced after this time or [`CHECKPOINT_BYTES`]. A release is synced at once.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 const CHECKPOINT_BYTES: usize = 2 << 20;
 /// D3: once an event or an operation has been pending this long, the log is stalled.
@@ -44,16 +46,25 @@ const MAX_PENDING_AGE: Duration = Duration::from_secs(3);
 pub(crate) struct AuditWriter {
     unsubmitted_events: Vec<TimedEvent>,
     recorded_release_count: u64,
-    sender: Sender<Vec<TimedEvent>>,
+    sender: Sender<Input>,
     _thread: JoinGuard,
     health: HealthGuard,
     _archiver: Archiver,
+}
+
+/// How many release events have reached each stage since the start.
+#[derive(Clone, Copy)]
+pub(crate) struct ReleaseCounts {
+    pub recorded: u64,
+    pub written: u64,
+    pub durable: u64,
 }
 
 #[derive(Default)]
 struct Health {
     backlog: BacklogCounts,
     written_release_count: AtomicU64,
+    durable_release_count: AtomicU64,
     free_bytes: AtomicU64,
     /// Whether the last write failed.
     is_failing: AtomicBool,
@@ -80,6 +91,19 @@ struct TimedEvent {
     event: AuditEvent,
 }
 
+enum Input {
+    Events(Vec<TimedEvent>),
+    SyncFinished(Result<(), StoreError>),
+    Stop,
+}
+
+/// A sync that is running.
+struct PendingSync {
+    started_at: Instant,
+    /// How many of the unsynced lines it covers.
+    line_count: usize,
+}
+
 struct Line {
     reservation: Reservation,
     is_release: bool,
@@ -95,7 +119,12 @@ struct AuditThread {
     events: EventSender,
     metrics: Arc<Metrics>,
     unwritten_lines: Vec<Line>,
-    unsynced_byte_count: usize,
+    /// A line takes memory until it is durable.
+    unsynced_lines: Vec<Reservation>,
+    needs_sync: bool,
+    pending_sync: Option<PendingSync>,
+    sync_sender: Sender<SyncRequest>,
+    unsigned_byte_count: usize,
     last_checkpoint: Instant,
     growth_rate: GrowthRate,
 }
@@ -116,6 +145,8 @@ impl AuditWriter {
             Arc::clone(&health),
             Arc::clone(&metrics),
         )?;
+        let (sender, receiver) = mpsc::channel();
+        let sync_sender = start_sync_thread(Arc::clone(&health), events.clone(), sender.clone())?;
         let thread = AuditThread {
             directory: config.get_audit_directory(),
             options: config.audit.get_options(),
@@ -125,11 +156,14 @@ impl AuditWriter {
             events,
             metrics,
             unwritten_lines: Vec::new(),
-            unsynced_byte_count: 0,
+            unsynced_lines: Vec::new(),
+            needs_sync: false,
+            pending_sync: None,
+            sync_sender,
+            unsigned_byte_count: 0,
             last_checkpoint: Instant::now(),
             growth_rate: GrowthRate::default(),
         };
-        let (sender, receiver) = mpsc::channel();
         let _thread = JoinGuard::spawn_thread("audit", move || thread.run_loop(&receiver))?;
         Ok(Self {
             unsubmitted_events: Vec::new(),
@@ -153,19 +187,20 @@ impl AuditWriter {
     /// Makes the thread write the queued events.
     pub fn submit_events(&mut self) {
         if !self.unsubmitted_events.is_empty() {
-            let result = self.sender.send(std::mem::take(&mut self.unsubmitted_events));
-            assert!(result.is_ok(), "the audit thread runs until its sender is dropped");
+            let result =
+                self.sender.send(Input::Events(std::mem::take(&mut self.unsubmitted_events)));
+            assert!(result.is_ok(), "the audit thread runs until the writer is dropped");
         }
     }
 
-    /// Counts the admitted events for which [`AuditEvent::is_release`] holds.
-    pub fn count_recorded_releases(&self) -> u64 {
-        self.recorded_release_count
-    }
-
-    /// Counts those of them that the file has. Each increase sends [`Event::ReleasesLogged`].
-    pub fn count_written_releases(&self) -> u64 {
-        self.health.0.written_release_count.load(Relaxed)
+    /// Counts the admitted events for which [`AuditEvent::is_release`] holds. Each write and each
+    /// sync of some sends [`Event::ReleasesLogged`].
+    pub fn count_releases(&self) -> ReleaseCounts {
+        ReleaseCounts {
+            recorded: self.recorded_release_count,
+            written: self.health.0.written_release_count.load(Relaxed),
+            durable: self.health.0.durable_release_count.load(Relaxed),
+        }
     }
 
     /// Makes the thread write and sync within a second, so that an idle log finds a faulty volume.
@@ -200,6 +235,7 @@ impl AsRef<[u8]> for Line {
 impl Drop for AuditWriter {
     fn drop(&mut self) {
         self.submit_events();
+        drop(self.sender.send(Input::Stop));
     }
 }
 
@@ -213,25 +249,40 @@ impl Drop for HealthGuard {
 }
 
 impl AuditThread {
-    fn run_loop(mut self, receiver: &Receiver<Vec<TimedEvent>>) {
-        let (mut timeout, mut has_failed) = (Duration::ZERO, false);
+    fn run_loop(mut self, receiver: &Receiver<Input>) {
+        let (mut timeout, mut has_failed, mut is_stopping) = (Duration::ZERO, false, false);
         loop {
-            let first_batch = receiver.recv_timeout(timeout);
-            let is_final = matches!(first_batch, Err(RecvTimeoutError::Disconnected));
-            let since = first_batch.as_ref().map_or(Instant::now(), |batch| batch[0].queued_at);
-            self.set_pending_since(Some(since));
-            if let Ok(first_batch) = first_batch {
-                if has_failed {
-                    thread::sleep(RETRY_DELAY);
-                }
-                let events = first_batch.into_iter().chain(receiver.try_iter().flatten());
-                self.unwritten_lines.extend(events.map(|timed| Line {
-                    reservation: Reservation::from_event(&timed.event),
-                    is_release: timed.event.is_release(),
-                    bytes: encode_event(&timed),
-                }));
+            let first_input = receiver.recv_timeout(timeout).ok();
+            self.set_pending_since(Some(match &first_input {
+                Some(Input::Events(batch)) => batch[0].queued_at,
+                _ => Instant::now(),
+            }));
+            if has_failed && first_input.is_some() {
+                thread::sleep(RETRY_DELAY);
             }
-            let result = self.write_lines(is_final || has_failed || self.log.is_none());
+            let mut sync_result = Ok(());
+            for input in first_input.into_iter().chain(receiver.try_iter()) {
+                match input {
+                    Input::Events(batch) => {
+                        self.unwritten_lines.extend(batch.iter().map(|timed| Line {
+                            reservation: Reservation::from_event(&timed.event),
+                            is_release: timed.event.is_release(),
+                            bytes: encode_event(timed),
+                        }))
+                    }
+                    Input::SyncFinished(result) => {
+                        self.finish_sync(result.is_ok());
+                        sync_result = result;
+                    }
+                    Input::Stop => is_stopping = true,
+                }
+            }
+            let is_final = is_stopping && self.pending_sync.is_none();
+            let needs_checkpoint =
+                is_final || has_failed || sync_result.is_err() || self.log.is_none();
+            let write_result = self.write_lines(needs_checkpoint);
+            // After a failed write, the sync still finishes a rotation, whose retention frees space.
+            let result = sync_result.and(write_result).and(self.start_sync());
             match (&result, has_failed) {
                 (Err(error), false) => {
                     tracing::error!(%error, "the audit log failed")
@@ -256,9 +307,19 @@ impl AuditThread {
         }
     }
 
+    fn finish_sync(&mut self, has_succeeded: bool) {
+        let (log, sync) =
+            self.log.as_mut().zip(self.pending_sync.take()).expect("a sync was started");
+        log.finish_sync(has_succeeded);
+        if has_succeeded {
+            self.unsynced_lines
+                .drain(..sync.line_count)
+                .for_each(|line| self.health.backlog.release_event(line));
+        }
+    }
+
     fn set_pending_since(&self, since: Option<Instant>) {
-        let is_syncing = self.log.as_ref().is_some_and(AuditLog::is_syncing);
-        let sync_start = is_syncing.then_some(self.last_checkpoint);
+        let sync_start = self.pending_sync.as_ref().map(|sync| sync.started_at);
         *self.health.pending_since.lock() = since.into_iter().chain(sync_start).min();
     }
 
@@ -296,10 +357,11 @@ impl AuditThread {
         if release_count > 0 {
             self.health.written_release_count.fetch_add(release_count as u64, Relaxed);
             self.events.send_event(Event::ReleasesLogged);
+            self.needs_sync = true;
         }
-        written_lines.iter().for_each(|line| self.health.backlog.release_event(line.reservation));
+        self.unsynced_lines.extend(written_lines.iter().map(|line| line.reservation));
         let byte_count = written_lines.iter().map(|line| line.bytes.len()).sum::<usize>();
-        self.unsynced_byte_count += byte_count;
+        self.unsigned_byte_count += byte_count;
         self.growth_rate.add_events(written_lines.len(), byte_count);
 
         let dropped_count = self.health.backlog.dropped_count.load(Relaxed);
@@ -310,15 +372,40 @@ impl AuditThread {
         }
         if self.health.needs_probe.swap(false, Relaxed) {
             log.write_probe()?;
+            self.needs_sync = true;
         }
-        log.poll_sync()?;
-        let is_due = self.unsynced_byte_count >= CHECKPOINT_BYTES
-            || self.last_checkpoint.elapsed() >= CHECKPOINT_INTERVAL;
-        if needs_checkpoint || (is_due && !log.is_syncing()) {
-            if needs_checkpoint { log.write_checkpoint() } else { log.start_checkpoint() }?;
-            (self.unsynced_byte_count, self.last_checkpoint) = (0, Instant::now());
+        if needs_checkpoint
+            || self.unsigned_byte_count >= CHECKPOINT_BYTES
+            || self.last_checkpoint.elapsed() >= CHECKPOINT_INTERVAL
+        {
+            log.append_checkpoint()?;
+            (self.unsigned_byte_count, self.last_checkpoint) = (0, Instant::now());
+            self.needs_sync = true;
+        }
+        if needs_checkpoint && self.pending_sync.is_none() {
+            self.needs_sync = false;
+            log.write_checkpoint()?;
+            let release_count = self.health.written_release_count.load(Relaxed);
+            report_durable_releases(&self.health, &self.events, release_count);
+            self.unsynced_lines.drain(..).for_each(|line| self.health.backlog.release_event(line));
         }
         log.check_writable()
+    }
+
+    /// Starts one sync for all lines that have been written during the previous one.
+    fn start_sync(&mut self) -> Result<(), StoreError> {
+        if let Some(log) = &mut self.log
+            && self.pending_sync.is_none()
+            && (self.needs_sync || log.is_rotating())
+        {
+            let release_count = self.health.written_release_count.load(Relaxed);
+            let result = self.sync_sender.send((log.start_sync()?, release_count));
+            assert!(result.is_ok(), "the sync thread runs until its sender is dropped");
+            let line_count = self.unsynced_lines.len();
+            self.pending_sync = Some(PendingSync { started_at: Instant::now(), line_count });
+            self.needs_sync = false;
+        }
+        Ok(())
     }
 }
 
