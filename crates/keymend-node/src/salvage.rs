@@ -66,6 +66,7 @@ pub fn salvage_shares(
     let mut entries: BTreeMap<_, _> = entries.into_iter().collect();
     let (mut source_keys, mut salvaged_keys) = (BTreeSet::new(), BTreeSet::new());
     let (mut report, mut replaces_shares) = (SalvageReport::default(), false);
+    let mut settled_keys = BTreeSet::new();
     for file in source_files {
         let Ok(file) = file.map_err(|error| report.file_errors.push(error.to_string())) else {
             continue;
@@ -89,10 +90,13 @@ pub fn salvage_shares(
                     }
                     let source_entry = KeyEntry { versions, successor: None };
                     let held_versions = entry.versions.clone();
+                    // The newest version among the files of the source replaces that of the node.
+                    let is_first_settled =
+                        source_entry.get_settled().is_some() && settled_keys.insert(key_id);
                     let settled = entry.get_settled().zip(source_entry.get_settled());
                     if settled.is_some_and(|(held, salvaged)| held.id != salvaged.id) {
                         report.conflicting_keys.insert(key_id);
-                        if replaceable_keys.contains(&key_id) {
+                        if replaceable_keys.contains(&key_id) && is_first_settled {
                             entry.versions.clear();
                         }
                     }

@@ -141,9 +141,11 @@ impl NodeView<'_> {
             return true;
         }
         // A key that no peer lists has no task either, so the state alone proves nothing.
-        let state = self.reconciler.get_key_state(self.context, key_id);
-        self.get_key_presence(key_id) == KeyPresence::Present
-            && matches!(state, KeyState::Recovered | KeyState::Moved)
+        match self.reconciler.get_key_state(self.context, key_id) {
+            KeyState::Recovered => self.reconciler.has_damaged_key_quorum(self.context, key_id),
+            KeyState::Moved => self.get_key_presence(key_id) == KeyPresence::Present,
+            _ => false,
+        }
     }
 
     fn list_waits(&self) -> Vec<Wait> {

@@ -1,17 +1,27 @@
-//! D1: the damaged records of keys that no peer lists, because they have moved to other holders.
+//! D1: the evidence that a key no longer needs the records that the store retains of it.
+
+use keymend_crypto::THRESHOLD;
 
 use super::Reconciler;
 use super::queue::Source;
+use crate::api::KeyState;
 use crate::key::KeyEntry;
 use crate::{Context, KeyId};
 
 impl Reconciler {
-    /// Asks the holders in the newest layout whether `key_id` has moved to them from this node.
+    /// Asks the holders whether the version of `key_id` that this node holds has 3 shares, or
+    /// whether the key has moved to them from this node.
     pub(crate) fn check_damaged_key(&mut self, context: &mut Context, key_id: KeyId) {
-        if is_placed_elsewhere(context, &key_id)
-            && context.keys.get_latest(&key_id).is_none()
-            && !self.moved_damaged_keys.contains(&key_id)
-        {
+        let needs_query = match context.keys.get_latest(&key_id) {
+            None => {
+                is_placed_elsewhere(context, &key_id) && !self.moved_damaged_keys.contains(&key_id)
+            }
+            Some(_) => {
+                self.get_key_state(context, &key_id) == KeyState::Recovered
+                    && !self.has_damaged_key_quorum(context, &key_id)
+            }
+        };
+        if needs_query {
             if self.open_task(context, key_id, Source::Local) {
                 self.defer_task(context, key_id);
             }
@@ -19,13 +29,28 @@ impl Reconciler {
         }
     }
 
-    /// Remembers the forwarding record in `entry`, which lasts only while an old layout is active.
-    pub(super) fn note_moved_damage(&mut self, key_id: KeyId, entry: &KeyEntry) {
-        if entry.successor.is_some()
-            && self.tasks.get(&key_id).is_some_and(|task| task.has_damaged_record)
-        {
+    /// Remembers what a round has shown. The forwarding record in `entry` lasts only while an old
+    /// layout is active.
+    pub(super) fn note_damage_evidence(&mut self, key_id: KeyId, entry: &KeyEntry) {
+        let Some(task) = self.tasks.get(&key_id).filter(|task| task.has_damaged_record) else {
+            return;
+        };
+        if entry.successor.is_some() {
             self.moved_damaged_keys.insert(key_id);
         }
+        if let Some(held) = entry.get_settled()
+            && let Some(certified) = held.to_certified()
+            && task.count_shares(held.id, &certified, entry) >= THRESHOLD
+        {
+            self.damaged_key_quorums.insert(key_id, held.id);
+        }
+    }
+
+    /// V1: returns whether [`Self::check_damaged_key`] has found 3 shares of the held, settled version.
+    /// A key is also `recovered` if all other holders that answer are blank.
+    pub(crate) fn has_damaged_key_quorum(&self, context: &Context, key_id: &KeyId) -> bool {
+        let held = context.keys.get_entry(key_id).and_then(|entry| entry.get_settled());
+        held.is_some_and(|held| self.damaged_key_quorums.get(key_id) == Some(&held.id))
     }
 
     /// Returns whether [`Self::check_damaged_key`] has found that `key_id` has moved away.

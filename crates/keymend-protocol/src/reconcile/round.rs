@@ -200,7 +200,7 @@ impl Reconciler {
         block_reason: Option<BlockReason>,
     ) {
         let entry = context.keys.get_entry(&key_id).cloned().unwrap_or_default();
-        self.note_moved_damage(key_id, &entry);
+        self.note_damage_evidence(key_id, &entry);
         let Some(task) = self.tasks.get(&key_id) else { return };
         let lacks_quorum = |(version, known): (&VersionId, &CertifiedRecord)| {
             task.find_silent_holder(known, context.id).is_none()

@@ -1,9 +1,17 @@
 //! D1: the keys whose damaged records a store may erase.
 
 use keymend_protocol::cluster::KeyStatus;
+use keymend_protocol::{KeyId, NodeId};
 use keymend_sim::Cluster;
 
 use crate::support::*;
+
+/// Asks as the store of `node_id` does.
+fn query_damage(cluster: &mut Cluster, node_id: NodeId, key_id: KeyId) -> bool {
+    cluster.with_node(node_id, |node| node.check_damaged_key(key_id));
+    cluster.run_for(SECOND);
+    cluster.get_node(node_id).can_erase_damage(&key_id)
+}
 
 #[test]
 fn damage_is_erasable_only_while_its_key_is_recovered_or_destroyed() {
@@ -14,7 +22,7 @@ fn damage_is_erasable_only_while_its_key_is_recovered_or_destroyed() {
         holders.iter().for_each(|holder| cluster.restart_node(*holder));
         assert!(!cluster.get_node(holders[4]).can_erase_damage(&key_id));
         cluster.run_for(5 * SECOND);
-        let actual = holders.map(|holder| cluster.get_node(holder).can_erase_damage(&key_id));
+        let actual = holders.map(|holder| query_damage(&mut cluster, holder, key_id));
         assert_eq!(actual[..damaged_count], vec![damaged_count == 1; damaged_count]);
 
         cluster.set_key_status(key_id, KeyStatus::PendingDestruction { not_before_ms: 0 });
@@ -34,12 +42,24 @@ fn older_share_does_not_make_damage_erasable() {
     holders[..3].iter().for_each(|holder| cluster.crash_node(*holder));
     cluster.restore_disk(holders[0], &backup);
     cluster.run_for(5 * SECOND);
-    assert!(!cluster.get_node(holders[0]).can_erase_damage(&key_id));
+    assert!(!query_damage(&mut cluster, holders[0], key_id));
 
     cluster.restart_node(holders[1]);
-    cluster.wait_until("the key is recovered", |cluster| {
-        cluster.get_node(holders[0]).can_erase_damage(&key_id)
-    });
+    cluster.run_for(5 * SECOND);
+    assert!(query_damage(&mut cluster, holders[0], key_id));
+}
+
+/// V1: the retained record can be one of the 3 shares of another version that a salvage will join.
+#[test]
+fn version_without_three_shares_does_not_make_damage_erasable() {
+    for blank_count in [2, 3, 4] {
+        let (mut cluster, _, key_id, holders) = start_with_key(5);
+        holders.iter().for_each(|holder| cluster.crash_node(*holder));
+        holders[..blank_count].iter().for_each(|holder| cluster.corrupt_entry(*holder, key_id));
+        holders.iter().for_each(|holder| cluster.restart_node(*holder));
+        cluster.run_for(5 * SECOND);
+        assert_eq!(query_damage(&mut cluster, holders[4], key_id), blank_count == 2);
+    }
 }
 
 /// V1: the damaged record may be a share of the old version, so all 5 new holders must confirm the move.

@@ -43,6 +43,14 @@ async fn share_that_a_salvage_replaced_can_be_salvaged_again() {
     assert_eq!(list_version_numbers(&workspace, &cluster, key_id), [1]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn replacement_takes_the_newest_version_in_a_directory() {
+    let workspace = Workspace::new();
+    let (cluster, key_id) = salvage_newer_version(&workspace).await;
+    workspace.run_command(&format!("{SALVAGE} node-1/data --replace {key_id}"));
+    assert_eq!(list_version_numbers(&workspace, &cluster, key_id), [2]);
+}
+
 mod known_issues {
     use super::*;
 
