@@ -237,7 +237,36 @@ pub enum Alarm {
     RecoverySetApproved { recovery_set: crate::RecoverySetId },
 }
 
+/// S6: the requests whose audit events share a quota.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum AuditAccount {
+    /// The signatures and exports of one client.
+    Client(PublicKey),
+    /// All creations, imports and refreshes, whose events name no client.
+    Dealings,
+}
+
+impl fmt::Display for AuditAccount {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Client(key) => write!(formatter, "client {}", const_hex::encode(key.0)),
+            Self::Dealings => formatter.write_str("creations and refreshes"),
+        }
+    }
+}
+
 impl AuditEvent {
+    /// Returns the account of an event that clients can cause without a bound.
+    pub fn get_account(&self) -> Option<AuditAccount> {
+        match self {
+            Self::Signed { client, .. } | Self::Exported { client, .. } => {
+                Some(AuditAccount::Client(*client))
+            }
+            Self::Dealt { .. } | Self::VersionSettled { .. } => Some(AuditAccount::Dealings),
+            _ => None,
+        }
+    }
+
     /// Returns whether this records an output for which [`Action::is_release`] holds.
     pub fn is_release(&self) -> bool {
         matches!(self, Self::Signed { .. } | Self::Exported { .. })

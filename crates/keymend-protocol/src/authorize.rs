@@ -15,7 +15,7 @@ use crate::key::{CertificateCheck, CertifiedRecord, KeyRecord, RecordError};
 use crate::policy::{check_key_policies, find_active_client};
 use crate::signature_cache::{SignatureCache, SignedMessage};
 use crate::transfer::MAX_DEALER_COUNT;
-use crate::{AuditEvent, ClusterId, Context, Namespace};
+use crate::{AuditAccount, AuditEvent, ClusterId, Context, Namespace};
 
 /// Exceeds the incarnations of two cells and the active clients.
 const MAX_PREPARED_KEYS: usize = 256;
@@ -222,7 +222,29 @@ impl Context {
                 format!("node_id {} cannot write its audit log", self.id),
             ));
         }
+        self.check_audit_quota(request.authorization.client, permission)?;
         Ok(check)
+    }
+
+    /// S6
+    fn check_audit_quota(
+        &self,
+        client: PublicKey,
+        permission: Permission,
+    ) -> Result<(), RequestError> {
+        let account = match permission {
+            Permission::Read | Permission::Inspect => return Ok(()),
+            Permission::Create | Permission::Refresh => AuditAccount::Dealings,
+            _ => AuditAccount::Client(client),
+        };
+        if self.exhausted_audit_accounts.contains(&account) {
+            let message = format!(
+                "the recent audit events of {account} take more space than node_id {} has left; archive its log or enlarge the volume",
+                self.id
+            );
+            return Err(RequestError::new(ErrorCode::Unavailable, message));
+        }
+        Ok(())
     }
 
     /// T9: repeats the checks of a signing request that a change or the clock can fail after its admission.

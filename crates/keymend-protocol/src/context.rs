@@ -49,6 +49,7 @@ pub(crate) struct Context {
     pub(crate) rng: ChaCha12Rng,
     pub(crate) entropy: EntropySource,
     pub(crate) is_audit_available: bool,
+    pub(crate) exhausted_audit_accounts: std::collections::BTreeSet<crate::AuditAccount>,
     /// R8: whether this replacement has ever heard all cell peers and repaired all its keys.
     pub(crate) has_complete_inventory: bool,
     pub(crate) alarm_count: u64,
@@ -98,6 +99,7 @@ impl Context {
             time,
             started_at: time.monotonic,
             is_audit_available: true,
+            exhausted_audit_accounts: Default::default(),
             has_complete_inventory: false,
             alarm_count: 0,
             last_alarm_at: None,

@@ -45,7 +45,8 @@ mod time;
 pub mod transfer;
 
 pub use action::{
-    Action, Alarm, AuditEvent, Completion, Job, LinkId, Priority, RequestHandle, WriteId,
+    Action, Alarm, AuditAccount, AuditEvent, Completion, Job, LinkId, Priority, RequestHandle,
+    WriteId,
 };
 pub use client_verifier::{ClientRequest, ClientVerifier};
 pub(crate) use context::Context;

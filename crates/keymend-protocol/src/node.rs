@@ -214,6 +214,11 @@ impl Node {
         self.context.actions.pop_front()
     }
 
+    /// S6: the node refuses the requests of `accounts`, which leaves the audit volume to the others.
+    pub fn set_exhausted_audit_accounts(&mut self, accounts: BTreeSet<crate::AuditAccount>) {
+        self.context.exhausted_audit_accounts = accounts;
+    }
+
     /// While the audit log cannot be written, the node neither signs nor deals. It still repairs.
     pub fn set_audit_available(&mut self, is_available: bool) {
         if std::mem::replace(&mut self.context.is_audit_available, is_available) != is_available {

@@ -1,8 +1,9 @@
 //! The inputs of the event loop.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-use keymend_protocol::{Completion, KeyId, LinkId, NodeId, Priority, WriteId};
+use keymend_protocol::{AuditAccount, Completion, KeyId, LinkId, NodeId, Priority, WriteId};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
 use crate::handle::Command;
@@ -36,6 +37,8 @@ pub(crate) enum Event {
     FileChanged(PathBuf),
     /// Further audit events that outputs wait for are durable.
     ReleasesLogged,
+    /// These accounts, and no others, have used their part of the audit volume (S6).
+    AuditAccountsExhausted(BTreeSet<AuditAccount>),
     Stop,
 }
 

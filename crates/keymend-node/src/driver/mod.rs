@@ -226,6 +226,9 @@ impl Driver {
             }
             Event::FileChanged(path) => self.node.report_changed_file(path.display().to_string()),
             Event::ReleasesLogged => {}
+            Event::AuditAccountsExhausted(accounts) => {
+                self.node.set_exhausted_audit_accounts(accounts)
+            }
             Event::Stop => self.is_stopping = true,
         }
     }

@@ -222,6 +222,11 @@ impl AuditLog {
         self.unsynced_files.first().unwrap_or(&self.current_file).name.first_sequence
     }
 
+    /// Returns how many more bytes the open file takes.
+    pub fn count_bytes_until_rotation(&self) -> u64 {
+        self.options.max_file_size.saturating_sub(self.current_file.get_length())
+    }
+
     /// Returns, once, the path of a file that another process changed and this log wrote again.
     pub fn take_changed_path(&mut self) -> Option<PathBuf> {
         self.changed_path.take()

@@ -174,7 +174,6 @@ async fn signature_is_synced_in_three_logs_before_the_client_has_it() {
 
 /// The reserve forbids a rotation, so each volume has space for one file.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "cannot write its audit log")]
 async fn one_client_cannot_use_the_audit_space_of_another() {
     let workspace = Workspace::new();
     let settings = format!("max_file_size = 1000000\nmin_free_bytes = {}", i64::MAX);

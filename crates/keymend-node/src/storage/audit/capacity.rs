@@ -12,7 +12,7 @@ use crate::Config;
 pub const AUDIT_WARNING_DAYS: u32 = 7;
 /// The forecast for a log that does not grow, or whose old files are deleted.
 pub(super) const MAX_REMAINING_DAYS: u32 = 9999;
-const DAY: Duration = Duration::from_secs(86_400);
+pub(super) const DAY: Duration = Duration::from_secs(86_400);
 /// A burst after the start is averaged over at least this time.
 const MIN_OBSERVATION_TIME: Duration = Duration::from_secs(600);
 /// The sequence number and the hash around an event.
@@ -24,7 +24,12 @@ const COMPRESSION_RATIO: f64 = 3.0;
 /// The load on each of 48 nodes that make 4,000 signatures per second, 60% of them with 5 signers.
 const DEFAULT_EVENTS_PER_SECOND: u32 = 350;
 
-/// The log's uncompressed growth, as an exponential average with a time constant of one day.
+/// Returns the compressed size of `event_count` events whose bodies have `byte_count` bytes in total.
+pub(super) fn estimate_stored_bytes(event_count: usize, byte_count: usize) -> f64 {
+    (byte_count + event_count * LINE_OVERHEAD_BYTES) as f64 / COMPRESSION_RATIO
+}
+
+/// The log's compressed growth, as an exponential average with a time constant of one day.
 #[derive(Default)]
 pub(super) struct GrowthRate {
     byte_count: f64,
@@ -35,7 +40,7 @@ pub(super) struct GrowthRate {
 impl GrowthRate {
     /// Adds `event_count` events whose bodies have `byte_count` bytes in total.
     pub fn add_events(&mut self, event_count: usize, byte_count: usize) {
-        self.byte_count += (byte_count + event_count * LINE_OVERHEAD_BYTES) as f64;
+        self.byte_count += estimate_stored_bytes(event_count, byte_count);
     }
 
     /// Returns the compressed growth.
@@ -46,7 +51,7 @@ impl GrowthRate {
         self.byte_count *= weight;
         self.observed_days = (self.observed_days + elapsed_days) * weight;
         let days = self.observed_days.max(MIN_OBSERVATION_TIME.div_duration_f64(DAY));
-        self.byte_count / days / COMPRESSION_RATIO
+        self.byte_count / days
     }
 }
 

@@ -6,8 +6,10 @@
 mod archive;
 mod backlog;
 mod capacity;
+mod quota;
 mod sync;
 
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -18,7 +20,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use keymend_crypto::identity::SigningKey;
-use keymend_protocol::AuditEvent;
+use keymend_protocol::{AuditAccount, AuditEvent};
 use keymend_store::StoreError;
 use keymend_store::audit::{AuditLog, AuditOptions, CheckpointSigner, count_free_bytes};
 use parking_lot::Mutex;
@@ -28,6 +30,7 @@ use self::archive::Archiver;
 use self::backlog::{BacklogCounts, Reservation};
 pub use self::capacity::{AUDIT_WARNING_DAYS, AuditCapacity};
 use self::capacity::{GrowthRate, MAX_REMAINING_DAYS, compute_remaining_days};
+use self::quota::AccountUsage;
 use self::sync::{SyncRequest, report_durable_releases, start_sync_thread};
 use super::JoinGuard;
 use crate::driver::{Event, EventSender};
@@ -75,6 +78,8 @@ struct Health {
     pending_since: Mutex<Option<Instant>>,
     /// The first sequence number of the open file.
     open_sequence: AtomicU64,
+    /// The size of the files after the archive thread's last pass, plus the lines written since.
+    log_bytes: AtomicU64,
     /// Whether `audit.archive_command` is set, succeeds and keeps up with the log.
     is_archiving: AtomicBool,
 }
@@ -107,6 +112,7 @@ struct PendingSync {
 struct Line {
     reservation: Reservation,
     is_release: bool,
+    account: Option<AuditAccount>,
     bytes: Vec<u8>,
 }
 
@@ -127,6 +133,8 @@ struct AuditThread {
     unsigned_byte_count: usize,
     last_checkpoint: Instant,
     growth_rate: GrowthRate,
+    usage: AccountUsage,
+    exhausted_accounts: BTreeSet<AuditAccount>,
 }
 
 impl AuditWriter {
@@ -163,6 +171,8 @@ impl AuditWriter {
             unsigned_byte_count: 0,
             last_checkpoint: Instant::now(),
             growth_rate: GrowthRate::default(),
+            usage: AccountUsage::new(Instant::now()),
+            exhausted_accounts: BTreeSet::new(),
         };
         let _thread = JoinGuard::spawn_thread("audit", move || thread.run_loop(&receiver))?;
         Ok(Self {
@@ -267,6 +277,7 @@ impl AuditThread {
                         self.unwritten_lines.extend(batch.iter().map(|timed| Line {
                             reservation: Reservation::from_event(&timed.event),
                             is_release: timed.event.is_release(),
+                            account: timed.event.get_account(),
                             bytes: encode_event(timed),
                         }))
                     }
@@ -335,6 +346,23 @@ impl AuditThread {
         };
         self.health.free_bytes.store(free_bytes, Relaxed);
         self.metrics.audit_remaining_days.set(remaining_days.into());
+        self.update_exhausted_accounts(usable_bytes);
+    }
+
+    fn update_exhausted_accounts(&mut self, usable_bytes: u64) {
+        // With a retention, no client can fill the volume.
+        let (Some(log), None) = (&self.log, self.options.max_file_count) else { return };
+        let remaining_bytes = usable_bytes.max(log.count_bytes_until_rotation());
+        let log_bytes = self.health.log_bytes.load(Relaxed);
+        let accounts =
+            self.usage.list_exhausted_accounts(log_bytes, remaining_bytes, Instant::now());
+        if accounts != self.exhausted_accounts {
+            for account in accounts.difference(&self.exhausted_accounts) {
+                tracing::warn!(%account, remaining_bytes, "the audit quota is exhausted");
+            }
+            self.events.send_event(Event::AuditAccountsExhausted(accounts.clone()));
+            self.exhausted_accounts = accounts;
+        }
     }
 
     /// After an error, the lines stay queued for the next call.
@@ -363,6 +391,12 @@ impl AuditThread {
         let byte_count = written_lines.iter().map(|line| line.bytes.len()).sum::<usize>();
         self.unsigned_byte_count += byte_count;
         self.growth_rate.add_events(written_lines.len(), byte_count);
+        self.health.log_bytes.fetch_add(byte_count as u64, Relaxed);
+        for line in &written_lines {
+            line.account
+                .into_iter()
+                .for_each(|account| self.usage.add_event(account, line.bytes.len()));
+        }
 
         let dropped_count = self.health.backlog.dropped_count.load(Relaxed);
         if dropped_count > 0 {

@@ -1,0 +1,72 @@
+//! S6: keeps one client from filling the audit volume, which would stop all others.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use keymend_protocol::AuditAccount;
+
+use super::capacity::{DAY, estimate_stored_bytes};
+
+const DECAY_INTERVAL: Duration = Duration::from_secs(60);
+
+/// The compressed bytes that each account has logged, decaying with a time constant of one day.
+pub(super) struct AccountUsage {
+    byte_counts: BTreeMap<AuditAccount, f64>,
+    decayed_at: Instant,
+}
+
+impl AccountUsage {
+    pub fn new(now: Instant) -> Self {
+        Self { byte_counts: BTreeMap::new(), decayed_at: now }
+    }
+
+    /// Adds an event whose body has `byte_count` bytes.
+    pub fn add_event(&mut self, account: AuditAccount, byte_count: usize) {
+        *self.byte_counts.entry(account).or_default() += estimate_stored_bytes(1, byte_count);
+    }
+
+    /// Returns the accounts that have lately used more of the volume than its `remaining_bytes`.
+    /// None uses more than the `log_bytes` of all files, which archiving reduces.
+    pub fn list_exhausted_accounts(
+        &mut self,
+        log_bytes: u64,
+        remaining_bytes: u64,
+        now: Instant,
+    ) -> BTreeSet<AuditAccount> {
+        if now >= self.decayed_at + DECAY_INTERVAL {
+            let weight = (-(now - self.decayed_at).div_duration_f64(DAY)).exp();
+            self.byte_counts.values_mut().for_each(|byte_count| *byte_count *= weight);
+            self.byte_counts.retain(|_, byte_count| *byte_count >= 1.0);
+            self.decayed_at = now;
+        }
+        if log_bytes <= remaining_bytes {
+            return BTreeSet::new();
+        }
+        let exhausted =
+            self.byte_counts.iter().filter(|(_, count)| **count > remaining_bytes as f64);
+        exhausted.map(|(account, _)| *account).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keymend_crypto::identity::PublicKey;
+
+    use super::*;
+
+    #[test]
+    fn flood_is_refused_before_a_client_that_has_logged_more_over_a_month() {
+        let [steady, flooding] = [1, 2].map(|byte| AuditAccount::Client(PublicKey([byte; 32])));
+        let (mut now, mut remaining_bytes) = (Instant::now(), 40_000_000);
+        let mut usage = AccountUsage::new(now);
+        for _ in 0..30 {
+            usage.add_event(steady, 3_000_000);
+            (now, remaining_bytes) = (now + DAY, remaining_bytes - 1_000_000);
+            assert_eq!(usage.list_exhausted_accounts(u64::MAX, remaining_bytes, now), [].into());
+        }
+        usage.add_event(flooding, 18_000_000);
+        assert_eq!(usage.list_exhausted_accounts(u64::MAX, 4_000_000, now), [flooding].into());
+        assert_eq!(usage.list_exhausted_accounts(1_000_000, 4_000_000, now), [].into());
+        assert_eq!(usage.list_exhausted_accounts(u64::MAX, 4_000_000, now + DAY), [].into());
+    }
+}
