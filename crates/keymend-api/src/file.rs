@@ -17,7 +17,7 @@ use tempfile::Builder;
 use utoipa::ToSchema;
 use zeroize::Zeroizing;
 
-use crate::locked_file::{LockedFile, wait_for_lock};
+use crate::locked_file::{LockedFile, select_version, wait_for_lock};
 use crate::{extract_pem_block, quote_path};
 
 /// The start of every private key file that keymend writes.
@@ -164,8 +164,13 @@ fn load_json<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
 }
 
 fn load_unlocked<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
-    serde_json::from_str(strip_byte_order_mark(&read_text(path)?))
+    let content = fs::read(path).map_err(|source| FileError::Read { path: path.into(), source })?;
+    parse_json(select_version(&content, |version| parse_json::<ClusterFile>(version).is_ok()))
         .map_err(|source| FileError::MalformedCluster { path: path.into(), source })
+}
+
+fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> serde_json::Result<T> {
+    serde_json::from_slice(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes))
 }
 
 /// Reads a private key: an Ed25519 seed as 64 hex digits, or PKCS #8 in PEM. Blank lines and `#` comments are ignored.

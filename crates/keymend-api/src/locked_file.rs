@@ -11,6 +11,8 @@ use crate::{FileError, WriteMode, write_file};
 /// A process can be paused while it holds the lock.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(5);
+/// JSON never contains it, and it is what a power loss leaves of an unwritten block.
+const VERSION_SEPARATOR: u8 = 0;
 
 /// Repeats `try_lock` while another process holds the lock, for at most [`LOCK_TIMEOUT`].
 pub(crate) fn wait_for_lock(try_lock: impl Fn() -> Result<(), TryLockError>) -> io::Result<()> {
@@ -45,7 +47,7 @@ impl<'a> LockedFile<'a> {
         }
     }
 
-    /// Stores `text` durably. That is atomic unless the file cannot be replaced.
+    /// Stores `text` durably. That is atomic for a reader that uses [`select_version`].
     pub(crate) fn write_json(&self, text: &str) -> Result<(), FileError> {
         let replaced = write_file(self.path, &[text.as_bytes()], WriteMode::ReplacePublic);
         replaced.or_else(|error| self.overwrite_after(error, text))
@@ -61,18 +63,29 @@ impl<'a> LockedFile<'a> {
         if is_irreplaceable && self.overwrite_text(text).is_ok() { Ok(()) } else { Err(error) }
     }
 
-    /// JSON ignores trailing spaces, so the old content stays valid if the volume is full.
+    /// Appends a copy of `text`, overwrites the start, and removes the copy. So the file has a
+    /// complete version at every instant, and the old one stays if the volume is full.
     fn overwrite_text(&self, text: &str) -> io::Result<()> {
-        let old_length = self.file.metadata()?.len() as usize;
-        let length = old_length.max(text.len());
-        for (offset, part) in [(old_length, ""), (0, text)] {
-            let mut bytes = part.as_bytes().to_vec();
-            bytes.resize(length - offset, b' ');
-            self.file.write_all_at(&bytes, offset as u64)?;
-            self.file.sync_all()?;
-        }
-        Ok(())
+        let old_length = self.file.metadata()?.len();
+        let mut copy = vec![VERSION_SEPARATOR; text.len().saturating_sub(old_length as usize) + 1];
+        copy.extend(text.as_bytes());
+        let write_durably = |bytes: &[u8], offset| {
+            self.file.write_all_at(bytes, offset).and_then(|()| self.file.sync_all())
+        };
+        write_durably(&copy, old_length).inspect_err(|_| drop(self.file.set_len(old_length)))?;
+        write_durably(text.as_bytes(), 0)?;
+        self.file.set_len(text.len() as u64)?;
+        self.file.sync_all()
     }
+}
+
+/// Returns the newest complete version in the `content` that an interrupted overwrite has left, and
+/// any other content as it is.
+pub(crate) fn select_version(content: &[u8], is_complete: impl Fn(&[u8]) -> bool) -> &[u8] {
+    let mut versions = content.rsplit(|byte| *byte == VERSION_SEPARATOR);
+    versions
+        .find(|version| version.len() < content.len() && is_complete(version))
+        .unwrap_or(content)
 }
 
 impl Drop for LockedFile<'_> {

@@ -1,15 +1,15 @@
 //! Interrupted writes of the cluster file.
 
-mod known_issues {
-    use keymend_api::ClusterFile;
+use keymend_api::ClusterFile;
 
-    use crate::approval::{build_enrollment, create_cluster};
-    use crate::support::{APPROVAL, Workspace, check_output};
+use crate::approval::{build_enrollment, create_cluster};
+use crate::support::{APPROVAL, Workspace, check_output};
 
-    /// A library for `LD_PRELOAD` that creates no file, and exits before the end of a write in place.
-    const CRASH_LIBRARY_SOURCE: &str = "
+/// A library for `LD_PRELOAD` that creates no file, and exits in the middle of write `CRASH_INDEX`.
+const CRASH_LIBRARY_SOURCE: &str = r#"
 #include <errno.h>
 #include <fcntl.h>
+#include <stdlib.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 int open64(const char *path, int flags, ...) {
@@ -17,22 +17,27 @@ int open64(const char *path, int flags, ...) {
     return syscall(SYS_openat, AT_FDCWD, path, flags);
 }
 ssize_t pwrite64(int file, const void *bytes, size_t length, off_t offset) {
-    ssize_t result = syscall(SYS_pwrite64, file, bytes, offset ? length : length - 100, offset);
-    if (offset == 0) _exit(99);
-    return result;
+    static int index;
+    if (index++ != atoi(getenv("CRASH_INDEX"))) return syscall(SYS_pwrite64, file, bytes, length, offset);
+    syscall(SYS_pwrite64, file, bytes, length - 100, offset);
+    _exit(99);
 }
-";
+"#;
 
-    #[test]
-    #[should_panic(expected = "known issue: a write in place is not atomic")]
-    fn file_that_cannot_be_replaced_survives_a_crash() {
-        let workspace = Workspace::new();
-        create_cluster(&workspace);
-        let arguments = format!("{} {APPROVAL}", build_enrollment(&workspace, "wallet"));
-        let mut command = workspace.build_command(&arguments);
-        command.env("LD_PRELOAD", workspace.compile_library(CRASH_LIBRARY_SOURCE));
-        check_output(command.output().unwrap(), 99, &arguments);
-        let result = ClusterFile::load_state(workspace.get_path("cluster.json"));
-        assert!(result.is_ok(), "known issue: a write in place is not atomic");
+#[test]
+fn file_that_cannot_be_replaced_survives_successive_crashes() {
+    let workspace = Workspace::new();
+    create_cluster(&workspace);
+    let library = workspace.compile_library(CRASH_LIBRARY_SOURCE);
+    let count_clients =
+        || ClusterFile::load_state(workspace.get_path("cluster.json")).unwrap().get_clients().len();
+    for (index, crash_index) in [0, 1, 0, 1, 1, 2].into_iter().enumerate() {
+        let expected_count = count_clients() + usize::from(crash_index > 0);
+        let enrollment = build_enrollment(&workspace, &format!("wallet-{index}"));
+        let mut command = workspace.build_command(&format!("{enrollment} {APPROVAL}"));
+        command.env("LD_PRELOAD", library).env("CRASH_INDEX", crash_index.to_string());
+        check_output(command.output().unwrap(), if crash_index < 2 { 99 } else { 0 }, &enrollment);
+        assert_eq!(count_clients(), expected_count);
     }
+    serde_json::from_str::<ClusterFile>(&workspace.read_file("cluster.json")).unwrap();
 }
