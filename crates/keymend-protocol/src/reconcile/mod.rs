@@ -112,7 +112,7 @@ pub(crate) struct Reconciler {
     /// D1: the keys with a damaged record whose move to other holders all 5 of those have confirmed.
     moved_damaged_keys: BTreeSet<KeyId>,
     /// D1: for the keys with a damaged record, the held version of which a round has shown 3 shares.
-    damaged_key_quorums: BTreeMap<KeyId, crate::key::VersionId>,
+    damaged_key_quorums: BTreeMap<KeyId, VersionId>,
     /// D1: whether the store retains damage, or has not been examined yet.
     pub(crate) may_have_damage: bool,
     /// The keys with a version that has not settled.
