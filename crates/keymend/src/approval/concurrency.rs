@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use anyhow::{Context as _, Result, ensure};
 use futures_util::future::join_all;
 use keymend_client::Error;
-use keymend_protocol::Version;
 use keymend_protocol::cluster::{Change, SignedChange};
+use keymend_protocol::{NodeId, Version};
 
 use super::fencing::{check_fencing, list_fenced_nodes};
 use super::{Session, check_against_state, check_expiry};
@@ -35,27 +35,13 @@ impl Session<'_> {
         let min_version = Some(Version::parse(ANNOUNCEMENT_VERSION)?);
         let statuses = cluster_status.statuses.iter();
         let current = statuses.filter(|(_, status)| status.version >= min_version);
-        let results =
-            join_all(current.map(|(node_id, _)| self.client.announce_fencing(*node_id, signed)))
-                .await;
-        // A node that refuses lacks the rotation to these operators, and so refuses the others too.
-        let is_failure = |result: &&Result<_, Error>| {
-            result.as_ref().is_err_and(
-                |error| !matches!(error, Error::Refused(error) if !error.code.is_retryable()),
-            )
-        };
-        let failure_count = results.iter().filter(is_failure).count();
-        ensure!(
-            2 * failure_count < cluster_status.statuses.len(),
-            Failure::Unavailable(format!(
-                "{failure_count} nodes did not take the announcement of this fencing, so a \
-                 simultaneous one could go unnoticed; repeat the command"
-            ))
-        );
+        let node_ids: Vec<_> = current.map(|(node_id, _)| *node_id).collect();
+        let announce_fencing = async |node_id| self.client.announce_fencing(node_id, signed).await;
+        let announced =
+            exchange_announcements(&node_ids, cluster_status.statuses.len(), announce_fencing)
+                .await?;
         let mut others = BTreeMap::new();
-        for other in
-            results.into_iter().flatten().flatten().filter(|other| other.body != signed.body)
-        {
+        for other in announced.into_iter().filter(|other| other.body != signed.body) {
             // A fencing that the statuses already show, or that another has replaced, is outdated.
             if !others.contains_key(&other.compute_digest())
                 && state.is_approved_fencing(&other)
@@ -77,5 +63,71 @@ impl Session<'_> {
                 format_list(digests)
             )
         })
+    }
+}
+
+/// Returns the fencings that `node_ids` report. Fails if half of `reachable_count` nodes do not answer.
+///
+/// Three majorities need no common node. So a second round follows, which reports every fencing
+/// whose first round ended before this one's.
+async fn exchange_announcements(
+    node_ids: &[NodeId],
+    reachable_count: usize,
+    announce_fencing: impl AsyncFn(NodeId) -> Result<Vec<SignedChange>, Error>,
+) -> Result<Vec<SignedChange>> {
+    // A node that refuses lacks the rotation to these operators, and so refuses the others too.
+    let is_failure = |result: &&Result<_, Error>| {
+        result.as_ref().is_err_and(
+            |error| !matches!(error, Error::Refused(error) if !error.code.is_retryable()),
+        )
+    };
+    let mut announced = Vec::new();
+    for _ in 0..2 {
+        let results = join_all(node_ids.iter().map(|node_id| announce_fencing(*node_id))).await;
+        let failure_count = results.iter().filter(is_failure).count();
+        ensure!(
+            2 * failure_count < reachable_count,
+            Failure::Unavailable(format!(
+                "{failure_count} nodes did not take the announcement of this fencing, so a \
+                 simultaneous one could go unnoticed; repeat the command"
+            ))
+        );
+        announced.extend(results.into_iter().flatten().flatten());
+    }
+    Ok(announced)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use keymend_protocol::api::{ErrorCode, RequestError};
+    use tokio::sync::watch;
+
+    use super::*;
+
+    /// Command N reaches node N first, then node N + 1 after that node's command, and never the third.
+    #[tokio::test]
+    async fn one_of_three_commands_without_a_common_node_sees_both_others() {
+        let nodes = watch::Sender::new([const { Vec::new() }; 3]);
+        let run_command = async |command_index: u32| {
+            let announce_fencing = async |NodeId(id)| {
+                if id == (command_index + 2) % 3 {
+                    return Err(Error::Refused(RequestError::new(ErrorCode::Overloaded, "")));
+                }
+                let (index, mut receiver) = (id as usize, nodes.subscribe());
+                let is_due = |nodes: &[Vec<_>; 3]| id == command_index || !nodes[index].is_empty();
+                receiver.wait_for(is_due).await.unwrap();
+                let change = SignedChange::from_body(command_index.to_string().into());
+                nodes.send_modify(|nodes| nodes[index].push(change));
+                Ok(nodes.borrow()[index].clone())
+            };
+            let announced =
+                exchange_announcements(&[0, 1, 2].map(NodeId), 3, announce_fencing).await.unwrap();
+            let digests: BTreeSet<_> = announced.iter().map(SignedChange::compute_digest).collect();
+            digests.len()
+        };
+        let seen_counts = join_all([0, 1, 2].map(&run_command)).await;
+        assert!(seen_counts.contains(&3), "{seen_counts:?}");
     }
 }

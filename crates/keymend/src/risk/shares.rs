@@ -50,12 +50,16 @@ pub async fn assess_share_risk(
     let state = client.get_cluster_state();
     let members = find_cell_members(&state, &Vec::from_iter(fenced.clone()));
     let intact = cluster_status.select_nodes(&members, |status| {
-        has_its_shares(status, &state) && status.recovery.unrecoverable == 0
+        // The state can be newer than the statuses, and then fences a node that has answered.
+        let current = state.get_current_incarnation(status.node_id);
+        status.incarnation == current.map(|(incarnation, _)| incarnation.number)
+            && has_its_shares(status, &state)
+            && status.recovery.unrecoverable == 0
     });
     let mut doubtful = &(&members - &intact) | fenced;
     // A fenced disk can have the last share of a key that none of its other holders knows.
-    let uninformed =
-        &cluster_status.select_nodes(&members, |status| has_never_heard(status, fenced)) | fenced;
+    let informed = cluster_status.select_nodes(&members, |status| knows_keys_of(status, fenced));
+    let uninformed = &(&members - &informed) | fenced;
     let may_have_last_shares = count_placeable_holders(&state, &uninformed) == HOLDER_COUNT;
     if may_have_last_shares {
         doubtful.extend(&uninformed);
@@ -111,11 +115,13 @@ fn has_its_shares(status: &NodeStatus, state: &ClusterState) -> bool {
             && count_placeable_holders(state, &unheard_peers) < THRESHOLD)
 }
 
-/// Returns whether the node is a replacement that may never have had the inventory of one of `peers`.
-fn has_never_heard(status: &NodeStatus, peers: &BTreeSet<NodeId>) -> bool {
-    status.incarnation != Some(1)
-        && !status.has_complete_inventory
-        && status.recovery.unheard_peers.iter().any(|peer| peers.contains(peer))
+/// Returns whether the node knows every key that it holds together with one of `peers`.
+fn knows_keys_of(status: &NodeStatus, peers: &BTreeSet<NodeId>) -> bool {
+    let NodeStatus { incarnation, recovery, .. } = status;
+    *incarnation == Some(1)
+        || status.has_complete_inventory
+        || (incarnation.is_some()
+            && !recovery.unheard_peers.iter().any(|peer| peers.contains(peer)))
 }
 
 fn list_possible_holders(state: &ClusterState, key_id: KeyId) -> BTreeSet<NodeId> {

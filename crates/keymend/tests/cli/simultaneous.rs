@@ -15,9 +15,18 @@ fn build_approval(workspace: &Workspace, node_ids: &[u32]) -> String {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn simultaneous_fencings_of_running_nodes_leave_three_holders() {
+    fence_simultaneously([1, 2, 3, 4]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn three_simultaneous_fencings_leave_three_holders() {
+    fence_simultaneously([1, 2, 3]).await;
+}
+
+async fn fence_simultaneously<const N: usize>(node_ids: [u32; N]) {
     let workspace = Workspace::new();
     let (_cluster, key_id) = start_populated_cluster(&workspace).await;
-    let commands = [1, 2, 3, 4].map(|node_id| {
+    let commands = node_ids.map(|node_id| {
         workspace.write_file(&format!("{node_id}.json"), workspace.read_file("cluster.json"));
         let approval = build_approval(&workspace, &[node_id]);
         workspace.build_command(&format!("{approval} --fence-running --cluster {node_id}.json"))
@@ -74,6 +83,9 @@ async fn fencing_of_the_last_original_holder_needs_the_signed_option() {
     }
     let approval = build_approval(&workspace, &[5]);
     workspace.expect_error(1, &approval, "keys that no live node knows may be lost");
+    // An unreachable node is no evidence that the key is known elsewhere.
+    cluster.kill_node(NodeId(4)).await.unwrap();
+    workspace.expect_error(1, &approval, "keys that no live node knows may be lost");
     workspace.run_command(&format!("{approval} --accept-key-loss"));
 }
 
@@ -90,7 +102,29 @@ async fn node_that_was_down_during_four_complete_recoveries_needs_no_option() {
     workspace.run_command(&build_approval(&workspace, &[5]));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn node_that_was_down_during_any_number_of_recoveries_needs_no_client_key() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(6).await;
+    workspace.run_command("key create --scheme ed25519 --count 20");
+    workspace.run_command("cluster status --wait 5m");
+    cluster.kill_node(NodeId(6)).await.unwrap();
+    for node_id in 1..=5 {
+        cluster.destroy_node(NodeId(node_id)).await.unwrap();
+        cluster.replace_node(NodeId(node_id)).await.unwrap();
+        wait_until("the replacement knows all its keys", || {
+            has_status_flag(&workspace, node_id, "has_complete_inventory")
+        });
+    }
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    workspace.run_command(&format!("{} --client-key absent", build_approval(&workspace, &[6])));
+}
+
 fn has_settled_shares(workspace: &Workspace, node_id: u32) -> bool {
+    has_status_flag(workspace, node_id, "has_settled_shares")
+}
+
+fn has_status_flag(workspace: &Workspace, node_id: u32, name: &str) -> bool {
     let output = workspace.build_command(&format!("node status {node_id} --json")).output();
-    String::from_utf8_lossy(&output.unwrap().stdout).contains(r#""has_settled_shares":true"#)
+    String::from_utf8_lossy(&output.unwrap().stdout).contains(&format!(r#""{name}":true"#))
 }
