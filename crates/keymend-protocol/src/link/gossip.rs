@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 
-use super::connection::review_link;
+use super::connection::{broadcast_heartbeat, review_link};
 use super::dial::{dial_permanent_peers, select_permanent_peers};
 use super::erasure::ErasureAnswer;
 use super::input::LinkTimer;
-use super::omissions::is_omission_missing;
+use super::omissions::{PeerOmissions, is_omission_missing};
 use super::pull::Transfer;
 use super::pull::request_changes;
 use super::staging::Staging;
@@ -94,8 +94,7 @@ pub(super) struct LinkSync {
     pub(super) announced_tag: Option<u64>,
     /// T7: from the latest heartbeat.
     pub(super) erasure_answer: Option<ErasureAnswer>,
-    /// T6: the omitted changes that the other end has announced, and that this node lacked.
-    pub(super) announced_omissions: BTreeSet<ChangeDigest>,
+    pub(super) omissions: PeerOmissions,
     /// Where in this node's omitted changes the next heartbeat continues.
     pub(super) announcement_index: usize,
     /// The tag of the latest answer to a request.
@@ -120,6 +119,11 @@ struct HeldMessage {
 }
 
 impl LinkSync {
+    /// Returns whether the state of the latest frame is merged.
+    pub(super) fn is_current(&self, gossip: &Gossip) -> bool {
+        self.announced_tag.is_some_and(|tag| self.is_merged(gossip, tag))
+    }
+
     fn is_merged(&self, gossip: &Gossip, tag: u64) -> bool {
         tag == gossip.tag || self.merged_tag == Some(tag) || gossip.past_tags.contains(&tag)
     }
@@ -254,6 +258,9 @@ pub(crate) fn apply_cluster_state(context: &mut Context) {
     if context.state == NodeState::Fenced {
         return context.emit_event(Event::Fenced);
     }
+    if !omissions.is_subset(&reported) {
+        broadcast_heartbeat(context);
+    }
     dial_permanent_peers(context);
     try_start_serving(context);
     release_all_links(context);
@@ -361,7 +368,7 @@ pub(crate) fn get_startup_status(context: &Context) -> Option<StartupStatus> {
 /// T3: only an authenticated link counts, and only once all of its state is merged.
 fn count_merges(context: &Context) -> Vec<CellMerge> {
     let links = context.links.links.values().filter(|Link { sync, .. }| {
-        sync.announced_tag.is_some_and(|tag| sync.is_merged(&context.gossip, tag))
+        sync.is_current(&context.gossip) && sync.omissions.are_merged(context)
     });
     let merged_peers = links.filter_map(Link::get_sender).collect();
     startup::count_merges(&context.cluster, context.id, &merged_peers)

@@ -121,6 +121,8 @@ pub struct Heartbeat {
     pub erasure_tag: Option<u64>,
     /// T6: some of the sender's omitted changes that await a decision.
     pub omissions: Vec<ChangeDigest>,
+    /// The number of all those changes.
+    pub omission_count: usize,
 }
 
 #[derive(Default)]

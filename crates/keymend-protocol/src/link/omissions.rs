@@ -1,16 +1,16 @@
 //! T6: the spread of omitted changes to nodes that were down, restored or replaced.
 //!
 //! Retired keys can sign an omitted change at any time, so its signatures do not suffice. A node takes
-//! one only when 3 peers that can hold one key announce it. One of them is honest, so some honest node
-//! applied the change while its operators were current.
+//! one only when its [`Witnesses`] announce it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use keymend_crypto::THRESHOLD;
 
+use super::dial::keep_on_demand_link;
 use super::gossip::{apply_cluster_state, persist_cluster_state};
-use super::{HEARTBEAT_INTERVAL, Link, LinkMessage, UNRESPONSIVE_AFTER};
-use crate::cluster::{Change, Record, SignedChange, count_placeable};
+use super::{HEARTBEAT_INTERVAL, Heartbeat, Link, LinkMessage, UNRESPONSIVE_AFTER};
+use crate::cluster::{Change, Record, SignedChange, Witnesses, count_placeable};
 use crate::message::Message;
 use crate::{ChangeDigest, Context, Instant, LinkId};
 
@@ -19,7 +19,30 @@ const MAX_DIGEST_COUNT: usize = 64;
 /// S6: the most announced and unknown digests that one link remembers.
 const MAX_ANNOUNCED_COUNT: usize = 4096;
 
-/// The omitted changes that fewer than 3 peers have announced. None of them is applied.
+/// The omitted changes of the other end of a link.
+#[derive(Default)]
+pub(super) struct PeerOmissions {
+    /// Those that this node lacked, with the witnesses that the peer's copy needs once it has arrived.
+    missing: BTreeMap<ChangeDigest, Option<Witnesses>>,
+    /// Those of the latest heartbeat, until they are requested.
+    unrequested: Vec<ChangeDigest>,
+    total_count: usize,
+    /// The digests that have arrived since `total_count` changed or `missing` was cleared.
+    received_count: usize,
+}
+
+impl PeerOmissions {
+    /// T3: returns whether this node has every omitted change of the peer.
+    pub(super) fn are_merged(&self, context: &Context) -> bool {
+        self.received_count >= self.total_count && !self.has_missing_change(context)
+    }
+
+    fn has_missing_change(&self, context: &Context) -> bool {
+        self.missing.keys().any(|digest| !context.cluster.is_omission_known(digest))
+    }
+}
+
+/// The omitted changes that lack their witnesses. None of them is applied.
 #[derive(Default)]
 pub(crate) struct UnconfirmedOmissions {
     /// Whether each has a layout and the signatures of a retired quorum.
@@ -57,7 +80,7 @@ impl Context {
         let is_starting = self.get_now() - self.started_at < UNRESPONSIVE_AFTER;
         let checked = &self.gossip.unconfirmed_omissions.checked;
         let mut announced =
-            self.links.links.values().flat_map(|link| &link.sync.announced_omissions);
+            self.links.links.values().flat_map(|link| link.sync.omissions.missing.keys());
         (is_starting || !checked.is_empty())
             && announced.any(|digest| {
                 *checked.get(digest).unwrap_or(&is_starting)
@@ -77,31 +100,62 @@ pub(super) fn take_announcement(context: &mut Context, link_id: LinkId) -> Vec<C
     digests.iter().cycle().skip(start).take(count).copied().collect()
 }
 
-/// Notes the `digests` of a heartbeat on `link_id`, and requests those that have become confirmed.
-pub(super) fn handle_announcement(
-    context: &mut Context,
-    link_id: LinkId,
-    digests: &[ChangeDigest],
-) {
+/// Notes the omitted changes that `heartbeat` announces on `link_id`.
+pub(super) fn handle_announcement(context: &mut Context, link_id: LinkId, heartbeat: &Heartbeat) {
     let Some(Link { sync, is_authenticated, .. }) = context.links.links.get_mut(&link_id) else {
         return;
     };
     let is_missing = |digest: &ChangeDigest| !context.cluster.is_omission_known(digest);
-    let mut missing: Vec<_> =
-        digests.iter().take(MAX_DIGEST_COUNT).copied().filter(is_missing).collect();
-    sync.announced_omissions.retain(is_missing);
+    let (peer, digests) = (&mut sync.omissions, heartbeat.omissions.iter().take(MAX_DIGEST_COUNT));
+    peer.missing.retain(|digest, _| is_missing(digest));
     // An honest peer repeats its digests, and a link that is not authenticated yet keeps only its latest.
-    if !*is_authenticated || sync.announced_omissions.len() >= MAX_ANNOUNCED_COUNT {
-        sync.announced_omissions.clear();
+    if !*is_authenticated
+        || peer.missing.len() >= MAX_ANNOUNCED_COUNT
+        || peer.total_count != heartbeat.omission_count
+    {
+        *peer = PeerOmissions { total_count: heartbeat.omission_count, ..Default::default() };
     }
-    sync.announced_omissions.extend(&missing);
-    missing.retain(|digest| {
-        is_confirmed(context, digest)
-            || !context.gossip.unconfirmed_omissions.checked.contains_key(digest)
+    peer.received_count += digests.len();
+    peer.unrequested = digests.copied().filter(is_missing).collect();
+    for digest in &peer.unrequested {
+        peer.missing.entry(*digest).or_default();
+    }
+}
+
+/// Requests the announced changes that are unread or have their witnesses. That waits for the peer's
+/// rotations, without which the changes are not omitted here.
+pub(super) fn request_announced_changes(context: &mut Context, link_id: LinkId) {
+    let link = context.links.links.get_mut(&link_id);
+    let Some(link) =
+        link.filter(|link| link.is_authenticated && link.sync.is_current(&context.gossip))
+    else {
+        return;
+    };
+    let mut digests = std::mem::take(&mut link.sync.omissions.unrequested);
+    let missing = &context.links.links[&link_id].sync.omissions.missing;
+    digests.retain(|digest| {
+        !context.cluster.is_omission_known(digest)
+            && (missing[digest].is_none_or(|witnesses| is_confirmed(context, digest, witnesses))
+                || !context.gossip.unconfirmed_omissions.checked.contains_key(digest))
     });
-    if !missing.is_empty() {
-        context.send_on_link(link_id, Message::Link(LinkMessage::OmissionRequest(missing)));
+    if !digests.is_empty() {
+        context.send_on_link(link_id, Message::Link(LinkMessage::OmissionRequest(digests)));
     }
+}
+
+/// Links to the cells of each peer whose omitted change lacks witnesses here. Otherwise a node hears
+/// only one member of another cell.
+pub(super) fn dial_witnesses(context: &mut Context) {
+    let links = context.links.links.values();
+    let announcers = links.filter(|link| link.sync.omissions.has_missing_change(context));
+    let cells = announcers.filter_map(Link::get_sender).flat_map(|peer| {
+        context.cluster.get_active_layouts().filter_map(move |layout| layout.find_cell(peer))
+    });
+    let node_ids: BTreeSet<_> = (cells.flat_map(|cell| &cell.members).map(|member| member.node_id))
+        .filter(|node_id| *node_id != context.id && !context.links.is_permanent(*node_id))
+        .filter(|node_id| !context.cluster.is_removed(*node_id))
+        .collect();
+    node_ids.into_iter().for_each(|node_id| keep_on_demand_link(context, node_id));
 }
 
 /// Sends one page of the omitted changes `digests`. The next heartbeat causes a request for the rest.
@@ -131,8 +185,15 @@ pub(super) fn handle_changes(
         return;
     }
     changes.truncate(MAX_DIGEST_COUNT);
-    let (changes, unconfirmed): (Vec<_>, Vec<_>) =
-        changes.into_iter().partition(|change| is_confirmed(context, &change.compute_digest()));
+    let (changes, unconfirmed): (Vec<_>, Vec<_>) = changes.into_iter().partition(|change| {
+        let digest = change.compute_digest();
+        let link = context.links.links.get_mut(&link_id);
+        let Some(entry) = link.and_then(|link| link.sync.omissions.missing.get_mut(&digest)) else {
+            return false;
+        };
+        let witnesses = *entry.insert(context.cluster.select_witnesses(change));
+        is_confirmed(context, &digest, witnesses)
+    });
     check_unconfirmed_changes(context, unconfirmed);
     if context.cluster.add_omissions(&changes) {
         persist_cluster_state(context);
@@ -142,20 +203,27 @@ pub(super) fn handle_changes(
 
 /// T3: returns whether this node knows of an omitted change that it still lacks, and so must not start to serve.
 pub(super) fn is_omission_missing(context: &Context) -> bool {
-    let announced = context.links.links.values().flat_map(|link| &link.sync.announced_omissions);
-    announced.collect::<BTreeSet<_>>().into_iter().any(|digest| is_confirmed(context, digest))
+    let announced =
+        context.links.links.values().flat_map(|link| link.sync.omissions.missing.keys());
+    let mut digests = announced.collect::<BTreeSet<_>>().into_iter();
+    digests.any(|digest| is_confirmed(context, digest, Witnesses::ThreeHolders))
 }
 
-/// Returns whether this node lacks the omission `digest`, and 3 possible holders of a key announce it.
-fn is_confirmed(context: &Context, digest: &ChangeDigest) -> bool {
+/// Returns whether this node lacks the omission `digest`, and its `witnesses` announce it.
+fn is_confirmed(context: &Context, digest: &ChangeDigest, witnesses: Witnesses) -> bool {
     let links = context.links.links.values();
-    let announcers = links.filter(|link| link.sync.announced_omissions.contains(digest));
+    let announcers = links.filter(|link| link.sync.omissions.missing.contains_key(digest));
     let peers: BTreeSet<_> = announcers.filter_map(Link::get_sender).collect();
     let layouts = context.cluster.get_active_layouts();
-    peers.len() >= THRESHOLD
-        && !context.cluster.is_omission_known(digest)
-        && layouts.flat_map(|placement| &placement.get_layout().cells).any(|cell| {
-            let members = cell.members.iter().filter(|member| peers.contains(&member.node_id));
-            count_placeable(members.map(|member| member.zone.as_str())) >= THRESHOLD
-        })
+    let mut cells = layouts.flat_map(|placement| &placement.get_layout().cells);
+    !context.cluster.is_omission_known(digest)
+        && match witnesses {
+            Witnesses::OneNode => !peers.is_empty(),
+            _ if peers.len() < THRESHOLD => false,
+            Witnesses::ThreeNodes => true,
+            Witnesses::ThreeHolders => cells.any(|cell| {
+                let members = cell.members.iter().filter(|member| peers.contains(&member.node_id));
+                count_placeable(members.map(|member| member.zone.as_str())) >= THRESHOLD
+            }),
+        }
 }

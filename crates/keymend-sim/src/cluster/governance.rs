@@ -77,7 +77,13 @@ impl Cluster {
 
     /// Returns a rotation to 3 new operators. It omits every change that is signed after this call.
     pub fn propose_rotation(&mut self) -> RotationProposal {
-        let keys = [(); 3].map(|()| SigningKey::generate(&mut self.rng));
+        self.propose_partial_rotation(0)
+    }
+
+    /// Like [`Self::propose_rotation`], but keeps the first `kept_count` operators.
+    pub fn propose_partial_rotation(&mut self, kept_count: usize) -> RotationProposal {
+        let mut keys = [(); 3].map(|()| SigningKey::generate(&mut self.rng));
+        keys[..kept_count].clone_from_slice(&self.operators.keys[..kept_count]);
         let rotation = self.operators.state.propose_rotation(create_operator_set(&keys));
         let signers = self.operators.keys[..APPROVAL_COUNT].iter().chain(&keys[..APPROVAL_COUNT]);
         let change = self.operators.state.sign_change(&rotation, signers, self.get_unix_ms());

@@ -18,7 +18,7 @@ fn list_all_shares(cluster: &Cluster, key_id: KeyId) -> Vec<Vec<[u8; 32]>> {
     cluster.list_nodes().into_iter().map(|node_id| list_shares(cluster, node_id, key_id)).collect()
 }
 
-fn revoke_client(cluster: &mut Cluster) -> SignedChange {
+pub fn revoke_client(cluster: &mut Cluster) -> SignedChange {
     let client = cluster.get_client_key().get_public_key();
     let record = cluster.get_cluster_state().propose_client(client, "client".into(), Vec::new());
     cluster.sign_records(vec![record])

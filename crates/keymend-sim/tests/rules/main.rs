@@ -23,6 +23,7 @@ mod lying_peers;
 mod mixed_backups;
 mod moves;
 mod names;
+mod omission_spread;
 mod omissions;
 mod peer_access;
 mod proposals;

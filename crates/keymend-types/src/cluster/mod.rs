@@ -17,6 +17,7 @@ mod state;
 mod subject;
 mod submission;
 mod view;
+mod witnesses;
 
 pub use body::{ChangeHeader, MinVersions};
 pub use chain::OperatorChain;
@@ -36,3 +37,4 @@ pub use record::{
     OperatorName, Permission, Record, StateConfirmation,
 };
 pub use state::{ClusterState, MergeOutcome};
+pub use witnesses::Witnesses;

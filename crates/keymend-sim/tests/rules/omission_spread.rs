@@ -1,0 +1,141 @@
+//! T6: from which peers a node takes a change that a rotation has omitted.
+
+use keymend_crypto::Scheme;
+use keymend_protocol::NodeId;
+use keymend_protocol::api::{ErrorCode, NodeState};
+use keymend_protocol::cluster::{Freeze, FreezeTarget, SignedChange};
+use keymend_protocol::link::LinkMessage;
+use keymend_protocol::message::Message;
+use keymend_sim::{Cluster, ClusterOptions};
+
+use crate::governance::revoke_client;
+use crate::support::*;
+
+/// Stops all nodes but `informed`, gives those the changes of `sign_changes`, and then a rotation that
+/// omits them and keeps `kept_count` operators. Returns the stopped nodes.
+fn omit_changes(
+    cluster: &mut Cluster,
+    informed: &[u32],
+    kept_count: usize,
+    sign_changes: impl FnOnce(&mut Cluster) -> Vec<SignedChange>,
+) -> Vec<NodeId> {
+    let (rotation, mut stopped) =
+        (cluster.propose_partial_rotation(kept_count), cluster.list_nodes());
+    stopped.retain(|node_id| !informed.contains(&node_id.0));
+    stopped.iter().for_each(|node_id| cluster.crash_node(*node_id));
+    let changes = sign_changes(cluster);
+    cluster.submit_changes(NodeId(informed[0]), &changes);
+    cluster.run_for(5 * SECOND);
+    cluster.publish_rotation(rotation);
+    stopped
+}
+
+/// Returns the nodes that lack an omitted revocation some time after they have returned.
+fn list_uninformed_nodes(
+    options: ClusterOptions,
+    informed: &[u32],
+    kept_count: usize,
+) -> Vec<NodeId> {
+    let mut cluster = Cluster::start(options);
+    let key = cluster.create_key(Scheme::Ed25519);
+    let stopped =
+        omit_changes(&mut cluster, informed, kept_count, |cluster| vec![revoke_client(cluster)]);
+    stopped.iter().for_each(|node_id| cluster.restart_node(*node_id));
+    cluster.run_for(5 * SECOND);
+    let is_uninformed = |node_id: &NodeId| {
+        get_error_code(cluster.sign_with_key(*node_id, &key)) != Some(ErrorCode::Unauthenticated)
+            || cluster.get_node(*node_id).get_status().omitted_changes.is_empty()
+    };
+    stopped.into_iter().filter(is_uninformed).collect()
+}
+
+fn sign_freezes(cluster: &Cluster, operator_index: usize, count: u64) -> Vec<SignedChange> {
+    let key = &cluster.get_operator_keys()[operator_index];
+    let sign_freeze = |frozen_at_ms| {
+        let (target, operator) = (FreezeTarget::Backup, key.get_public_key());
+        let freeze = Freeze { target, operator, frozen_at_ms, reason: String::new() };
+        let mut signed = cluster.get_cluster_state().create_freeze(freeze);
+        signed.add_approval(key);
+        signed
+    };
+    (0..count).map(sign_freeze).collect()
+}
+
+#[test]
+fn omitted_revocation_reaches_a_cell_that_was_down() {
+    let options = ClusterOptions { node_count: 15, cell_count: 3, ..Default::default() };
+    assert_eq!(list_uninformed_nodes(options, &[1, 2, 3, 4, 5], 0), []);
+}
+
+#[test]
+fn omitted_revocation_spreads_from_one_zone() {
+    let options = ClusterOptions { node_count: 9, ..Default::default() };
+    assert_eq!(list_uninformed_nodes(options, &[1, 4, 7], 0), []);
+}
+
+#[test]
+fn omitted_revocation_spreads_from_one_node_if_a_current_operator_approved_it() {
+    assert_eq!(list_uninformed_nodes(ClusterOptions::default(), &[1], 1), []);
+}
+
+/// T9: one corrupt zone must not let a retired operator freeze the cluster.
+#[test]
+fn only_the_freeze_of_a_current_operator_spreads_from_one_zone() {
+    let mut cluster = Cluster::with_node_count(9);
+    let stopped = omit_changes(&mut cluster, &[1, 4, 7], 1, |cluster| {
+        [sign_freezes(cluster, 0, 1), sign_freezes(cluster, 1, 1)].concat()
+    });
+    stopped.iter().for_each(|node_id| cluster.restart_node(*node_id));
+    cluster.run_for(5 * SECOND);
+    for node_id in stopped {
+        let freezes = cluster.get_node(node_id).get_cluster_state().list_freezes();
+        let operators: Vec<_> = freezes.map(|(_, freeze)| freeze.operator).collect();
+        assert_eq!(operators, [cluster.get_operator_keys()[0].get_public_key()]);
+    }
+    let requests = record_messages(&mut cluster, |_, _, message| {
+        matches!(message, Message::Link(LinkMessage::OmissionRequest(_))).then_some(())
+    });
+    cluster.run_for(5 * SECOND);
+    assert_eq!(requests.borrow().len(), 0);
+}
+
+/// T3: one heartbeat announces only 64 changes.
+#[test]
+fn returning_node_serves_only_with_all_omitted_changes() {
+    let mut cluster = Cluster::with_node_count(5);
+    let node_id =
+        omit_changes(&mut cluster, &[1, 2, 3, 4], 0, |cluster| sign_freezes(cluster, 0, 200))[0];
+    cluster.restart_node(node_id);
+    cluster.wait_until("the node serves", |cluster| {
+        cluster.get_node(node_id).get_status().state == NodeState::Serving
+    });
+    assert_eq!(cluster.get_node(node_id).get_status().freeze_count, 200);
+}
+
+#[test]
+fn corrupt_peers_that_withhold_announced_changes_delay_no_start() {
+    let mut cluster = Cluster::with_node_count(5);
+    let digest = sign_freezes(&cluster, 0, 1)[0].compute_digest();
+    record_messages(&mut cluster, move |sender, _, message| {
+        let Message::Link(LinkMessage::Heartbeat(heartbeat)) = message else { return None };
+        (sender.0 <= 2).then(|| heartbeat.omissions = vec![digest])
+    });
+    cluster.restart_node(NodeId(5));
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_node(NodeId(5)).get_status().state, NodeState::Serving);
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: a revocation by retired operators stays on 2 nodes")]
+    fn omitted_revocation_of_retired_operators_spreads_from_two_nodes() {
+        let uninformed = list_uninformed_nodes(ClusterOptions::default(), &[1, 2], 0);
+        assert_eq!(
+            uninformed,
+            [],
+            "known issue: a revocation by retired operators stays on 2 nodes"
+        );
+    }
+}
