@@ -1,5 +1,6 @@
 //! The client's copy of the cluster state, and an endpoint for each of its nodes.
 
+mod download_gate;
 pub(crate) mod pages;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use rand::seq::SliceRandom;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::download_gate::DownloadGate;
 use self::pages::{Download, download_state};
 use crate::connection::{HttpRequest, HttpResponse};
 use crate::endpoint::Endpoint;
@@ -33,6 +35,7 @@ pub(crate) struct Cluster {
     merge_lock: Mutex<()>,
     /// The entity tag of the state last merged from each node, which need not be fetched again.
     merged_tags: Mutex<BTreeMap<NodeId, String>>,
+    download_gate: DownloadGate,
     sync_requests: Arc<Notify>,
     file: Option<Arc<StateFile>>,
 }
@@ -76,6 +79,7 @@ impl Cluster {
             view: RwLock::new(View::new(state, cluster, None)),
             merge_lock: Mutex::default(),
             merged_tags: Mutex::default(),
+            download_gate: DownloadGate::new(options.timeout / 3 * 2),
             sync_requests: Arc::default(),
             file,
         });
@@ -150,7 +154,8 @@ impl Cluster {
         let mut synced_at = endpoint.synced_at.lock().await;
         if synced_at.is_none_or(|synced_at| synced_at <= called_at) {
             let started_at = Instant::now();
-            self.fetch_changes(endpoint.node_id, send_request).await?;
+            let download = || self.fetch_changes(endpoint.node_id, &send_request);
+            self.download_gate.run_download(endpoint, download).await?;
             *synced_at = Some(started_at);
         }
         Ok(())
@@ -197,7 +202,9 @@ async fn run_sync(cluster: Weak<Cluster>, requests: Arc<Notify>, interval: Durat
         // The next fetch picks other nodes, so a failure needs no handling.
         join_all(fetches.map(|endpoint| {
             let send_request = |request| endpoint.send_unless_stalled(request);
-            cluster.fetch_changes(endpoint.node_id, send_request)
+            let cluster = &cluster;
+            let download = move || cluster.fetch_changes(endpoint.node_id, send_request);
+            cluster.download_gate.run_download(endpoint, download)
         }))
         .await;
         drop(cluster);

@@ -61,6 +61,8 @@ pub(crate) struct Endpoint {
 #[derive(Default)]
 struct Health {
     connection: Option<Arc<Connection>>,
+    /// `connection`, and the replaced ones on which responses can still arrive.
+    used_connections: Vec<Weak<Connection>>,
     /// Why the latest attempt to connect failed, until the node answers again.
     failure: Option<Error>,
     last_answer: Option<Instant>,
@@ -127,7 +129,8 @@ impl Health {
     }
 
     fn has_received_since(&self, start: Instant) -> bool {
-        self.get_open_connection().is_some_and(|connection| connection.has_received_since(start))
+        let mut connections = self.used_connections.iter().filter_map(Weak::upgrade);
+        connections.any(|connection| connection.is_open() && connection.has_received_since(start))
     }
 
     fn record_answer(&mut self, is_warming_up: bool) {
@@ -285,15 +288,25 @@ impl Endpoint {
         self: &Arc<Self>,
         request: HttpRequest,
     ) -> Result<HttpResponse> {
-        let mut response = std::pin::pin!(self.send_direct(request));
-        let deadline = Instant::now() + MAX_TRANSFER_DURATION;
+        tokio::select! {
+            biased;
+            result = self.send_direct(request) => result,
+            _ = timeout(MAX_TRANSFER_DURATION, self.wait_for_stall()) => Err(self.describe_silence()),
+        }
+    }
+
+    /// Returns whether a part of an incomplete response has arrived after `start`.
+    pub(crate) fn has_received_since(&self, start: Instant) -> bool {
+        self.health.lock().has_received_since(start)
+    }
+
+    /// Returns after a [`STALL_TIMEOUT`] in which no part of an incomplete response has arrived.
+    pub(crate) async fn wait_for_stall(&self) {
         loop {
             let start = Instant::now();
-            if let Ok(result) = timeout(STALL_TIMEOUT, &mut response).await {
-                return result;
-            }
-            if Instant::now() >= deadline || !self.health.lock().has_received_since(start) {
-                return Err(self.describe_silence());
+            sleep(STALL_TIMEOUT).await;
+            if !self.has_received_since(start) {
+                return;
             }
         }
     }
@@ -335,6 +348,8 @@ impl Endpoint {
             return Err(Error::WrongIncarnation { node_id, address });
         }
         health.connection = Some(connection.clone());
+        health.used_connections.retain(|used| used.strong_count() > 0);
+        health.used_connections.push(Arc::downgrade(&connection));
         health.record_round_trip(connection.round_trip);
         // A node that needs a second connection may have restarted. Its next response tells.
         let is_reconnection = health.last_answer.is_some();

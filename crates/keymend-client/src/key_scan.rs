@@ -64,10 +64,15 @@ impl KeyScan {
     ///
     /// After an error or a cancellation, the next call continues at the same position.
     pub async fn fetch_page(&mut self) -> Result<Option<Vec<Key>>> {
-        self.start_requests();
-        let Some(range) = self.ranges.front_mut() else { return Ok(None) };
-        let joined = range.request.join_next().await.expect("the first range has a request");
-        let result = unwrap_output(joined).await;
+        let (range, result) = loop {
+            self.start_requests();
+            let Some(range) = self.ranges.front_mut() else { return Ok(None) };
+            match range.request.join_next().await.expect("the first range has a request") {
+                // An earlier call started the request, and its runtime has ended.
+                Err(error) if error.is_cancelled() => tokio::task::yield_now().await,
+                joined => break (range, unwrap_output(joined).await),
+            }
+        };
         let is_fast = result.as_ref().is_ok_and(|page| page.duration < MAX_PAGE_DURATION);
         self.window = if is_fast { self.window + 2 } else { self.window / 2 }.min(MAX_WINDOW);
         let RangePage { keys, frontier, .. } = result?;

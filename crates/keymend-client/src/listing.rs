@@ -24,6 +24,9 @@ use crate::{Client, EffectiveStatus, Error, Key, Result};
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Another node is asked beside one that answers probes, but has not sent its page in this time.
 const HEDGE_DELAY: Duration = Duration::from_secs(2);
+/// At most this many nodes are replaced while their pages arrive, because that many can be faulty.
+/// If more are slow, the cause is the client's link, which further pages would share.
+const MAX_SLOW_NODE_COUNT: usize = THRESHOLD - 1;
 /// The least time between the failure of a node and the next attempt at it.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
@@ -155,10 +158,17 @@ impl PageRequest<'_> {
         let cells = &view.state.get_newest_layout().ok_or(Error::MissingLayout)?.get_layout().cells;
         let members = &cells[self.cell_selector % cells.len()].members;
         let (mut merged_zones, mut expected_zones, mut candidates) = (vec![], vec![], vec![]);
+        let mut slow_zones = Vec::new();
         for Member { node_id, zone } in members {
             let Some(endpoint) = view.endpoints.get(node_id) else { continue };
             match self.attempts.get(node_id) {
                 Some(Attempt::Merged) => merged_zones.push(zone.as_str()),
+                Some(Attempt::Sent(sent_at))
+                    if now - *sent_at >= HEDGE_DELAY
+                        && endpoint.has_received_since(now - HEDGE_DELAY) =>
+                {
+                    slow_zones.push((*sent_at, zone.as_str()));
+                }
                 Some(Attempt::Sent(sent_at)) => {
                     let is_expected = now - *sent_at < HEDGE_DELAY
                         && endpoint.check_reachability(CHECK_INTERVAL) < Reachability::Unreachable;
@@ -173,8 +183,11 @@ impl PageRequest<'_> {
             return Ok(false);
         }
         expected_zones.extend(merged_zones);
-        candidates.sort_by_cached_key(|(endpoint, _)| {
-            (endpoint.compute_rank(now).0, rand::random::<u32>())
+        slow_zones.sort_unstable();
+        expected_zones.extend(slow_zones.iter().skip(MAX_SLOW_NODE_COUNT).map(|(_, zone)| zone));
+        candidates.sort_by_cached_key(|(endpoint, zone)| {
+            let is_zone_slow = slow_zones.iter().any(|(_, slow_zone)| slow_zone == zone);
+            (endpoint.compute_rank(now).0, is_zone_slow, rand::random::<u32>())
         });
         for (endpoint, zone) in candidates {
             if count_placeable(expected_zones.iter().copied()) < THRESHOLD

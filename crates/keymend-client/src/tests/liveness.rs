@@ -17,6 +17,11 @@ use crate::{EffectiveStatus, NodeId};
 
 /// Gives each node the address of a proxy that delivers at most 200 KB/s on each connection.
 async fn throttle_responses(cluster: &MockCluster) {
+    limit_response_rate(cluster, Duration::from_millis(10)).await;
+}
+
+/// Delivers 2 KB per `interval` on each connection.
+async fn limit_response_rate(cluster: &MockCluster, interval: Duration) {
     let mut addresses = Vec::new();
     for node in cluster.get_state().get_nodes().values() {
         let (listener, target) =
@@ -33,7 +38,7 @@ async fn throttle_responses(cluster: &MockCluster) {
                     while let Ok(length @ 1..) = responses.read(&mut buffer).await
                         && client.write_all(&buffer[..length]).await.is_ok()
                     {
-                        tokio::time::sleep(Duration::from_millis(10)).await;
+                        tokio::time::sleep(interval).await;
                     }
                 });
             }
@@ -54,16 +59,45 @@ async fn page_on_a_slow_link_is_not_interrupted() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn background_fetch_finishes_on_a_slow_link() {
+async fn slow_pages_are_requested_from_at_most_five_nodes() {
     let cluster = MockCluster::start().await;
-    throttle_responses(&cluster).await;
-    let (client, state) = (cluster.create_client(), cluster.get_state());
+    limit_response_rate(&cluster, Duration::from_millis(30)).await;
+    let client = cluster.create_client();
+    assert_eq!(client.connect_all().await, []);
+    assert_eq!(client.list_keys(None, Bytes::new(), 255).await.unwrap().keys.len(), 255);
+    let request_count = cluster.get_log().len();
+    assert!(request_count <= 5, "{request_count} requests");
+}
+
+fn disable_many_keys(cluster: &MockCluster) {
+    let state = cluster.get_state();
     let build_record = |index: u16| {
         let key_id = KeyId(index.to_le_bytes().repeat(20).try_into().unwrap());
         state.propose_key_status(key_id, KeyStatus::Disabled)
     };
     let change = approve_records(state.get_cluster_id(), (0..3000).map(build_record).collect());
     assert_eq!(cluster.shared.state.lock().merge_changes(&[change]).refused, []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn creation_downloads_a_large_state_once() {
+    let cluster = MockCluster::start().await;
+    limit_response_rate(&cluster, Duration::from_millis(10)).await;
+    let client = cluster.create_client();
+    disable_many_keys(&cluster);
+    assert_eq!(client.connect_all().await, []);
+    client.create_key(get_namespace(), crate::Scheme::Ed25519).await.unwrap();
+    let requests = cluster.shared.state_requests.lock().clone();
+    // Of the 3 nodes that confirm the status, 2 are asked after the download.
+    assert!(requests.iter().filter(|(_, is_download)| !is_download).count() >= 2, "{requests:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn background_fetch_finishes_on_a_slow_link() {
+    let cluster = MockCluster::start().await;
+    throttle_responses(&cluster).await;
+    let (client, state) = (cluster.create_client(), cluster.get_state());
+    disable_many_keys(&cluster);
     client.shared.cluster.request_sync();
     wait_until(async || client.get_cluster_state().get_digest() != state.get_digest()).await;
 }
@@ -109,6 +143,19 @@ fn probe_restarts_after_the_runtime_of_its_caller_has_ended() {
         cluster.restart_node(node_id, 1).await;
         wait_until(is_reachable).await;
     });
+}
+
+#[test]
+fn key_scan_continues_after_the_runtime_of_an_earlier_call_has_ended() {
+    let runtime = Runtime::new().unwrap();
+    let cluster = runtime.block_on(MockCluster::start());
+    let mut scan = runtime.block_on(async { cluster.create_client().scan_keys(None).unwrap() });
+    create_short_lived_runtime().block_on(async {
+        assert!(futures_util::FutureExt::now_or_never(scan.fetch_page()).is_none());
+    });
+    let page = runtime
+        .block_on(async { tokio::time::timeout(Duration::from_secs(40), scan.fetch_page()).await });
+    assert!(!page.unwrap().unwrap().unwrap().is_empty());
 }
 
 /// A multi-threaded runtime can poll a call once more after it has cancelled the call's tasks.
