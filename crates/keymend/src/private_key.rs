@@ -24,6 +24,9 @@ use zeroize::Zeroizing;
 
 /// Names a file whose first line replaces the passphrase prompt.
 const PASSPHRASE_VARIABLE: &str = "KEYMEND_PASSPHRASE_FILE";
+/// Such a passphrase would have two values: one in a file, and one at the prompt.
+const CONTROL_CHARACTER_PROBLEM: &str =
+    "has a tab or another control character, which the prompt ignores";
 const ENCRYPTED_LABEL: &str = "ENCRYPTED PRIVATE KEY";
 /// `log2(N)`, `r` and `p`. OpenSSL refuses a key that needs 32 MiB, so `p` supplies the cost.
 const SCRYPT_COST: (u8, u32, u32) = (14, 8, 16);
@@ -155,9 +158,12 @@ fn decrypt_pem(path: &Path, block: &str) -> Result<SigningKey> {
     let encrypted =
         EncryptedPrivateKeyInfoRef::try_from(document.as_bytes()).map_err(|_| describe_cipher())?;
     let passphrase = read_passphrase(&format!("Passphrase of {path:?}: "))?;
-    let decrypted = encrypted.decrypt(passphrase).map_err(|error| match error {
+    let decrypted = encrypted.decrypt(&passphrase).map_err(|error| match error {
         pkcs8::Error::EncryptedPrivateKey(pkcs8::pkcs5::Error::UnsupportedAlgorithm { .. }) => {
             describe_cipher()
+        }
+        _ if passphrase.contains(char::is_control) => {
+            anyhow!("the passphrase is wrong; it {CONTROL_CHARACTER_PROBLEM}")
         }
         _ => anyhow!("the passphrase is wrong, or {path:?} is damaged"),
     })?;
@@ -171,6 +177,7 @@ pub fn write_encrypted_key(path: &Path, key: &SigningKey) -> Result<()> {
     ensure!(!path.exists(), "{path:?} already exists");
     let passphrase = read_passphrase(&format!("New passphrase of {path:?}: "))?;
     ensure!(!passphrase.is_empty(), "the passphrase is empty");
+    ensure!(!passphrase.contains(char::is_control), "the passphrase {CONTROL_CHARACTER_PROBLEM}");
     if env::var_os(PASSPHRASE_VARIABLE).is_none() {
         ensure!(read_passphrase("Repeat it: ")? == passphrase, "the passphrases differ");
     }

@@ -47,6 +47,18 @@ fn write_command(workspace: &Workspace, public_key: &str, script: &str) {
 }
 
 #[test]
+fn passphrase_with_a_tab_opens_an_existing_key_but_encrypts_no_new_one() {
+    let workspace = Workspace::new();
+    let run_command =
+        |passphrase, code, arguments| run_with_passphrase(&workspace, passphrase, code, arguments);
+    assert!(run_command("a\tb", 2, "operator keygen --encrypt new.key").1.contains("has a tab"));
+    assert!(!workspace.get_path("new.key").exists());
+    run_openssl(&workspace, "genpkey -algorithm ed25519 -aes256 -pass pass:ab\tcd -out old.key");
+    run_command("ab\tcd", 0, "operator public-key old.key");
+    assert!(run_command("a\tb", 2, "operator public-key old.key").1.contains("has a tab"));
+}
+
+#[test]
 fn encrypted_keys_are_interchangeable_with_those_of_openssl() {
     let workspace = Workspace::new();
     let run_command =
