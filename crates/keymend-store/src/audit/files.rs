@@ -137,6 +137,15 @@ impl AuditFile {
         Ok(remove_file_if_present(&path)?)
     }
 
+    /// Gives the plain form, if there is one, a name that is no part of the log.
+    pub(super) fn set_aside(&self, time_ms: u64) -> Result<(), StoreError> {
+        let path = &self.plain_path;
+        match fs::rename(path, path.with_added_extension(format!("changed-{time_ms}"))) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result.add_context("rename", path),
+        }
+    }
+
     /// Removes both forms.
     pub fn remove(&self) -> Result<(), StoreError> {
         remove_file_if_present(&self.plain_path)?;
@@ -172,9 +181,8 @@ pub(super) fn scan_directory(
     let mut files: Vec<_> =
         sequences.into_iter().map(|sequence| AuditFile::new(directory, sequence)).collect();
     let is_blank = |file: &AuditFile| {
-        let mut first_byte = [0];
-        File::open(&file.plain_path).and_then(|mut file| file.read(&mut first_byte)).is_ok()
-            && first_byte == [0]
+        let has_only_zeros = |file| BufReader::new(file).bytes().all(|byte| matches!(byte, Ok(0)));
+        File::open(&file.plain_path).is_ok_and(has_only_zeros)
             && !file.get_compressed_path().exists()
     };
     let is_rotating = matches!(&files[..], [.., previous, newest] if !previous.is_compressed() && is_blank(newest));

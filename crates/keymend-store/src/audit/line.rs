@@ -84,6 +84,11 @@ impl ChainHead {
 }
 
 impl<'a> Line<'a> {
+    /// Returns the position after this line.
+    pub(super) fn get_next_head(&self) -> ChainHead {
+        ChainHead { sequence: self.sequence + 1, previous_hash: self.hash }
+    }
+
     /// Splits a line without its terminator into fields, or returns `None` if it is malformed.
     pub(super) fn parse(bytes: &'a [u8]) -> Option<Self> {
         let text = str::from_utf8(bytes).ok()?.strip_suffix(HASH_SUFFIX)?;

@@ -1,7 +1,7 @@
 //! A file of a log that takes further lines, or whose last lines are not durable yet.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, Read};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -68,7 +68,7 @@ impl OpenFile {
         let length = if lacks_only_terminator { content.len() } else { tail_offset };
         let lines = content.rsplit(|byte| *byte == b'\n').map(trim_line).filter_map(Line::parse);
         let head = match lines.clone().next() {
-            Some(line) => ChainHead { sequence: line.sequence + 1, previous_hash: line.hash },
+            Some(line) => line.get_next_head(),
             None => ChainHead { sequence: name.first_sequence, ..ChainHead::default() },
         };
         let body = RestartBody {
@@ -111,10 +111,7 @@ impl OpenFile {
     /// D2: writes all lines to a new file at the path. What was there is kept under another name.
     pub(super) fn rewrite_file(&mut self, time_ms: u64) -> Result<(), StoreError> {
         let path = &self.name.plain_path;
-        match fs::rename(path, path.with_added_extension(format!("changed-{time_ms}"))) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            result => result.add_context("rename", path)?,
-        }
+        self.name.set_aside(time_ms)?;
         let stamp =
             write_atomically(path, &self.content.restore_content().add_context("restore", path)?)?;
         self.sync_descriptor = open_writable(path)?.into();

@@ -439,6 +439,20 @@ fn synced_lines_are_compressed_in_memory_and_restore_a_truncated_file() {
     assert_eq!(verify_directory(&directory).unwrap().event_count, 20_000);
 }
 
+fn list_entries(directory: &TempDir) -> Vec<String> {
+    let mut entries = Vec::new();
+    read_log(
+        directory.path(),
+        |_, _, _| Some(()),
+        |entry| match entry {
+            LogEntry::Event(text) => entries.push(text.replace(' ', "")),
+            LogEntry::Error(_) => entries.push("error".into()),
+            LogEntry::Checkpoint(..) | LogEntry::Start(_) | LogEntry::FileEnd(_) => {}
+        },
+    );
+    entries
+}
+
 #[test]
 fn reading_continues_after_a_missing_and_after_a_modified_file() {
     let directory = TempDir::new().unwrap();
@@ -450,15 +464,23 @@ fn reading_continues_after_a_missing_and_after_a_modified_file() {
     files[1].remove().unwrap();
     let path = files[3].get_path();
     fs::write(&path, fs::read_to_string(&path).unwrap().replace(" 3}", " 9}")).unwrap();
-    let mut entries = Vec::new();
-    read_log(
-        directory.path(),
-        |_, _, _| Some(()),
-        |entry| match entry {
-            LogEntry::Event(text) => entries.push(text.replace(' ', "")),
-            LogEntry::Error(_) => entries.push("error".into()),
-            LogEntry::Checkpoint(..) | LogEntry::Start(_) | LogEntry::FileEnd(_) => {}
-        },
-    );
-    assert_eq!(entries, ["{0}", "error", "{2}", "error", "{4}"]);
+    assert_eq!(list_entries(&directory), ["{0}", "error", "{2}", "error", "{4}"]);
+}
+
+#[test]
+fn reading_continues_after_a_page_that_a_power_loss_has_zeroed() {
+    for offset in [0, 4096] {
+        let directory = TempDir::new().unwrap();
+        let (mut log, _) = create_rotated_log(&directory);
+        log.append_events(&["{}"; 200]).unwrap();
+        drop(log);
+        let path = list_log_files(directory.path()).unwrap().pop().unwrap().get_path();
+        let mut content = fs::read(&path).unwrap();
+        content[offset..offset + 4096].fill(0);
+        fs::write(&path, content).unwrap();
+        open_log(&directory, u64::MAX).append_events(&["{1}"]).unwrap();
+        let mut entries = list_entries(&directory);
+        entries.dedup();
+        assert_eq!(entries, ["{}", "error", "{}", "{1}"]);
+    }
 }

@@ -108,8 +108,13 @@ pub fn verify_log(
         let find_signer = |key: &_, message: &[u8], signature: &_| {
             verify_signature(key, message, signature).then_some(())
         };
-        let mut verifier =
-            Verifier { head: None, report, find_signer, on_entry: |_: LogEntry<'_, ()>| {} };
+        let mut verifier = Verifier {
+            head: None,
+            report,
+            skips_damage: false,
+            find_signer,
+            on_entry: |_: LogEntry<'_, ()>| {},
+        };
         let result = (files.iter().enumerate())
             .try_for_each(|(index, file)| verifier.verify_file(file, index + 1 == files.len()));
         // A running node deletes its oldest files after it has archived them.
@@ -136,7 +141,7 @@ pub enum LogEntry<'a, S> {
     Start(ChainHead),
     /// The end of an intact file.
     FileEnd(ChainHead),
-    /// A gap before a file, or a defect that hides the rest of a file.
+    /// A gap, a damaged line, or a defect that hides the rest of a file.
     Error(VerifyError),
 }
 
@@ -152,8 +157,13 @@ pub fn read_log<S>(
         Ok(files) => files,
         Err(error) => return on_entry(LogEntry::Error(error.into())),
     };
-    let mut verifier =
-        Verifier { head: None, report: VerifyReport::default(), find_signer, on_entry };
+    let mut verifier = Verifier {
+        head: None,
+        report: VerifyReport::default(),
+        skips_damage: true,
+        find_signer,
+        on_entry,
+    };
     for (index, file) in files.iter().enumerate() {
         loop {
             let has_predecessor = verifier.head.is_some();
@@ -173,6 +183,8 @@ pub fn read_log<S>(
 struct Verifier<F, G> {
     head: Option<ChainHead>,
     report: VerifyReport,
+    /// Whether a damaged line is an entry, after which the file's other lines follow.
+    skips_damage: bool,
     find_signer: F,
     on_entry: G,
 }
@@ -200,7 +212,14 @@ impl<S, F: FnMut(&[u8; 32], &[u8], &[u8; 64]) -> Option<S>, G: FnMut(LogEntry<'_
                 break;
             }
             let text = trim_line(&bytes);
-            match Line::parse(text) {
+            let line = Line::parse(text);
+            // The predecessor of the first line after damage is unknown, so it only anchors the chain.
+            let next_head = line.as_ref().map(Line::get_next_head);
+            if self.head.is_none() && !is_first_line {
+                self.head = next_head;
+                continue;
+            }
+            let result = match line {
                 Some(line) => self.verify_line(&line, is_first_line),
                 None if text.is_empty() => continue,
                 None if is_newest_file && !bytes.ends_with(b"\n") => {
@@ -208,13 +227,27 @@ impl<S, F: FnMut(&[u8; 32], &[u8], &[u8; 64]) -> Option<S>, G: FnMut(LogEntry<'_
                     break;
                 }
                 None => Err(BreakReason::MalformedLine),
+            };
+            if let Err(reason) = result {
+                let is_damage = match reason {
+                    BreakReason::MalformedLine => true,
+                    BreakReason::HashMismatch | BreakReason::SequenceMismatch { .. } => {
+                        !is_first_line
+                    }
+                    _ => false,
+                };
+                if !(is_damage && self.skips_damage) {
+                    return Err(create_error(line_number, reason));
+                }
+                (self.on_entry)(LogEntry::Error(create_error(line_number, reason)));
+                self.head = next_head;
             }
-            .map_err(|reason| create_error(line_number, reason))?;
             is_first_line = false;
         }
-        let head = self.head.filter(|_| !is_first_line);
-        let head = head.ok_or_else(|| create_error(1, BreakReason::MissingStart))?;
-        (self.on_entry)(LogEntry::FileEnd(head));
+        if is_first_line {
+            return Err(create_error(1, BreakReason::MissingStart));
+        }
+        self.head.into_iter().for_each(|head| (self.on_entry)(LogEntry::FileEnd(head)));
         match file.compare_forms() {
             Some(FormComparison::Different) => Err(VerifyError::DifferentForms(path.to_owned())),
             _ => Ok(()),
