@@ -34,6 +34,8 @@ pub(crate) struct FileState {
     pub(crate) failing_operations: Range<usize>,
     /// Whether the first failure kills the process, so that later operations have no effect.
     pub(crate) is_failure_fatal: bool,
+    /// Whether every attempt to extend the file fails with `ENOSPC`.
+    pub(crate) is_length_fixed: bool,
     /// Sectors whose reads fail with `EIO` until they are written.
     pub(crate) bad_sectors: BTreeSet<usize>,
     /// Sectors that read as zeros, whatever they hold.
@@ -65,13 +67,19 @@ impl FaultyFile {
     /// Returns the file after a power loss that keeps a random subset of the unsynced sector
     /// writes, some of them only in part.
     pub(crate) fn simulate_power_loss(&self, rng: &mut StdRng) -> Self {
+        self.simulate_sector_loss(rng, 0.05)
+    }
+
+    /// Likewise, with the `torn_probability` that a kept sector is kept only in part.
+    pub(crate) fn simulate_sector_loss(&self, rng: &mut StdRng, torn_probability: f64) -> Self {
         let state = self.lock_state();
         let mut bytes = state.durable_bytes.clone();
         let keep_probability = [0.0, 0.5, 0.9, 1.0][rng.random_range(0..4)];
         for (offset, written_bytes) in &state.unsynced_writes {
             for (index, sector) in written_bytes.chunks(SECTOR_SIZE).enumerate() {
-                if rng.random_bool(keep_probability) {
-                    let is_torn = rng.random_bool(0.05);
+                let is_possible = sector.len() == SECTOR_SIZE || torn_probability > 0.0;
+                if rng.random_bool(keep_probability) && is_possible {
+                    let is_torn = rng.random_bool(torn_probability);
                     let length =
                         if is_torn { rng.random_range(0..sector.len()) } else { sector.len() };
                     copy_at(&mut bytes, offset + index * SECTOR_SIZE, &sector[..length]);
@@ -104,6 +112,11 @@ impl FileState {
         let page_offset = offset - offset % PHYSICAL_SECTOR_SIZE;
         let mut sectors = list_sectors(page_offset as u64, PHYSICAL_SECTOR_SIZE);
         offset != page_offset && sectors.all(|sector| self.bad_sectors.contains(&sector))
+    }
+
+    fn check_length(&self, length: usize) -> io::Result<()> {
+        let is_full = self.is_length_fixed && length > self.cached_bytes.len();
+        if is_full { Err(Errno::NOSPC.into()) } else { Ok(()) }
     }
 
     fn count_operation(&mut self) -> io::Result<()> {
@@ -139,6 +152,7 @@ impl StorageFile for FaultyFile {
 
     fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut state = self.lock_state();
+        state.check_length(offset as usize + bytes.len())?;
         // Like Linux, a write to part of a page reads the page first.
         let boundaries = [offset as usize, offset as usize + bytes.len()];
         if boundaries.into_iter().any(|boundary| state.is_inside_bad_page(boundary)) {
@@ -159,6 +173,7 @@ impl StorageFile for FaultyFile {
 
     fn truncate_to(&self, length: u64) -> io::Result<()> {
         let mut state = self.lock_state();
+        state.check_length(length as usize)?;
         state.count_operation()?;
         state.cached_bytes.resize(length as usize, 0);
         Ok(())

@@ -112,7 +112,8 @@ impl ShareStore {
         Ok((store, report))
     }
 
-    /// Applies `operations` durably with one `fdatasync`. The last operation on a key wins.
+    /// Applies `operations` durably with one `fdatasync`, and one more if the file grows. The last
+    /// operation on a key wins.
     ///
     /// Each operation is atomic; the batch is not. After an error the store holds its previous
     /// values and accepts further batches, but a crash before the next successful one may apply

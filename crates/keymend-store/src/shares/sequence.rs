@@ -48,8 +48,7 @@ impl SlotFile {
                 return Ok(());
             }
         }
-        self.grow_file(PAGE_BLOCK_COUNT, true)?;
-        self.file.sync_writes()?;
+        self.commit_growth(self.append_free_pages(PAGE_BLOCK_COUNT)?)?;
         // Only a truncated file has a higher `next_sequence`.
         self.next_sequence = self.next_sequence.max(self.get_sequence_base());
         self.sequence_limit = u64::MAX;

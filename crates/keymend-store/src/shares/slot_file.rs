@@ -53,6 +53,9 @@ pub(super) struct SlotFile {
     pub(super) scrub_position: u32,
     /// Free extents that are not yet durably erased.
     pub(super) pending_erasures: Vec<Extent>,
+    /// The blocks of those that the running batch has taken out of `free_space`. A power loss could
+    /// mix the old and the new records of a reused page, which no scan can tell from damage (D1).
+    withheld_blocks: Vec<Extent>,
     /// Whether all of `pending_erasures` have been overwritten since the last failure.
     are_erasures_written: bool,
 }
@@ -76,19 +79,26 @@ impl SlotFile {
             sequence_limit: u64::MAX,
             scrub_position: FIRST_RECORD_BLOCK,
             pending_erasures: Vec::new(),
+            withheld_blocks: Vec::new(),
             are_erasures_written: true,
         }
     }
 
     pub(super) fn write_batch(&mut self, operations: &[WriteOperation<'_>]) -> io::Result<()> {
-        // The erasures go first, because this batch may reuse their extents.
         self.write_erasures()?;
         if self.has_obsolete_tombstones() {
             self.obsolete_extents.extend(mem::take(&mut self.tombstones).into_keys());
         }
         let mut new_records = Vec::with_capacity(operations.len());
+        let erased_blocks = self.pending_erasures.iter().flat_map(|extent| extent.get_blocks());
+        let reserve_block =
+            |first_block| self.free_space.reserve_extent(Extent { first_block, block_count: 1 });
+        erased_blocks
+            .filter_map(reserve_block)
+            .for_each(|block| append_extent(&mut self.withheld_blocks, block));
         let result =
             self.write_records(operations, &mut new_records).and_then(|()| self.file.sync_writes());
+        self.release_withheld_blocks();
         if result.is_ok() {
             self.commit_records(new_records);
         } else {
@@ -99,6 +109,10 @@ impl SlotFile {
         // V5. If this fails, the next batch or `sync_erasures` retries it and reports the error.
         let _ = self.write_erasures();
         result
+    }
+
+    fn release_withheld_blocks(&mut self) {
+        self.withheld_blocks.drain(..).for_each(|extent| self.free_space.release_extent(extent));
     }
 
     pub(super) fn sync_erasures(&mut self) -> io::Result<()> {
@@ -187,11 +201,6 @@ impl SlotFile {
             }
             header.append_record(&self.cipher, value, buffer);
         }
-        // The growth for a long run has not written the rest of its last page.
-        let end_block = extents[extents.len() - 1].align_outward().get_end_block();
-        if end_block == self.block_count {
-            buffer.resize((get_block_offset(end_block) - chunk_offset) as usize, FREE_BLOCK[0]);
-        }
         self.file.write_bytes(chunk_offset, buffer)
     }
 
@@ -257,25 +266,31 @@ impl SlotFile {
         }
     }
 
-    /// A long run fills what it adds, so each block is written once. Short runs share written blocks,
-    /// which leave no extent conversion for their syncs to record in the file's metadata.
+    /// Makes more pages durably free. On a full disk, those are only the withheld ones.
     fn grow_for_run(&mut self, run_length: u32) -> io::Result<()> {
-        if run_length >= MIN_GROWTH_BLOCK_COUNT {
-            return self.grow_file(run_length, false);
-        }
         let growth = (self.block_count / 4).clamp(MIN_GROWTH_BLOCK_COUNT, MAX_GROWTH_BLOCK_COUNT);
-        self.grow_file(growth, true)
+        match self.append_free_pages(growth.max(run_length)) {
+            Ok(pages) => self.commit_growth(pages)?,
+            Err(error) if self.withheld_blocks.is_empty() => return Err(error),
+            Err(_) => self.file.sync_writes()?,
+        }
+        self.release_withheld_blocks();
+        Ok(())
     }
 
-    /// Appends at least `growth` free blocks.
-    pub(super) fn grow_file(&mut self, growth: u32, writes_blocks: bool) -> io::Result<()> {
+    /// Writes at least `growth` free blocks to the end of the file.
+    pub(super) fn append_free_pages(&self, growth: u32) -> io::Result<Extent> {
         // A write to a partial last page could tear its records.
         let first_block = self.block_count.next_multiple_of(PAGE_BLOCK_COUNT);
         let pages = Extent { first_block, block_count: growth }.align_outward();
-        // Allocating first also spares each chunk the check of an extending write (D2).
-        if self.file.allocate_range(pages.get_byte_range()).is_err() || writes_blocks {
-            self.write_free_blocks(pages)?;
-        }
+        // Allocating first spares each chunk the check of an extending write (D2).
+        let _ = self.file.allocate_range(pages.get_byte_range());
+        self.write_free_blocks(pages).map(|()| pages)
+    }
+
+    /// Syncs the appended `pages` and frees them. D1: a torn write over zeros would look like damage.
+    pub(super) fn commit_growth(&mut self, pages: Extent) -> io::Result<()> {
+        self.file.sync_writes()?;
         let first_block = mem::replace(&mut self.block_count, pages.get_end_block());
         self.free_space
             .release_extent(Extent { first_block, block_count: self.block_count - first_block });

@@ -319,7 +319,7 @@ fn generate_large_batch(rng: &mut StdRng) -> Batch {
 }
 
 #[test]
-fn large_batch_writes_each_block_once_and_syncs_once() {
+fn large_batch_and_its_growth_each_write_a_block_once_and_sync_once() {
     let mut rng = StdRng::seed_from_u64(10);
     let file = FaultyFile::default();
     let (mut store, mut expected, _) = open_store(&file);
@@ -331,7 +331,7 @@ fn large_batch_writes_each_block_once_and_syncs_once() {
         let state = file.lock_state();
         assert_eq!(
             (state.written_byte_count, state.sync_count),
-            (expected.len() * 1024, batch_count)
+            (2 * expected.len() * 1024, 2 * batch_count)
         );
     }
     assert!(open_store(&file.simulate_power_loss(&mut rng)).1 == expected);
@@ -608,7 +608,8 @@ fn scrub_detects_lost_writes() {
     file.lock_state().durable_bytes = old_bytes;
 
     // The lost writes include the relocations of keys 1 and 3.
-    let damaged_keys = scrub_file(&mut store, 4096);
+    let mut damaged_keys = scrub_file(&mut store, 4096);
+    damaged_keys.sort();
     assert_eq!(damaged_keys, [[0; 40], [1; 40], [3; 40]]);
     let batch = damaged_keys.iter().map(|key| (*key, Some(values[key].clone()))).collect();
     write_batch(&mut store, &batch).unwrap();

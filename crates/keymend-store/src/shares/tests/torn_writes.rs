@@ -29,6 +29,45 @@ fn erasure_of_any_subset_of_sectors_leaves_no_damage() {
     }
 }
 
+/// The device writes each sector atomically, in any order. Some batches make the file grow.
+#[test]
+fn power_loss_at_every_operation_of_successive_batches_leaves_no_damage() {
+    let mut power_rng = StdRng::seed_from_u64(1);
+    for first_failure in 0.. {
+        let (file, mut store, _) = create_populated_store();
+        let operation_count = file.lock_state().operation_count;
+        file.lock_state().failing_operations = operation_count + first_failure..usize::MAX;
+        file.lock_state().is_failure_fatal = true;
+        let mut rng = StdRng::seed_from_u64(2);
+        let mut batches = (0..12).map(|index| {
+            if index == 8 { generate_large_batch(&mut rng) } else { generate_batch(&mut rng) }
+        });
+        if batches.all(|batch| write_batch(&mut store, &batch).is_ok()) {
+            break;
+        }
+        for _ in 0..8 {
+            let file = file.simulate_sector_loss(&mut power_rng, 0.0);
+            let mut store = open_store(&file).0;
+            let retained = erase_superseded_damage(&mut store);
+            assert!(!retained.contains(&Content::Unidentified), "first_failure {first_failure}");
+        }
+    }
+}
+
+#[test]
+fn full_disk_reuses_the_pages_that_the_previous_batch_has_erased() {
+    let file = FaultyFile::from_bytes([vec![0; BLOCK_SIZE], FREE_BLOCK.repeat(15)].concat());
+    let mut store = open_store(&file).0;
+    let batch = vec![([1; 40], Some(vec![1; 900]))];
+    write_batch(&mut store, &batch).unwrap();
+    file.lock_state().is_length_fixed = true;
+    for _ in 0..5 {
+        write_batch(&mut store, &batch).unwrap();
+    }
+    store.sync_erasures().unwrap();
+    assert_erased(&file, &store);
+}
+
 #[test]
 fn damaged_header_after_the_free_end_of_another_page_is_retained() {
     let (file, mut store, _) = create_populated_store();
