@@ -37,7 +37,7 @@ pub struct SalvageReport {
     pub invalid_keys: BTreeMap<KeyId, String>,
     /// The imported keys whose settled share the source would have erased.
     pub skipped_keys: BTreeSet<KeyId>,
-    /// The keys of which the node and the source had different settled versions. The node holds one.
+    /// The keys of which the node and the source had different versions, which it cannot all hold.
     pub conflicting_keys: BTreeSet<KeyId>,
 }
 
@@ -67,7 +67,9 @@ pub fn salvage_shares(
     let (mut source_keys, mut salvaged_keys) = (BTreeSet::new(), BTreeSet::new());
     let (mut report, mut replaces_shares) = (SalvageReport::default(), false);
     let mut settled_keys = BTreeSet::new();
-    for file in source_files {
+    // The first file of its own directory is what the node holds, so that replaces nothing.
+    let is_own_directory = source.canonicalize().ok() == directory.get_path().canonicalize().ok();
+    for (index, file) in source_files.into_iter().enumerate() {
         let Ok(file) = file.map_err(|error| report.file_errors.push(error.to_string())) else {
             continue;
         };
@@ -91,13 +93,16 @@ pub fn salvage_shares(
                     let source_entry = KeyEntry { versions, successor: None };
                     let held_versions = entry.versions.clone();
                     // The newest version among the files of the source replaces that of the node.
-                    let is_first_settled =
-                        source_entry.get_settled().is_some() && settled_keys.insert(key_id);
-                    let settled = entry.get_settled().zip(source_entry.get_settled());
-                    if settled.is_some_and(|(held, salvaged)| held.id != salvaged.id) {
+                    let is_first_settled = source_entry.get_settled().is_some()
+                        && !(is_own_directory && index == 0)
+                        && settled_keys.insert(key_id);
+                    let floors = entry.get_floor().zip(source_entry.get_floor());
+                    if floors.is_some_and(|(held, salvaged)| held != salvaged)
+                        || omits_prepared_share(entry, &source_entry.versions)
+                    {
                         report.conflicting_keys.insert(key_id);
                         if replaceable_keys.contains(&key_id) && is_first_settled {
-                            entry.versions.clear();
+                            *entry = KeyEntry::default();
                         }
                     }
                     if entry.merge_salvaged_versions(source_entry.versions) {
@@ -131,6 +136,15 @@ pub fn salvage_shares(
     }
     store.sync_erasures()?;
     Ok(report)
+}
+
+/// V7: returns whether a merge would leave out one of `versions` that no settled one has replaced.
+fn omits_prepared_share(entry: &KeyEntry, versions: &[HeldVersion]) -> bool {
+    let mut merged = entry.clone();
+    merged.merge_salvaged_versions(versions.to_vec());
+    versions.iter().any(|version| {
+        Some(version.id) > merged.get_floor() && merged.find_version(&version.id.digest).is_none()
+    })
 }
 
 /// P7: a second import of a lost key starts at version 1 again, so a higher version can be the lost one.

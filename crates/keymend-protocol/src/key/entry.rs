@@ -110,8 +110,12 @@ impl KeyEntry {
     /// T8: adds the verified `versions` of an earlier disk of this node, except the obsolete ones.
     /// Returns whether the entry has gained a share or a stronger certificate.
     pub fn merge_salvaged_versions(&mut self, versions: Vec<HeldVersion>) -> bool {
-        // V7: a node that holds the key may have dropped a prepared version on purpose.
-        let accepts_prepared = self.get_floor().is_none();
+        // V7: a node drops prepared versions before it confirms another. If it has confirmed none
+        // since `versions` were stored, they are what a restore of their disk would give it.
+        let settled = versions.iter().filter(|version| version.get_stage() == Stage::Settled);
+        let highest = self.get_committed().next().map(|held| held.id).max(self.get_floor());
+        let accepts_prepared =
+            self.get_floor().is_none() || highest <= settled.map(|version| version.id).max();
         let mut has_changed = false;
         for version in versions {
             let held_stage = self.find_version(&version.id.digest).map(HeldVersion::get_stage);
@@ -271,6 +275,20 @@ mod tests {
         ] {
             let number = create_entry(&versions).find_signable().map(|held| held.id.number);
             assert_eq!(number, expected_number, "{versions:?}");
+        }
+    }
+
+    #[test]
+    fn salvage_takes_a_prepared_version_only_from_a_disk_that_is_not_older() {
+        for (held, expected) in [
+            (vec![(1, Settled)], vec![2, 4]),
+            (vec![(2, Settled)], vec![2, 4]),
+            (vec![(2, Settled), (3, Committed)], vec![2, 3]),
+            (vec![(3, Settled)], vec![3]),
+        ] {
+            let mut entry = create_entry(&held);
+            entry.merge_salvaged_versions(create_entry(&[(2, Settled), (4, Prepared)]).versions);
+            assert_eq!(Vec::from_iter(entry.versions.iter().map(|held| held.id.number)), expected);
         }
     }
 

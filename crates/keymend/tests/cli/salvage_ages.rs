@@ -3,6 +3,8 @@
 use std::fs;
 
 use keymend_protocol::KeyId;
+use keymend_protocol::key::KeyEntry;
+use keymend_store::WriteOperation;
 use keymend_testbed::LocalCluster;
 
 use crate::fencing::{back_up_and_refresh_key, read_entries, start_populated_cluster};
@@ -44,11 +46,36 @@ async fn share_that_a_salvage_replaced_can_be_salvaged_again() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn replacement_takes_the_newest_version_in_a_directory() {
+async fn replacement_takes_the_newest_version_apart_from_the_share_file_of_the_node() {
     let workspace = Workspace::new();
     let (cluster, key_id) = salvage_newer_version(&workspace).await;
+    fs::create_dir(workspace.get_path("copy")).unwrap();
+    for entry in fs::read_dir(workspace.get_path("node-1/data")).unwrap().map(Result::unwrap) {
+        if entry.path().is_file() {
+            fs::copy(entry.path(), workspace.get_path("copy").join(entry.file_name())).unwrap();
+        }
+    }
+    for (source, expected_number) in [("copy", 2), ("node-1/data", 1), ("copy", 2)] {
+        workspace.run_command(&format!("{SALVAGE} {source} --replace {key_id}"));
+        assert_eq!(list_version_numbers(&workspace, &cluster, key_id), [expected_number]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forwarding_record_is_a_conflict_and_can_be_replaced() {
+    let workspace = Workspace::new();
+    let (cluster, key_id) = salvage_newer_version(&workspace).await;
+    let (mut store, entries) = read_entries(&cluster, 1);
+    let (key, entry) = entries.into_iter().find(|(key, _)| *key == key_id.0).unwrap();
+    let value =
+        KeyEntry { versions: Vec::new(), successor: entry.versions[0].to_certified() }.encode();
+    store.write_batch(&[WriteOperation::Put { key, value: &value }]).unwrap();
+    drop(store);
+    workspace.wait_for_unlock(1);
+    let report = workspace.run_json(&format!("{SALVAGE} node-1/data"));
+    assert_eq!(report["conflicting_keys"][0], key_id.to_string());
     workspace.run_command(&format!("{SALVAGE} node-1/data --replace {key_id}"));
-    assert_eq!(list_version_numbers(&workspace, &cluster, key_id), [2]);
+    assert_eq!(list_version_numbers(&workspace, &cluster, key_id), [1]);
 }
 
 mod known_issues {
