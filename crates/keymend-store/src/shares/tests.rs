@@ -602,14 +602,14 @@ fn scrub_detects_lost_writes() {
     // The second write reuses the original extent, which then holds an authentic but old record.
     for _ in 0..2 {
         write_batch(&mut store, &batch).unwrap();
+        store.sync_erasures().unwrap();
     }
     write_batch(&mut store, &vec![([2; 40], None)]).unwrap();
     store.sync_erasures().unwrap();
     file.lock_state().durable_bytes = old_bytes;
 
     // The lost writes include the relocations of keys 1 and 3.
-    let mut damaged_keys = scrub_file(&mut store, 4096);
-    damaged_keys.sort();
+    let damaged_keys = scrub_file(&mut store, 4096);
     assert_eq!(damaged_keys, [[0; 40], [1; 40], [3; 40]]);
     let batch = damaged_keys.iter().map(|key| (*key, Some(values[key].clone()))).collect();
     write_batch(&mut store, &batch).unwrap();
