@@ -11,3 +11,5 @@
 **Cost.** A blank node logs every change of its cluster file once.
 
 **Test.** `changes_of_the_cluster_file_are_logged_once`.
+
+A model review later found the same gap for the omitted changes that a node takes from its peers. `omitted_change_from_a_peer_is_logged_once` tests that.

@@ -12,7 +12,7 @@ use super::gossip::{apply_cluster_state, persist_cluster_state};
 use super::{HEARTBEAT_INTERVAL, Heartbeat, Link, LinkMessage, UNRESPONSIVE_AFTER};
 use crate::cluster::{Change, Record, SignedChange, Witnesses, count_placeable};
 use crate::message::Message;
-use crate::{ChangeDigest, Context, Instant, LinkId};
+use crate::{AuditEvent, ChangeDigest, Context, Instant, LinkId};
 
 /// The most digests in one heartbeat or request. Further ones follow in the next heartbeats.
 const MAX_DIGEST_COUNT: usize = 64;
@@ -195,7 +195,13 @@ pub(super) fn handle_changes(
         is_confirmed(context, &digest, witnesses)
     });
     check_unconfirmed_changes(context, unconfirmed);
+    let mut new_digests: BTreeSet<_> = changes.iter().map(SignedChange::compute_digest).collect();
+    new_digests.retain(|digest| context.cluster.get_omitted_change(digest).is_none());
     if context.cluster.add_omissions(&changes) {
+        for digest in &new_digests {
+            let event = context.cluster.get_omitted_change(digest).map(AuditEvent::from_change);
+            event.into_iter().for_each(|event| context.record_event(event));
+        }
         persist_cluster_state(context);
         apply_cluster_state(context);
     }

@@ -140,3 +140,24 @@ fn alarms_of_any_kind_cannot_flood_the_audit_log_or_hide_another_alarm() {
         assert_eq!(count_events(&mut cluster, holder, |event| *event == expected), (100, 400));
     }
 }
+
+/// T6
+#[test]
+fn omitted_change_from_a_peer_is_logged_once() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let rotation = cluster.propose_rotation();
+    cluster.crash_node(holders[0]);
+    let status = keymend_protocol::cluster::KeyStatus::Disabled;
+    let record = cluster.get_cluster_state().propose_key_status(key_id, status);
+    let change = cluster.approve_records(vec![record]);
+    let expected = AuditEvent::from_change(&change);
+    cluster.submit_changes(holders[1], &[change]);
+    cluster.run_for(5 * SECOND);
+    cluster.publish_rotation(rotation);
+    cluster.restart_node(holders[0]);
+    cluster.run_for(10 * SECOND);
+    for node_id in holders {
+        let events = cluster.get_audit_events(node_id);
+        assert_eq!(events.iter().filter(|event| **event == expected).count(), 1, "{node_id}");
+    }
+}
