@@ -237,6 +237,8 @@ async fn query_reports_the_files_that_no_directory_has() {
     ] {
         workspace.run_with_code(expected_code, &format!("audit query {arguments}"));
     }
+    fs::rename(workspace.get_path("second"), workspace.get_path("third/changed-0")).unwrap();
+    workspace.run_with_code(0, "audit query --logs first third");
 }
 
 #[tokio::test(flavor = "multi_thread")]
