@@ -17,4 +17,6 @@ A first version also refused the unexpired changes of the same request. That pro
   converge. Its peers cannot tell that from a corrupt node's late change. A blank node with an old file can know none of its peers' keys, so it must take
   history from anyone. Only a quorum of nodes that certifies each arrival would separate these, and then no minority could store a cancellation.
 
+The part about starting nodes was wrong: see [the later fix](bug-starting-node-took-expired-submissions.md).
+
 **Test.** `serving_node_takes_no_expired_submission_except_a_restriction`.

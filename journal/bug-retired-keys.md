@@ -10,6 +10,7 @@ must help them. No rule can refuse one run and serve the other.
 
 Only an input that the adversary cannot withhold would separate them, such as an expiry of operator sets by the node's clock. That merely bounds the window, and a
 cluster that missed one renewal could never replace a node again. So destroy retired keys, and give a returning node the current cluster file.
+The expected failure is `node_that_missed_the_rotation_takes_no_approval_of_retired_operators`.
 
 ## Retired incarnation keys move a foreign key to a name
 

@@ -7,7 +7,6 @@
 **Fix.** Every merge, also a client's, takes at most 256 freezes in force per operator and node of the cluster. Honest nodes together accept no more, so they still
 converge. A state that is loaded from a file, and the freezes that a rotation lists, are exempt. A starting node does not wait for the excess.
 
-**Limits.** Under this attack the nodes can have different freezes until the operators rotate and lift them. The pages of an unfinished transfer are not
-bounded, because an honest history can have any number of freezes whose lifts are on later pages.
+**Limits.** Under this attack the nodes can have different freezes until the operators rotate and lift them. Unfinished transfers have [their own bound](bug-staged-freezes-had-no-bound.md).
 
 **Test.** `freezes_of_a_stolen_operator_key_are_bounded_and_stop_no_repair`.

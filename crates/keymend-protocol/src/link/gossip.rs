@@ -16,7 +16,7 @@ use super::staging::Staging;
 use super::verification::ReceivedChanges;
 use super::{Link, LinkMessage, startup};
 use crate::api::{CellMerge, NodeState, StartupStatus};
-use crate::cluster::{ClusterState, MergeOutcome, SignedChange};
+use crate::cluster::{ChangeError, ClusterState, MergeOutcome, SignedChange};
 use crate::event::Event;
 use crate::keyring::WriteOwner;
 use crate::message::Message;
@@ -134,14 +134,8 @@ pub(crate) fn merge_submitted_changes(
     context: &mut Context,
     changes: &[SignedChange],
 ) -> MergeOutcome {
-    // T10: a node that does not serve yet may be far behind, and needs changes of any age.
-    let outcome = match context.state {
-        NodeState::Serving => {
-            let peer_time_ms = context.time.unix_ms.saturating_sub_signed(context.clock_offset_ms);
-            context.cluster.merge_submission_at(changes, peer_time_ms)
-        }
-        _ => context.cluster.merge_submission(changes),
-    };
+    let peer_time_ms = context.time.unix_ms.saturating_sub_signed(context.clock_offset_ms);
+    let outcome = context.cluster.merge_submission_at(changes, peer_time_ms);
     publish_merge(context, outcome)
 }
 
@@ -156,7 +150,15 @@ pub(super) fn merge_peer_changes(
 ) -> MergeOutcome {
     if !is_link_key_approved(context, link_id) {
         let outcome = merge_submitted_changes(context, changes);
-        if !is_link_key_approved(context, link_id) {
+        // A starting node can be so far behind that the approvals of all its peers have expired.
+        let is_late = |(_, error): &(_, _)| matches!(error, ChangeError::LateDelivery { .. });
+        let is_history = is_link_key_approved(context, link_id)
+            || (context.state != NodeState::Serving && outcome.refused.iter().any(is_late) && {
+                let mut state = context.cluster.clone();
+                state.merge_submission(changes);
+                is_link_key_approved_in(&state, context, link_id)
+            });
+        if !is_history {
             return outcome;
         }
     }
@@ -165,9 +167,12 @@ pub(super) fn merge_peer_changes(
 }
 
 pub(super) fn is_link_key_approved(context: &Context, link_id: LinkId) -> bool {
+    is_link_key_approved_in(&context.cluster, context, link_id)
+}
+
+fn is_link_key_approved_in(state: &ClusterState, context: &Context, link_id: LinkId) -> bool {
     let Some(link) = context.links.links.get(&link_id) else { return false };
-    let current =
-        link.claim.and_then(|claim| context.cluster.get_current_incarnation(claim.node_id));
+    let current = link.claim.and_then(|claim| state.get_current_incarnation(claim.node_id));
     current.is_some_and(|(incarnation, _)| incarnation.public_key == link.public_key)
 }
 

@@ -99,8 +99,9 @@ pub(super) fn handle_change_page(
     if start == ChangeCursor::FIRST && next.is_none() {
         return finish_pull(context, link_id, tag, sent_us, changes, false);
     }
-    let now = context.get_now();
+    let (now, is_approved) = (context.get_now(), is_link_key_approved(context, link_id));
     let Some(link) = context.links.links.get_mut(&link_id) else { return };
+    let source = link.claim.filter(|_| is_approved).map(|claim| claim.node_id);
     let is_expected = match &link.sync.transfer {
         Some(transfer) => (transfer.sent_us, transfer.next) == (sent_us, start),
         None => start == ChangeCursor::FIRST && link.sync.is_waiting,
@@ -113,7 +114,8 @@ pub(super) fn handle_change_page(
         Some(transfer) => (transfer.tag, transfer.pages, transfer.has_refusal),
         None => (tag, StagedPages::new(&context.cluster), false),
     };
-    let Some(outcome) = context.gossip.staging.add_page(&context.cluster, now, &mut pages, changes)
+    let Some(outcome) =
+        context.gossip.staging.add_page(&context.cluster, now, &mut pages, source, changes)
     else {
         return request_changes(context, link_id);
     };

@@ -10,11 +10,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use keymend_crypto::identity::PublicKey;
 use rand::RngExt;
 
 use crate::api::{ErrorCode, RequestError};
-use crate::cluster::{ClusterState, MergeOutcome, OperatorChain, SignedChange};
-use crate::{ChangeDigest, Context, Instant};
+use crate::cluster::{
+    ChangeError, ClusterState, MAX_FREEZES_PER_OPERATOR, MergeOutcome, OperatorChain, SignedChange,
+};
+use crate::{ChangeDigest, Context, Instant, NodeId};
 
 /// The pages are dropped when no other follows for this long.
 const STAGING_TIMEOUT: Duration = Duration::from_secs(60);
@@ -22,6 +25,8 @@ const STAGING_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_UPLOAD_COUNT: usize = 64;
 /// The `upload_id` of an upload that has no new change yet, and so needs no memory.
 const EMPTY_UPLOAD_ID: u64 = 0;
+/// T9: what a source may stage beyond the freezes that can be in force, since lifts can follow.
+const MAX_LIFTED_FREEZE_COUNT: usize = 16 * MAX_FREEZES_PER_OPERATOR;
 
 /// The pages of all unfinished transfers.
 #[derive(Default)]
@@ -39,6 +44,8 @@ struct Pool {
     /// Contains only the genesis and the rotations.
     chain: ClusterState,
     changes: BTreeMap<ChangeDigest, SignedChange>,
+    /// The freezes among them that no rotation lists, by their operator and their source.
+    freezes: BTreeMap<(PublicKey, Option<NodeId>), Vec<ChangeDigest>>,
     used_at: Instant,
 }
 
@@ -61,17 +68,20 @@ impl Pool {
         let changes: Vec<_> = chain.map(|digest| state.get_changes()[digest].clone()).collect();
         let chain = ClusterState::from_changes(state.get_cluster_id(), &changes)
             .expect("the operator chain was verified before");
-        Self { chain, changes: BTreeMap::new(), used_at: now }
+        Self { chain, changes: BTreeMap::new(), freezes: BTreeMap::new(), used_at: now }
     }
 }
 
 impl Staging {
     /// Verifies `changes`, and adds the valid ones to `pages`. Returns `None` if those have expired.
+    ///
+    /// `source` is the approved peer that sent them. All other senders count as one source.
     pub(super) fn add_page(
         &mut self,
         cluster: &ClusterState,
         now: Instant,
         pages: &mut StagedPages,
+        source: Option<NodeId>,
         changes: &[SignedChange],
     ) -> Option<MergeOutcome> {
         self.expire_pages(cluster, now);
@@ -86,8 +96,24 @@ impl Staging {
         pages.operator_link = state.get_operator_link();
         let pool = self.pools.entry(pages.operator_link).or_insert_with(|| Pool::new(&state, now));
         pool.used_at = now;
+        for digests in pool.freezes.values_mut() {
+            digests.retain(|digest| !cluster.get_changes().contains_key(digest));
+        }
+        let max_freeze_count =
+            MAX_FREEZES_PER_OPERATOR * cluster.get_nodes().len() + MAX_LIFTED_FREEZE_COUNT;
         outcome.accepted.retain(|change| {
             let digest = change.compute_digest();
+            if let Some(freeze) = change.parse_freeze()
+                && !state.is_carried(&digest)
+                && !pool.changes.contains_key(&digest)
+            {
+                let digests = pool.freezes.entry((freeze.operator, source)).or_default();
+                if digests.len() >= max_freeze_count {
+                    outcome.refused.push((digest, ChangeError::TooManyFreezes));
+                    return false;
+                }
+                digests.push(digest);
+            }
             if pages.digests.insert(digest) {
                 pages.byte_count += change.body.len();
             }
@@ -133,7 +159,7 @@ pub(crate) fn stage_changes(
         }
         Some(id) => (id, staging.uploads.remove(&id).ok_or_else(|| reject_upload(id))?.0),
     };
-    let outcome = (staging.add_page(&context.cluster, now, &mut pages, changes))
+    let outcome = (staging.add_page(&context.cluster, now, &mut pages, None, changes))
         .ok_or_else(|| reject_upload(upload_id))?;
     if pages.digests.is_empty() {
         return Ok((EMPTY_UPLOAD_ID, outcome));

@@ -49,7 +49,7 @@ fn list_uninformed_nodes(
     stopped.into_iter().filter(is_uninformed).collect()
 }
 
-fn sign_freezes(cluster: &Cluster, operator_index: usize, count: u64) -> Vec<SignedChange> {
+pub fn sign_freezes(cluster: &Cluster, operator_index: usize, count: u64) -> Vec<SignedChange> {
     let key = &cluster.get_operator_keys()[operator_index];
     let sign_freeze = |frozen_at_ms| {
         let (target, operator) = (FreezeTarget::Backup, key.get_public_key());

@@ -1,10 +1,11 @@
 //! What one approved but corrupt node can read and store on the others.
 
-use keymend_protocol::cluster::{Freeze, FreezeTarget, MAX_FREEZES_PER_OPERATOR};
+use keymend_protocol::cluster::MAX_FREEZES_PER_OPERATOR;
 use keymend_protocol::link::LinkMessage;
 use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
 
+use crate::omission_spread::sign_freezes;
 use crate::support::*;
 
 #[test]
@@ -28,18 +29,7 @@ fn query_returns_the_record_of_a_key_only_to_its_holders() {
 fn freezes_of_a_stolen_operator_key_are_bounded_and_stop_no_repair() {
     let (mut cluster, key, _, [corrupt, honest @ ..]) = start_with_key(5);
     let limit = 5 * MAX_FREEZES_PER_OPERATOR;
-    let (state, operator) = (cluster.get_cluster_state(), &cluster.get_operator_keys()[0]);
-    let sign_freeze = |frozen_at_ms| {
-        let mut signed = state.create_freeze(Freeze {
-            target: FreezeTarget::Backup,
-            operator: operator.get_public_key(),
-            frozen_at_ms,
-            reason: String::new(),
-        });
-        signed.add_approval(operator);
-        signed
-    };
-    let freezes: Vec<_> = (0..2 * limit as u64).map(sign_freeze).collect();
+    let freezes = sign_freezes(&cluster, 0, 2 * limit as u64);
     for (changes, recipient) in freezes.chunks(64).zip(honest[..2].iter().cycle()) {
         let message = LinkMessage::Changes { page: None, changes: changes.to_vec() };
         assert!(cluster.inject_message(corrupt, *recipient, Message::Link(message)));
@@ -55,4 +45,16 @@ fn freezes_of_a_stolen_operator_key_are_bounded_and_stop_no_repair() {
     cluster.run_for(10 * SECOND);
     cluster.crash_node(honest[2]);
     cluster.sign_with_key(honest[3], &key).unwrap();
+}
+
+#[test]
+fn unfinished_transfer_keeps_a_bounded_number_of_freezes() {
+    let (mut cluster, _, _, [node_id, ..]) = start_with_key(5);
+    let freezes = [sign_freezes(&cluster, 0, 6000), sign_freezes(&cluster, 1, 1)].concat();
+    let staged = cluster.with_node(node_id, |node| {
+        let stage_page = |upload_id, page| Some(node.stage_changes(upload_id, page).unwrap().0);
+        let upload_id = freezes.chunks(200).fold(None, stage_page);
+        node.list_staged_changes(upload_id.unwrap()).unwrap()
+    });
+    assert_eq!(staged.len(), (5 + 16) * MAX_FREEZES_PER_OPERATOR + 1);
 }

@@ -126,7 +126,7 @@ impl ClusterState {
     }
 
     /// Returns whether the newest rotation lists the change `digest`.
-    pub(super) fn is_carried(&self, digest: &ChangeDigest) -> bool {
+    pub fn is_carried(&self, digest: &ChangeDigest) -> bool {
         self.chain.get_newest_link().carried.contains(digest)
     }
 
