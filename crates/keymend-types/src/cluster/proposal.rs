@@ -19,6 +19,8 @@ const RESTRICTION_STEP: u64 = 1_000_000;
 /// Likewise for a record that takes away some of a client's permissions. It grants the others, so
 /// it must rank below a revocation.
 const NARROWING_STEP: u64 = 1_000;
+/// Likewise for the schedule of a destruction, which the disablings made without it must not undo.
+const SCHEDULE_STEP: u64 = 1_000_000_000;
 
 impl ClusterState {
     /// Returns the state of a new cluster. `nonce` separates clusters with the same `operators`.
@@ -167,8 +169,11 @@ impl ClusterState {
         let previous = self.get_key_statuses().get(&key_id);
         // T7: a destruction and a cancellation both directly follow their schedule.
         let is_unscheduled = previous.is_none_or(|record| record.status <= KeyStatus::Disabled);
-        let step =
-            if is_unscheduled && status != KeyStatus::Enabled { RESTRICTION_STEP } else { 1 };
+        let step = match status {
+            KeyStatus::PendingDestruction { .. } if is_unscheduled => SCHEDULE_STEP,
+            KeyStatus::Disabled | KeyStatus::Destroyed if is_unscheduled => RESTRICTION_STEP,
+            _ => 1,
+        };
         let sequence = previous.map_or(0, |record| record.sequence) + step;
         Record::KeyStatus(KeyStatusRecord { key_id, sequence, status })
     }

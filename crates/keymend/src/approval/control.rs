@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::cluster::{
     Change, ClientRecord, ClusterState, Freeze, FreezeTarget, Grant, OperatorName, PolicyRecord,
-    PolicyScope, Record,
+    PolicyScope, Record, SignedChange,
 };
 
 use super::rotation::is_adoption;
@@ -156,13 +156,63 @@ pub(super) fn find_client_problem(
     ))
 }
 
+/// Returns the client key that `freeze` stops, if only the overlap of a rotation keeps it active.
+pub fn find_replaced_client<'a>(
+    freeze: &Freeze,
+    state: &'a ClusterState,
+) -> Option<&'a ClientRecord> {
+    let FreezeTarget::Client(public_key) = freeze.target else { return None };
+    let is_active = |client: &&ClientRecord| client.is_active(get_unix_time_ms());
+    state.get_clients().get(&public_key).filter(is_active).filter(|old| {
+        state.get_clients().values().filter(is_active).any(|new| {
+            new.name == old.name
+                && new.public_key != public_key
+                // A freeze by name covers the successor too.
+                && (old.expires_at_ms.is_some_and(|expiry_ms| expiry_ms <= new.get_expiry_ms())
+                    || state.find_freeze(FreezeTarget::Client(new.public_key)).is_none())
+        })
+    })
+}
+
+/// Refuses to lift `lifted` if it freezes a replaced client key, unless `records` repeat its grants.
+fn check_lifted_freeze(
+    lifted: &SignedChange,
+    records: &[Record],
+    state: &ClusterState,
+) -> Result<()> {
+    for record in lifted.parse_body().iter().flat_map(Change::get_records) {
+        let Record::Freeze(freeze) = record else { continue };
+        let Some(old) = find_replaced_client(freeze, state) else { continue };
+        let names_key = |record: &Record| matches!(record, Record::Client(client) if client.public_key == old.public_key);
+        ensure!(
+            records.iter().any(names_key),
+            Failure::Refused(format!(
+                "the frozen {} has a successor, but is not revoked and would sign again; run `keymend \
+                 client revoke {}` first, or `keymend unfreeze {}`",
+                describe_target(freeze.target, state),
+                const_hex::encode(old.public_key.0),
+                lifted.compute_digest()
+            ))
+        );
+    }
+    Ok(())
+}
+
 /// Refuses the rotation of a client whose old key is frozen and would keep its permissions. That key
-/// may be stolen, and would sign again once the freeze is lifted.
+/// may be stolen, and would sign again once the freeze is lifted. Likewise refuses that lift after a rotation.
 pub(super) fn check_frozen_clients(change: &Change, state: &ClusterState) -> Result<()> {
     let Change::Records { records, .. } = change else { return Ok(()) };
-    // An adoption cannot be proposed differently. `unfreeze --all` has its own check.
+    // An adoption cannot be proposed differently.
     if is_adoption(change) {
         return Ok(());
+    }
+    if matches!(records.first(), Some(Record::Lift(_))) {
+        return records.iter().try_for_each(|record| match record {
+            Record::Lift(body) => {
+                check_lifted_freeze(&SignedChange::from_body(body.clone()), records, state)
+            }
+            _ => Ok(()),
+        });
     }
     let clients = records.iter().filter_map(|record| match record {
         Record::Client(client) if !client.grants.is_empty() => Some(client),

@@ -33,7 +33,9 @@ use keymend_protocol::cluster::{
 };
 
 pub use self::adoptions::Adoptions;
-pub use self::control::{describe_grants, describe_operator, describe_scope, describe_target};
+pub use self::control::{
+    describe_grants, describe_operator, describe_scope, describe_target, find_replaced_client,
+};
 pub use self::delivery::check_delivery;
 pub use self::description::{describe_change, format_timestamp};
 pub use self::hosts::HostArguments;

@@ -1,6 +1,6 @@
 //! `keymend freeze` and `keymend unfreeze` (T9).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use anyhow::{Context as _, Result, ensure};
@@ -14,8 +14,8 @@ use serde_json::json;
 use super::client::select_unrevoked_clients;
 use super::policy::check_scope_exists;
 use crate::approval::{
-    ApprovalArguments, Session, describe_operator, describe_target, format_timestamp,
-    get_unix_time_ms,
+    ApprovalArguments, Session, describe_operator, describe_target, find_replaced_client,
+    format_timestamp, get_unix_time_ms,
 };
 use crate::context::Context;
 use crate::failure::Failure;
@@ -173,50 +173,24 @@ impl UnfreezeArguments {
             self.all || self.frozen_by == Some(freeze.operator) || self.digests.contains(digest)
         });
         ensure!(!freezes.is_empty(), Failure::Refused("no such freeze is in force".into()));
-        if self.digests.is_empty() {
-            freezes
-                .iter()
-                .try_for_each(|(digest, (freeze, _))| check_unreplaced(digest, freeze, &state))?;
-        }
         if freezes.len() > MAX_LIFT_COUNT {
             let freeze_count = freezes.len();
             context.output.print_note(format_args!(
                 "This lifts {MAX_LIFT_COUNT} of {freeze_count} freezes; repeat the command."
             ));
         }
-        let records = freezes
-            .values()
-            .take(MAX_LIFT_COUNT)
-            .map(|(_, signed)| signed.propose_lift())
+        let lifted = freezes.values().take(MAX_LIFT_COUNT);
+        let mut records: Vec<_> = lifted.clone().map(|(_, signed)| signed.propose_lift()).collect();
+        // Naming a freeze revives a replaced key on purpose. The change shows that by repeating its grants.
+        let revived: BTreeSet<_> = (lifted.filter(|_| !self.digests.is_empty()))
+            .filter_map(|(freeze, _)| find_replaced_client(freeze, &state))
             .collect();
+        let valid_state = session.get_state();
+        records.extend(
+            revived.into_iter().map(|client| valid_state.propose_client_record(client.clone())),
+        );
         self.approval.apply_change(&session, session.build_change(records)).await
     }
-}
-
-/// Refuses to lift the freeze of a client key that only the overlap of a rotation keeps active.
-fn check_unreplaced(digest: &ChangeDigest, freeze: &Freeze, state: &ClusterState) -> Result<()> {
-    let FreezeTarget::Client(public_key) = freeze.target else { return Ok(()) };
-    let list_active =
-        || state.get_clients().values().filter(|client| client.is_active(get_unix_time_ms()));
-    let is_replaced = list_active().filter(|old| old.public_key == public_key).any(|old| {
-        list_active().any(|new| {
-            new.name == old.name
-                && new.public_key != public_key
-                // A freeze by name covers the successor too.
-                && (old.expires_at_ms.is_some_and(|expiry_ms| expiry_ms <= new.get_expiry_ms())
-                    || state.find_freeze(FreezeTarget::Client(new.public_key)).is_none())
-        })
-    });
-    ensure!(
-        !is_replaced,
-        Failure::Refused(format!(
-            "the frozen {} has a successor, but is not revoked and would sign again; run `keymend \
-             client revoke {}` first, or lift that freeze by its digest {digest}",
-            describe_target(freeze.target, state),
-            const_hex::encode(public_key.0)
-        ))
-    );
-    Ok(())
 }
 
 /// Returns the freezes in force with their changes, be those valid or omitted (T6).

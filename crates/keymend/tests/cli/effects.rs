@@ -272,6 +272,20 @@ fn unfreeze_revives_no_replaced_key_after_a_freeze_by_name() {
 }
 
 #[test]
+fn proposed_unfreeze_revives_no_key_that_was_replaced_since() {
+    let workspace = Workspace::new();
+    create_cluster(&workspace);
+    let rotation = build_client_rotation(&workspace);
+    workspace.write_file("other.json", workspace.read_file("cluster.json"));
+    workspace.run_command(FREEZE);
+    workspace.run_command(&format!("unfreeze --all --propose unfreeze.proposal {APPROVAL}"));
+    workspace.run_command(&format!("{rotation} --cluster other.json"));
+    let other_state = ClusterFile::load_state(workspace.get_path("other.json")).unwrap();
+    ClusterFile::merge_into(workspace.get_path("cluster.json"), &other_state).unwrap();
+    workspace.expect_error(1, &format!("{SUBMIT} unfreeze.proposal"), "has a successor");
+}
+
+#[test]
 fn repeated_client_rotation_does_not_inherit_the_overlap() {
     let workspace = Workspace::new();
     create_cluster(&workspace);

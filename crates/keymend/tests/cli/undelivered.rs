@@ -114,3 +114,24 @@ async fn cancelled_schedule_of_an_outdated_file_undoes_no_disabling() {
     workspace.run_command("cluster sync --cluster outdated.json");
     workspace.expect_error(1, &format!("sign {key_id} --message 00"), "Disabled");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn disablings_of_an_outdated_file_outrank_no_destruction() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
+    workspace
+        .run_command(&format!("key schedule-destruction {key_id} --waiting-period 1ms {APPROVAL}"));
+    let mut destruction = workspace.build_command(&format!("key destroy {key_id} {APPROVAL}"));
+    crate::support::wait_until("the key is destroyed", || {
+        destruction.output().unwrap().status.success()
+    });
+    let options = format!("--allow-unconfirmed --offline --cluster outdated.json {APPROVAL}");
+    for _ in 0..3 {
+        workspace.run_command(&format!("key disable {key_id} {options}"));
+    }
+    workspace.run_command("cluster sync --cluster outdated.json");
+    let enabling = format!("key enable {key_id} --allow-unconfirmed {APPROVAL}");
+    workspace.expect_error(1, &enabling, "is destroyed");
+}
