@@ -227,14 +227,13 @@ async fn restore_refuses_a_cluster_that_lacks_changes_of_its_archive() {
     workspace.run_command(&(workspace.prepare_recovery_set() + " --waiting-period 1ms"));
     let key_id = workspace.run_command("key create --scheme ed25519");
     workspace.run_command("backup export --archive archive");
-    // An export of 0.2.0-alpha.2 could archive a change that was discarded afterwards.
-    let disabling = format!("key disable {key_id} --allow-unconfirmed");
-    for (change, expected) in [("layout set-rate 7", "1 are intact"), (&disabling, "lacks changes")]
-    {
+    let archived_state = workspace.read_file("archive/cluster.json");
+    for change in ["layout set-rate 7", &format!("key disable {key_id} --allow-unconfirmed")] {
+        workspace.write_file("archive/cluster.json", &archived_state);
         workspace
             .run_command(&format!("{change} --offline --cluster archive/cluster.json {APPROVAL}"));
         let proposal = "backup restore propose --archive archive --plan plan --dry-run";
-        workspace.expect_error(1, proposal, expected);
+        workspace.expect_error(1, proposal, "lacks changes");
     }
     workspace.run_command(&format!("backup disable {APPROVAL}"));
     workspace.expect_error(1, "backup status --archive archive", "no longer the cluster's");
@@ -257,4 +256,19 @@ async fn simultaneous_first_exports_leave_one_archive_whose_header_is_checked() 
     workspace
         .write_file("archive/archive.json", header.replace("period_ms\": 1", "period_ms\": 2"));
     workspace.expect_error(2, "backup status --archive archive", "is damaged");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn warning_on_a_full_standard_error_keeps_the_exit_code() {
+    let workspace = Workspace::new();
+    let _cluster = crate::fencing::start_populated_cluster(&workspace).await;
+    workspace.run_command(&format!("{} --waiting-period 1ms", workspace.prepare_recovery_set()));
+    workspace.run_command("backup export --archive archive");
+    for entry in fs::read_dir(workspace.get_path("archive/keys")).unwrap() {
+        fs::write(entry.unwrap().path(), "damaged").unwrap();
+    }
+    workspace.expect_error(1, "backup status --archive archive", "is damaged");
+    let mut command = workspace.build_command("backup status --archive archive");
+    let output = command.stderr(fs::File::create("/dev/full").unwrap()).output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
 }

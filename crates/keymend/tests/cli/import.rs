@@ -176,6 +176,26 @@ async fn wrong_share_or_restarted_holder_fails_only_its_own_keys() {
     assert_eq!([&report["imported_count"], &report["signed_count"]], [1, 60]);
 }
 
+/// I3
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_imports_give_no_public_key_two_names() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let commands = ["first", "second"].map(|name| {
+        workspace
+            .open_import(&format!("scheme,public_key,name\nbip340,{},{name}", compute_point(5)));
+        let shares = format!("private_key\n{}", format_scalar(5));
+        workspace.run_command(&workspace.prepare_dealing(1, "private-key", &shares, name));
+        let plan = format!("{name}.plan");
+        std::fs::rename(workspace.get_path("plan"), workspace.get_path(&plan)).unwrap();
+        workspace.build_command(&format!("import run --plan {plan} {name}"))
+    });
+    let children = commands.map(|mut command| command.spawn().unwrap());
+    let outputs = children.map(|child| child.wait_with_output().unwrap());
+    assert_eq!(workspace.run_command("key list").lines().count(), 1, "{outputs:?}");
+    assert_eq!(outputs.iter().filter(|output| output.status.success()).count(), 1, "{outputs:?}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn refuses_ambiguous_input_without_quoting_a_secret() {
     let workspace = Workspace::new();

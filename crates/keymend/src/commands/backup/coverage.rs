@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::archive::{Archive, ArchivedKey, Index, SegmentId};
 use super::node_state::list_signing_states;
 use super::receipt::{InvalidDealings, Receipt};
-use crate::output::Output;
+use crate::output::{Output, print_diagnostic};
 
 /// Three dealings of one key. Shares that custodians compute from different ones do not fit.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -84,7 +84,10 @@ impl Coverage {
         };
         let segments = archive.map_segments(output, "reading", rate_segment)?;
         for (segment_id, error) in &segments.damaged {
-            eprintln!("warning: {:?} is damaged: {error:#}", archive.get_segment_path(segment_id));
+            print_diagnostic(format_args!(
+                "warning: {:?} is damaged: {error:#}",
+                archive.get_segment_path(segment_id)
+            ));
         }
         let (mut keys, mut unusable_keys) = (BTreeMap::<_, CoveredKey>::new(), BTreeMap::new());
         for (segment_id, rated) in segments.results {

@@ -29,7 +29,7 @@ use crate::commands::import::session::ask_all_nodes;
 use crate::commands::key::DEFAULT_NAMESPACE;
 use crate::context::Context;
 use crate::failure::Failure;
-use crate::output::format_list;
+use crate::output::{format_list, print_diagnostic};
 
 /// An interruption loses at most the keys of the segments in progress.
 const SEGMENT_KEY_COUNT: usize = 1024;
@@ -80,10 +80,10 @@ impl Arguments {
         let failures = export_keys(context, &client, &archive, &mut index, keys).await?;
         if is_unrestricted && failures.is_empty() {
             for segment_id in &coverage.unknown_segments {
-                eprintln!(
+                print_diagnostic(format_args!(
                     "warning: the keys of segment {segment_id} are unknown. The archive again has \
                      all that the cluster lists; keep a copy of that segment for any lost ones"
-                );
+                ));
                 index.insert(segment_id.clone(), Vec::new());
             }
         }

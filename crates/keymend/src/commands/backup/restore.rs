@@ -25,7 +25,7 @@ use crate::commands::import::propose::ProposalArguments;
 use crate::commands::import::{run, session};
 use crate::context::Context;
 use crate::failure::Failure;
-use crate::output::format_list;
+use crate::output::{format_list, print_diagnostic};
 
 #[derive(Debug, Subcommand)]
 pub enum Command {
@@ -196,7 +196,7 @@ fn is_dispensable(signed: &SignedChange, state: &ClusterState) -> bool {
             key.status == KeyStatus::Enabled
                 && state.get_key_status(&key.key_id) <= KeyStatus::Disabled
         }
-        Record::MoveRate(_) | Record::OperatorName(_) | Record::Lift(_) => true,
+        Record::OperatorName(_) | Record::Lift(_) => true,
         _ => false,
     })
 }
@@ -262,7 +262,9 @@ async fn enable_keys(context: &Context, plan: &Plan, approval: &ApprovalArgument
     }
     if !disabled.is_empty() {
         let key_ids = format_list(&disabled);
-        eprintln!("warning: these keys stay as a later change or plan has set them: {key_ids}");
+        print_diagnostic(format_args!(
+            "warning: these keys stay as a later change or plan has set them: {key_ids}"
+        ));
     }
     let mut message = format!(
         "{} keys had not arrived at the last `restore run` with this plan file, and stay disabled: {}",
@@ -300,7 +302,9 @@ fn deal_archived_keys(
         checker.check_entry(&archived.key, entry)?;
         let KeyRecord { key_id, descriptor, .. } = &*archived.key.record;
         if descriptor.get_name() != entry.descriptor.get_name() {
-            eprintln!("warning: the plan changes the name of archived key_id {key_id}");
+            print_diagnostic(format_args!(
+                "warning: the plan changes the name of archived key_id {key_id}"
+            ));
         }
         let [first, second, third] = holders.get_indexes().map(|holder| {
             let (record, set_id) = (&archived.key.record, archive.header.recovery_set_id);

@@ -1,5 +1,6 @@
 //! `keymend import deal`, which needs no network.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context as _, Result, ensure};
@@ -19,7 +20,7 @@ use serde_json::json;
 
 use super::plan::{DealingFile, KeyDealing, Plan, PlanArguments, hash_recipients};
 use super::run::{KeyFailure, format_failures};
-use super::source::{Format, SourceShares};
+use super::source::{Format, SourceShares, has_unchecked_children};
 use crate::context::Context;
 use crate::failure::Failure;
 
@@ -64,8 +65,12 @@ impl Arguments {
         let (dealer, shares) =
             (read_key_file(&self.dealer_key)?, SourceShares::read_file(&self.shares, self.format)?);
         let verified = self.dealing.verify_plan(&dealer)?;
+        let (plan, cluster_id) = (&verified.plan, verified.state.get_cluster_id());
+        let details: BTreeMap<_, _> =
+            plan.entries.iter().map(|entry| entry.key_id).zip(&plan.details).collect();
         self.dealing.write_dealings(context, &verified, &dealer, |entry| {
-            shares.find_share(&entry.descriptor)
+            let (descriptor, details) = (&entry.descriptor, details[&entry.key_id]);
+            shares.find_share(descriptor, has_unchecked_children(cluster_id, descriptor, details))
         })
     }
 }

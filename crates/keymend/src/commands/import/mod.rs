@@ -7,6 +7,8 @@ mod manifest;
 pub(super) mod plan;
 mod progress;
 pub(super) mod propose;
+mod reservation;
+mod rounds;
 pub(super) mod run;
 pub(super) mod session;
 pub(super) mod source;

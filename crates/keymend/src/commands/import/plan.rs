@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::approval::{format_timestamp, get_unix_time_ms};
 use crate::commands::backup::ArchivedDealings;
 use crate::failure::Failure;
+use crate::output::print_diagnostic;
 
 /// The first release that wrote these files.
 const FIRST_RELEASE: &str = "0.2.0-alpha.2";
@@ -57,7 +58,9 @@ pub struct Remarks {
 
 impl Remarks {
     pub fn print_warnings(&self) {
-        self.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+        self.warnings
+            .iter()
+            .for_each(|warning| print_diagnostic(format_args!("warning: {warning}")));
     }
 
     /// Fails if there is an omission, and names each one.

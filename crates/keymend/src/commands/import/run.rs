@@ -21,6 +21,8 @@ use serde::Serialize;
 
 use super::plan::{DealingFile, KeyDealing, Plan, PlanArguments, describe_entry, hash_recipients};
 use super::progress::{find_silent_voters, update_progress};
+use super::reservation::reserve_public_keys;
+use super::rounds::execute_in_rounds;
 use super::session::{collect_import_keys, connect_client, erase_import_keys};
 use super::source::check_parity;
 use crate::context::Context;
@@ -94,6 +96,7 @@ impl Arguments {
         if plan.list_unfinished_entries().count() > problems.len() {
             approval?;
             let batch = self.build_batch(&client, &plan, &problems, &mut report).await?;
+            let batch = exclude_conflicts(context, &client, &mut plan, batch, &mut report).await?;
             import_keys(context, &client, &mut plan, batch, &mut report).await;
         }
         let mut saving = Ok(());
@@ -192,6 +195,31 @@ impl Arguments {
     }
 }
 
+/// I3: returns `batch` without the keys whose public key another import has reserved or imported.
+async fn exclude_conflicts(
+    context: &Context,
+    client: &Client,
+    plan: &mut Plan,
+    mut batch: Vec<(usize, ImportArguments)>,
+    report: &mut Report,
+) -> Result<Vec<(usize, ImportArguments)>> {
+    if plan.import.is_restore || batch.is_empty() {
+        return Ok(batch);
+    }
+    let offsets: Vec<_> = batch.iter().map(|(offset, _)| *offset).collect();
+    let mut problems = reserve_public_keys(client, plan, &offsets).await?;
+    // Another import can have finished, and released its reservations, since the first listing.
+    let details = plan.details.clone();
+    problems.extend(update_progress(context, client, plan).await?);
+    plan.details = details;
+    batch.retain(|(offset, arguments)| {
+        let problem = problems.get(offset);
+        report.failures.extend(problem.map(|problem| KeyFailure::new(&arguments.entry, problem)));
+        problem.is_none()
+    });
+    Ok(batch)
+}
+
 async fn import_keys(
     context: &Context,
     client: &Client,
@@ -202,7 +230,9 @@ async fn import_keys(
     let progress = context.output.start_progress("importing", batch.len());
     for chunk in batch.chunks(BATCH_SIZE) {
         let (offsets, arguments): (Vec<_>, _) = chunk.iter().cloned().unzip();
-        for (offset, result) in offsets.into_iter().zip(client.import_keys(arguments).await) {
+        let results =
+            execute_in_rounds(arguments, async |batch| client.import_keys(batch).await).await;
+        for (offset, result) in offsets.into_iter().zip(results) {
             plan.details[offset].is_finished = result.is_ok();
             match result {
                 Ok(_) => report.imported_count += 1,
@@ -239,7 +269,8 @@ async fn sign_challenges(context: &Context, client: &Client, plan: &Plan, report
         let challenges = chunk.iter().flat_map(|(entry, details)| {
             list_paths(&details.child_path).map(|path| build_challenge(entry, path))
         });
-        let mut results = client.sign_batch(challenges.collect()).await.into_iter();
+        let sign_batch = async |batch| client.sign_batch(batch).await;
+        let mut results = execute_in_rounds(challenges.collect(), sign_batch).await.into_iter();
         for (entry, details) in chunk {
             let of_key = results.by_ref().take(list_paths(&details.child_path).count());
             match of_key.filter_map(Result::err).last() {

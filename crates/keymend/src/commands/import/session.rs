@@ -54,7 +54,7 @@ pub async fn ask_all_nodes(
     answers
 }
 
-fn get_first_namespace(import: &Import) -> Result<Namespace> {
+pub fn get_first_namespace(import: &Import) -> Result<Namespace> {
     import.namespaces.first().copied().context("the import has no key")
 }
 

@@ -120,15 +120,19 @@ impl SourceShares {
     pub fn find_share(
         &self,
         descriptor: &KeyDescriptor,
+        has_unchecked_children: bool,
     ) -> Result<(Option<Identifier>, SecretScalar)> {
         let (scheme, curve) = (descriptor.scheme, descriptor.scheme.get_curve());
         let coordinate = get_coordinate(descriptor.public_key.as_slice(curve));
         let Some(share) = self.0.get(&coordinate) else {
             let share = (scheme == Scheme::Bip340).then(|| self.remove_tweak(&coordinate));
-            return share
-                .flatten()
-                .context("the file has no share of this key")?
-                .reduce_values(curve);
+            let share = share.flatten().context("the file has no share of this key")?;
+            ensure!(
+                !has_unchecked_children,
+                "a tweaked key package does not show the first byte of its untweaked key, on which \
+                 the children depend; add child_path and child_public_key to the manifest"
+            );
+            return share.reduce_values(curve);
         };
         if let Some((version, chain_code)) = share.extension {
             check_address_type(scheme, &version)?;
@@ -155,16 +159,24 @@ impl SourceShares {
     }
 }
 
+/// Returns whether the source has children that the manifest does not compare with the key's.
+pub fn has_unchecked_children(
+    cluster_id: ClusterId,
+    descriptor: &KeyDescriptor,
+    details: &EntryDetails,
+) -> bool {
+    descriptor.chain_code != derive_chain_code(cluster_id, &descriptor.public_key)
+        && details.child_path.is_empty()
+}
+
 /// Refuses dealings of the negated key, unless neither an address nor a child depends on the sign.
 pub fn check_parity(
     cluster_id: ClusterId,
     arguments: &ImportArguments,
     details: &EntryDetails,
 ) -> Result<()> {
-    let KeyDescriptor { scheme, public_key, chain_code, .. } = &arguments.entry.descriptor;
-    let has_unchecked_children =
-        *chain_code != derive_chain_code(cluster_id, public_key) && details.child_path.is_empty();
-    if *scheme == Scheme::Bip340 && !has_unchecked_children {
+    let descriptor @ KeyDescriptor { scheme, public_key, .. } = &arguments.entry.descriptor;
+    if *scheme == Scheme::Bip340 && !has_unchecked_children(cluster_id, descriptor, details) {
         return Ok(());
     }
     let dealings = arguments.dealings.iter();

@@ -102,7 +102,8 @@ async fn key_packages_of_a_taproot_dkg_keep_their_address() {
             8 => (output.x_only_public_key().0, "bitcoin_taproot_untweaked"),
             _ => (internal_key, "bitcoin_taproot"),
         };
-        manifest += &format!("\nbip340,{listed_key},{secret}");
+        let prefix = ["", "02", "03"][secret as usize % 3];
+        manifest += &format!("\nbip340,{prefix}{listed_key},{secret}");
         expected.push((
             secret,
             field,
@@ -139,6 +140,38 @@ async fn key_packages_of_a_taproot_dkg_keep_their_address() {
         let key = workspace.run_json(&format!("key show default/{name}"));
         assert_eq!(key["addresses"][field], address.to_string(), "{name}");
     }
+}
+
+/// The tweak of BIP 86 discards the sign of the internal key, on which its children depend.
+#[tokio::test(flavor = "multi_thread")]
+async fn tweaked_package_with_a_chain_code_needs_a_checked_child() {
+    let (workspace, context) = (Workspace::new(), Secp256k1::new());
+    let _cluster = workspace.start_cluster(5).await;
+    let mut manifest = "scheme,public_key,chain_code,child_path,child_public_key".to_owned();
+    let mut packages = Vec::new();
+    for (secret, (prefix, has_child)) in
+        list_odd_secrets().zip([("02", false), ("03", false), ("03", true)])
+    {
+        let internal = build_xprv(secret).to_keypair(&context);
+        manifest +=
+            &format!("\nbip340,{prefix}{},{}", internal.x_only_public_key().0, "09".repeat(32));
+        if has_child {
+            let child = Xpub::from_priv(&context, &build_xprv(secret)).ckd_pub(&context, 0.into());
+            manifest += &format!(",m/0,{}", child.unwrap().public_key);
+        }
+        let output = internal.tap_tweak(&context, None).to_keypair();
+        packages.push(json!({
+            "header": { "ciphersuite": "FROST-secp256k1-SHA256-TR-v1" },
+            "identifier": format_scalar(1),
+            "signing_share": output.display_secret().to_string(),
+            "verifying_key": output.public_key().to_string(),
+        }));
+    }
+    workspace.open_import(&manifest);
+    let dealing = workspace.prepare_dealing(1, "frost", &json!(packages).to_string(), "1");
+    let (report, _) = workspace.run_with_code(4, &dealing);
+    assert_eq!(report.matches("add child_path").count(), 2, "{report}");
+    assert_eq!(workspace.run_import(4, "1")["signed_count"], 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
