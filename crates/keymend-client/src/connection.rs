@@ -39,6 +39,8 @@ pub(crate) struct Connection {
     pub(crate) public_key: PublicKey,
     /// The duration of the TCP handshake.
     pub(crate) round_trip: Duration,
+    /// The duration of all handshakes. Unlike `round_trip`, it includes the link behind a proxy.
+    pub(crate) handshake_duration: Duration,
     authority: Authority,
     sender: SendRequest<Bytes>,
     driver: JoinHandle<Result<(), h2::Error>>,
@@ -96,6 +98,7 @@ impl Connection {
         let (socket, round_trip) =
             connect_first(resolver.resolve_address(address).await?, connect).await?;
         socket.set_nodelay(true)?;
+        let connected_at = Instant::now();
         let stream = CONNECTOR.connect(INCARNATION_SERVER_NAME.try_into()?, socket).await?;
         let public_key = (stream.get_ref().1.peer_certificates())
             .and_then(|certificates| extract_public_key(certificates.first()?))
@@ -110,7 +113,17 @@ impl Connection {
             .handshake(stream)
             .await?;
         let (address, driver, transfers) = (address.into(), tokio::spawn(driver), Arc::default());
-        Ok(Self { address, public_key, round_trip, authority, sender, driver, transfers })
+        let handshake_duration = round_trip + connected_at.elapsed();
+        Ok(Self {
+            address,
+            public_key,
+            round_trip,
+            handshake_duration,
+            authority,
+            sender,
+            driver,
+            transfers,
+        })
     }
 
     pub(crate) fn is_open(&self) -> bool {

@@ -300,11 +300,13 @@ impl Endpoint {
         self.health.lock().has_received_since(start)
     }
 
-    /// Returns after a [`STALL_TIMEOUT`] in which no part of an incomplete response has arrived.
+    /// Returns once no part of an incomplete response has arrived for [`STALL_TIMEOUT`] and the link's delay.
     pub(crate) async fn wait_for_stall(&self) {
         loop {
             let start = Instant::now();
             sleep(STALL_TIMEOUT).await;
+            let delay = self.health.lock().connection.as_ref().map(|open| open.handshake_duration);
+            sleep(2 * delay.unwrap_or_default().min(DIAL_TIMEOUT)).await;
             if !self.has_received_since(start) {
                 return;
             }

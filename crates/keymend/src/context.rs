@@ -19,7 +19,7 @@ use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
 use crate::cluster_status::ClusterStatus;
-use crate::failure::Failure;
+use crate::failure::{Failure, exit_as_interrupted};
 use crate::interruption::watch_signals;
 use crate::output::Output;
 use crate::parsers::parse_duration;
@@ -134,6 +134,20 @@ impl Context {
 
     /// Runs `future` on a new runtime. SIGINT and SIGTERM drop it, so that its destructors run.
     pub fn run_until_interrupted<T>(&self, future: impl Future<Output = Result<T>>) -> Result<T> {
+        self.run_until_signal(future, Err(Failure::Interrupted.into()), exit_as_interrupted)
+    }
+
+    /// Like [`Self::run_until_interrupted`], for a server, whose regular end is a signal.
+    pub fn run_server(&self, future: impl Future<Output = Result<()>>) -> Result<()> {
+        self.run_until_signal(future, Ok(()), || std::process::exit(0))
+    }
+
+    fn run_until_signal<T>(
+        &self,
+        future: impl Future<Output = Result<T>>,
+        signal_result: Result<T>,
+        exit_process: fn() -> !,
+    ) -> Result<T> {
         // A connection to each of 1,000 nodes exceeds the usual soft limit of 1,024 descriptors.
         let limit = getrlimit(Resource::Nofile);
         let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
@@ -143,11 +157,11 @@ impl Context {
             tracing_subscriber::fmt::layer().with_ansi(false).with_writer(move || writer.clone());
         let filter = Targets::new().with_target("keymend_client", LevelFilter::WARN);
         let _ = tracing_subscriber::registry().with(log).with(filter).try_init();
-        let interruption = watch_signals()?;
+        let interruption = watch_signals(exit_process)?;
         let result = tokio::runtime::Runtime::new()?.block_on(async {
             let result = tokio::select! {
                 biased;
-                _ = interruption => Err(Failure::Interrupted.into()),
+                _ = interruption => signal_result,
                 result = future => result,
             };
             if let Some(client) = self.client.get() {

@@ -7,13 +7,11 @@ use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 
-use crate::failure::exit_as_interrupted;
-
 /// How long an interrupted command may clean up, or stay blocked on a standard stream.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Returns a receiver of the first signal. The process exits [`EXIT_TIMEOUT`] after it at the latest.
-pub fn watch_signals() -> io::Result<oneshot::Receiver<()>> {
+/// Returns a receiver of the first signal. [`EXIT_TIMEOUT`] after it, `exit_process` is called.
+pub fn watch_signals(exit_process: fn() -> !) -> io::Result<oneshot::Receiver<()>> {
     let runtime = Builder::new_current_thread().enable_io().build()?;
     let (mut interrupt, mut terminate) = {
         let _guard = runtime.enter();
@@ -29,7 +27,7 @@ pub fn watch_signals() -> io::Result<oneshot::Receiver<()>> {
         });
         let _ = sender.send(());
         thread::sleep(EXIT_TIMEOUT);
-        exit_as_interrupted()
+        exit_process()
     })?;
     Ok(receiver)
 }

@@ -17,11 +17,11 @@ use crate::{EffectiveStatus, NodeId};
 
 /// Gives each node the address of a proxy that delivers at most 200 KB/s on each connection.
 async fn throttle_responses(cluster: &MockCluster) {
-    limit_response_rate(cluster, Duration::from_millis(10)).await;
+    limit_response_rate(cluster, 2000, Duration::from_millis(10)).await;
 }
 
-/// Delivers 2 KB per `interval` on each connection.
-async fn limit_response_rate(cluster: &MockCluster, interval: Duration) {
+/// Delivers `chunk_bytes` per `interval` on each connection.
+async fn limit_response_rate(cluster: &MockCluster, chunk_bytes: usize, interval: Duration) {
     let mut addresses = Vec::new();
     for node in cluster.get_state().get_nodes().values() {
         let (listener, target) =
@@ -34,11 +34,12 @@ async fn limit_response_rate(cluster: &MockCluster, interval: Duration) {
                     TcpStream::connect(&target).await.unwrap().into_split();
                 tokio::spawn(async move { tokio::io::copy(&mut requests, &mut node).await });
                 tokio::spawn(async move {
-                    let mut buffer = [0; 2000];
-                    while let Ok(length @ 1..) = responses.read(&mut buffer).await
-                        && client.write_all(&buffer[..length]).await.is_ok()
-                    {
+                    let mut buffer = vec![0; chunk_bytes];
+                    while let Ok(length @ 1..) = responses.read(&mut buffer).await {
                         tokio::time::sleep(interval).await;
+                        if client.write_all(&buffer[..length]).await.is_err() {
+                            break;
+                        }
                     }
                 });
             }
@@ -61,7 +62,7 @@ async fn page_on_a_slow_link_is_not_interrupted() {
 #[tokio::test(flavor = "multi_thread")]
 async fn slow_pages_are_requested_from_at_most_five_nodes() {
     let cluster = MockCluster::start().await;
-    limit_response_rate(&cluster, Duration::from_millis(30)).await;
+    limit_response_rate(&cluster, 2000, Duration::from_millis(30)).await;
     let client = cluster.create_client();
     assert_eq!(client.connect_all().await, []);
     assert_eq!(client.list_keys(None, Bytes::new(), 255).await.unwrap().keys.len(), 255);
@@ -82,7 +83,7 @@ fn disable_many_keys(cluster: &MockCluster) {
 #[tokio::test(flavor = "multi_thread")]
 async fn creation_downloads_a_large_state_once() {
     let cluster = MockCluster::start().await;
-    limit_response_rate(&cluster, Duration::from_millis(10)).await;
+    limit_response_rate(&cluster, 2000, Duration::from_millis(10)).await;
     let client = cluster.create_client();
     disable_many_keys(&cluster);
     assert_eq!(client.connect_all().await, []);
@@ -100,6 +101,16 @@ async fn background_fetch_finishes_on_a_slow_link() {
     disable_many_keys(&cluster);
     client.shared.cluster.request_sync();
     wait_until(async || client.get_cluster_state().get_digest() != state.get_digest()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn state_download_outlasts_a_long_round_trip() {
+    let cluster = MockCluster::start().await;
+    limit_response_rate(&cluster, 1 << 16, Duration::from_millis(1200)).await;
+    let client = cluster.create_client();
+    let endpoint = client.shared.cluster.get_endpoint(NodeId(1)).unwrap();
+    endpoint.ensure_connected().await.unwrap();
+    client.shared.cluster.sync_unless_stalled(&endpoint).await.unwrap();
 }
 
 #[tokio::test]

@@ -15,7 +15,6 @@ use zeroize::Zeroizing;
 
 use super::key::DEFAULT_NAMESPACE;
 use crate::context::Context;
-use crate::failure::Failure;
 
 /// Callers open one connection per concurrent request, so a stall causes a burst of connections.
 const BACKLOG: u32 = 4096;
@@ -42,10 +41,7 @@ pub struct Arguments {
 impl Arguments {
     /// Serves until SIGINT or SIGTERM. Callers retry the requests that these signals interrupt.
     pub fn run(self, context: &Context) -> Result<()> {
-        match context.run_until_interrupted(self.serve_requests(context)) {
-            Err(error) if matches!(error.downcast_ref(), Some(Failure::Interrupted)) => Ok(()),
-            result => result,
-        }
+        context.run_server(self.serve_requests(context))
     }
 
     async fn serve_requests(self, context: &Context) -> Result<()> {

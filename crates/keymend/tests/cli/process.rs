@@ -131,6 +131,19 @@ async fn terminated_node_fails_its_readiness_check_while_it_still_serves() {
     assert_eq!(node.wait_for_exit_code(), Some(0));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn blocked_gateway_exits_with_zero_on_a_stop_signal() {
+    let workspace = create_stopped_cluster().await;
+    workspace.write_file("secret", const_hex::encode(rand::random::<[u8; 32]>()));
+    let address = SocketAddr::new(load_config(&workspace).metrics_listen.unwrap().ip(), 4599);
+    let arguments = format!("gateway --access-key-id a --secret-file secret --listen {address}");
+    let (_reader, stdout) = create_full_pipe();
+    let gateway = NodeProcess(workspace.build_command(&arguments).stdout(stdout).spawn().unwrap());
+    wait_until("the gateway listens", || TcpStream::connect(address).is_ok());
+    gateway.send_signal(Signal::TERM);
+    assert_eq!(gateway.wait_for_exit_code(), Some(0));
+}
+
 /// S6
 #[tokio::test(flavor = "multi_thread")]
 async fn blocked_standard_error_holds_neither_the_event_loop_nor_the_exit() {
