@@ -32,6 +32,7 @@ pub use paging::{ChangeCursor, ChangePage};
 pub use planner::{estimate_moved_fraction, plan_layout};
 pub use policy::{CosignerSet, Policy, PolicyRecord, PolicyScope};
 pub use proposal::DEFAULT_PROPOSAL_LIFETIME;
+pub(crate) use proposal::RESTRICTION_STEP;
 pub use record::{
     ClientRecord, Grant, Incarnation, KeyStatus, KeyStatusRecord, MoveRate, NodeRecord,
     OperatorName, Permission, Record, StateConfirmation,

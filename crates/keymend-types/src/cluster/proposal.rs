@@ -15,7 +15,7 @@ use crate::{ClusterId, KeyId, NodeId};
 pub const DEFAULT_PROPOSAL_LIFETIME: Duration = Duration::from_hours(7 * 24);
 /// P10: what a revocation, a disabling or a removal adds to the sequence number. Other records add
 /// less, so those from a cluster state that lacks the restriction rank below it.
-const RESTRICTION_STEP: u64 = 1_000_000;
+pub(crate) const RESTRICTION_STEP: u64 = 1_000_000;
 /// Likewise for a record that takes away some of a client's permissions. It grants the others, so
 /// it must rank below a revocation.
 const NARROWING_STEP: u64 = 1_000;
@@ -176,13 +176,6 @@ impl ClusterState {
         };
         let sequence = previous.map_or(0, |record| record.sequence) + step;
         Record::KeyStatus(KeyStatusRecord { key_id, sequence, status })
-    }
-
-    /// Returns whether `key_id` was ever disabled, other than by the hold of a restore.
-    pub fn was_key_disabled(&self, key_id: &KeyId) -> bool {
-        self.get_key_statuses()
-            .get(key_id)
-            .is_some_and(|record| record.sequence >= RESTRICTION_STEP)
     }
 
     /// Returns the record that limits each node to `keys_per_second` moves.

@@ -163,15 +163,25 @@ pub fn find_replaced_client<'a>(
 ) -> Option<&'a ClientRecord> {
     let FreezeTarget::Client(public_key) = freeze.target else { return None };
     let is_active = |client: &&ClientRecord| client.is_active(get_unix_time_ms());
-    state.get_clients().get(&public_key).filter(is_active).filter(|old| {
-        state.get_clients().values().filter(is_active).any(|new| {
-            new.name == old.name
-                && new.public_key != public_key
-                // A freeze by name covers the successor too.
-                && (old.expires_at_ms.is_some_and(|expiry_ms| expiry_ms <= new.get_expiry_ms())
-                    || state.find_freeze(FreezeTarget::Client(new.public_key)).is_none())
-        })
-    })
+    let old = state.get_clients().get(&public_key).filter(is_active)?;
+    let mut others = state.get_clients().values().filter(is_active);
+    let has_other_key = others.any(|new| new.name == old.name && new.public_key != public_key);
+    (has_other_key && !is_latest_successor(public_key, state)).then_some(old)
+}
+
+/// Returns whether the latest client rotation that names `public_key` has it as the new key.
+fn is_latest_successor(public_key: PublicKey, state: &ClusterState) -> bool {
+    let changes = state.get_changes().values().filter_map(|signed| signed.parse_body().ok());
+    let roles = changes.filter_map(|change| {
+        let [.., Record::Client(new), Record::Client(old)] = change.get_records() else {
+            return None;
+        };
+        let is_rotation = !matches!(change.get_records()[0], Record::Lift(_));
+        let own =
+            [new, old].into_iter().find(|client| is_rotation && client.public_key == public_key)?;
+        Some((own.sequence, own == new))
+    });
+    roles.max().is_some_and(|(_, is_new)| is_new)
 }
 
 /// Refuses to lift `lifted` if it freezes a replaced client key, unless `records` repeat its grants.

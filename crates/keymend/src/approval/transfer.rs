@@ -63,7 +63,8 @@ pub(super) fn is_restore_hold(
 ) -> bool {
     matches!(records.first(), Some(Record::Import(import)) if import.is_restore)
         && state.get_key_status(&key.key_id) <= KeyStatus::Disabled
-        && state.propose_restore_hold(key.key_id) == Record::KeyStatus(*key)
+        && [state.propose_restore_hold(key.key_id), state.propose_carried_restriction(key.key_id)]
+            .contains(&Record::KeyStatus(*key))
 }
 
 /// X1: a recovery key serves one set, so that its destruction ends only that set's archives.

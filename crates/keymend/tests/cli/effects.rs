@@ -286,6 +286,21 @@ fn proposed_unfreeze_revives_no_key_that_was_replaced_since() {
 }
 
 #[test]
+fn unfreeze_names_the_replaced_key_although_its_successor_expires_first() {
+    let workspace = Workspace::new();
+    create_cluster(&workspace);
+    let rotation = build_client_rotation(&workspace);
+    let old_key = list_clients(&workspace)[0]["public_key"].as_str().unwrap().to_owned();
+    workspace.run_command(&format!("{rotation} --valid-for 1d"));
+    workspace.run_command(FREEZE);
+    workspace.expect_error(
+        1,
+        &format!("unfreeze --all {APPROVAL}"),
+        &format!("client revoke {old_key}"),
+    );
+}
+
+#[test]
 fn repeated_client_rotation_does_not_inherit_the_overlap() {
     let workspace = Workspace::new();
     create_cluster(&workspace);

@@ -34,6 +34,7 @@ mod proposals;
 mod replacement;
 mod report;
 mod restore;
+mod restore_plans;
 mod salvage_ages;
 mod simultaneous;
 mod stale_state;

@@ -12,18 +12,18 @@ use crate::import::{ECDSA, compute_point, format_scalar};
 use crate::support::{APPROVAL, TIMEOUT, Workspace, wait_until};
 
 impl Workspace {
-    async fn start_with_backup(node_count: u32) -> (Self, LocalCluster) {
+    pub async fn start_with_backup(node_count: u32) -> (Self, LocalCluster) {
         let workspace = Self::new();
         let cluster = workspace.start_cluster(node_count).await;
         workspace.run_command(&(workspace.prepare_recovery_set() + " --waiting-period 1ms"));
         (workspace, cluster)
     }
 
-    fn export_keys(&self) {
+    pub fn export_keys(&self) {
         self.run_command("backup export --archive archive");
     }
 
-    fn create_keys(&self, options: &str) -> Vec<String> {
+    pub fn create_keys(&self, options: &str) -> Vec<String> {
         let key_ids = self.run_command(&format!("key create --scheme ed25519 {options}"));
         key_ids.lines().map(String::from).collect()
     }
@@ -61,7 +61,7 @@ impl Workspace {
     }
 
     /// Returns the arguments that propose the archive in `directory`.
-    fn prepare_restore(&self, directory: &Path) -> String {
+    pub fn prepare_restore(&self, directory: &Path) -> String {
         let _ = fs::remove_file(self.get_path("plan"));
         let archive = directory.join("archive");
         let cluster_id = ClusterFile::load(archive.join("cluster.json")).unwrap().cluster_id;
@@ -72,7 +72,7 @@ impl Workspace {
     }
 
     /// Restores the archive of `old`. Returns the proposal's warnings, and the last report.
-    fn restore_archive(&self, old: &Workspace) -> (String, Value) {
+    pub fn restore_archive(&self, old: &Workspace) -> (String, Value) {
         let (_, warnings) = self.run_with_code(0, &self.prepare_restore(old.get_directory()));
         self.deal_plan(old.get_directory());
         self.run_command("backup restore run --plan plan 1 2 5");

@@ -3,6 +3,7 @@
 pub mod archive;
 mod coverage;
 mod export;
+mod history;
 mod node_state;
 mod receipt;
 mod restore;

@@ -94,7 +94,7 @@ impl ProposeArguments {
         let state = session.get_state();
         check_archived_omissions(&archive, &session.get_restricted_state())?;
         let selection = self.select_keys(context, &archive, &state).await?;
-        let Selection { entries, details, records, remarks, intact_count, destroyed_count } =
+        let Selection { entries, details, records, remarks, intact_count, destroyed_count, .. } =
             selection;
         remarks.print_warnings();
         if entries.is_empty() && !records.is_empty() {

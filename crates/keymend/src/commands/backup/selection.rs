@@ -5,12 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use keymend_types::KeyId;
-use keymend_types::cluster::{
-    ClusterState, CosignerSet, FreezeTarget, KeyStatus, PolicyScope, Record,
-};
+use keymend_types::cluster::{ClusterState, FreezeTarget, KeyStatus, PolicyScope, Record};
 use keymend_types::key::CertifiedRecord;
 use keymend_types::transfer::ImportEntry;
 
+use super::history::RestrictionHistory;
 use super::target::{Restrictions, Target, TargetFinder};
 use crate::approval::{describe_scope, describe_target};
 use crate::commands::import::identity::{list_equivalent_entries, list_recorded_key_ids};
@@ -32,6 +31,8 @@ pub struct Selection {
     pub remarks: Remarks,
     pub intact_count: usize,
     pub destroyed_count: usize,
+    /// The keys whose own policy differs from that of their other IDs.
+    kept_policy_ids: Vec<KeyId>,
 }
 
 /// One key of the plan.
@@ -39,6 +40,10 @@ struct SelectedKey {
     entry: ImportEntry,
     /// Those of the key's other IDs, in this cluster or the archive's.
     restrictions: Restrictions,
+    /// This cluster's other keys with its public key.
+    other_ids: BTreeSet<KeyId>,
+    /// Whether its name, and so its ID, depends on another key.
+    is_renamed: bool,
 }
 
 impl Selection {
@@ -52,6 +57,9 @@ impl Selection {
         let mut finder = TargetFinder::new(old_state, state, inventory);
         let (old_holds, holds) = (old_state.list_restore_holds(), state.list_restore_holds());
         let old_key_ids = list_recorded_key_ids(old_state);
+        let [old_history, history] = [old_state, state].map(RestrictionHistory::new);
+        let is_own_cluster = old_state.get_cluster_id() == state.get_cluster_id();
+        let hidden_key_id = finder.find_hidden_restriction(&holds);
         let Remarks { omissions, warnings } = &mut selection.remarks;
         let (mut destroyed_ids, mut target_ids) = (BTreeSet::new(), BTreeSet::new());
         let mut arrived = BTreeMap::<_, Restrictions>::new();
@@ -94,6 +102,13 @@ impl Selection {
             // In its own cluster, the key keeps the records of its ID.
             let old_ids = (equivalents.iter().map(|other| other.key_id).chain([archived_id]))
                 .filter(|other| *other != key_id);
+            let add_archived_restrictions = |restrictions: &mut Restrictions| {
+                restrictions.add_keys(old_state, &old_holds, old_ids.clone());
+                let policies = old_ids.clone().flat_map(|old_id| old_history.list_policies(old_id));
+                restrictions
+                    .archived_policies
+                    .extend(policies.filter(|_| !is_own_cluster).cloned());
+            };
             if let Some(difference) = finder.describe_difference(key, &entry) {
                 warnings.push(format!("{} {difference}", name()));
             }
@@ -106,12 +121,19 @@ impl Selection {
                 Condition::Intact if holds.contains(&key_id) => entry.original = None,
                 Condition::Intact => {
                     selection.intact_count += 1;
-                    if old_state.get_cluster_id() != state.get_cluster_id() {
-                        arrived.entry(key_id).or_default().add_keys(old_state, &old_holds, old_ids);
+                    if !is_own_cluster {
+                        add_archived_restrictions(arrived.entry(key_id).or_default());
                     }
                     continue;
                 }
                 Condition::Missing => {
+                    if let Some(other) = hidden_key_id {
+                        omissions.push(format!(
+                            "{}: the restricted key_id {other} may have its public key, and its holders are silent",
+                            name()
+                        ));
+                        continue;
+                    }
                     entry.original = entry.original.or_else(|| inventory.find_original(&key_id))
                 }
             }
@@ -122,44 +144,53 @@ impl Selection {
                     other.key_id
                 ));
             }
-            let entry = SelectedKey { entry, restrictions: Restrictions::default() };
-            let restrictions = &mut selected.entry(key_id).or_insert(entry).restrictions;
-            restrictions.add_keys(old_state, &old_holds, old_ids);
-            restrictions.add_keys(state, &holds, other_ids);
+            let is_renamed = entry.descriptor.get_name() != descriptor.get_name();
+            let entry = SelectedKey {
+                entry,
+                is_renamed,
+                restrictions: Restrictions::default(),
+                other_ids: BTreeSet::new(),
+            };
+            let selected_key = selected.entry(key_id).or_insert(entry);
+            add_archived_restrictions(&mut selected_key.restrictions);
+            selected_key.other_ids.extend(other_ids);
+        }
+        for (key_id, SelectedKey { restrictions, other_ids, .. }) in &mut selected {
+            if !is_own_cluster {
+                history.remove_known(*key_id, restrictions);
+            }
+            restrictions.add_keys(state, &holds, other_ids.iter().copied());
         }
         selection.add_keys(selected.into_values(), (old_state, state), &holds)?;
         for key_id in destroyed_ids.difference(&target_ids) {
             arrived.entry(*key_id).or_default().is_stopped = true;
         }
+        arrived
+            .iter_mut()
+            .for_each(|(key_id, restrictions)| history.remove_known(*key_id, restrictions));
         selection.restrict_arrived_keys(arrived, state);
+        if !selection.kept_policy_ids.is_empty() {
+            selection.remarks.warnings.push(format!(
+                "these keys keep the policy that they have in this cluster, although they have another \
+                 under an earlier ID: {}",
+                format_list(&selection.kept_policy_ids)
+            ));
+        }
         Ok(selection)
     }
 
-    /// P10: an earlier plan can have used an outdated copy of the archive. A restriction that this
-    /// cluster has had is not repeated, because its operators may have ended it.
-    fn restrict_arrived_keys(
-        &mut self,
-        mut keys: BTreeMap<KeyId, Restrictions>,
-        state: &ClusterState,
-    ) {
-        for change in state.get_changes().values().filter_map(|signed| signed.parse_body().ok()) {
-            for record in change.get_records() {
-                if let Record::Policy(policy) = record
-                    && let PolicyScope::Key(key_id) = policy.scope
-                {
-                    keys.entry(key_id).and_modify(|restrictions| restrictions.policies.clear());
-                }
-            }
-        }
+    /// P10: an earlier plan can have used an outdated copy of the archive.
+    fn restrict_arrived_keys(&mut self, keys: BTreeMap<KeyId, Restrictions>, state: &ClusterState) {
         let mut restricted_ids = Vec::new();
-        for (key_id, Restrictions { is_stopped, policies }) in keys {
+        for (key_id, restrictions) in keys {
             let record_count = self.records.len();
-            if is_stopped && !state.was_key_disabled(&key_id) {
-                self.records.push(state.propose_key_status(key_id, KeyStatus::Disabled));
+            if restrictions.is_stopped {
+                self.records.push(match self.entries.is_empty() {
+                    true => state.propose_key_status(key_id, KeyStatus::Disabled),
+                    false => state.propose_carried_restriction(key_id),
+                });
             }
-            let scope = PolicyScope::Key(key_id);
-            self.records
-                .extend(policies.into_iter().map(|set| state.propose_policy(scope, Some(set))));
+            self.set_policies(key_id, restrictions, state);
             restricted_ids.extend((self.records.len() > record_count).then_some(key_id));
         }
         if !restricted_ids.is_empty() {
@@ -172,6 +203,39 @@ impl Selection {
         }
     }
 
+    /// Gives each of `key_ids` a status that changes nothing, but lets a later plan find the ID.
+    fn record_key_ids(&mut self, key_ids: &[KeyId], state: &ClusterState) {
+        let (recorded, others) = key_ids.split_at(key_ids.len().min(MAX_DISABLED_KEY_COUNT));
+        self.records.extend(
+            recorded.iter().map(|key_id| state.propose_key_status(*key_id, KeyStatus::Enabled)),
+        );
+        if !others.is_empty() {
+            self.remarks.warnings.push(format!(
+                "{} keys without their archived name are too many to record, and can get another ID \
+                 after a loss of all their holders: {}",
+                others.len(),
+                format_list(others)
+            ));
+        }
+    }
+
+    /// T9: replaces a policy of `key_id` only if the archive shows that its own are the newer ones.
+    fn set_policies(&mut self, key_id: KeyId, restrictions: Restrictions, state: &ClusterState) {
+        let Restrictions { policies, archived_policies, .. } = restrictions;
+        let scope = PolicyScope::Key(key_id);
+        let present: Vec<_> =
+            state.get_policies(scope).iter().map(|policy| &policy.cosigners).collect();
+        if policies.iter().all(|set| present.contains(&set)) {
+            return;
+        }
+        if present.iter().all(|set| archived_policies.contains(set)) {
+            self.records
+                .extend(policies.into_iter().map(|set| state.propose_policy(scope, Some(set))));
+        } else {
+            self.kept_policy_ids.push(key_id);
+        }
+    }
+
     /// X3, P10: each key arrives unable to sign, and only one without a restriction awaits enabling.
     fn add_keys(
         &mut self,
@@ -181,7 +245,8 @@ impl Selection {
     ) -> Result<()> {
         let (mut stopped_key_ids, mut namespaces) = (Vec::new(), BTreeSet::new());
         let (mut avoidable_count, mut missing_freezes) = (0, BTreeSet::new());
-        for SelectedKey { entry, restrictions } in keys {
+        let mut renamed_ids = Vec::new();
+        for SelectedKey { entry, restrictions, is_renamed, .. } in keys {
             let (key_id, namespace) = (entry.key_id, entry.descriptor.namespace);
             let is_missing = |target: &FreezeTarget| {
                 old_state.find_freeze(*target).is_some() && state.find_freeze(*target).is_none()
@@ -198,16 +263,13 @@ impl Selection {
             } else if is_stopped && (is_held || state.get_key_status(&key_id) == KeyStatus::Enabled)
             {
                 // The end of a freeze in this cluster must not enable the key.
-                self.records.push(state.propose_key_status(key_id, KeyStatus::Disabled));
+                self.records.push(state.propose_carried_restriction(key_id));
                 avoidable_count += usize::from(!restrictions.is_stopped);
                 stopped_key_ids.push(key_id);
+            } else if is_renamed && !state.get_key_statuses().contains_key(&key_id) {
+                renamed_ids.push(key_id);
             }
-            if state.get_policies(PolicyScope::Key(key_id)).is_empty() {
-                let build_policy = |cosigners: CosignerSet| {
-                    state.propose_policy(PolicyScope::Key(key_id), Some(cosigners))
-                };
-                self.records.extend(restrictions.policies.into_iter().map(build_policy));
-            }
+            self.set_policies(key_id, restrictions, state);
             namespaces.insert(namespace);
             self.entries.push(entry);
             self.details.push(EntryDetails { awaits_enabling, ..Default::default() });
@@ -223,6 +285,7 @@ impl Selection {
             );
         }
         ensure!(avoidable_count <= MAX_DISABLED_KEY_COUNT, Failure::Refused(message));
+        self.record_key_ids(&renamed_ids, state);
         if !stopped_key_ids.is_empty() {
             self.remarks.warnings.push(format!(
                 "{} keys were disabled or frozen under an earlier ID, and stay disabled until \

@@ -30,6 +30,8 @@ pub enum Target {
 pub struct Restrictions {
     pub is_stopped: bool,
     pub policies: Vec<CosignerSet>,
+    /// The present and ended policies in the archive, which `policies` may replace.
+    pub archived_policies: Vec<CosignerSet>,
 }
 
 impl Restrictions {
@@ -174,15 +176,26 @@ impl<'a> TargetFinder<'a> {
         Ok(Target::Blocked(rival))
     }
 
-    /// Returns the IDs under which the archived `key` has arrived from another cluster.
+    /// Returns the IDs under which the archived `key` has arrived from another cluster, or is expected to.
     pub fn list_arrived_ids(&self, key: &CertifiedRecord) -> Vec<KeyId> {
         let variants = list_variants(&key.record.descriptor);
         (variants.iter().filter(|_| !self.is_own_cluster))
-            .flat_map(|variant| {
-                list_equivalent_entries(self.state, variant, &self.inventory.key_ids)
-            })
+            .flat_map(|variant| list_equivalent_entries(self.state, variant, &self.known_key_ids))
             .map(|entry| entry.key_id)
             .collect()
+    }
+
+    /// Returns a restricted key whose silent holders hide its public key, which a key from another
+    /// cluster could have too. `holds` are those of the restoring cluster.
+    pub fn find_hidden_restriction(&self, holds: &BTreeSet<KeyId>) -> Option<KeyId> {
+        let unseen = self.known_key_ids.difference(&self.inventory.key_ids).copied();
+        unseen.filter(|_| !self.is_own_cluster).find(|key_id| {
+            let mut restrictions = Restrictions::default();
+            restrictions.add_keys(self.state, holds, [*key_id]);
+            (restrictions.is_stopped || !restrictions.policies.is_empty())
+                && self.state.get_key_status(key_id) != KeyStatus::Destroyed
+                && matches!(self.inventory.get_condition(self.state, key_id), Condition::Unknown(_))
+        })
     }
 
     fn is_intact(&self, entry: &ImportEntry) -> bool {

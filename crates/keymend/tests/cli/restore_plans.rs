@@ -1,0 +1,149 @@
+//! P10: a later plan for a new cluster keeps the key IDs and the restrictions of both clusters.
+
+use keymend_api::ClusterFile;
+use keymend_protocol::cluster::{KeyStatus, Record, SignedChange};
+use keymend_testbed::LocalCluster;
+
+use crate::support::{APPROVAL, Workspace};
+
+/// Returns a cluster with a recovery set, and one with `node_count` nodes that restores its archive.
+async fn start_clusters(node_count: u32) -> (Workspace, LocalCluster, Workspace, LocalCluster) {
+    let new = Workspace::new();
+    let ((old, old_cluster), new_cluster) =
+        tokio::join!(Workspace::start_with_backup(5), new.start_cluster(node_count));
+    (old, old_cluster, new, new_cluster)
+}
+
+fn get_key_id(workspace: &Workspace, name: &str) -> String {
+    workspace.run_json(&format!("key show default/{name}"))["key_id"].as_str().unwrap().to_owned()
+}
+
+/// Returns the new co-signer.
+fn set_policy(workspace: &Workspace, key_id: &str, file_name: &str) -> String {
+    let cosigner = workspace.run_command(&format!("cosigner keygen {file_name}"));
+    workspace.run_command(&format!("policy set --key {key_id} --cosigner {cosigner} {APPROVAL}"));
+    cosigner
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hold_of_the_previous_release_is_no_restriction_that_the_operators_ended() {
+    let (old, _old_cluster, new, cluster) = start_clusters(5).await;
+    let key_id = old.create_keys("--name key").remove(0);
+    old.export_keys();
+    new.run_command(&format!("{} --propose proposal", new.prepare_restore(old.get_directory())));
+    let state = ClusterFile::load_state(new.get_path("cluster.json")).unwrap();
+    let proposal: SignedChange = serde_json::from_str(&new.read_file("proposal")).unwrap();
+    let mut records = proposal.parse_body().unwrap().get_records().to_vec();
+    // 0.2.0-alpha.2 wrote a hold as an ordinary disabling.
+    let Some(Record::KeyStatus(hold)) = records.pop() else { panic!("{records:?}") };
+    records.push(state.propose_key_status(hold.key_id, KeyStatus::Disabled));
+    let change = cluster.sign_records(records).await.unwrap();
+    cluster.create_client(Default::default()).submit_changes(vec![change]).await.unwrap();
+    new.run_command("cluster sync");
+    new.deal_plan(old.get_directory());
+    new.run_command("backup restore run --plan plan 1 2 5");
+    new.run_command(&format!("backup restore enable --plan plan {APPROVAL}"));
+
+    old.run_command(&format!("key disable {key_id} {APPROVAL}"));
+    old.export_keys();
+    new.run_command(&new.prepare_restore(old.get_directory()));
+    new.expect_error(1, "sign default/key --message 00", "isabled");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn key_that_lost_its_name_under_a_freeze_keeps_its_id() {
+    let (old, _old_cluster, new, cluster) = start_clusters(5).await;
+    old.create_keys("--name taken");
+    old.export_keys();
+    let other_id = new.create_keys("--name taken").remove(0);
+    new.run_command("freeze cluster --operator-key operator-1.key");
+    let restore_key = || {
+        new.run_command(&new.prepare_restore(old.get_directory()));
+        new.deal_plan(old.get_directory());
+        new.run_command("backup restore run --plan plan 1 2 5");
+        new.list_field("key_id").into_iter().find(|key_id| *key_id != other_id).unwrap()
+    };
+    let expected = restore_key();
+    new.lose_disks(&cluster, 1..=5).await;
+    assert_eq!(restore_key(), expected);
+    new.run_command(&format!("unfreeze --all {APPROVAL}"));
+    new.run_command(&format!("sign {expected} --message 00"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn second_loss_brings_back_no_restriction_that_the_operators_ended() {
+    let (old, _old_cluster, new, cluster) = start_clusters(5).await;
+    let [disabled, cosigned] =
+        ["disabled", "cosigned"].map(|name| old.create_keys(&format!("--name {name}")).remove(0));
+    old.export_keys();
+    old.run_command(&format!("key disable {disabled} {APPROVAL}"));
+    set_policy(&old, &cosigned, "cosigner.key");
+    old.export_keys();
+    assert_eq!(new.restore_archive(&old).1["signed_count"], 0);
+    new.run_command(&format!("key enable {} {APPROVAL}", get_key_id(&new, "disabled")));
+    new.run_command(&format!("policy remove --key {} {APPROVAL}", get_key_id(&new, "cosigned")));
+    new.lose_disks(&cluster, 1..=3).await;
+    assert_eq!(new.restore_archive(&old).1["signed_count"], 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn second_plan_replaces_only_the_policy_that_its_archive_has_replaced() {
+    let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
+    let key_id = old.create_keys("--name key").remove(0);
+    let first = set_policy(&old, &key_id, "first.key");
+    old.export_keys();
+    new.restore_archive(&old);
+    let second = set_policy(&old, &key_id, "second.key");
+    old.export_keys();
+    let proposal = new.prepare_restore(old.get_directory());
+    new.run_command(&proposal);
+    let policies = new.run_command("policy list");
+    assert!(policies.contains(&second) && !policies.contains(&first), "{policies}");
+
+    set_policy(&new, &get_key_id(&new, "key"), "own.key");
+    set_policy(&old, &key_id, "third.key");
+    old.export_keys();
+    new.expect_error(1, &proposal, "keep the policy that they have in this cluster");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn second_plan_disables_a_destroyed_key_that_the_first_has_yet_to_deliver() {
+    let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
+    let [_, destroyed] =
+        ["enabled", "destroyed"].map(|name| old.create_keys(&format!("--name {name}")).remove(0));
+    old.export_keys();
+    let proposal = new.prepare_restore(old.get_directory());
+    new.run_command(&proposal);
+    new.deal_plan(old.get_directory());
+    old.destroy_keys(&destroyed);
+    old.export_keys();
+    new.run_command(&proposal.replace("--plan plan", "--plan second"));
+    new.run_command("backup restore run --plan plan 1 2 5");
+    new.build_command(&format!("backup restore enable --plan plan {APPROVAL}")).output().unwrap();
+    new.expect_error(1, "sign default/destroyed --message 00", "isabled");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_key_arrives_while_the_public_key_of_a_disabled_key_is_unknown() {
+    let (old, _old_cluster, new, cluster) = start_clusters(9).await;
+    let (state, namespace) = (cluster.get_cluster_state(), "default".parse().unwrap());
+    let get_holders = |name: &str| {
+        let name: keymend_client::KeyName = name.parse().unwrap();
+        state.get_newest_layout().unwrap().select_holders(name.derive_seed(namespace))
+    };
+    let silent = get_holders("duplicate");
+    let has_live_holders = |secret: &u64| {
+        get_holders(&secret.to_string()).iter().filter(|holder| silent.contains(holder)).count() < 3
+    };
+    let secrets = [(1..).find(has_live_holders).unwrap()];
+    old.import_secrets(0, &secrets, |secret| secret.to_string());
+    old.export_keys();
+    new.import_secrets(0, &secrets, |_| "duplicate".into());
+    let key_id = get_key_id(&new, "duplicate");
+    new.run_command(&format!("key disable {key_id} {APPROVAL}"));
+    for holder in silent {
+        cluster.kill_node(holder).await.unwrap();
+    }
+    let proposal = new.prepare_restore(old.get_directory()) + " --dry-run --timeout 5s";
+    new.expect_error(4, &proposal, &key_id);
+}
