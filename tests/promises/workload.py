@@ -17,7 +17,7 @@ NAMESPACE = "promises"
 # V3: holders resume an interrupted settlement after at most 20 s.
 SETTLEMENT_TIMEOUT_S = 30
 # A node knows which shares its peers lack within about 4 s (docs/monitoring.md).
-INVENTORY_DELAY_S = 5
+INVENTORY_TIMEOUT_S = 10
 BATCH_SIZE = 20
 # A function, and the delay in seconds between its calls.
 Step = tuple[Callable[[], object], float]
@@ -96,8 +96,8 @@ class Workload:
                 for s in statuses
             )
 
-        time.sleep(INVENTORY_DELAY_S)
         wait_until("idle cluster", is_idle)
+        wait_until("final error for each lost key", self._are_losses_final, INVENTORY_TIMEOUT_S)
         cluster_file = endpoints.send_request(endpoints.node_ids[0], "/v1/cluster")["result"]
         endpoints.history.write_event("idle", node_ids=endpoints.node_ids, **cluster_file)
         self._use_initial_keys()
@@ -127,6 +127,23 @@ class Workload:
                 self.client.send_items(node_id, "sign", items)
         for items in self._initial_creations:
             self.client.send_items(self._choose_node(generator), "create", items)
+
+    def _are_losses_final(self) -> bool:
+        """S7: a lost key gets `unavailable` until its holders have compared their inventories."""
+        endpoints, generator = self._endpoints, random.Random(0)
+        recoveries = [endpoints.get_status(n).get("recovery") for n in endpoints.node_ids]
+        if not all(r and r["is_complete"] and not r["unheard_peers"] for r in recoveries):
+            return False
+        observers = (NodeObserver(self.client, node_id) for node_id in endpoints.node_ids)
+        reports = [key for observer in observers for key in observer.inspect_keys()]
+        lost_ids = {key["key_id"] for key in reports if key["state"] == "unrecoverable"}
+        keys = [key for key in self._initial_keys if key["key_id"] in lost_ids]
+        items = [create_sign_item(generator, key) for key in keys]
+        return not items or not any(
+            outcome.get("error", {}).get("retryable")
+            for node_id in endpoints.node_ids
+            for outcome in self.client.send_items(node_id, "sign", items)
+        )
 
     def _are_keys_settled(self, key_ids: set[str]) -> bool:
         """V3: holders resume an interrupted settlement after a timeout, with no open session."""
