@@ -41,6 +41,14 @@ pub enum Action {
     },
     /// Send the link's queued frames briefly, then close it. The node has already forgotten it.
     Close(LinkId),
+    /// End the TLS session of a dialed link, which the node has already forgotten, and start another
+    /// on the same connection. Then call [`crate::Node::handle_link_opened`].
+    RestartSession {
+        /// The link.
+        link_id: LinkId,
+        /// The expected peer.
+        node_id: NodeId,
+    },
     /// Send a frame. [`Priority::Background`] frames must not delay the others (R9), so frames may
     /// be reordered. The protocol tolerates loss and duplication too.
     Send {

@@ -253,6 +253,9 @@ impl Driver {
 
     fn drop_link(&mut self, link_id: LinkId, error: &io::Error) {
         let is_authenticated = self.node.is_link_authenticated(link_id);
+        if is_authenticated && self.links.is_restart_requested(link_id) {
+            self.restart_session(link_id, None);
+        }
         if is_authenticated {
             self.status_log.expire_status();
         }
@@ -305,6 +308,9 @@ impl Driver {
                 self.writes.push((write_id, Write::Cluster(changes)));
             }
             Action::Dial { node_id, address } => self.dial_peer(node_id, address),
+            Action::RestartSession { link_id, node_id } => {
+                self.restart_session(link_id, Some(node_id))
+            }
             Action::Close(link_id) => self.links.close_link(link_id),
             Action::LogRequest { request_id, duration, cause } => {
                 // The debug form escapes text that a peer chose.
@@ -321,6 +327,14 @@ impl Driver {
             tracing::error!(kind = fields["kind"].as_str(), alarm = ?alarm.to_string(), "alarm");
         }
         self.services.audit.record_event(self.unix_ms, event);
+    }
+
+    fn restart_session(&mut self, link_id: LinkId, dialed: Option<NodeId>) {
+        let Some(link) = self.links.remove_link(link_id) else { return };
+        let events = self.services.events.clone();
+        self.services.handshakes.restart_session(link, move |connection| {
+            events.send_event(Event::Connected(Box::new(connection), dialed));
+        });
     }
 
     fn dial_peer(&self, node_id: NodeId, address: String) {

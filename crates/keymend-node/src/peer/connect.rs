@@ -1,6 +1,6 @@
 //! Dials and accepts connections, up to the end of the TLS handshake.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
@@ -11,18 +11,20 @@ use keymend_api::{Resolver, connect_first};
 use keymend_crypto::identity::{PublicKey, SigningKey};
 use keymend_protocol::message::PEER_FORMATS;
 use rustls::AlertDescription::NoApplicationProtocol;
+use rustls::Side;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::AbortHandle;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use zeroize::Zeroizing;
 
+use super::link::Link;
 use super::tls::{create_configs, decode_format, decode_public_key};
 use crate::listener::{HANDSHAKE_TIMEOUT, accept_connection, create_socket};
+use crate::server::{ConnectionSlots, TimeBudget};
 
 /// Shorter than the first retransmission of a SYN, so a healed partition is noticed within 1 s.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(400);
-/// A further incoming handshake aborts the oldest one.
+/// A further incoming handshake waits until the oldest one can be aborted.
 const MAX_HANDSHAKE_COUNT: usize = 256;
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-keymend/1/link";
 
@@ -34,6 +36,8 @@ pub(crate) struct Connector {
     source_ip: IpAddr,
     connect_timeout: Duration,
     resolver: Resolver,
+    /// S6: the CPU time of incoming handshakes, which anyone can start.
+    budget: Arc<TimeBudget>,
     /// The addresses whose lack of a common peer format has been logged.
     incompatible_addresses: Arc<Mutex<BTreeSet<String>>>,
 }
@@ -77,6 +81,7 @@ impl Connector {
             source_ip,
             connect_timeout: CONNECT_TIMEOUT,
             resolver: Resolver::default(),
+            budget: TimeBudget::new().into(),
             incompatible_addresses: Arc::default(),
         }
     }
@@ -87,6 +92,14 @@ impl Connector {
         let addresses =
             self.resolver.resolve_address(host_and_port).await.map_err(io::Error::other)?;
         let socket = connect_first(addresses, |address| self.connect_socket(address)).await?;
+        self.start_session(host_and_port, socket).await
+    }
+
+    async fn start_session(
+        &self,
+        host_and_port: &str,
+        socket: TcpStream,
+    ) -> io::Result<Connection> {
         let handshake = self.client.connect(socket.peer_addr()?.ip().into(), socket);
         let result = timeout(HANDSHAKE_TIMEOUT, handshake).await?;
         let (socket, tls) = self.check_format(host_and_port, result)?.into_inner();
@@ -123,23 +136,17 @@ impl Connector {
         listener: TcpListener,
         on_connection: impl Fn(Connection) + Clone + Send + 'static,
     ) {
-        let mut handshakes = VecDeque::<AbortHandle>::new();
+        let mut slots = ConnectionSlots::new(MAX_HANDSHAKE_COUNT, Arc::clone(&self.budget));
         loop {
             let (socket, address) = accept_connection(&listener).await;
-            handshakes.retain(|handshake| !handshake.is_finished());
-            if handshakes.len() >= MAX_HANDSHAKE_COUNT
-                && let Some(oldest) = handshakes.pop_front()
-            {
-                oldest.abort();
-            }
             let (connector, on_connection) = (self.clone(), on_connection.clone());
-            let handshake = tokio::spawn(async move {
+            let handshake = async move {
                 match connector.accept_peer(socket).await {
                     Ok(connection) => on_connection(connection),
                     Err(error) => tracing::debug!(%address, %error, "peer handshake failed"),
                 }
-            });
-            handshakes.push_back(handshake.abort_handle());
+            };
+            slots.spawn_anonymous_task(address.ip(), handshake).await;
         }
     }
 
@@ -147,6 +154,15 @@ impl Connector {
         let (socket, tls) =
             timeout(HANDSHAKE_TIMEOUT, self.server.accept(socket)).await??.into_inner();
         Connection::new(socket, tls.into())
+    }
+
+    /// S9: ends the TLS session of `link`, and starts another on its socket, with the same roles.
+    pub(super) async fn restart_session(&self, link: Link) -> io::Result<Connection> {
+        let (socket, side) = timeout(HANDSHAKE_TIMEOUT, link.end_session()).await??;
+        match side {
+            Side::Client => self.start_session(&socket.peer_addr()?.to_string(), socket).await,
+            Side::Server => self.accept_peer(socket).await,
+        }
     }
 }
 
@@ -226,6 +242,19 @@ pub(super) mod tests {
         for error in [server_error, client_error] {
             assert!(error.to_string().contains("BadSignature"), "{error}");
         }
+    }
+
+    /// S6: an empty budget delays a handshake.
+    #[tokio::test]
+    async fn incoming_handshakes_wait_for_the_time_budget() {
+        let listener = TcpListener::bind((LOOPBACK, 0)).await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let (started_at, budget) = (tokio::time::Instant::now(), Arc::new(TimeBudget::new()));
+        // The share of 2 s, of which the burst covers one.
+        budget.charge_time(Duration::from_millis(250));
+        tokio::spawn(Connector { budget, ..create_connector(2) }.accept_peers(listener, drop));
+        while create_connector(1).dial_peer(&address).await.is_err() {}
+        assert!(started_at.elapsed() >= Duration::from_secs(1));
     }
 
     fn create_release(formats: RangeInclusive<u8>) -> Connector {

@@ -7,6 +7,7 @@ use std::io;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 
+use super::link::Link;
 use super::{Connection, Connector};
 use crate::runtime_thread::{RuntimeThread, spawn_listener};
 use crate::workers::BACKGROUND_NICE_INCREMENT;
@@ -40,6 +41,21 @@ impl HandshakeThread {
                     )
                     .ok(),
             );
+        });
+    }
+
+    /// S9: starts another session on the socket of `link`, and passes it to `on_connection`.
+    pub fn restart_session(
+        &self,
+        link: Link,
+        on_connection: impl FnOnce(Connection) + Send + 'static,
+    ) {
+        let connector = self.connector.clone();
+        self.thread.runtime.spawn(async move {
+            match connector.restart_session(link).await {
+                Ok(connection) => on_connection(connection),
+                Err(error) => tracing::warn!(%error, "cannot restart the session of a link"),
+            }
         });
     }
 

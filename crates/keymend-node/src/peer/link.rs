@@ -7,11 +7,13 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use keymend_protocol::Priority;
+use rustls::Side;
 use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 
 use super::Connection;
 use super::framing::{FrameReader, ReceiveQueue, SEGMENT_LENGTH, SendQueue};
+use super::link_set::MAX_FRAME_LENGTH;
 
 /// How long a closed link may take to deliver its queued frames.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -19,11 +21,13 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 const WRITE_LENGTH: usize = 256 * 1024;
 
 /// A connection with its send queues. It owns no buffer while it is idle.
-pub(super) struct Link {
+pub(crate) struct Link {
     socket: TcpStream,
     tls: rustls::Connection,
     reader: FrameReader,
-    pub background_frames: ReceiveQueue,
+    /// Whether the peer has sent `close_notify`, which it does only to start another session.
+    has_session_ended: bool,
+    pub(super) background_frames: ReceiveQueue,
     signing_queue: SendQueue,
     background_queue: SendQueue,
 }
@@ -43,13 +47,14 @@ impl Link {
             socket,
             tls,
             reader: FrameReader::default(),
+            has_session_ended: false,
             background_frames: ReceiveQueue::default(),
             signing_queue: SendQueue::default(),
             background_queue: SendQueue::default(),
         }
     }
 
-    pub fn get_queue(&mut self, priority: Priority) -> &mut SendQueue {
+    pub(super) fn get_queue(&mut self, priority: Priority) -> &mut SendQueue {
         match priority {
             Priority::Signing => &mut self.signing_queue,
             Priority::Background => &mut self.background_queue,
@@ -110,7 +115,10 @@ impl Link {
         let mut plaintext = self.tls.reader();
         loop {
             let chunk = match plaintext.fill_buf() {
-                Ok([]) => return Err(ErrorKind::UnexpectedEof.into()),
+                Ok([]) => {
+                    self.has_session_ended = true;
+                    return Err(ErrorKind::UnexpectedEof.into());
+                }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
                 result => result?,
             };
@@ -161,12 +169,55 @@ impl Link {
         Ok(retained_length == 0)
     }
 
+    /// Returns whether the dialing peer has ended the session, and waits to start another (S9).
+    pub fn is_restart_requested(&self) -> bool {
+        self.has_session_ended && self.get_side() == Side::Server
+    }
+
+    fn get_side(&self) -> Side {
+        match self.tls {
+            rustls::Connection::Client(_) => Side::Client,
+            rustls::Connection::Server(_) => Side::Server,
+        }
+    }
+
+    async fn flush_frames(&mut self) -> io::Result<()> {
+        while self.get_queued_length() > 0 || self.tls.wants_write() {
+            poll_fn(|context| self.poll_send(context)).await?;
+        }
+        Ok(())
+    }
+
+    /// Exchanges `close_notify`, and returns the socket with this end's role in the handshake.
+    ///
+    /// Only the client starts this exchange, and its next handshake follows the server's answer. So
+    /// neither end reads bytes of the next session here.
+    pub async fn end_session(mut self) -> io::Result<(TcpStream, Side)> {
+        self.flush_frames().await?;
+        self.tls.send_close_notify();
+        self.flush_frames().await?;
+        let mut buffer = vec![0; SEGMENT_LENGTH];
+        poll_fn(|context| {
+            if !self.has_session_ended {
+                let result =
+                    self.receive_frames(context, &mut buffer, MAX_FRAME_LENGTH, |_| Ok(()));
+                while self.background_frames.pop_frame(0).is_some() {}
+                if !self.has_session_ended {
+                    result?;
+                    return Poll::Pending;
+                }
+            }
+            Poll::Ready(io::Result::Ok(()))
+        })
+        .await?;
+        let side = self.get_side();
+        Ok((self.socket, side))
+    }
+
     /// Sends the queued frames and closes the connection, within [`LINGER_TIMEOUT`].
     pub async fn close_gracefully(mut self) {
         let close = async {
-            while self.get_queued_length() > 0 || self.tls.wants_write() {
-                poll_fn(|context| self.poll_send(context)).await?;
-            }
+            self.flush_frames().await?;
             self.socket.shutdown().await?;
             // Closing a socket with unread data resets it, which can discard the frames just sent.
             tokio::io::copy(&mut self.socket, &mut tokio::io::sink()).await
@@ -216,6 +267,34 @@ mod tests {
     async fn received_frame_does_not_remain_in_the_tls_buffer() {
         check_tls_buffer(Priority::Signing).await;
         check_tls_buffer(Priority::Background).await;
+    }
+
+    /// S9: both ends have frames in flight, and no listener remains.
+    #[tokio::test]
+    async fn session_restarts_on_its_socket_with_a_new_secret() {
+        let (client, server) = (create_connector(1), create_connector(2));
+        let (mut dialed, mut accepted) = connect_pair(&client, &server).await;
+        let mut secrets = std::collections::BTreeSet::new();
+        for _ in 0..3 {
+            let ends = [dialed.unwrap(), accepted.unwrap()];
+            assert!(ends[0].secret == ends[1].secret && secrets.insert(*ends[0].secret));
+            let [client_link, mut server_link] = ends.map(Link::new).map(|mut link| {
+                for priority in [Priority::Signing, Priority::Background] {
+                    link.get_queue(priority).push_frame(|buffer| buffer.extend([1; 100_000]));
+                }
+                link
+            });
+            (dialed, accepted) = tokio::join!(client.restart_session(client_link), async {
+                poll_fn(|context| {
+                    let result =
+                        server_link.receive_frames(context, &mut [0; 4096], 1 << 20, |_| Ok(()));
+                    result.err().map_or(Poll::Pending, Poll::Ready)
+                })
+                .await;
+                assert!(server_link.is_restart_requested());
+                server.restart_session(server_link).await
+            });
+        }
     }
 
     async fn check_tls_buffer(priority: Priority) {

@@ -20,7 +20,7 @@ use crate::metrics::Metrics;
 const READ_BUFFER_LENGTH: usize = 128 * 1024;
 /// Any change that the HTTP API accepts fits, because a blank node needs it before it can
 /// authenticate a link (T3).
-const MAX_FRAME_LENGTH: usize = keymend_api::MAX_BODY_BYTES;
+pub(super) const MAX_FRAME_LENGTH: usize = keymend_api::MAX_BODY_BYTES;
 const MAX_UNAUTHENTICATED_LINK_COUNT: usize = 128;
 /// Limits what all unauthenticated links buffer together, in both directions.
 const MAX_UNAUTHENTICATED_BYTES: usize = 32 << 20;
@@ -239,7 +239,13 @@ impl LinkSet {
         self.closing_links.join_all().await;
     }
 
-    fn remove_link(&mut self, link_id: LinkId) -> Option<Link> {
+    /// Returns whether the peer has ended the session of `link_id` to start another (S9).
+    pub fn is_restart_requested(&self, link_id: LinkId) -> bool {
+        self.links.get(&link_id).is_some_and(|state| state.link.is_restart_requested())
+    }
+
+    /// Returns the link, whose socket stays open.
+    pub fn remove_link(&mut self, link_id: LinkId) -> Option<Link> {
         self.unauthenticated_ids.remove(&link_id);
         self.links.remove(&link_id).map(|state| state.link)
     }

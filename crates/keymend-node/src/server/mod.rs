@@ -43,7 +43,7 @@ use self::connection::Connection;
 pub(crate) use self::drain::Drain;
 pub(crate) use self::health::create_health_router;
 pub(crate) use self::memory::Reservation;
-use self::slots::ConnectionSlots;
+pub(crate) use self::slots::ConnectionSlots;
 use self::time_budget::SlicedReader;
 pub(crate) use self::time_budget::TimeBudget;
 pub use self::tls::check_certificate;

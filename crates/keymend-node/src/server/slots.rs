@@ -20,7 +20,7 @@ const ANONYMOUS_SLOT_DIVISOR: usize = 8;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The tasks of a listener's connections.
-pub(super) struct ConnectionSlots {
+pub(crate) struct ConnectionSlots {
     capacity: usize,
     budget: Arc<TimeBudget>,
     sources: HashMap<IpAddr, Arc<SourceBudget>>,
@@ -34,7 +34,7 @@ impl ConnectionSlots {
     }
 
     /// Waits for a slot, and runs `serve_connection` in it.
-    pub async fn spawn_connection<F: Future<Output = ()> + Send + 'static>(
+    pub(super) async fn spawn_connection<F: Future<Output = ()> + Send + 'static>(
         &mut self,
         address: IpAddr,
         serve_connection: impl FnOnce(Arc<Connection>) -> F,
@@ -46,6 +46,17 @@ impl ConnectionSlots {
         let connection = Connection::new(Arc::clone(&self.budget), source);
         let task = tokio::spawn(serve_connection(Arc::clone(&connection)));
         self.connections.push((connection, task.abort_handle()));
+    }
+
+    /// Waits for a slot, and runs `task` in it within the time budget.
+    pub async fn spawn_anonymous_task(
+        &mut self,
+        address: IpAddr,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) {
+        let run_task =
+            |connection: Arc<Connection>| async move { connection.throttle_transport(task).await };
+        self.spawn_connection(address, run_task).await;
     }
 
     /// Removes the closed connections, or else closes one.

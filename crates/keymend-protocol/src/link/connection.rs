@@ -128,6 +128,9 @@ pub(super) fn maintain_links(context: &mut Context) {
     for link_id in context.links.list_link_ids() {
         if has_link_expired(context, link_id) {
             close_link(context, link_id);
+        } else if let Some(node_id) = find_expired_session(context, link_id) {
+            context.actions.push_back(Action::RestartSession { link_id, node_id });
+            remove_link(context, link_id);
         } else {
             send_heartbeat(context, link_id);
         }
@@ -140,6 +143,18 @@ pub(super) fn maintain_links(context: &mut Context) {
     context.gossip.staging.expire_pages(&context.cluster, context.time.monotonic);
     context.emit_event(Event::Tick);
     context.start_timer(HEARTBEAT_INTERVAL, LinkTimer::Heartbeat);
+}
+
+/// S9: returns the peer of a working link that this node has dialed, and that no new connection has
+/// replaced within its lifetime.
+fn find_expired_session(context: &Context, link_id: LinkId) -> Option<NodeId> {
+    let link = context.links.links.get(&link_id)?;
+    let age = context.get_now() - link.opened_at;
+    link.dialed.filter(|peer| {
+        age + HEARTBEAT_INTERVAL > context.limits.link_lifetime
+            && context.links.peers.get(peer).is_some_and(|peer| peer.link_id == Some(link_id))
+            && context.is_responsive(*peer)
+    })
 }
 
 /// S9: with the default lifetime, a renewal is overdue after a minute.

@@ -213,6 +213,10 @@ impl Cluster {
         while let Some(action) = process.node.poll_action() {
             match action {
                 Action::Dial { node_id, .. } => self.start_dial(process_id, machine_id, node_id),
+                Action::RestartSession { link_id, node_id } => {
+                    self.close_link(link_id);
+                    self.start_handshake(process_id, machine_id, node_id);
+                }
                 Action::Close(link_id) => self.close_link(link_id),
                 Action::Send { link_id, frame } => self.send_frame(link_id, frame),
                 Action::PersistKey { write_id, key_id, entry } => {

@@ -53,6 +53,7 @@ pub(super) struct Network {
     /// (sender, recipient)
     pub(super) blocked: BTreeSet<(MachineId, MachineId)>,
     pub(super) interfaces: BTreeMap<NodeId, Interface>,
+    are_dials_blocked: bool,
     hook: Option<FrameHook>,
     faults: FrameFaults,
     held_frames: Vec<(LinkId, Vec<u8>)>,
@@ -160,7 +161,24 @@ impl Cluster {
         self.network.delays.get(&(sender, recipient)).copied().unwrap_or(self.options.link_delay)
     }
 
+    /// Sets whether new connections fail, as behind a stateful firewall. Established ones still work.
+    pub fn set_dials_blocked(&mut self, are_blocked: bool) {
+        self.network.are_dials_blocked = are_blocked;
+    }
+
     pub(super) fn start_dial(&mut self, process_id: ProcessId, dialer: MachineId, peer: NodeId) {
+        if self.network.are_dials_blocked {
+            return self.queue.push(CONNECT_TIMEOUT, process_id, Event::DialFailed(peer));
+        }
+        self.start_handshake(process_id, dialer, peer);
+    }
+
+    pub(super) fn start_handshake(
+        &mut self,
+        process_id: ProcessId,
+        dialer: MachineId,
+        peer: NodeId,
+    ) {
         let node_id = self.machines[dialer.0].node_id;
         let round_trip = self.get_link_delay(node_id, peer) + self.get_link_delay(peer, node_id);
         self.queue.push(2 * round_trip, process_id, Event::Dial(peer));

@@ -159,27 +159,38 @@ fn links_are_renewed_at_different_times_and_delay_no_signature() {
 fn link_that_cannot_be_renewed_keeps_signing_and_is_reported() {
     let mut cluster = start_with_short_links(5);
     let keys = [Scheme::Ed25519, Scheme::EcdsaSecp256k1].map(|scheme| cluster.create_key(scheme));
-    drop_messages(
-        &mut cluster,
-        |_, _, message| matches!(message, Message::Link(LinkMessage::Heartbeat(heartbeat)) if heartbeat.introduction.is_some()),
-    );
+    cluster.set_dials_blocked(true);
+    let sessions = record_messages(&mut cluster, |sender, recipient, message| match message {
+        Message::Link(LinkMessage::Heartbeat(heartbeat)) if sender == NodeId(1) => {
+            heartbeat.introduction.as_ref().map(|_| recipient)
+        }
+        _ => None,
+    });
     let count_overdue_links = |cluster: &Cluster| {
         let peers = cluster.get_node(NodeId(1)).get_status().peers;
         peers.iter().filter(|peer| peer.is_renewal_overdue).count()
     };
     cluster.run_for(LINK_LIFETIME / 2 - cluster.get_time());
     assert_eq!(count_overdue_links(&cluster), 0);
-    cluster.run_for(LINK_LIFETIME / 2);
-    for _ in 0..60 {
-        assert_eq!(count_overdue_links(&cluster), 4);
-        assert!(cluster.get_node(NodeId(1)).get_status().is_ready);
+    let mut session_starts = BTreeMap::from([2, 3, 4, 5].map(|id| (NodeId(id), Duration::ZERO)));
+    for _ in 0..66 {
+        let now = cluster.get_time();
+        session_starts.extend(sessions.take().into_iter().map(|peer| (peer, now)));
+        let status = cluster.get_node(NodeId(1)).get_status();
+        assert!(status.is_ready);
+        for peer in status.peers {
+            let age = now - session_starts[&peer.node_id];
+            assert!(age <= LINK_LIFETIME, "a session has lasted {age:?}");
+            assert!(peer.is_renewal_overdue || age < LINK_LIFETIME * 7 / 8, "{age:?}");
+        }
         for key in &keys {
             cluster.sign_with_key(NodeId(1), key).unwrap();
         }
         cluster.run_for(SECOND);
     }
     cluster.create_key(Scheme::Ed25519);
-    cluster.clear_frame_hook();
+    cluster.wait_until("the renewals are overdue", |cluster| count_overdue_links(cluster) == 4);
+    cluster.set_dials_blocked(false);
     cluster.wait_until("the links are renewed", |cluster| count_overdue_links(cluster) == 0);
 }
 
