@@ -9,7 +9,7 @@ use futures_util::stream::FuturesUnordered;
 use keymend_crypto::THRESHOLD;
 use keymend_types::NodeId;
 use keymend_types::api::{ErrorCode, Item, RequestError};
-use keymend_types::cluster::{ClusterState, count_placeable};
+use keymend_types::cluster::{ClusterState, SignedChange, count_placeable};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -32,9 +32,15 @@ impl Client {
         let mut sync = JoinSet::new();
         sync.spawn(timeout_at(deadline, self.clone().merge_independent_states()));
         let results = self.execute_items(items, deadline).await;
-        let is_synced =
-            results.iter().any(Result::is_ok) && matches!(sync.join_next().await, Some(Ok(Ok(()))));
-        let state = self.get_cluster_state();
+        let omissions = match results.iter().any(Result::is_ok) {
+            true => sync.join_next().await.and_then(|joined| joined.ok()?.ok()),
+            false => None,
+        };
+        let (is_synced, mut state) = (omissions.is_some(), self.get_cluster_state());
+        // T6: as in a read, one node suffices for a restriction.
+        if let Some(changes) = omissions.filter(|changes| !changes.is_empty()) {
+            Arc::make_mut(&mut state).add_omissions(&changes);
+        }
         let resolve_status = |key: Key| {
             is_synced.then(|| key.resolve_status(&state)).ok_or_else(|| {
                 let key_id = key.record.key_id;
@@ -48,16 +54,23 @@ impl Client {
         results.into_iter().map(|result| extract_key(result).and_then(resolve_status)).collect()
     }
 
-    /// Returns once it has merged the states of 3 nodes that could hold a key together.
-    async fn merge_independent_states(self) {
-        let cluster = &self.shared.cluster;
+    /// Returns once it has merged the states of 3 nodes that could hold a key together, with
+    /// the changes that a rotation has omitted on them.
+    async fn merge_independent_states(self) -> Vec<SignedChange> {
+        let (client, cluster) = (&self, &self.shared.cluster);
         let merge_state = |endpoint: Arc<Endpoint>| async move {
             while cluster.sync_with(&endpoint).await.is_err() {
                 sleep(RETRY_DELAY).await;
             }
-            endpoint.node_id
+            while cluster.get_state().get_operator_chain().len() > 1 {
+                match client.fetch_omitted_changes(endpoint.node_id).await {
+                    Ok(changes) => return (endpoint.node_id, changes),
+                    Err(_) => sleep(RETRY_DELAY).await,
+                }
+            }
+            (endpoint.node_id, Vec::new())
         };
-        let (mut requested, mut merged) = (BTreeSet::new(), Vec::new());
+        let (mut requested, mut merged, mut omissions) = (BTreeSet::new(), Vec::new(), Vec::new());
         let mut syncs = FuturesUnordered::new();
         while count_independent(&cluster.get_state(), merged.iter().copied()) < THRESHOLD {
             // Each answer and each delay adds one node, so silent nodes block nothing.
@@ -71,10 +84,14 @@ impl Client {
             }
             let hedge_delay = HEDGE_DELAY * requested.len().max(1) as u32;
             tokio::select! {
-                Some(node_id) = syncs.next() => merged.push(node_id),
+                Some((node_id, changes)) = syncs.next() => {
+                    merged.push(node_id);
+                    omissions.extend(changes);
+                }
                 () = sleep(hedge_delay) => {}
             }
         }
+        omissions
     }
 }
 

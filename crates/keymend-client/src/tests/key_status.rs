@@ -190,3 +190,20 @@ async fn two_nodes_cannot_hide_a_restriction_in_the_result_of_a_dealing() {
     let refreshed = clients[1].refresh_key(key.record.key_id).await.unwrap();
     assert_eq!(refreshed.status, EffectiveStatus::Disabled);
 }
+
+/// T6: the disabling is in no cluster state, and every answer has the status `enabled`.
+#[tokio::test]
+async fn two_nodes_cannot_hide_an_omitted_restriction_in_the_result_of_a_dealing() {
+    let cluster = MockCluster::start().await;
+    let (state, (arguments, holders)) = (cluster.get_state(), cluster.build_arguments(1, b""));
+    let record = state.propose_key_status(arguments.key_id, KeyStatus::Disabled);
+    let disabling = approve_records(state.get_cluster_id(), vec![record]);
+    cluster.shared.omitted_changes.lock().push(disabling);
+    let mut rotation = approve_change(&state.propose_rotation(build_operators(2)), 1);
+    rotation.add_approval(&derive_key("operator", 2));
+    assert_eq!(cluster.shared.state.lock().merge_changes(&[rotation]).refused, []);
+    let outdated_states = holders[..2].iter().map(|holder| (*holder, state.clone()));
+    cluster.shared.outdated_states.lock().extend(outdated_states);
+    let key = cluster.create_client().refresh_key(arguments.key_id).await.unwrap();
+    assert_eq!(key.status, EffectiveStatus::Disabled);
+}

@@ -21,7 +21,7 @@ use keymend_types::api::{
     AttemptHint, Authorization, Item, KeyPage, Operation, Request, RequestError, Response,
     SignatureOutput,
 };
-use keymend_types::cluster::{ClusterState, Holders};
+use keymend_types::cluster::{ClusterState, Holders, SignedChange};
 use keymend_types::key::{Claim, KeyRecord};
 use keymend_types::{KeyId, NodeId, Seed};
 use parking_lot::Mutex;
@@ -64,6 +64,8 @@ pub(super) struct Shared {
     pub(super) state: Mutex<ClusterState>,
     /// The nodes that have missed changes, with the state that each serves instead.
     pub(super) outdated_states: Mutex<BTreeMap<NodeId, ClusterState>>,
+    /// The omitted changes of the other nodes.
+    pub(super) omitted_changes: Mutex<Vec<SignedChange>>,
     /// The node of every request for the cluster state, and whether the client lacked that state.
     pub(super) state_requests: Mutex<Vec<(NodeId, bool)>>,
     /// Each changes the body of one response to a batch, and is then removed.
@@ -93,6 +95,7 @@ impl MockCluster {
         let shared = Arc::new(Shared {
             state: Mutex::new(build_state(&addresses)),
             outdated_states: Mutex::default(),
+            omitted_changes: Mutex::default(),
             state_requests: Mutex::default(),
             body_edits: Mutex::default(),
             log: Mutex::default(),
@@ -164,6 +167,7 @@ impl MockCluster {
                 get(async |node: MockNode| node.0.1.wait_until_resumed(node.0.0).await),
             )
             .route("/v1/cluster", get(get_cluster).post(merge_changes))
+            .route("/v1/cluster/omitted", get(get_omitted_changes))
             .route("/v1/keys", get(list_keys))
             .route("/v1/keys/{key_id}", get(get_key))
             .route("/v1/names", get(get_named_key))
@@ -326,6 +330,13 @@ async fn get_cluster(State((node_id, shared)): MockNode, headers: HeaderMap) -> 
         headers.get("if-none-match").is_some_and(|tags| tags.to_str().unwrap().contains(&tag));
     shared.state_requests.lock().push((node_id, !is_known));
     serde_json::to_vec(&ClusterFile::from_state(&state)).unwrap()
+}
+
+async fn get_omitted_changes(State((node_id, shared)): MockNode) -> Vec<u8> {
+    let mut file = ClusterFile::from_state(&shared.state.lock());
+    let is_outdated = shared.outdated_states.lock().contains_key(&node_id);
+    file.changes = if is_outdated { Vec::new() } else { shared.omitted_changes.lock().clone() };
+    serde_json::to_vec(&file).unwrap()
 }
 
 async fn merge_changes(State((_, shared)): MockNode, body: Bytes) {
