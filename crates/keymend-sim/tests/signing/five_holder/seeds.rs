@@ -74,6 +74,21 @@ fn seeds_go_only_to_their_members_and_a_new_process_gets_new_ones() {
     }
 }
 
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: triple seeds outlive a refresh")]
+    fn refresh_replaces_the_triple_seeds_of_its_key() {
+        let mut fixture = create_fixture();
+        fixture.take_seeds();
+        fixture.cluster.refresh_key(fixture.coordinator, fixture.key.record.key_id).unwrap();
+        fixture.cluster.run_for(DISTRIBUTION_TIME);
+        fixture.assert_signer_count(5);
+        assert_eq!(fixture.take_seeds().len(), 10, "known issue: triple seeds outlive a refresh");
+    }
+}
+
 #[test]
 fn cluster_without_an_ecdsa_key_has_no_seeds() {
     let mut fixture = Fixture::with_options(Scheme::Ed25519, build_options());
