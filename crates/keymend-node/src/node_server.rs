@@ -71,7 +71,16 @@ impl NodeServer {
         let key = SigningKey::from_seed(directory.get_incarnation_seed());
         let acceptor = create_acceptor(config, &key)?;
         let thread_count = config.get_worker_thread_count();
+        // R8: loading creates a new share file, so the loss is recorded first.
+        let is_store_missing = InventoryMarker::is_store_missing(&config.data_directory);
+        if is_store_missing {
+            InventoryMarker::record_loss(&config.data_directory);
+        }
         let (store, entries) = load_entries(&directory, thread_count)?;
+        let is_store_unreadable = entries.is_empty() && store.may_have_unloaded_records();
+        if is_store_unreadable {
+            InventoryMarker::record_loss(&config.data_directory);
+        }
         let entries: Vec<_> =
             entries.into_iter().map(|(key_id, entry)| (key_id, Arc::new(entry))).collect();
         let (mut cluster_store, cluster) = ClusterStore::load_state(&directory, file_state)?;
@@ -128,6 +137,12 @@ impl NodeServer {
         let mut node = Node::new(node_config, key, cluster, entries, entropy, time);
         // The store has yet to examine its damage.
         node.set_possible_damage(true);
+        if is_store_missing
+            || is_store_unreadable
+            || InventoryMarker::is_loss_recorded(&config.data_directory)
+        {
+            node.mark_store_lost();
+        }
 
         // Until here connections are refused, so that no client waits for a loading node.
         let peer_listener = bind_listener("peer_listen", config.peer_listen)?;

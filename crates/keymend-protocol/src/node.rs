@@ -300,6 +300,11 @@ impl Node {
         self.context.has_complete_inventory = true;
     }
 
+    /// R8: notes that this incarnation has once lost its share file. The driver stores that too.
+    pub fn mark_store_lost(&mut self) {
+        self.context.has_lost_store = true;
+    }
+
     /// R10: from now on the node is not ready, and counts as no key's holder. It still serves.
     pub fn announce_stop(&mut self) {
         self.health.announce_stop(&mut self.context, &self.reconciler);

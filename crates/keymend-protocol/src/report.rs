@@ -87,6 +87,7 @@ impl NodeView<'_> {
             audit_remaining_days: None,
             retained_damage: 0,
             has_complete_inventory: self.context.has_complete_inventory,
+            has_lost_store: self.context.has_lost_store,
             alarm_age_ms: self
                 .context
                 .last_alarm_at

@@ -148,5 +148,6 @@ pub(crate) fn is_certainly_absent(
     context.keys.get_latest(key_id).is_none()
         && !reconciler.has_task(key_id)
         && reconciler.has_heard_holders(context, key_id)
+        && !reconciler.may_overlook_key(context, key_id)
         && context.can_conclude(Conclusion::NoOtherVersion)
 }

@@ -453,10 +453,7 @@ fn scan_keys(
     {
         return None;
     }
-    let incarnation = context.cluster.get_current_incarnation(context.id);
-    let may_overlook_keys = incarnation.is_some_and(|(incarnation, _)| incarnation.number > 1)
-        && !context.has_complete_inventory
-        && reconciler.list_unheard_peers(context).next().is_some();
+    let may_overlook_keys = reconciler.may_overlook_keys(context);
     let start = cursor.after.map_or(Bound::Unbounded, Bound::Excluded);
     let mut keys = Vec::new();
     for (scanned_count, key_id) in (1..).zip(reconciler.list_known_keys(context, start)) {

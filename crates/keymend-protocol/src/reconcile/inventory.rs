@@ -235,21 +235,44 @@ impl Reconciler {
     }
 
     pub(super) fn can_claim_complete_inventory(&self, context: &Context) -> bool {
-        (context.has_complete_inventory || is_first_incarnation(context))
-            && self.has_all_known_shares(context)
+        has_learned_all_keys(context) && self.has_all_known_shares(context)
+    }
+
+    /// R8: returns whether this node may have lost a key whose last shares are on unheard peers.
+    pub(crate) fn may_overlook_keys(&self, context: &Context) -> bool {
+        !has_learned_all_keys(context) && self.list_unheard_peers(context).next().is_some()
+    }
+
+    /// Like [`Self::may_overlook_keys`], for one key. Any holder with a complete inventory rules it out.
+    pub(crate) fn may_overlook_key(&self, context: &Context, key_id: &KeyId) -> bool {
+        let is_unheard = |holder: &NodeId| {
+            *holder != context.id
+                && !self.has_covered(*holder, key_id)
+                && !context.cluster.is_removed(*holder)
+        };
+        let layouts = context.cluster.get_active_layouts();
+        !has_learned_all_keys(context)
+            && layouts.map(|placement| placement.select_holders(key_id.get_seed())).any(|holders| {
+                holders.contains(&context.id)
+                    && holders.iter().any(is_unheard)
+                    && holders.iter().all(|holder| self.is_uninformed(holder))
+            })
+    }
+
+    /// Returns whether this node has compared no complete inventory of `peer`.
+    fn is_uninformed(&self, peer: &NodeId) -> bool {
+        self.inventories.get(peer).is_none_or(|inventory| {
+            !inventory.is_synced() || !inventory.compared_claims.has_complete_inventory
+        })
     }
 
     /// R8: returns whether this is a replacement that has repaired all that its peers list, and each
     /// of its possible keys has another holder whose inventory was complete.
     fn has_inherited_inventory(&self, context: &Context) -> bool {
-        if is_first_incarnation(context) || !self.has_all_known_shares(context) {
+        if has_original_store(context) || !self.has_all_known_shares(context) {
             return false;
         }
-        let is_uninformed = |peer: &NodeId| {
-            self.inventories.get(peer).is_none_or(|inventory| {
-                !inventory.is_synced() || !inventory.compared_claims.has_complete_inventory
-            })
-        };
+        let is_uninformed = |peer: &NodeId| self.is_uninformed(peer);
         let peers = context.links.get_cell_peers().iter().copied().filter(is_uninformed).collect();
         let mut layouts = context.cluster.get_active_layouts();
         !layouts.any(|placement| placement.can_place_together(context.id, &peers))
@@ -414,9 +437,18 @@ impl Reconciler {
 /// R8: returns whether a layout change explains an empty store, because this is the node's first
 /// incarnation and an active layout lacks the node.
 fn is_joining_or_leaving(context: &Context) -> bool {
-    is_first_incarnation(context)
+    has_original_store(context)
         && (context.cluster.get_active_layouts())
             .any(|placement| placement.find_cell(context.id).is_none())
+}
+
+/// R8: returns whether this node's store has seen every dealing of its keys.
+fn has_original_store(context: &Context) -> bool {
+    is_first_incarnation(context) && !context.has_lost_store
+}
+
+fn has_learned_all_keys(context: &Context) -> bool {
+    context.has_complete_inventory || has_original_store(context)
 }
 
 fn is_first_incarnation(context: &Context) -> bool {

@@ -361,3 +361,16 @@ fn remaining_share_of_a_destroyed_key_blocks_no_listing_and_is_not_at_risk() {
         assert!(matches!(&response, Response::Inspection(page) if page.keys.is_empty()));
     }
 }
+
+/// R8: the replacements have heard only each other.
+#[test]
+fn key_is_not_denied_while_a_silent_node_may_have_its_last_share() {
+    let mut cluster = Cluster::with_node_count(6);
+    let key = create_named_key(&mut cluster);
+    let (key_id, holders) = (key.record.key_id, key.record.holders);
+    cluster.crash_node(holders[4]);
+    replace_nodes(&mut cluster, &holders[..4]);
+    cluster.run_for(10 * SECOND);
+    assert_statuses(&mut cluster, key_id, &[Err(ErrorCode::Unavailable)]);
+    assert_eq!(cluster.get_node(holders[0]).get_key_presence(&key_id), KeyPresence::Unknown);
+}

@@ -75,6 +75,9 @@ pub struct NodeStatus {
     /// Whether this replacement has ever learned and repaired all its keys (R8).
     #[serde(default)]
     pub has_complete_inventory: bool,
+    /// Whether this incarnation has ever lost its share file, and so counts as a replacement (R8).
+    #[serde(default)]
+    pub has_lost_store: bool,
     /// Milliseconds since the latest alarm.
     #[serde(default)]
     pub alarm_age_ms: Option<u64>,
@@ -91,6 +94,11 @@ pub struct NodeStatus {
 }
 
 impl NodeStatus {
+    /// Returns whether the node's store has seen every dealing of its keys.
+    pub fn has_original_store(&self) -> bool {
+        self.incarnation == Some(1) && !self.has_lost_store
+    }
+
     /// Returns whether the node says of itself that it can take part in a creation.
     pub fn can_deal(&self) -> bool {
         let is_tolerated = |fault: &NodeFault| {

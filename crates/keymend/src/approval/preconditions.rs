@@ -380,6 +380,7 @@ mod tests {
             audit_remaining_days: None,
             retained_damage: 0,
             has_complete_inventory: false,
+            has_lost_store: false,
             alarm_age_ms: None,
             omitted_changes: Vec::new(),
             freeze_count: 0,

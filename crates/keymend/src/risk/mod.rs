@@ -74,7 +74,7 @@ fn can_be_inspected(status: &NodeStatus) -> bool {
 /// It knows that key only if it has heard every peer, in this process or an earlier one.
 fn knows_its_keys(status: &NodeStatus) -> bool {
     status.recovery.is_complete
-        && (status.incarnation == Some(1)
+        && (status.has_original_store()
             || status.has_complete_inventory
             || status.recovery.unheard_peers.is_empty())
 }

@@ -110,7 +110,7 @@ pub async fn assess_share_risk(
 /// first incarnation with a complete recovery took part in every dealing, and has overlooked none.
 fn has_its_shares(status: &NodeStatus, state: &ClusterState) -> bool {
     let unheard_peers = status.recovery.unheard_peers.iter().copied().collect();
-    (status.recovery.is_complete && status.incarnation == Some(1))
+    (status.recovery.is_complete && status.has_original_store())
         || (status.recovery.has_settled_shares
             && count_placeable_holders(state, &unheard_peers) < THRESHOLD)
 }
@@ -118,7 +118,7 @@ fn has_its_shares(status: &NodeStatus, state: &ClusterState) -> bool {
 /// Returns whether the node knows every key that it holds together with one of `peers`.
 fn knows_keys_of(status: &NodeStatus, peers: &BTreeSet<NodeId>) -> bool {
     let NodeStatus { incarnation, recovery, .. } = status;
-    *incarnation == Some(1)
+    status.has_original_store()
         || status.has_complete_inventory
         || (incarnation.is_some()
             && !recovery.unheard_peers.iter().any(|peer| peers.contains(peer)))

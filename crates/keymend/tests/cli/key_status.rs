@@ -6,7 +6,7 @@ use keymend_protocol::NodeId;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::json;
 
-use crate::support::{APPROVAL, BINARY, Workspace, check_output, wait_until};
+use crate::support::{APPROVAL, BINARY, TIMEOUT, Workspace, check_output, wait_until};
 
 /// Checks `key show` and `key list` for the only key of the cluster.
 #[track_caller]
@@ -112,4 +112,32 @@ async fn delivers_a_change_although_the_outdated_cluster_file_cannot_be_saved() 
     let (_, message) = check_output(output.unwrap(), 2, &script);
     assert!(message.contains("cannot write"), "{message}");
     assert_eq!(workspace.run_json(&format!("key show {key_id}"))["status"], "disabled");
+}
+
+/// R8: the nodes keep their identities, and the second start finds the new, empty share files.
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_that_lost_their_share_files_deny_no_key_of_a_silent_node() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    cluster.kill_node(NodeId(5)).await.unwrap();
+    let node_ids = [1, 2, 3, 4].map(NodeId);
+    for is_first_start in [true, false] {
+        for node_id in node_ids {
+            cluster.kill_node(node_id).await.unwrap();
+        }
+        for node_id in node_ids {
+            if is_first_start {
+                let path = workspace.get_path(&format!("node-{node_id}/data/shares"));
+                std::fs::remove_file(path).unwrap();
+            }
+            cluster.restart_node(node_id).await.unwrap();
+        }
+        cluster.wait_until_ready(&node_ids, TIMEOUT).await.unwrap();
+        workspace.run_with_code(3, "key list --timeout 2s");
+        workspace.run_with_code(3, &format!("key show {key_id} --timeout 2s"));
+    }
+    let public_key = workspace.run_command("client keygen host.key");
+    let approval = format!("node approve 5 --public-key {public_key} --skip-host-check --dry-run");
+    workspace.expect_error(1, &approval, "--accept-key-loss");
 }

@@ -1,0 +1,15 @@
+# A node that had lost its share file vouched that keys did not exist
+
+**Found by** a model tester. Four nodes restarted without `shares` while the fifth was down. `key list` exited with 0 and had none of 20 keys,
+reads got `key_not_found`, and `node approve` would have fenced the last holder.
+
+**Cause.** Listings, denials and the fencing guard took incarnation 1 for a store that has seen every dealing. A replacement likewise kept `inventory-complete` after losing its file.
+
+**Fix.** A node that has run before, and finds its share file missing, empty or without a readable record, writes `store-lost` and removes `inventory-complete`. It then counts as a replacement
+in all these rules, and says so in its status. The marker outlasts the next restart, which finds a valid, empty file.
+
+An empty store alone would not do as the sign: a new cluster with one node down could then list nothing.
+
+**Limit.** A directory from an old backup, a file that is cut between two records, or a directory with only `identity` still looks intact.
+
+**Test.** `nodes_that_lost_their_share_files_deny_no_key_of_a_silent_node`.
