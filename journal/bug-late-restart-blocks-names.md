@@ -32,7 +32,7 @@ correct and has its disk, so it released the version earlier, which is a contrad
 Rule 4 is for more than 2 faults: if the 3 holders with the settle certificate are replaced, or restored with other keys missing, the last 2 shares stay for a salvage, and the name stays reserved.
 
 **Limit.** Three restored disks that lack only this key, or whose nodes have repaired the others and restarted, while the other 2 holders missed its settle certificate and have restarted, leave the same bytes as the late restart. If a client then creates that
-name again, it gets a new key, and the last 2 shares of the lost one are erased.
+name again, it gets a new key, and the last 2 shares of the lost one are erased. [A later fix](bug-release-after-three-restores.md) built the second and the last option below.
 
 | Option | Result |
 |---|---|

@@ -8,8 +8,7 @@
 
 **Cost.** A name stays reserved, with `creation_conflict`, if a holder that dropped its creation is replaced and the others have restarted.
 
-**Open.** Three restored disks leave the same bytes as the names that earlier releases blocked, so any rule that frees those names erases these 2 shares.
-
-Tests in `interrupted_names`: `confirmed_key_keeps_its_name_after_replacements_and_restores`, `confirmed_key_keeps_its_name_while_a_holder_retains_damage`, and the expected failure `confirmed_key_keeps_its_name_after_three_restores`.
+Tests in `interrupted_names`: `confirmed_key_keeps_its_name_after_replacements_and_restores` and `confirmed_key_keeps_its_name_while_a_holder_retains_damage`.
+Three restored disks needed [a further fix](bug-release-after-three-restores.md).
 
 **Second reader** (model review): accepted. Both conditions only remove releases. One corrupt holder can still claim to have dropped a creation, which matters only beside 2 further faults.

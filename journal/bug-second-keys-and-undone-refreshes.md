@@ -4,9 +4,8 @@ Model reviews found these. No fix was built for any of them.
 
 | Case | Analysis |
 |---|---|
-| A name's 5 disks are lost | No fix exists without a further copy of each name. Only its holders store a name, so the cluster's state equals one in which it was never used, and there its creation must succeed |
-| Three holders are corrupt or restored from the middle of a dealing | They have 3 shares of the older version, which are the key whatever the other 2 do. No rule of the protocol can keep that refresh effective |
-| A lifted layout is adopted late | Its versions must outrank the refreshes, or the keys that only it has stay lost. A new dealing after the adoption would fix it |
-| Two layouts have one number, and a corrupt holder hides a creation | The retirement would have to name the layout that it leaves active |
-| Nodes receive a layout without an earlier retirement, and a corrupt holder hides a creation | A layout would have to name the changes that precede it |
+| A name's 5 disks are lost | No fix exists without a further copy of each name. Only its holders store a name, so the cluster's state equals one with the same replacements in which it was never used. Refusing it would block every new name of those holders for good |
+| No correct holder keeps a refresh | [No fix exists](bug-backups-undid-a-refresh.md): the disks equal those from before the refresh |
+| A corrupt holder hides a creation, and a layout is proposed concurrently with the retirement | Each side of a partition has a valid state in which it must create the key. Only an agreement on the order of changes would prevent that. [Layouts that follow the retirement are safe](bug-retirement-without-its-target.md) |
+| The retirement is of an earlier release, and two layouts have one number | It does not name its target, and a wrong guess would strand a confirmed key |
 | Two concurrent imports give a public key 2 names | The names can have disjoint holders, so the holders of the public key's own seed would have to store a reservation |

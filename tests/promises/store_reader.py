@@ -52,18 +52,23 @@ class EntryDecoder(io.BytesIO):
             self.read_hex()
         return "settled" if is_settled else "committed"
 
+    def read_held_version(self) -> Json:
+        record = self.read_record()
+        stage = self.read_certificate_stage() if self.read_integer() else "prepared"
+        index, share = self.read_integer(), bytes.fromhex(self.read_hex())
+        return {**record, "stage": stage, "index": index, "share": share}
+
     def read_versions(self) -> list[Json]:
         """Return each record with its `stage` and `share`; a forwarding record has no share."""
-        if (format_version := self.read_integer()) != 1:
-            raise ValueError(f"the entry has format version {format_version}; expected 1")
-        versions = []
-        for _ in range(self.read_integer()):
-            record = self.read_record()
-            stage = self.read_certificate_stage() if self.read_integer() else "prepared"
-            index, share = self.read_integer(), bytes.fromhex(self.read_hex())
-            versions.append({**record, "stage": stage, "index": index, "share": share})
+        if (format_version := self.read_integer()) not in (1, 2):
+            raise ValueError(f"the entry has format version {format_version}; expected 1 or 2")
+        versions = [self.read_held_version() for _ in range(self.read_integer())]
         if self.read_integer():
             versions.append({**self.read_record(), "stage": "settled", "share": b""})
+        if format_version == 2:
+            _has_confirmed_creation, _has_repaired_rival, has_released_creation = self.read(3)
+            if has_released_creation:
+                versions.append(self.read_held_version())
         return versions
 
 

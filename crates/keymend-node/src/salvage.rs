@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use keymend_protocol::KeyId;
@@ -90,7 +91,7 @@ pub fn salvage_shares(
                         report.skipped_keys.insert(key_id);
                         continue;
                     }
-                    let source_entry = KeyEntry { versions, successor: None };
+                    let source_entry = KeyEntry { versions, ..KeyEntry::default() };
                     let held_versions = entry.versions.clone();
                     // The newest version among the files of the source replaces that of the node.
                     let is_first_settled = source_entry.get_settled().is_some()
@@ -162,7 +163,8 @@ fn verify_versions(
     key_id: KeyId,
     value: &[u8],
 ) -> Result<Vec<HeldVersion>, Box<dyn std::error::Error>> {
-    let versions = KeyEntry::decode(value)?.versions;
+    let KeyEntry { mut versions, released, .. } = KeyEntry::decode(value)?;
+    versions.extend(released.map(Arc::unwrap_or_clone));
     for version in &versions {
         match version.to_certified() {
             Some(certified) => certified.verify(cluster)?,

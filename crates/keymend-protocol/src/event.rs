@@ -53,7 +53,7 @@ pub(crate) enum Stall {
     /// This node has prepared it, and knows no certificate.
     Prepared(Arc<KeyRecord>),
     /// This node has committed it.
-    Committed(CertifiedRecord),
+    Committed(ResharingSource),
     /// It lacks the holders to settle, and a resharing can supersede it.
     Unsettleable(ResharingSource),
 }

@@ -13,7 +13,7 @@ use crate::audit_budget::Cause;
 use crate::entry_map::EntryMap;
 use crate::event::Event;
 use crate::health::ProbeWrite;
-use crate::key::KeyEntry;
+use crate::key::{HeldVersion, KeyEntry};
 use crate::lifecycle::LifecycleWrite;
 use crate::reconcile::RecoveryWrite;
 use crate::{Action, AuditEvent, Context, Instant, KeyId, Seed, StateDigest, WriteId};
@@ -53,6 +53,9 @@ pub(crate) struct Keyring {
     /// The entry of each key's newest unfinished write.
     staged: BTreeMap<KeyId, (WriteId, Arc<KeyEntry>)>,
     writes: BTreeMap<WriteId, PendingWrite>,
+    /// V3: the released creations. They are stored with their keys' entries, and otherwise unused
+    /// until a settle certificate appears.
+    pub(crate) released: BTreeMap<KeyId, Arc<HeldVersion>>,
     write_count: u64,
     held_count: usize,
     /// The schemes of the keys that the node has held since it started.
@@ -139,6 +142,12 @@ impl Context {
         let written = EntryWrite { key_id, entry: entry.clone(), is_destroyed };
         let write_id = self.register_write(WriteContent::Entry(written), owner.into());
         self.keys.staged.insert(key_id, (write_id, entry.clone()));
+        let entry = match self.keys.released.get(&key_id) {
+            Some(released) if !is_destroyed && entry.get_floor().is_none() => {
+                Arc::new(KeyEntry { released: Some(released.clone()), ..KeyEntry::clone(&entry) })
+            }
+            _ => entry,
+        };
         self.actions.push_back(Action::PersistKey {
             write_id,
             key_id,
@@ -185,6 +194,9 @@ impl Context {
         }
         if is_durable {
             self.record_entry_change(key_id, &entry);
+            if is_destroyed || entry.get_floor().is_some() {
+                self.keys.released.remove(&key_id);
+            }
             self.set_durable_entry(key_id, entry);
         }
         is_durable && !is_destroyed
@@ -193,6 +205,15 @@ impl Context {
     /// Writes the entry of `key_id` again, which erases it if the key is destroyed.
     pub(crate) fn rewrite_key(&mut self, key_id: KeyId) {
         self.write_entry(key_id, |_| {}, WriteOwner::None);
+    }
+
+    /// Takes over an entry that the store has loaded.
+    pub(crate) fn load_entry(&mut self, key_id: KeyId, mut entry: Arc<KeyEntry>) {
+        if let Some(released) = entry.released.clone() {
+            self.keys.released.insert(key_id, released);
+            Arc::make_mut(&mut entry).released = None;
+        }
+        self.set_durable_entry(key_id, entry);
     }
 
     pub(crate) fn set_durable_entry(&mut self, key_id: KeyId, entry: Arc<KeyEntry>) {

@@ -90,7 +90,7 @@ impl Node {
         entries.sort_by_key(|(key_id, _)| *key_id);
         for (key_id, entry) in entries {
             node.reconciler.clear_blank();
-            node.context.set_durable_entry(key_id, entry);
+            node.context.load_entry(key_id, entry);
             node.dispatch_events();
         }
         node.reconciler.plan_range_pass(&node.context);
@@ -369,7 +369,7 @@ impl Node {
             Event::PeerConditionChanged => self.health.review_holder_counts(context),
             Event::ClusterChanged { has_new_cell_peer, have_omissions_changed } => {
                 if has_new_cell_peer {
-                    reconciler.reopen_recovery();
+                    reconciler.reopen_recovery(context);
                     self.health.review_holder_counts(context);
                 }
                 reconciler.void_unreadable_inventories(context, have_omissions_changed);

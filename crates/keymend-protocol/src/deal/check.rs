@@ -217,6 +217,9 @@ impl Lifecycle {
             Reason::Supersede => {
                 Some(resharing.get_highest().compute_version_id()) > entry.get_floor()
             }
+            Reason::Renewal => {
+                entry.get_committed().all(|held| context.needs_renewal(&held.record))
+            }
             Reason::Move => {
                 parent.holders != *recipients
                     && entry.get_committed().all(|version| version.id.layout < plan.layout)

@@ -254,7 +254,9 @@ impl Lifecycle {
         source: ResharingSource,
     ) {
         let key_id = source.parent.record.key_id;
-        let result = self.start_resharing(context, reconciler, source, Reason::Move);
+        let reason =
+            if context.needs_move(&source.parent.record) { Reason::Move } else { Reason::Renewal };
+        let result = self.start_resharing(context, reconciler, source, reason);
         // V4: the next pass tries again. The other holders may already have moved the key.
         if result.is_err() {
             context.emit_event(Event::KeySuspected { sender: context.id, key_id });

@@ -12,6 +12,7 @@ mod import;
 mod participant;
 mod plan;
 mod release;
+mod renewal;
 mod seed;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -164,6 +165,27 @@ impl Dealings {
                 && other.id > held.id
                 && !lineage.is_some_and(|lineage| lineage.is_after(held.id))
         })
+    }
+
+    /// V7: returns whether the unsettled `version` may have been dealt before this node's settled one.
+    ///
+    /// Restored backups can bring back a rival that this node has dropped.
+    pub(crate) fn may_predate_floor(
+        &self,
+        context: &Context,
+        key_id: KeyId,
+        version: VersionId,
+    ) -> bool {
+        (context.keys.get_latest(&key_id))
+            .is_some_and(|entry| entry.has_repaired_rival && Some(version) > entry.get_floor())
+            && !self.lineages.contains_key(&(key_id, version))
+    }
+
+    /// Notes that this node drops `versions`, which it has admitted.
+    pub(crate) fn forget_lineages(&mut self, key_id: KeyId, versions: &[VersionId]) {
+        for version in versions {
+            self.lineages.remove(&(key_id, *version));
+        }
     }
 
     pub(crate) fn collect_waits(&self, waits: &mut WaitList) {

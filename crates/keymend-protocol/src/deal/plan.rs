@@ -5,6 +5,7 @@ use keymend_crypto::encryption::DecryptionKey;
 use keymend_crypto::{Quorum, Scheme, SecretScalar, ShareIndex, VerifiedShare};
 use serde::{Deserialize, Serialize};
 
+use super::renewal::get_renewed_number;
 use crate::api::{Operation, Request};
 use crate::cluster::{Holders, LayoutId};
 use crate::encoding::{hash_parts, hash_value};
@@ -57,6 +58,8 @@ pub enum Reason {
     Supersede,
     /// A newer layout with other holders.
     Move,
+    /// A version that was dealt before its layout was lifted and adopted (V7).
+    Renewal,
 }
 
 impl Resharing {
@@ -199,7 +202,10 @@ impl Plan {
                     recipient,
                     dealings,
                 )?;
-                let number = resharing.get_highest().number.max(parent.number) + 1;
+                let mut number = resharing.get_highest().number.max(parent.number) + 1;
+                if matches!(resharing.reason, Reason::Renewal) {
+                    number = number.max(get_renewed_number(parent.layout));
+                }
                 Ok((
                     KeyRecord {
                         key_id: parent.key_id,

@@ -1,4 +1,4 @@
-//! L2, V3: a holder erases an abandoned creation when a client needs its seed.
+//! L2, V3: a holder sets an abandoned creation aside when a client needs its seed.
 
 use super::seed::is_stranded;
 use crate::api::{ErrorCode, RequestError};
@@ -9,14 +9,7 @@ use crate::reconcile::{Reconciler, Release};
 use crate::{Context, KeyId};
 
 impl Lifecycle {
-    /// Returns whether `key_id` is abandoned, and reserves its seed for good.
-    pub(crate) fn is_seed_blocked(&self, reconciler: &Reconciler, key_id: &KeyId) -> bool {
-        reconciler.get_release(key_id).is_some_and(|release| {
-            release == Release::Forbidden || self.settlements.has_confirmed_creation(key_id)
-        })
-    }
-
-    /// Erases `key_id` if it has never settled and cannot, and then returns a retryable error.
+    /// Sets `key_id` aside if it has never settled and cannot, and then returns a retryable error.
     pub(super) fn release_creation(
         &mut self,
         context: &mut Context,
@@ -26,21 +19,22 @@ impl Lifecycle {
         let Some(Release::Permitted(version)) = reconciler.get_release(&key_id) else {
             return Ok(());
         };
-        let entry = context.keys.get_entry(&key_id);
         // V1: after this node's confirmation, the version can have settled since that round.
-        if self.settlements.has_confirmed_creation(&key_id)
-            || !entry.is_some_and(|entry| is_erasable(context, entry, version))
-        {
+        let Some(entry) = (context.keys.get_entry(&key_id))
+            .filter(|entry| !entry.has_confirmed_creation && is_erasable(context, entry, version))
+        else {
             return Ok(());
-        }
-        // A write in flight is this erasure, or it outdates that round.
+        };
+        let held = entry.versions[0].clone();
+        // A write in flight is this release, or it outdates that round.
         if !context.keys.is_writing(&key_id) {
             // V1: after a repair of the version, this node must not confirm an earlier acknowledgement.
             self.revoke_acknowledgements(context);
+            context.keys.released.insert(key_id, held.into());
             context.write_entry(key_id, |entry| entry.versions.clear(), WriteOwner::None);
         }
         let message = format!(
-            "node_id {} erases an abandoned creation for this request_id, name or public key",
+            "node_id {} releases an abandoned creation for this request_id, name or public key",
             context.id
         );
         Err(RequestError::new(ErrorCode::Unavailable, message))

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use super::check::create_version_conflict;
 use crate::api::{ErrorCode, RequestError};
 use crate::backlog::is_misplaced;
-use crate::cluster::{ClusterState, Holders, LayoutId, Placement};
+use crate::cluster::{ClusterState, Holders, LayoutId, Placement, RetirementTarget};
 use crate::key::{CertifiedRecord, Stage};
 use crate::reconcile::Reconciler;
 use crate::{Context, DealingId, KeyId, NodeId, Seed, health};
@@ -19,8 +19,16 @@ use crate::{Context, DealingId, KeyId, NodeId, Seed, health};
 pub(crate) fn is_stranded(certified: &CertifiedRecord, cluster: &ClusterState) -> bool {
     let record = &certified.record;
     let has_other_holders = |placement: &Placement| is_misplaced(record, placement);
+    let mut retirements = cluster.get_retirement_targets().iter();
+    // A layout that has yet to arrive can have any holders.
+    let has_left_record = |RetirementTarget { retired, target }: &RetirementTarget| {
+        *retired >= record.layout
+            && (cluster.get_layout(*target))
+                .map_or(!cluster.is_layout_lifted(*target), |target| has_other_holders(target))
+    };
     certified.certificate.get_stage() != Stage::Settled
         && (cluster.get_active_layouts().all(|placement| has_other_holders(placement))
+            || retirements.any(has_left_record)
             || (cluster.list_retirement_targets(record.layout))
                 .any(|targets| targets.into_iter().all(has_other_holders)))
 }

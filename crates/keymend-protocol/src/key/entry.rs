@@ -11,6 +11,8 @@ use crate::RecordDigest;
 
 /// The first byte of an encoded entry.
 const FORMAT_VERSION: u8 = 1;
+/// The first byte of an entry that ends with a [`StoredExtension`].
+const EXTENDED_FORMAT_VERSION: u8 = 2;
 /// Exceeds the encoded size of a version, so that the buffer never reallocates and leaves a copy.
 const MAX_VERSION_BYTES: usize = 1024;
 
@@ -21,6 +23,12 @@ pub struct KeyEntry {
     pub versions: Vec<HeldVersion>,
     /// The settled version to which the key moved away from this node (L4).
     pub successor: Option<CertifiedRecord>,
+    /// V3: whether this node may have signed the settle claim of a creation that is unsettled here.
+    pub has_confirmed_creation: bool,
+    /// V7: whether an unsettled version was repaired above a settled resharing, and so may predate it.
+    pub has_repaired_rival: bool,
+    /// V3: a creation that no longer reserves its seed. Only the store's copy of an entry has it.
+    pub released: Option<Arc<HeldVersion>>,
 }
 
 /// A version with this node's share of it.
@@ -54,7 +62,7 @@ impl HeldVersion {
 impl KeyEntry {
     /// Returns whether there is nothing to store.
     pub fn is_empty(&self) -> bool {
-        self.versions.is_empty() && self.successor.is_none()
+        self.versions.is_empty() && self.successor.is_none() && self.released.is_none()
     }
 
     /// Returns the versions that can sign, highest first.
@@ -107,6 +115,14 @@ impl KeyEntry {
         self.erase_obsolete_versions();
     }
 
+    /// Like [`Self::insert_version`], for a version that this entry has not admitted in a dealing.
+    pub(crate) fn insert_recovered_version(&mut self, version: HeldVersion) {
+        self.has_repaired_rival |= version.get_stage() != Stage::Settled
+            && self.find_version(&version.id.digest).is_none()
+            && self.get_floor().is_some_and(|floor| floor.number > 1 && floor < version.id);
+        self.insert_version(version);
+    }
+
     /// T8: adds the verified `versions` of an earlier disk of this node, except the obsolete ones.
     /// Returns whether the entry has gained a share or a stronger certificate.
     pub fn merge_salvaged_versions(&mut self, versions: Vec<HeldVersion>) -> bool {
@@ -123,7 +139,7 @@ impl KeyEntry {
                 && Some(version.get_stage()) > held_stage
                 && (accepts_prepared || version.certificate.is_some())
             {
-                self.insert_version(version);
+                self.insert_recovered_version(version);
                 has_changed = true;
             }
         }
@@ -154,6 +170,10 @@ impl KeyEntry {
         let floor = self.get_floor();
         self.versions.retain(|version| Some(version.id) >= floor);
         self.versions.shrink_to_fit();
+        self.has_repaired_rival &= self.versions.last().map(|version| version.id) > floor;
+        if floor.is_some() {
+            (self.has_confirmed_creation, self.released) = (false, None);
+        }
         if self.get_settled().is_some() {
             self.successor = None;
         }
@@ -169,7 +189,7 @@ impl KeyEntry {
 
     /// Returns the buffer length that [`Self::encode_into`] needs.
     pub fn get_max_encoded_length(&self) -> usize {
-        (self.versions.len() + 1) * MAX_VERSION_BYTES
+        (self.versions.len() + 1 + usize::from(self.released.is_some())) * MAX_VERSION_BYTES
     }
 
     /// Writes the result of [`Self::encode`] to the start of `buffer`, and returns its length.
@@ -184,31 +204,39 @@ impl KeyEntry {
             versions: self.versions.iter().map(store_version).collect(),
             successor: self.successor.clone(),
         };
-        buffer[0] = FORMAT_VERSION;
-        1 + postcard::to_slice(&stored, &mut buffer[1..])
-            .expect("the buffer exceeds the encoded size")
-            .len()
+        let is_extended =
+            self.has_confirmed_creation || self.has_repaired_rival || self.released.is_some();
+        let encoded = if is_extended {
+            let extension = StoredExtension {
+                has_confirmed_creation: self.has_confirmed_creation,
+                has_repaired_rival: self.has_repaired_rival,
+                released: self.released.as_deref().map(store_version),
+            };
+            postcard::to_slice(&(EXTENDED_FORMAT_VERSION, &stored, &extension), buffer)
+        } else {
+            postcard::to_slice(&(FORMAT_VERSION, &stored), buffer)
+        };
+        encoded.expect("the buffer exceeds the encoded size").len()
     }
 
     /// Decodes an entry and verifies every share against its commitments (R7).
     pub fn decode(bytes: &[u8]) -> Result<Self, EntryError> {
-        let stored = StoredEntry::decode(bytes)?;
+        let (stored, extension) = decode_parts(bytes)?;
         let mut versions = Vec::with_capacity(stored.versions.len());
-        for StoredVersion { record, certificate, index, share } in stored.versions {
-            let share = verify_share(
-                record.descriptor.scheme.get_curve(),
-                &record.commitments,
-                index,
-                share,
-            )?;
-            versions.push(HeldVersion {
-                id: record.compute_version_id(),
-                record,
-                certificate,
-                share: Arc::new(share),
-            });
+        for version in stored.versions {
+            versions.push(version.verify_share()?);
         }
-        Ok(Self { versions, successor: stored.successor })
+        Ok(Self {
+            versions,
+            successor: stored.successor,
+            has_confirmed_creation: extension.has_confirmed_creation,
+            has_repaired_rival: extension.has_repaired_rival,
+            released: extension
+                .released
+                .map(StoredVersion::verify_share)
+                .transpose()?
+                .map(Arc::new),
+        })
     }
 }
 
@@ -234,16 +262,40 @@ pub struct StoredVersion {
     pub share: SecretScalar,
 }
 
-impl StoredEntry {
-    /// Decodes the output of [`KeyEntry::encode`].
-    pub fn decode(bytes: &[u8]) -> Result<Self, EntryError> {
-        match bytes.split_first() {
-            Some((&FORMAT_VERSION, body)) => postcard::from_bytes_exact(body)
-                .map_err(|error| EntryError::Malformed(error.to_string())),
-            Some((&format_version, _)) => Err(EntryError::UnsupportedFormat(format_version)),
-            None => Err(EntryError::Malformed("the entry is empty".into())),
-        }
+impl StoredVersion {
+    fn verify_share(self) -> Result<HeldVersion, EntryError> {
+        let Self { record, certificate, index, share } = self;
+        let curve = record.descriptor.scheme.get_curve();
+        let share = Arc::new(verify_share(curve, &record.commitments, index, share)?);
+        Ok(HeldVersion { id: record.compute_version_id(), record, certificate, share })
     }
+}
+
+/// The fields of a [`KeyEntry`] that are unset once all its versions have settled.
+#[derive(Default, Serialize, Deserialize)]
+struct StoredExtension {
+    has_confirmed_creation: bool,
+    has_repaired_rival: bool,
+    released: Option<StoredVersion>,
+}
+
+impl StoredEntry {
+    /// Decodes the output of [`KeyEntry::encode`], without a released creation.
+    pub fn decode(bytes: &[u8]) -> Result<Self, EntryError> {
+        Ok(decode_parts(bytes)?.0)
+    }
+}
+
+fn decode_parts(bytes: &[u8]) -> Result<(StoredEntry, StoredExtension), EntryError> {
+    let parts = match bytes.split_first() {
+        Some((&FORMAT_VERSION, body)) => {
+            postcard::from_bytes_exact(body).map(|stored| (stored, StoredExtension::default()))
+        }
+        Some((&EXTENDED_FORMAT_VERSION, body)) => postcard::from_bytes_exact(body),
+        Some((&format_version, _)) => return Err(EntryError::UnsupportedFormat(format_version)),
+        None => return Err(EntryError::Malformed("the entry is empty".into())),
+    };
+    parts.map_err(|error| EntryError::Malformed(error.to_string()))
 }
 
 /// Why a stored entry cannot be used.

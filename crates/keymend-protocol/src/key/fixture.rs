@@ -55,5 +55,5 @@ pub(crate) fn create_version(number: u64, stage: Stage) -> HeldVersion {
 /// Returns an entry with `versions`, which are numbers and stages in ascending order.
 pub(crate) fn create_entry(versions: &[(u64, Stage)]) -> KeyEntry {
     let versions = versions.iter().map(|(number, stage)| create_version(*number, *stage));
-    KeyEntry { versions: versions.collect(), successor: None }
+    KeyEntry { versions: versions.collect(), ..KeyEntry::default() }
 }

@@ -274,11 +274,11 @@ impl Reconciler {
             age >= STAGGER * u32::from(index.get() - 1)
         };
         if let Some((parent, dealers, _)) = parent.filter(is_turn) {
-            if !self.can_settle(context, &key_id, &top) {
-                let source = ResharingSource { parent, highest: top, candidates: dealers };
+            let source = ResharingSource { parent, highest: top, candidates: dealers };
+            if !self.can_settle(context, &key_id, &source.highest) {
                 context.emit_event(Event::VersionStalled(Stall::Unsettleable(source)));
             } else if entry.find_committed(&top_id.digest).is_some() {
-                context.emit_event(Event::VersionStalled(Stall::Committed(top)));
+                context.emit_event(Event::VersionStalled(Stall::Committed(source)));
             }
         }
         // A node that holds nothing of the key has no part in the other holders' rounds.

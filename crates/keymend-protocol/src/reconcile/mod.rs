@@ -40,7 +40,7 @@ pub(crate) use release::Release;
 pub use view::KeyView;
 
 use crate::api::KeyState;
-use crate::cluster::LayoutId;
+use crate::cluster::{LayoutId, SignedChange};
 use crate::key::{CertifiedRecord, Stage, VersionId};
 use crate::repair::Repairs;
 use crate::{Context, IncarnationDigest, Instant, KeyId, NodeId, Priority};
@@ -125,6 +125,8 @@ pub(crate) struct Reconciler {
     is_blank: bool,
     /// Whether it has completed a recovery since it started. Until then, its disk can be an old backup.
     has_completed: bool,
+    /// The result of [`count_earlier_changes`] at that completion.
+    earlier_change_count: usize,
     /// Whether the node has recovered all its keys since it started.
     has_recovered: bool,
     /// The value of `round_count` when a new process of a peer last connected.
@@ -141,8 +143,10 @@ impl Reconciler {
     }
 
     /// R6: a node that starts from an old backup may hold keys with peers that it learns of later.
-    pub(crate) fn reopen_recovery(&mut self) {
+    pub(crate) fn reopen_recovery(&mut self, context: &Context) {
         self.has_recovered = false;
+        // R8: a layout from after the start has no key that the backup lacks.
+        self.has_completed &= count_earlier_changes(context) == self.earlier_change_count;
     }
 
     /// Notes that the node started with stored keys.
@@ -275,7 +279,10 @@ impl Reconciler {
 
     /// Returns whether this node has completed a recovery since it started.
     fn update_has_completed(&mut self, context: &Context) -> bool {
-        self.has_completed = self.has_completed || self.is_recovery_complete(context);
+        if !self.has_completed && self.is_recovery_complete(context) {
+            (self.has_completed, self.earlier_change_count) =
+                (true, count_earlier_changes(context));
+        }
         self.is_blank &= !self.has_completed;
         self.has_completed
     }
@@ -313,4 +320,14 @@ impl Reconciler {
                 && task.concluded_state_tag == context.gossip.get_tag()
         })
     }
+}
+
+/// Counts the changes in the cluster state that were submitted before this process started.
+fn count_earlier_changes(context: &Context) -> usize {
+    let uptime = context.get_now() - context.started_at;
+    let started_at_ms = context.time.unix_ms.saturating_sub(uptime.as_millis() as u64);
+    let is_earlier = |change: &&SignedChange| {
+        change.submission.is_none_or(|submission| submission.submitted_at_ms < started_at_ms)
+    };
+    context.cluster.get_changes().values().filter(is_earlier).count()
 }

@@ -7,7 +7,7 @@ use super::Reconciler;
 use super::task::Task;
 use crate::api::KeyState;
 use crate::deal::{has_competing_creation, is_stranded};
-use crate::key::{KeyEntry, VersionId};
+use crate::key::{HeldVersion, KeyEntry, Stage, VersionId};
 use crate::{Context, KeyId, NodeId, Seed};
 
 /// Whether a holder may erase an abandoned creation to free its seed.
@@ -31,12 +31,16 @@ pub enum Absence {
     StoreIntact,
     /// Its present process has prepared the creation, and dropped it.
     NeverCommitted,
+    /// It has the creation and has confirmed it, so every holder had committed it.
+    Refuted,
 }
 
 impl Reconciler {
     /// Returns what it means if this node lacks the creation `key_id`.
     pub(super) fn assess_absence(&self, context: &Context, key_id: &KeyId) -> Absence {
-        if self.dropped_creations.contains(key_id) {
+        if context.keys.get_entry(key_id).is_some_and(|entry| entry.has_confirmed_creation) {
+            Absence::Refuted
+        } else if self.dropped_creations.contains(key_id) {
             Absence::NeverCommitted
         } else if self.is_store_intact(context) {
             Absence::StoreIntact
@@ -87,7 +91,8 @@ impl Reconciler {
         let has_proof = witnesses.contains(&Absence::NeverCommitted);
         let intact_count =
             witnesses.iter().filter(|absence| **absence == Absence::StoreIntact).count();
-        if version.number > 1 || witnesses.is_empty() {
+        let is_refuted = holders.iter().any(|holder| get_absence(*holder) == Absence::Refuted);
+        if version.number > 1 || is_refuted || witnesses.is_empty() {
             Release::Forbidden
         } else if task.find_silent_holder(known, context.id).is_some()
             || holders.iter().copied().filter(lacks_version).count() < THRESHOLD
@@ -128,6 +133,17 @@ impl Reconciler {
 }
 
 impl Task {
+    /// V1: returns this node's released share of `key_id`, if a holder has shown that it had settled.
+    pub(super) fn find_settled_release(
+        &self,
+        context: &Context,
+        key_id: &KeyId,
+    ) -> Option<HeldVersion> {
+        let released = context.keys.released.get(key_id)?;
+        let known = self.records.get(&released.id)?;
+        (known.certificate.get_stage() == Stage::Settled).then(|| HeldVersion::clone(released))
+    }
+
     /// L2: returns whether the helpers of this round may have released the creation since they
     /// answered. A repair would then revive it beside the key that has its seed.
     pub(super) fn may_be_released(&self, context: &Context) -> bool {

@@ -67,6 +67,20 @@ impl Reconciler {
                 || entry.find_version(&version.digest).is_some()
                 || entry.get_floor() == Some(*version)
         });
+        if let Some(released) = task.find_settled_release(context, &key_id)
+            && entry.get_floor().is_none()
+            && entry.find_version(&released.id.digest).is_none()
+        {
+            // The next round decides with this share.
+            task.is_outdated = true;
+            return self.store_round(
+                context,
+                key_id,
+                vec![released],
+                None,
+                RoundKind::Queried(None),
+            );
+        }
         let decision = task.decide_next_step(context.id, &entry);
         let gains_share = matches!(decision, Decision::Repair(_)) || !task.repairs.is_empty();
         let is_barred = gains_share && task.may_be_released(context);
@@ -138,7 +152,7 @@ impl Reconciler {
         kind: RoundKind,
     ) {
         let change = |entry: &mut KeyEntry| {
-            updates.into_iter().for_each(|version| entry.insert_version(version));
+            updates.into_iter().for_each(|version| entry.insert_recovered_version(version));
             successor.into_iter().for_each(|successor| entry.set_successor(successor));
         };
         let listed = self.tasks.get(&key_id).and_then(|task| match task.phase {

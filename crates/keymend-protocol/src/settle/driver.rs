@@ -17,7 +17,7 @@ use crate::key::{
 use crate::keyring::WriteOwner;
 use crate::lifecycle::{Lifecycle, LifecycleResult};
 use crate::reconcile::ReconcileMessage;
-use crate::reconcile::Reconciler;
+use crate::reconcile::{Reconciler, Release};
 use crate::route::Requester;
 use crate::{Context, Instant, KeyId, NodeId, Priority, RecordDigest, health};
 
@@ -231,7 +231,7 @@ impl Lifecycle {
                 if version.number == 1 && reconciler.is_recovery_complete(context) {
                     // Another attempt of an import has the same key ID.
                     let is_final = !settlement.record.descriptor.is_imported();
-                    if is_final && self.is_seed_blocked(reconciler, &key_id) {
+                    if is_final && reconciler.get_release(&key_id) == Some(Release::Forbidden) {
                         code = ErrorCode::CreationConflict;
                     } else if is_unprepared {
                         // L2: prepared shares do not last, so they justify no final error. Dropping

@@ -30,6 +30,8 @@ pub(crate) struct ReplyTo {
 pub(crate) enum HolderWrite {
     /// It has dropped the rivals of the version, and checks these acknowledgements again.
     DroppedRivals([Acknowledgement; HOLDER_COUNT]),
+    /// It has recorded that it confirms a creation, and checks these acknowledgements again.
+    RecordedConfirmation([Acknowledgement; HOLDER_COUNT]),
     /// It acknowledges a certificate of this stage.
     Certificate(Stage),
     /// It has the settle certificate of a higher version.
@@ -63,6 +65,19 @@ impl Lifecycle {
                 == self.compute_acknowledgement(&digest),
         };
         match decide_confirmation(state) {
+            Confirmation::Sign
+                if self.dealings.may_predate_floor(context, reply_to.key_id, reply_to.version) =>
+            {
+                let problem = "needs a new dealing in place of the repaired";
+                refuse_step(context, reply_to, ErrorCode::VersionConflict, problem)
+            }
+            // V3: after a restart, nothing else shows that the creation can be a confirmed key.
+            Confirmation::Sign if is_unconfirmed_creation(context, reply_to) => context
+                .write_entry(
+                    reply_to.key_id,
+                    |entry| entry.has_confirmed_creation = entry.get_floor().is_none(),
+                    LifecycleWrite::Step(reply_to, HolderWrite::RecordedConfirmation(all)),
+                ),
             Confirmation::Sign => {
                 let confirmed = self.settlements.confirmed_versions.entry(reply_to.key_id);
                 confirmed.or_default().insert(reply_to.version);
@@ -71,6 +86,7 @@ impl Lifecycle {
             }
             Confirmation::DropRivals => {
                 let rival_ids: Vec<_> = rivals.iter().map(|rival| rival.id).collect();
+                self.dealings.forget_lineages(reply_to.key_id, &rival_ids);
                 context.write_entry(
                     reply_to.key_id,
                     |entry| entry.versions.retain(|other| !rival_ids.contains(&other.id)),
@@ -187,7 +203,8 @@ impl Lifecycle {
                 let error = context.create_write_error();
                 reply_to_driver(context, reply_to, Step::Refused(error));
             }
-            HolderWrite::DroppedRivals(acknowledgements) => {
+            HolderWrite::DroppedRivals(acknowledgements)
+            | HolderWrite::RecordedConfirmation(acknowledgements) => {
                 self.endorse_version(context, reply_to, Some(acknowledgements))
             }
             HolderWrite::Certificate(stage) => {
@@ -270,6 +287,14 @@ fn find_durable_version(
 ) -> Option<&HeldVersion> {
     context.keys.get_latest(&key_id)?.find_version(&version.digest)?;
     context.keys.get_entry(&key_id)?.find_version(&version.digest)
+}
+
+/// Returns whether the version is an unsettled creation whose confirmation is not durably recorded.
+fn is_unconfirmed_creation(context: &Context, ReplyTo { key_id, version, .. }: ReplyTo) -> bool {
+    let entries = [context.keys.get_entry(&key_id), context.keys.get_latest(&key_id)];
+    version.number == 1
+        && (entries.into_iter().flatten())
+            .any(|entry| !entry.has_confirmed_creation && entry.get_floor().is_none())
 }
 
 fn refuse_step(context: &mut Context, reply_to: ReplyTo, code: ErrorCode, problem: &str) {

@@ -84,10 +84,6 @@ impl Settlements {
         }
     }
 
-    pub(crate) fn has_confirmed_creation(&self, key_id: &KeyId) -> bool {
-        self.confirmed_versions.contains_key(key_id)
-    }
-
     pub(crate) fn count_sessions(&self) -> usize {
         self.driven.len()
     }

@@ -20,16 +20,24 @@ impl Lifecycle {
             Stall::Prepared(record) => {
                 self.settle_version(context, reconciler, record, None, Waiters::default())
             }
-            Stall::Committed(top) | Stall::Unsettleable(ResharingSource { highest: top, .. })
-                if self.is_advancing_key(&top.record.key_id) => {}
-            Stall::Committed(top) => self.settle_version(
-                context,
-                reconciler,
-                top.record,
-                Some(top.certificate),
-                Waiters::default(),
-            ),
-            Stall::Unsettleable(source) => {
+            Stall::Committed(source) | Stall::Unsettleable(source)
+                if self.is_advancing_key(&source.highest.record.key_id) => {}
+            Stall::Committed(ResharingSource { highest: top, .. })
+                if !self.dealings.may_predate_floor(
+                    context,
+                    top.record.key_id,
+                    top.record.compute_version_id(),
+                ) =>
+            {
+                self.settle_version(
+                    context,
+                    reconciler,
+                    top.record,
+                    Some(top.certificate),
+                    Waiters::default(),
+                )
+            }
+            Stall::Committed(source) | Stall::Unsettleable(source) => {
                 // An unreachable recipient is retried in the next round (V4).
                 let _ = self.start_resharing(context, reconciler, source, Reason::Supersede);
             }

@@ -59,9 +59,9 @@ impl Checker {
             old.versions.iter().filter(|version| new.find_version(&version.id.digest).is_none())
         {
             let is_obsolete = highest > Some(version.id) || is_forwarding_record_dropped;
-            // V3: no disk has ever had a settle certificate of an abandoned creation.
+            // V3: a released share stays on the disk, and no disk has ever had its settle certificate.
             let is_abandoned = version.id.number == 1
-                && new.is_empty()
+                && new.released.as_ref().is_some_and(|released| released.id == version.id)
                 && self.keys[&key_id].confirmed.is_none()
                 && self.get_version_history(version.id, &version.record).settled_by.is_empty();
             let is_prepared = version.get_stage() == Stage::Prepared;
@@ -74,6 +74,11 @@ impl Checker {
             self.coverage.mark_if(RareState::PreparedShareDropped, !is_obsolete && is_prepared);
             self.coverage.mark_if(RareState::AbandonedCreationErased, !is_obsolete && !is_prepared);
         }
+        require!(
+            old.released.is_none() || new.released.is_some() || new.get_floor().is_some(),
+            "V1",
+            "node_id {node_id} erased the released creation of key_id {key_id}"
+        );
         let is_repaired = |version: &&HeldVersion| old.find_version(&version.id.digest).is_none();
         self.coverage.mark_if(
             RareState::TwoVersionsRepaired,

@@ -106,14 +106,13 @@ impl Cluster {
     pub fn change_layout(&mut self, added: &[NodeId], drained: &[NodeId]) {
         let added: Vec<_> = added.iter().map(|node_id| self.create_node_record(*node_id)).collect();
         let layout = self.operators.state.propose_layout(&added, drained);
-        self.publish_records(vec![layout.expect("the remaining nodes can hold a key")]);
+        let layout = layout.expect("the remaining nodes can hold a key");
+        self.publish_records(self.operators.state.attach_retirements(layout));
     }
 
     /// Publishes the retirement of every layout but the newest.
     pub fn retire_old_layouts(&mut self) {
-        let old_layouts = self.operators.state.get_active_layouts().skip(1);
-        let records = old_layouts.map(|placement| Record::RetireLayout(placement.get_id()));
-        self.publish_records(records.collect());
+        self.publish_records(self.operators.state.propose_retirement());
     }
 
     /// Publishes the removal of `node_id`, which fences its incarnation.

@@ -90,7 +90,8 @@ impl Simulation {
             .collect();
         if cells.iter().all(|members| (*members - self.list_members()).is_empty()) {
             note!(self, "sign layout {} with the cells {cells:?}", layout.number);
-            self.publish_records(vec![Record::Layout(layout)]);
+            let state = self.cluster.get_cluster_state();
+            self.publish_records(state.attach_retirements(Record::Layout(layout)));
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keymend_protocol::NodeId;
 use keymend_protocol::api::{NodeState, NodeStatus};
-use keymend_protocol::cluster::{NodeRecord, Record};
+use keymend_protocol::cluster::NodeRecord;
 
 use super::{Simulation, note};
 use crate::RareState;
@@ -47,7 +47,7 @@ impl Simulation {
         let removals = drained
             .into_iter()
             .map(|node| state.propose_node(NodeRecord { removed: true, ..node.clone() }));
-        let records = old_layouts.into_iter().map(Record::RetireLayout).chain(removals).collect();
+        let records = state.propose_retirement().into_iter().chain(removals).collect();
         note!(self, "retire the old layouts, and remove nodes {removed:?}");
         self.checker.coverage.mark(RareState::LayoutRetired);
         self.checker

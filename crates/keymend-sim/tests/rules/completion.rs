@@ -2,6 +2,7 @@
 
 use keymend_crypto::Scheme;
 use keymend_protocol::NodeId;
+use keymend_protocol::cluster::Record;
 use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_sim::{Cluster, ClusterOptions};
@@ -180,4 +181,50 @@ fn layout_is_retired_without_added_nodes_that_never_started() {
         cluster.sign_with_key(holders[1], &key).unwrap();
         assert!(get_recovery(&cluster, holders[1]).is_complete);
     }
+}
+
+/// The restored holder completes in its former cell, which lacks the layout that has its key.
+#[test]
+fn completion_in_an_outdated_layout_does_not_count() {
+    let options = ClusterOptions { node_count: 16, cell_count: 2, ..Default::default() };
+    let mut cluster = Cluster::start(options);
+    let mut layout = cluster.get_cluster_state().get_newest_layout().unwrap().get_layout().clone();
+    let member = layout.cells[0].members.pop().unwrap();
+    let restored = member.node_id;
+    let mut former_cell =
+        Vec::from_iter(layout.cells[0].members.iter().map(|member| member.node_id));
+    layout.cells[1].members.push(member);
+    layout.cells[1].members.sort_by_key(|member| member.node_id);
+    layout.number += 1;
+    let backup = cluster.snapshot_disk(restored);
+    cluster.partition_nodes(&former_cell);
+    let change = cluster.sign_records(vec![Record::Layout(layout)]);
+    cluster.submit_changes(restored, std::slice::from_ref(&change));
+    cluster.submit_changes(NodeId(16), &[change]);
+    cluster.run_for(10 * SECOND);
+    let (request, mut holders) = loop {
+        let (request, holders) = crate::two_corrupt_dealers::create_request(&mut cluster);
+        if holders.contains(&restored) {
+            break (request, holders.to_vec());
+        }
+    };
+    holders.retain(|holder| *holder != restored);
+    let second_backup = cluster.snapshot_disk(holders[0]);
+    let key = cluster.execute_key_request(restored, request).unwrap();
+    cluster.wait_until_settled(&key);
+
+    holders.iter().for_each(|holder| cluster.crash_node(*holder));
+    cluster.restore_disk(restored, &backup);
+    former_cell.push(restored);
+    cluster.heal_partitions();
+    cluster.partition_nodes(&former_cell);
+    cluster.run_for(10 * SECOND);
+    assert!(get_recovery(&cluster, restored).is_complete);
+    cluster.heal_partitions();
+    cluster.restore_disk(holders[0], &second_backup);
+    let is_complete = |cluster: &Cluster| get_recovery(cluster, holders[0]).is_complete;
+    assert!(!cluster.run_until(20 * SECOND, is_complete));
+    holders[1..].iter().for_each(|holder| cluster.restart_node(*holder));
+    cluster.wait_until("the recovery is complete", is_complete);
+    cluster.wait_until_settled(&key);
 }

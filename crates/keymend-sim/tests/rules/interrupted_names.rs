@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use keymend_crypto::Scheme;
 use keymend_protocol::api::{ErrorCode, KeyState, RequestError};
-use keymend_protocol::key::CertifiedRecord;
+use keymend_protocol::cluster::KeyStatus;
 use keymend_protocol::key::Stage::{self, Committed, Prepared};
+use keymend_protocol::key::{CertifiedRecord, KeyEntry};
 use keymend_protocol::settle::Step;
 use keymend_protocol::{KeyId, NodeId};
 use keymend_sim::{Cluster, ClusterOptions};
@@ -99,10 +100,9 @@ fn abandoned_creation_frees_its_name() {
         for node_id in NODES {
             let read = execute_operation(&mut cluster, node_id, build_read()).unwrap();
             assert_eq!(read.record, key.record);
-            assert_eq!(
-                Vec::from_iter(cluster.get_disk(node_id).entries.keys()),
-                [&key.record.key_id]
-            );
+            let mut entries = cluster.snapshot_disk(node_id).entries;
+            entries.retain(|_, entry| !entry.versions.is_empty() || entry.successor.is_some());
+            assert_eq!(Vec::from_iter(entries.keys()), [&key.record.key_id]);
             assert_eq!(get_recovery(&cluster, node_id).abandoned, 0);
         }
     }
@@ -206,7 +206,7 @@ fn released_creation_does_not_settle_beside_the_key_of_its_name() {
 #[test]
 fn confirmed_key_keeps_its_name_after_three_replacements() {
     let mut cluster = Cluster::with_node_count(5);
-    let key_id = interrupt_creation(&mut cluster, Stage::Settled, &NODES[..3]);
+    let key_id = confirm_creation_of_earlier_release(&mut cluster);
     NODES[..3].iter().for_each(|node_id| cluster.destroy_node(*node_id));
     NODES[..3].iter().for_each(|node_id| cluster.replace_node(*node_id));
     cluster.run_for(SECOND);
@@ -220,7 +220,7 @@ fn confirmed_key_keeps_its_name_after_three_replacements() {
 fn confirmed_key_keeps_its_name_while_its_holders_lack_other_keys() {
     let mut cluster = Cluster::with_node_count(5);
     let other_id = cluster.create_key(Scheme::Ed25519).record.key_id;
-    let key_id = interrupt_creation(&mut cluster, Stage::Settled, &NODES[..3]);
+    let key_id = confirm_creation_of_earlier_release(&mut cluster);
     NODES[..3].iter().for_each(|node_id| cluster.corrupt_entry(*node_id, other_id));
     restart_without_key(&mut cluster, &NODES[..3], key_id);
     assert_shares_are_kept(&mut cluster, key_id);
@@ -247,8 +247,7 @@ fn holder_keeps_a_creation_that_it_has_confirmed() {
 fn confirmed_key_keeps_its_name_after_replacements_and_restores() {
     for replaced_count in [1, 2] {
         let mut cluster = Cluster::with_node_count(5);
-        let key_id = interrupt_creation(&mut cluster, Stage::Settled, &NODES[..3]);
-        NODES.into_iter().for_each(|node_id| cluster.crash_node(node_id));
+        let key_id = confirm_creation_of_earlier_release(&mut cluster);
         NODES[..replaced_count].iter().for_each(|node_id| cluster.replace_node(*node_id));
         restart_without_key(&mut cluster, &NODES[replaced_count..3], key_id);
         cluster.submit_changes(NODES[4], &cluster.list_changes());
@@ -262,11 +261,76 @@ fn confirmed_key_keeps_its_name_after_replacements_and_restores() {
 #[test]
 fn confirmed_key_keeps_its_name_while_a_holder_retains_damage() {
     let mut cluster = Cluster::with_node_count(5);
-    let key_id = interrupt_creation(&mut cluster, Stage::Settled, &NODES[..3]);
+    let key_id = confirm_creation_of_earlier_release(&mut cluster);
     restart_without_key(&mut cluster, &NODES[..3], key_id);
     cluster.with_node(NODES[2], |node| node.set_possible_damage(true));
     cluster.run_for(21 * SECOND);
     assert_shares_are_kept(&mut cluster, key_id);
+}
+
+/// The other 2 holders have restarted, so only their disks show that the key can have settled.
+#[test]
+fn confirmed_key_keeps_its_name_after_three_restores() {
+    let mut cluster = Cluster::with_node_count(5);
+    let key_id = interrupt_creation(&mut cluster, Stage::Settled, &NODES[..3]);
+    restart_without_key(&mut cluster, &NODES[..3], key_id);
+    assert_shares_are_kept(&mut cluster, key_id);
+    for entry_node in NODES {
+        let error = create_name(&mut cluster, entry_node).unwrap_err();
+        assert_eq!(error.code, ErrorCode::CreationConflict);
+    }
+}
+
+/// Confirms a named key whose last 2 holders miss its settle certificate, and stops all nodes.
+/// Those 2 have the entries of release 0.2.0-alpha.2, which do not record a confirmation.
+fn confirm_creation_of_earlier_release(cluster: &mut Cluster) -> KeyId {
+    let key_id = interrupt_creation(cluster, Stage::Settled, &NODES[..3]);
+    for node_id in &NODES[3..] {
+        let mut disk = cluster.snapshot_disk(*node_id);
+        let mut entry = KeyEntry::default();
+        entry.versions.clone_from(&disk.entries[&key_id].versions);
+        disk.entries.insert(key_id, entry.into());
+        cluster.restore_disk(*node_id, &disk);
+    }
+    NODES.into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    key_id
+}
+
+/// V1: the disks have the same content as in `abandoned_creation_frees_its_name`.
+#[test]
+fn released_shares_return_with_a_salvaged_third_share() {
+    let mut cluster = Cluster::with_node_count(5);
+    let key_id = confirm_creation_of_earlier_release(&mut cluster);
+    let salvaged = cluster.get_disk(NODES[0]).entries[&key_id].clone();
+    let key = salvaged.get_settled().unwrap().to_certified().unwrap();
+    restart_without_key(&mut cluster, &NODES[..3], key_id);
+    create_name(&mut cluster, NODES[0]).unwrap();
+    restart_without_key(&mut cluster, &[], key_id);
+    let mut disk = cluster.snapshot_disk(NODES[0]);
+    disk.entries.insert(key_id, salvaged);
+    cluster.restore_disk(NODES[0], &disk);
+    cluster.wait_until_settled(&key);
+    cluster.sign_with_key(NODES[4], &key).unwrap();
+    let error = create_name(&mut cluster, NODES[0]).unwrap_err();
+    assert_eq!(error.code, ErrorCode::CreationConflict);
+}
+
+/// V5
+#[test]
+fn destruction_erases_released_shares() {
+    let mut cluster = Cluster::with_node_count(5);
+    let key_id = interrupt_creation(&mut cluster, Committed, &NODES[3..]);
+    restart_without_key(&mut cluster, &NODES[..3], key_id);
+    create_name(&mut cluster, NODES[0]).unwrap();
+    let count_entries = |cluster: &Cluster| {
+        NODES.into_iter().filter_map(|node_id| cluster.get_stored_entry(node_id, key_id)).count()
+    };
+    assert_eq!(count_entries(&cluster), 2);
+    for status in [KeyStatus::PendingDestruction { not_before_ms: 0 }, KeyStatus::Destroyed] {
+        let record = cluster.get_cluster_state().propose_key_status(key_id, status);
+        cluster.publish_records(vec![record]);
+    }
+    cluster.wait_until("the shares are erased", |cluster| count_entries(cluster) == 0);
 }
 
 mod known_issues {
@@ -275,19 +339,6 @@ mod known_issues {
 
     use super::*;
     use crate::imports::{import_key, open_and_deal};
-
-    /// The disks have the same content as in `abandoned_creation_frees_its_name`.
-    #[test]
-    #[should_panic(expected = "known issue: a retry erases the last 2 shares of a lost key")]
-    fn confirmed_key_keeps_its_name_after_three_restores() {
-        let mut cluster = Cluster::with_node_count(5);
-        let key_id = interrupt_creation(&mut cluster, Stage::Settled, &NODES[..3]);
-        restart_without_key(&mut cluster, &NODES[..3], key_id);
-        assert!(
-            create_name(&mut cluster, NODES[0]).is_err(),
-            "known issue: a retry erases the last 2 shares of a lost key"
-        );
-    }
 
     #[test]
     #[should_panic(expected = "known issue: a name gets a second key after 5 lost disks")]

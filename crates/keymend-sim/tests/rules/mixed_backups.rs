@@ -17,17 +17,12 @@ use crate::regressions::swap_cells;
 use crate::retirement::can_retire;
 use crate::support::*;
 
-/// Returns whether the holders in the newest layout have one settled version, and no other node in
-/// an active layout has one.
+/// Returns whether the holders in the newest layout have one settled version, and no other node has one.
 fn has_converged(cluster: &Cluster, key_id: KeyId) -> bool {
     let holders = cluster.get_holders(key_id);
     let expected =
         cluster.get_stored_entry(holders[0], key_id).and_then(|entry| entry.get_settled());
-    let is_member = |node_id: &NodeId| {
-        let mut layouts = cluster.get_cluster_state().get_active_layouts();
-        layouts.any(|placement| placement.find_cell(*node_id).is_some())
-    };
-    cluster.list_nodes().into_iter().filter(is_member).all(|node_id| {
+    cluster.list_nodes().into_iter().all(|node_id| {
         let entry = cluster.get_stored_entry(node_id, key_id);
         let committed = entry.into_iter().flat_map(|entry| entry.get_committed());
         let versions: Vec<_> = committed.map(|held| (held.id, held.get_stage())).collect();

@@ -3,6 +3,7 @@
 use keymend_crypto::Scheme;
 use keymend_protocol::api::{ErrorCode, KeyState, Operation};
 use keymend_protocol::cluster::KeyStatus;
+use keymend_protocol::key::Stage;
 use keymend_protocol::message::Message;
 use keymend_protocol::{Alarm, KeyId, NodeId};
 use keymend_sim::{Cluster, ClusterOptions, Verdict};
@@ -277,36 +278,37 @@ fn key_of_an_omitted_layout_is_not_denied_by_restored_holders() {
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    /// V7: the old holders miss the end of the move, and the operators lift its layout.
-    #[test]
-    #[should_panic(expected = "known issue: a late adoption undoes a refresh")]
-    fn adoption_of_a_lifted_layout_undoes_no_refresh() {
-        let options = ClusterOptions { node_count: 12, cell_count: 2, ..Default::default() };
-        let mut cluster = Cluster::start(options);
-        let key = cluster.create_key(Scheme::Ed25519).record;
-        let (key_id, old_holders) = (key.key_id, key.holders);
-        let rotation = cluster.propose_rotation();
-        drop_messages(&mut cluster, move |_, recipient, message| {
-            old_holders.contains(&recipient) && matches!(message, Message::Reconcile(_))
-        });
-        crate::regressions::swap_cells(&mut cluster);
-        cluster.run_for(3 * SECOND);
-        let new_holder = cluster.get_holders(key_id)[0];
-        let moved = cluster.get_key(new_holder, key_id).unwrap().record;
-        cluster.publish_rotation(rotation);
-        cluster.run_for(2 * SECOND);
-        let (_, layout) = cluster.get_cluster_state().list_omitted_changes().next().unwrap();
-        let adoption = layout.propose_adoption().unwrap();
-        cluster.lift_omitted_changes();
-        cluster.clear_frame_hook();
-        cluster.run_for(5 * SECOND);
-        refresh_and_settle(&mut cluster, key_id);
-        cluster.publish_records(adoption);
-        cluster.run_for(20 * SECOND);
-        let current = cluster.get_key(new_holder, key_id).unwrap().record;
-        assert_ne!(current, moved, "known issue: a late adoption undoes a refresh");
+/// V7: the old holders miss the end of the move, and the operators lift its layout.
+#[test]
+fn adoption_of_a_lifted_layout_undoes_no_refresh() {
+    let options = ClusterOptions { node_count: 12, cell_count: 2, ..Default::default() };
+    let mut cluster = Cluster::start(options);
+    let key = cluster.create_key(Scheme::Ed25519).record;
+    let (key_id, old_holders) = (key.key_id, key.holders);
+    let rotation = cluster.propose_rotation();
+    drop_messages(&mut cluster, move |_, recipient, message| {
+        old_holders.contains(&recipient) && matches!(message, Message::Reconcile(_))
+    });
+    crate::regressions::swap_cells(&mut cluster);
+    cluster.run_for(3 * SECOND);
+    let new_holder = cluster.get_holders(key_id)[0];
+    let moved = cluster.get_key(new_holder, key_id).unwrap().record;
+    cluster.publish_rotation(rotation);
+    cluster.run_for(2 * SECOND);
+    let (_, layout) = cluster.get_cluster_state().list_omitted_changes().next().unwrap();
+    let adoption = layout.propose_adoption().unwrap();
+    cluster.lift_omitted_changes();
+    cluster.clear_frame_hook();
+    cluster.run_for(5 * SECOND);
+    refresh_and_settle(&mut cluster, key_id);
+    cluster.publish_records(adoption);
+    cluster.run_for(20 * SECOND);
+    let current = cluster.get_key(new_holder, key_id).unwrap().record;
+    assert_ne!(current.commitments, moved.commitments);
+    cluster.run_for(20 * SECOND);
+    for node_id in cluster.list_nodes() {
+        let expected =
+            current.holders.contains(&node_id).then_some((current.number, Stage::Settled));
+        assert_eq!(list_versions(&cluster, node_id, key_id), Vec::from_iter(expected));
     }
 }

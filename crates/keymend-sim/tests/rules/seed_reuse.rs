@@ -142,7 +142,7 @@ fn holders_that_prepare_two_creations_in_opposite_orders_settle_one_key() {
         let transcript = transcripts.borrow_mut().remove(&creation.0).unwrap();
         if let Some(version) = transcript.assemble_version(&cluster, creation) {
             let key_id = version.record.key_id;
-            let entry = KeyEntry { versions: vec![version], successor: None };
+            let entry = KeyEntry { versions: vec![version], ..KeyEntry::default() };
             disk.entries.insert(key_id, entry.into());
         }
     }

@@ -176,32 +176,31 @@ fn confirmed_refresh_makes_the_shares_of_a_fenced_holder_useless() {
     fixture.assert_refresh_lasts(&refreshed, &withheld);
 }
 
-mod known_issues {
-    use super::*;
-
-    /// Three backups have a prepared share of a version whose certificate a corrupt holder has withheld.
-    #[test]
-    #[should_panic(expected = "known issue: a confirmed refresh is undone")]
-    fn backups_from_a_dealing_do_not_undo_a_refresh() {
-        let mut fixture = CorruptHolder::start();
-        let withheld = fixture.deal_withheld_versions(5);
-        let restored = &fixture.honest[..3];
-        let backups: Vec<_> =
-            restored.iter().map(|id| fixture.cluster.snapshot_disk(*id)).collect();
-        fixture.cluster.clear_frame_hook();
-        let refreshed = refresh_and_settle(&mut fixture.cluster, fixture.key_id);
-        for (node_id, backup) in restored.iter().zip(&backups) {
-            fixture.cluster.restore_disk(*node_id, backup);
-        }
-        let (corrupt, honest) = (fixture.corrupt, fixture.honest);
-        for _ in 0..50 {
-            fixture.send_certificate(corrupt, &honest, &withheld);
-        }
-        fixture.cluster.run_for(30 * SECOND);
-        let current = fixture.cluster.get_key(honest[3], fixture.key_id).unwrap();
-        assert!(refreshed.record.number < withheld.record.number);
-        assert_ne!(current.record, withheld.record, "known issue: a confirmed refresh is undone");
+/// Three backups have a prepared share of a version whose certificate a corrupt holder has withheld.
+#[test]
+fn backups_from_a_dealing_do_not_undo_a_refresh() {
+    let mut fixture = CorruptHolder::start();
+    let withheld = fixture.deal_withheld_versions(5);
+    let restored = &fixture.honest[..3];
+    let backups: Vec<_> = restored.iter().map(|id| fixture.cluster.snapshot_disk(*id)).collect();
+    fixture.cluster.clear_frame_hook();
+    let refreshed = refresh_and_settle(&mut fixture.cluster, fixture.key_id);
+    for (node_id, backup) in restored.iter().zip(&backups) {
+        fixture.cluster.restore_disk(*node_id, backup);
     }
+    let (corrupt, honest) = (fixture.corrupt, fixture.honest);
+    let is_repaired = (0..1000).any(|_| {
+        fixture.send_certificate(corrupt, &honest, &withheld);
+        list_versions(&fixture.cluster, honest[3], fixture.key_id).iter().any(|held| held.0 == 5)
+    });
+    assert!(is_repaired);
+    [corrupt, honest[3]].into_iter().for_each(|node_id| fixture.cluster.restart_node(node_id));
+    fixture.cluster.run_for(30 * SECOND);
+    let current = fixture.cluster.get_key(honest[3], fixture.key_id).unwrap();
+    assert!(refreshed.record.number < withheld.record.number);
+    assert!(current.record.number > withheld.record.number);
+    fixture.cluster.wait_until_settled(&current);
+    fixture.cluster.sign_with_key(honest[0], &current).unwrap();
 }
 
 /// V3: all 5 holders have prepared a higher version, whose coordinator never sends its certificate.

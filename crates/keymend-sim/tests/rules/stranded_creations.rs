@@ -55,6 +55,7 @@ fn check_retirement_with_hidden_creation(
     (request, first_id): (Request, KeyId),
     (corrupt, honest): (&[NodeId], NodeId),
     change_layout: impl FnOnce(&mut Cluster),
+    retire_layouts: fn(&mut Cluster),
 ) {
     let mut hidden_entries = Vec::new();
     for node_id in corrupt {
@@ -70,7 +71,7 @@ fn check_retirement_with_hidden_creation(
     cluster.run_for(25 * SECOND);
     assert!(can_retire(cluster));
     assert_nothing_awaits_move(cluster);
-    cluster.retire_old_layouts();
+    retire_layouts(cluster);
     cluster.run_for(SECOND);
     let mut new_holders = cluster.get_holders(first_id).to_vec();
     new_holders.retain(|holder| !corrupt.contains(holder));
@@ -112,12 +113,20 @@ fn one_corrupt_holder_and_a_retirement_yield_one_key() {
         let (request, holders) = create_request(&mut cluster);
         let key_id = strand_creation(&mut cluster, &request, holders[0], &holders[3..]);
         let roles = (&holders[..1], holders[1]);
-        check_retirement_with_hidden_creation(&mut cluster, (request, key_id), roles, swap_cells);
+        check_retirement_with_hidden_creation(
+            &mut cluster,
+            (request, key_id),
+            roles,
+            swap_cells,
+            Cluster::retire_old_layouts,
+        );
     }
 }
 
 /// Hides a creation until its retry has created a key in layout 2. Returns layout 1 and its holders.
-fn create_key_beside_hidden_creation() -> (Cluster, Request, Layout, [NodeId; 5]) {
+fn create_key_beside_hidden_creation(
+    retire_layouts: fn(&mut Cluster),
+) -> (Cluster, Request, Layout, [NodeId; 5]) {
     let mut cluster = start_two_cells(0);
     let layout = cluster.get_cluster_state().get_newest_layout().unwrap().get_layout().clone();
     let (request, holders) = create_request(&mut cluster);
@@ -128,6 +137,7 @@ fn create_key_beside_hidden_creation() -> (Cluster, Request, Layout, [NodeId; 5]
         (request.clone(), key_id),
         roles,
         swap_cells,
+        retire_layouts,
     );
     (cluster, request, layout, holders)
 }
@@ -135,7 +145,8 @@ fn create_key_beside_hidden_creation() -> (Cluster, Request, Layout, [NodeId; 5]
 /// The moves are paused at first, so that the original holders do not know the confirmed key.
 #[test]
 fn later_layout_with_the_original_holders_yields_no_second_key() {
-    let (mut cluster, request, layout, holders) = create_key_beside_hidden_creation();
+    let (mut cluster, request, layout, holders) =
+        create_key_beside_hidden_creation(Cluster::retire_old_layouts);
     let expected = list_settled_keys(&cluster);
     set_move_rate(&mut cluster, 1, 0);
     cluster.publish_records(vec![Record::Layout(Layout { number: 3, ..layout })]);
@@ -171,10 +182,14 @@ fn creation_settles_if_its_holders_returned_before_the_retirement() {
     assert_eq!(list_settled_keys(&cluster), BTreeSet::from([key_id]));
 }
 
-/// The limit in the threat model: the retirement does not show which layout 2 its operators knew.
+/// A retirement of release 0.2.0-alpha.2 does not show which layout 2 its operators knew.
 #[test]
 fn holder_of_two_keys_with_one_seed_returns_neither() {
-    let (mut cluster, request, layout, holders) = create_key_beside_hidden_creation();
+    let (mut cluster, request, layout, holders) = create_key_beside_hidden_creation(|cluster| {
+        let mut records = cluster.get_cluster_state().propose_retirement();
+        records.retain(|record| matches!(record, Record::RetireLayout(_)));
+        cluster.publish_records(records);
+    });
     for number in [2, 3] {
         cluster.publish_records(vec![Record::Layout(Layout { number, ..layout.clone() })]);
     }
@@ -209,7 +224,13 @@ fn two_corrupt_holders_and_one_added_node_yield_one_key() {
         let (roles, add_node) = ((&holders[..2], displaced), |cluster: &mut Cluster| {
             cluster.change_layout(&[added], &[])
         });
-        check_retirement_with_hidden_creation(&mut cluster, (request, key_id), roles, add_node);
+        check_retirement_with_hidden_creation(
+            &mut cluster,
+            (request, key_id),
+            roles,
+            add_node,
+            Cluster::retire_old_layouts,
+        );
     }
 }
 
@@ -346,19 +367,47 @@ fn undecided_creation_names_the_holder_whose_replacement_permits_the_retirement(
     cluster.wait_until("nothing blocks the retirement", can_retire);
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn two_layouts_with_one_number_yield_one_key() {
+    let (mut cluster, _, layout, _) =
+        create_key_beside_hidden_creation(Cluster::retire_old_layouts);
+    cluster.publish_records(vec![Record::Layout(Layout { number: 2, ..layout.clone() })]);
+    cluster.publish_records(vec![Record::Layout(Layout { number: 3, ..layout })]);
+    cluster.run_for(40 * SECOND);
+    assert_eq!(list_settled_keys(&cluster).len(), 1);
+}
 
-    #[test]
-    #[should_panic(expected = "known issue: 2 layouts with one number yield a second key")]
-    fn two_layouts_with_one_number_yield_one_key() {
-        let (mut cluster, _, layout, _) = create_key_beside_hidden_creation();
-        cluster.publish_records(vec![Record::Layout(Layout { number: 2, ..layout.clone() })]);
-        cluster.publish_records(vec![Record::Layout(Layout { number: 3, ..layout })]);
-        cluster.run_for(40 * SECOND);
-        assert!(
-            list_settled_keys(&cluster).len() < 2,
-            "known issue: 2 layouts with one number yield a second key"
-        );
-    }
+/// The corrupt holder shows its share once its cell has layout 3, and still lacks the retirement.
+#[test]
+fn layout_that_arrives_without_an_earlier_retirement_yields_no_second_key() {
+    let mut cluster = start_two_cells(0);
+    let placement = cluster.get_cluster_state().get_newest_layout().unwrap().clone();
+    let (request, holders) = create_request(&mut cluster);
+    let key_id = strand_creation(&mut cluster, &request, holders[0], &holders[3..]);
+    let mut disk = cluster.snapshot_disk(holders[0]);
+    let hidden_entries = std::mem::take(&mut disk.entries);
+    cluster.restore_disk(holders[0], &disk);
+    cluster.clear_frame_hook();
+    swap_cells(&mut cluster);
+    cluster.wait_until("nothing blocks the retirement", can_retire);
+    let members = placement.find_cell(holders[0]).unwrap().members.iter();
+    let old_cell = Vec::from_iter(members.map(|member| member.node_id));
+    cluster.partition_nodes(&old_cell);
+    let new_holder = cluster.get_holders(key_id)[0];
+    let retirement = cluster.sign_records(cluster.get_cluster_state().propose_retirement());
+    cluster.submit_changes(new_holder, &[retirement]);
+    cluster.run_for(SECOND);
+    let key = cluster.execute_key_request(new_holder, request).unwrap();
+
+    let layout = Record::Layout(Layout { number: 3, ..placement.get_layout().clone() });
+    let change = cluster.sign_records(cluster.get_cluster_state().attach_retirements(layout));
+    let mut disk = cluster.snapshot_disk(holders[0]);
+    disk.entries = hidden_entries;
+    disk.changes.push(change);
+    cluster.restore_disk(holders[0], &disk);
+    cluster.partition_nodes(&old_cell);
+    cluster.run_for(40 * SECOND);
+    cluster.heal_partitions();
+    cluster.run_for(40 * SECOND);
+    assert_eq!(list_settled_keys(&cluster), BTreeSet::from([key.record.key_id]));
 }

@@ -176,6 +176,7 @@ fn creation_with_one_share_and_one_dead_holder_does_not_block_a_retirement() {
         (2..5).all(|node_id| list_versions(cluster, NodeId(node_id), key_id).is_empty())
     });
     cluster.destroy_node(dead);
+    cluster.run_for(70 * SECOND);
     assert_eq!(list_versions(&cluster, survivor, key_id), [(1, Stage::Committed)]);
     cluster.clear_frame_hook();
     let added = cluster.add_node();
@@ -202,4 +203,5 @@ fn creation_that_waits_for_a_dead_holder_does_not_block_a_retirement() {
     let added = cluster.add_node();
     cluster.change_layout(&[added], &[dead]);
     assert!(cluster.run_until(20 * SECOND, crate::retirement::can_retire));
+    assert!(get_recovery(&cluster, survivor).is_complete);
 }

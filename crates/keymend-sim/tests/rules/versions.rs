@@ -212,11 +212,13 @@ fn version_with_two_shares_left_is_superseded() {
 /// V3, R8
 #[test]
 fn creation_that_cannot_settle_is_abandoned_and_blocks_nothing() {
-    for is_restored in [false, true] {
+    for (is_restored, is_confirmed) in [(false, false), (true, true), (true, false)] {
         let mut cluster = Cluster::with_node_count(5);
         let backups = [1, 2, 3].map(|id| (NodeId(id), cluster.snapshot_disk(NodeId(id))));
-        drop_messages(&mut cluster, |_, _, message| {
-            matches!(get_step(message), Some(Step::Confirm(_)))
+        drop_messages(&mut cluster, move |_, _, message| match get_step(message) {
+            Some(Step::Confirm(_)) => !is_confirmed,
+            Some(Step::Store(certificate)) => certificate.get_stage() == Settled,
+            _ => false,
         });
         let request = cluster.create_key_request(Scheme::Ed25519);
         cluster.send_request(NodeId(1), request.clone());
@@ -240,12 +242,15 @@ fn creation_that_cannot_settle_is_abandoned_and_blocks_nothing() {
                 get_error_code(cluster.execute_request(node_id, request.clone()))
             })
             .collect();
-        // The first retry releases the creation that 3 intact holders lack.
-        let expected = match is_restored {
+        // The first retry releases the creation that no holder has confirmed and 3 intact ones lack.
+        let expected = match is_restored && !is_confirmed {
             true => [Some(ErrorCode::Unavailable), None, None, None, None],
             false => [Some(ErrorCode::CreationConflict); 5],
         };
         assert_eq!(codes, expected);
+        let settled_ids = crate::seed_reuse::list_settled_keys(&cluster);
+        assert_eq!(settled_ids.len(), usize::from(codes.contains(&None)));
+        assert!(!settled_ids.contains(&key_id));
     }
 }
 

@@ -49,6 +49,7 @@ impl ClusterState {
             },
             // No other record replaces these.
             Record::RetireLayout(_)
+            | Record::RetirementTarget(_)
             | Record::ConfirmState(_)
             | Record::AcceptKeyLoss(_)
             | Record::AcceptKeyRisk(_)

@@ -35,7 +35,7 @@ pub use proposal::DEFAULT_PROPOSAL_LIFETIME;
 pub(crate) use proposal::RESTRICTION_STEP;
 pub use record::{
     ClientRecord, Grant, Incarnation, KeyStatus, KeyStatusRecord, MoveRate, NodeRecord,
-    OperatorName, Permission, Record, StateConfirmation,
+    OperatorName, Permission, Record, RetirementTarget, StateConfirmation,
 };
 pub use state::{ClusterState, MergeOutcome};
 pub use witnesses::Witnesses;

@@ -31,7 +31,7 @@ pub enum Record {
     /// Lets one process serve although it cannot reach a majority of its cell (T3).
     ConfirmState(StateConfirmation),
     /// Shows that the approvers accept fewer than 3 shares for the keys of this node, which the same
-    /// change fences (T8). It has no effect on the state.
+    /// change fences (T8) or removes (L4). It has no effect on the state.
     AcceptKeyLoss(NodeId),
     /// Ends the restrictions of an omitted change, whose records follow in the same change (T6).
     Adopt(ChangeDigest),
@@ -51,6 +51,17 @@ pub enum Record {
     Import(Box<Import>),
     /// Sets the custodians to which keys may be exported (X1).
     RecoverySet(RecoverySet),
+    /// Names the layout that a retirement leaves active. Each later layout's change repeats it (L2).
+    RetirementTarget(RetirementTarget),
+}
+
+/// States that no key of the layouts up to `retired` awaited a move to `target`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RetirementTarget {
+    /// The highest layout that the retirement names.
+    pub retired: LayoutId,
+    /// The newest layout at that time.
+    pub target: LayoutId,
 }
 
 /// A label that authorizes nothing. The highest `sequence` per key wins.

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
 
-use super::{Cell, ClusterState, LayoutId, Member, Placement, count_placeable};
+use super::{
+    Cell, ClusterState, LayoutId, Member, Placement, Record, RetirementTarget, count_placeable,
+};
 use crate::api::{NodeState, NodeStatus};
 use crate::{KeyId, NodeId};
 
@@ -41,6 +43,31 @@ impl ClusterState {
         };
         let bounds = self.records.retirement_bounds.range(layout_id..);
         bounds.map(list_targets).filter(|targets| !targets.is_empty())
+    }
+
+    /// Returns the records that retire every layout but the newest.
+    pub fn propose_retirement(&self) -> Vec<Record> {
+        let mut active_ids = self.get_active_layouts().map(|layout| layout.get_id());
+        let (newest_id, mut layout_ids) = (active_ids.next(), Vec::from_iter(active_ids));
+        let Some((target, &highest)) = newest_id.zip(layout_ids.first()) else { return Vec::new() };
+        // L2: the counts also cover the retired layouts above one that has arrived late.
+        let retired =
+            self.get_retired_layouts().map(|layout| layout.get_id()).fold(highest, Ord::max);
+        layout_ids.extend((retired > highest).then_some(retired));
+        let target = Record::RetirementTarget(RetirementTarget { retired, target });
+        layout_ids.into_iter().map(Record::RetireLayout).chain([target]).collect()
+    }
+
+    /// L2: returns the records of the change that adds `layout`. A node can receive that change
+    /// without the earlier ones, so it repeats the targets of their retirements.
+    pub fn attach_retirements(&self, layout: Record) -> Vec<Record> {
+        let targets = self.get_retirement_targets().iter().copied().map(Record::RetirementTarget);
+        [layout].into_iter().chain(targets).collect()
+    }
+
+    /// Returns the targets that retirements have named. This state may lack their layouts.
+    pub fn get_retirement_targets(&self) -> &BTreeSet<RetirementTarget> {
+        &self.records.retirement_targets
     }
 
     /// Returns the reasons why keys may remain in the layout `layout_id`.

@@ -13,7 +13,7 @@ use super::policy::PolicyTable;
 use super::subject::SubjectMap;
 use super::{
     Change, ChangeError, ClientRecord, Incarnation, KeyStatus, KeyStatusRecord, LayoutId, MoveRate,
-    NodeRecord, OperatorName, Placement, Record, SignedChange,
+    NodeRecord, OperatorName, Placement, Record, RetirementTarget, SignedChange,
 };
 use crate::transfer::{Import, RecoverySet};
 use crate::{ChangeDigest, ImportId, IncarnationDigest, KeyId, NodeId};
@@ -31,6 +31,8 @@ pub(super) struct RecordView {
     pub(super) retired_layouts: BTreeSet<LayoutId>,
     /// The highest layout of each change that retires layouts.
     pub(super) retirement_bounds: BTreeSet<LayoutId>,
+    /// Empty for the retirements of releases up to 0.2.0-alpha.2.
+    pub(super) retirement_targets: BTreeSet<RetirementTarget>,
     pub(super) move_rate: SubjectMap<(), MoveRate>,
     pub(super) clients: SubjectMap<PublicKey, ClientRecord>,
     /// The records that have grants. A revocation has no expiry (C2), so these keep it.
@@ -109,6 +111,7 @@ impl RecordView {
                     self.operator_names.insert_record(name.public_key, name, false)
                 }
                 Record::RetireLayout(layout_id) => drop(retired_layouts.insert(layout_id)),
+                Record::RetirementTarget(target) => drop(self.retirement_targets.insert(target)),
                 Record::Import(import) => drop(self.imports.insert(import.compute_id(), *import)),
                 Record::Adopt(adopted) => drop(self.resolved_changes.insert(adopted)),
                 Record::Lift(body) => {

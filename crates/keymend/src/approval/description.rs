@@ -109,6 +109,10 @@ pub(super) fn describe_record(record: &Record, state: &ClusterState) -> Vec<Stri
                 layout_id.number
             )
         }
+        Record::RetirementTarget(retirement) => format!(
+            "Record that all keys of layout {} have reached layout {}.",
+            retirement.retired.number, retirement.target.number
+        ),
         Record::AcceptKeyLoss(node_id) => format!(
             "ACCEPT THE LOSS, without a limit, of any keys that have fewer than 3 shares without \
              the disk of node {node_id}. They do not sign again unless an old disk is salvaged."

@@ -108,6 +108,20 @@ pub(super) fn check_against_nodes(
         );
         ensure!(blockers.is_empty(), Failure::Refused(message));
     }
+    // L2: the nodes have counted their keys against the newest layout, so only that is a valid target.
+    let is_new_target = |record: &Record| {
+        matches!(record, Record::RetirementTarget(target)
+            if records.contains(&Record::RetireLayout(target.retired))
+                && !state.get_retirement_targets().contains(target))
+    };
+    ensure!(
+        !records.iter().any(is_new_target)
+            || records.iter().any(|record| matches!(record, Record::Adopt(_)))
+            || state.propose_retirement().iter().all(|expected| records.contains(expected)),
+        Failure::Refused(
+            "the layouts have changed since the proposal; run `keymend layout retire` again".into()
+        )
+    );
     Ok(())
 }
 
@@ -222,6 +236,11 @@ fn find_problem(record: &Record, records: &[Record], state: &ClusterState) -> Op
             let newest_number =
                 state.get_newest_layout().map_or(0, |layout| layout.get_id().number);
             return (layout.number != newest_number + 1).then(|| describe_staleness("the layout"));
+        }
+        Record::RetirementTarget(target) => {
+            let is_valid = state.get_retirement_targets().contains(target)
+                || records.contains(&Record::RetireLayout(target.retired));
+            return (!is_valid).then(|| describe_staleness("the layout"));
         }
         Record::Import(import) => return find_import_problem(import, state),
         Record::RecoverySet(set) => return find_recovery_set_problem(set, state),

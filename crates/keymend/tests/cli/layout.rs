@@ -65,6 +65,8 @@ async fn moves_keys_to_a_new_node_and_off_a_dead_one_under_load() {
         );
         workspace.run_command(&format!("layout set-rate 5 {APPROVAL}"));
         workspace.run_command("layout status --watch");
+        let submission = "proposal submit --operator-key operator-1.key retire.json";
+        workspace.expect_error(1, submission, "the layouts have changed since the proposal");
         workspace.run_command(&retire);
     });
 

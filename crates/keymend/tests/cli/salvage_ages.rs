@@ -68,7 +68,7 @@ async fn forwarding_record_is_a_conflict_and_can_be_replaced() {
     let (mut store, entries) = read_entries(&cluster, 1);
     let (key, entry) = entries.into_iter().find(|(key, _)| *key == key_id.0).unwrap();
     let value =
-        KeyEntry { versions: Vec::new(), successor: entry.versions[0].to_certified() }.encode();
+        KeyEntry { successor: entry.versions[0].to_certified(), ..KeyEntry::default() }.encode();
     store.write_batch(&[WriteOperation::Put { key, value: &value }]).unwrap();
     drop(store);
     workspace.wait_for_unlock(1);

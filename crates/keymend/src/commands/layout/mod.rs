@@ -131,9 +131,9 @@ fn propose_drain(state: &ClusterState, node_ids: &[NodeId]) -> Result<Vec<Record
         );
     }
     let layout = state.propose_layout(&[], node_ids);
-    Ok(vec![
+    Ok(state.attach_retirements(
         layout.context("the remaining nodes cannot hold a key; add nodes in other zones first")?,
-    ])
+    ))
 }
 
 fn propose_retirement(state: &ClusterState, lost_nodes: &[NodeId]) -> Result<Vec<Record>> {
@@ -144,12 +144,7 @@ fn propose_retirement(state: &ClusterState, lost_nodes: &[NodeId]) -> Result<Vec
             "--accept-key-loss names node_id {node_id}, which is not a drained node"
         );
     }
-    let mut layout_ids: Vec<_> =
-        state.get_active_layouts().skip(1).map(|layout| layout.get_id()).collect();
-    // L2: the highest ID implies the newest layout, also if a lower layout has arrived late.
-    let last_retired = state.get_retired_layouts().next().map(|layout| layout.get_id());
-    layout_ids.extend(last_retired.filter(|id| layout_ids.first().is_some_and(|first| first < id)));
-    let old_layouts = layout_ids.into_iter().map(Record::RetireLayout);
+    let old_layouts = state.propose_retirement();
     let drained = get_live_nodes(state).filter(|node| !is_in_newest_layout(state, node.node_id));
     let removals =
         drained.map(|node| state.propose_node(NodeRecord { removed: true, ..node.clone() }));

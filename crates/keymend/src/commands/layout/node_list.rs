@@ -115,7 +115,7 @@ impl NodeList {
             }
         }
         check_zone_spellings(state, &added)?;
-        records.push(state.propose_layout(&added, &[])?);
+        records.extend(state.attach_retirements(state.propose_layout(&added, &[])?));
         Ok(records)
     }
 }
