@@ -137,10 +137,10 @@ impl Checker {
         match observation {
             Observation::EntryStored { key_id, old, new } => {
                 let key = self.keys.entry(*key_id).or_default();
-                // A fenced incarnation stores a new key on a disk that is already lost. That uses the
+                // A zombie stores a new key on a disk that is already replaced. That uses the
                 // fault budget only while the operators can see it, as an incomplete recovery.
-                let is_kept = is_current(cluster, machine_id) && is_approved(cluster, node_id);
-                if !is_kept && !key.is_protected() && !has_complete_recovery(cluster, node_id) {
+                let is_zombie = !is_current(cluster, machine_id);
+                if is_zombie && !key.is_protected() && !has_complete_recovery(cluster, node_id) {
                     key.unrecovered.insert(node_id);
                 }
                 self.check_write(cluster, node_id, *key_id, old.as_deref(), new.as_deref())?;

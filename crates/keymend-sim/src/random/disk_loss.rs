@@ -9,9 +9,9 @@ use rand::RngExt;
 use super::interceptor::{Filter, FrameKind, Trigger};
 use super::profile::choose;
 use super::{Simulation, note};
-use crate::Verdict;
 use crate::check::is_approved;
 use crate::node_set::NodeSet;
+use crate::{Disk, Verdict};
 
 /// Just below the time after which a silent peer or a stalled round is given up.
 const MAX_STALL: Duration = Duration::from_millis(2900);
@@ -243,7 +243,22 @@ impl Simulation {
         if !is_approved(&self.cluster, node_id) {
             self.checker.duplicated.insert(node_id);
             let delay = self.draw_duration(MAX_STALL);
-            self.schedule_for_machine(delay, node_id, Self::replace_node);
+            self.schedule_for_machine(delay, node_id, Self::replace_fenced_backup);
+        }
+    }
+
+    /// T8: the backup can have helped to create keys, so the operators salvage it unless P7 covers its loss.
+    fn replace_fenced_backup(&mut self, node_id: NodeId) {
+        let is_covered = self.checker.is_loss_covered(&self.cluster, node_id.into());
+        let entries = self.cluster.snapshot_disk(node_id).entries;
+        if is_covered {
+            self.checker.record_loss(&self.cluster, node_id, None);
+        }
+        self.replace_node(node_id);
+        if !is_covered {
+            note!(self, "salvage the fenced disk of node {node_id}");
+            let disk = Disk { entries, ..self.cluster.snapshot_disk(node_id) };
+            self.cluster.restore_disk(node_id, &disk);
         }
     }
 
@@ -262,5 +277,39 @@ impl Simulation {
                 task(simulation, node_id);
             }
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keymend_crypto::identity::SigningKey;
+
+    use super::*;
+    use crate::{ClusterOptions, TraceLevel};
+
+    /// P7, T8: no node has the approval that fences node 1 when the key is created.
+    #[test]
+    fn key_of_a_fenced_backup_must_survive_two_further_losses() {
+        let mut rng = rand::SeedableRng::seed_from_u64(0);
+        let mut profile = super::super::profile::Profile::generate(&mut rng);
+        profile.options = ClusterOptions { node_count: 5, ..ClusterOptions::default() };
+        let public_key = SigningKey::generate(&mut rng).get_public_key();
+        let mut simulation = Simulation::from_profile(profile, rng, TraceLevel::Off);
+        let state = simulation.cluster.get_cluster_state();
+        let approval = state.propose_incarnation(NodeId(1), public_key, 0);
+        simulation.cluster.sign_records(vec![approval]);
+        let request = simulation.cluster.create_key_request(keymend_crypto::Scheme::Ed25519);
+        simulation.send_request(NodeId(4).into(), request);
+        simulation.run_for(Duration::from_secs(1)).unwrap();
+        assert_eq!(simulation.list_protected_keys().len(), 1);
+        for node_id in [NodeId(2), NodeId(3)] {
+            assert!(simulation.checker.is_loss_covered(&simulation.cluster, node_id.into()));
+            simulation.checker.record_loss(&simulation.cluster, node_id, None);
+            simulation.cluster.destroy_node(node_id);
+        }
+        simulation.replace_fenced_backup(NodeId(1));
+        [2, 3].into_iter().for_each(|id| simulation.replace_node(NodeId(id)));
+        simulation.checker.check_keys_survive(&simulation.cluster).unwrap();
+        simulation.check_healed_cluster().unwrap();
     }
 }

@@ -102,7 +102,7 @@ impl Simulation {
     }
 
     /// P6: every node is up and honest, and the cluster converges by itself.
-    fn check_healed_cluster(&mut self) -> CheckResult {
+    pub(super) fn check_healed_cluster(&mut self) -> CheckResult {
         note!(self, "every node returns");
         self.interceptor.borrow_mut().byzantine_nodes.nodes = NodeSet::default();
         self.interceptor.borrow_mut().rushing_dealer = None;
