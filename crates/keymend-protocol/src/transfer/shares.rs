@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::{MAX_LISTED_SEED_COUNT, StoredShares, TransferOutput, create_invalid_request_error};
-use crate::api::{ErrorCode, Request, RequestError};
+use crate::api::{BlockReason, ErrorCode, KeyState, Request, RequestError};
 use crate::cluster::Permission;
 use crate::key::{HeldVersion, Stage};
 use crate::reconcile::Reconciler;
@@ -46,6 +46,10 @@ pub(super) fn list_shares(
             keys.push(StoredShares {
                 key_id: *key_id,
                 versions: entry.get_committed().map(|held| held.id).collect(),
+                has_repair_failed: match reconciler.get_key_state(context, key_id) {
+                    KeyState::Blocked(reason) => reason != BlockReason::WriteFailed,
+                    state => state == KeyState::Unrecoverable,
+                },
                 certified: highest.map(|(_, certified)| certified),
             });
         }

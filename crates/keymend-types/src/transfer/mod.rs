@@ -83,6 +83,8 @@ pub struct StoredShares {
     pub key_id: KeyId,
     /// The versions of which the node has a committed share.
     pub versions: Vec<VersionId>,
+    /// Whether the other holders have failed to give the node a share that it lacks.
+    pub has_repair_failed: bool,
     /// The highest settled version that the node knows, or else its highest committed one.
     pub certified: Option<CertifiedRecord>,
 }

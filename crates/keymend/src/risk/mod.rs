@@ -2,6 +2,9 @@
 
 mod shares;
 
+#[cfg(test)]
+pub(crate) use shares::tests::build_state;
+
 use std::collections::BTreeSet;
 
 use anyhow::Result;

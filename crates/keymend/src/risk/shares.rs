@@ -215,4 +215,4 @@ impl ShareRisk {
 }
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;

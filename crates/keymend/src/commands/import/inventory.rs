@@ -36,6 +36,8 @@ pub struct Inventory {
     originals: BTreeMap<KeyId, CertifiedRecord>,
     /// The holders that have shown a committed share.
     shares: BTreeMap<KeyId, BTreeSet<(VersionId, NodeId)>>,
+    /// The nodes that could not repair their share of a key.
+    failed_repairs: BTreeSet<(KeyId, NodeId)>,
     /// The error of each node whose answer is missing.
     node_errors: BTreeMap<NodeId, String>,
     has_listing_failed: bool,
@@ -48,7 +50,7 @@ pub enum Condition {
     Intact,
     /// It lacks them, or the cluster has never had it.
     Missing,
-    /// That depends on holders that have not answered, for this reason.
+    /// That depends on holders that have not answered or contradict each other, for this reason.
     Unknown(String),
 }
 
@@ -153,7 +155,8 @@ impl Inventory {
                 self.originals.insert(key_id, certified.clone());
             }
         }
-        for StoredShares { key_id, versions, .. } in keys {
+        for StoredShares { key_id, versions, has_repair_failed, .. } in keys {
+            self.failed_repairs.extend(has_repair_failed.then_some((key_id, node_id)));
             let is_holder =
                 |version: &VersionId| list_holders(state, &key_id, version).contains(&node_id);
             let shares = versions.into_iter().filter(is_holder).map(|version| (version, node_id));
@@ -179,8 +182,21 @@ impl Inventory {
         };
         let shares = || self.shares.get(key_id).into_iter().flatten();
         let count_shares = |version| shares().filter(|(shown, _)| shown == version).count();
-        if shares().any(|(version, _)| version >= settled && count_shares(version) >= THRESHOLD) {
-            return Condition::Intact;
+        let has_quorum = |version| version >= settled && count_shares(version) >= THRESHOLD;
+        if let Some((version, _)) = shares().find(|(version, _)| has_quorum(version)) {
+            // A corrupt holder can claim a share that it lacks or withholds. Only a repair tests that.
+            let has_failed = |holder: &NodeId| {
+                self.failed_repairs.contains(&(*key_id, *holder))
+                    && !shares().any(|(shown, node_id)| node_id == holder && shown >= version)
+            };
+            return match list_holders(state, key_id, version).into_iter().find(has_failed) {
+                None => Condition::Intact,
+                Some(holder) => Condition::Unknown(format!(
+                    "{} holders claim a share, but node {holder} cannot repair its own; see \
+                     `keymend node status {holder} --unrecovered`",
+                    count_shares(version)
+                )),
+            };
         }
         // An import needs the holders in the newest layout anyway. No other node can hold it up.
         let newest =
@@ -245,4 +261,34 @@ pub fn list_possible_holders(state: &ClusterState, seed: Seed) -> BTreeSet<NodeI
 fn list_holders(state: &ClusterState, key_id: &KeyId, version: &VersionId) -> Vec<NodeId> {
     let layout = state.get_layout(version.layout).into_iter();
     layout.flat_map(|layout| layout.select_holders(key_id.get_seed())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::risk::build_state;
+
+    /// X3: one of the 3 claims is false if the other holders cannot repair their shares.
+    #[test]
+    fn claimed_shares_do_not_outweigh_a_failed_repair() {
+        let (state, key_id) = (build_state(), KeyId([7; 40]));
+        let layout = state.get_newest_layout().unwrap().get_id();
+        let version = VersionId { layout, number: 1, digest: RecordDigest([0; 32]) };
+        for (failed_id, is_intact) in
+            [(None, true), (Some(1), true), (Some(6), true), (Some(5), false)]
+        {
+            let mut inventory = Inventory::default();
+            inventory.settled_versions.insert(key_id, version);
+            for id in 1..=6 {
+                let versions = Vec::from_iter((id <= 3).then_some(version));
+                let has_repair_failed = failed_id == Some(id);
+                let answer = StoredShares { key_id, versions, has_repair_failed, certified: None };
+                inventory.add_answer(&state, NodeId(id), vec![answer]);
+            }
+            match inventory.get_condition(&state, &key_id) {
+                Condition::Unknown(reason) if !is_intact => assert!(reason.contains("node 5")),
+                condition => assert!(is_intact && condition == Condition::Intact, "{failed_id:?}"),
+            }
+        }
+    }
 }

@@ -7,7 +7,7 @@ use super::*;
 
 const KEY_ID: KeyId = KeyId([7; 40]);
 
-fn build_state() -> ClusterState {
+pub(crate) fn build_state() -> ClusterState {
     let build_node = |id: u32| NodeRecord {
         node_id: NodeId(id),
         sequence: 1,
