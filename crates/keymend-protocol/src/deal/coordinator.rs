@@ -10,7 +10,7 @@ use rand::seq::IteratorRandom;
 
 use super::check::{check_seed_history, create_version_conflict};
 use super::plan::get_creation_seed;
-use super::seed::{check_seed_of_erased_key, get_key_range};
+use super::seed::{SeedVotes, check_seed_of_erased_key, get_key_range};
 use super::{DealMessage, Plan, Purpose, Reason, Resharing};
 use crate::api::{ErrorCode, Operation, Request, RequestError, Requirement, WaitList, WaitReason};
 use crate::cluster::Holders;
@@ -29,7 +29,7 @@ use crate::{Context, DealingId, KeyId, NodeId, health};
 pub(super) struct DealingCoordination {
     plan: Arc<Plan>,
     recipients: Holders,
-    /// The dealers and recipients, all of which must take part.
+    /// The dealers, the recipients and the voters on the seed, all of which must take part.
     participants: BTreeSet<NodeId>,
     record: Option<Arc<KeyRecord>>,
     endorsements: [Option<Endorsement>; HOLDER_COUNT],
@@ -284,12 +284,19 @@ impl Lifecycle {
         let plan =
             Arc::new(Plan { attempt: context.rng.random(), layout: newest.get_id(), purpose });
         let recipients = newest.select_holders(plan.get_seed());
-        let participants: BTreeSet<_> =
+        let mut participants: BTreeSet<_> =
             plan.get_dealers(&recipients).into_iter().chain(recipients).collect();
+        let voters = match plan.needs_seed_votes() {
+            true => {
+                SeedVotes::new(&context.cluster, plan.get_seed(), &recipients).list_awaited_voters()
+            }
+            false => Vec::new(),
+        };
+        participants.extend(&voters);
         // V4
         context.check_reachable(participants.iter().copied())?;
         context.check_stores(recipients)?;
-        for participant in &participants {
+        for participant in participants.iter().filter(|node_id| !voters.contains(node_id)) {
             context.send_message(*participant, DealMessage::Start(plan.clone()));
         }
         let dealing_id = plan.compute_id(context.id);

@@ -87,6 +87,12 @@ impl Plan {
         matches!(self.purpose, Purpose::Create(_)).then(|| self.get_seed())
     }
 
+    /// L2, X3: returns whether the dealing is a creation whose key has yet to win its seed.
+    pub(super) fn needs_seed_votes(&self) -> bool {
+        self.get_creation_seed().is_some()
+            && self.get_import().is_none_or(|arguments| arguments.entry.original.is_none())
+    }
+
     /// Returns the arguments of the request, if the dealing is an import.
     pub(super) fn get_import(&self) -> Option<&ImportArguments> {
         match &self.purpose {

@@ -42,6 +42,12 @@ impl InventoryClaim {
 }
 
 impl Task {
+    /// Returns whether a certificate or an unrefuted listing has shown a version above `floor`.
+    pub(super) fn knows_version_above(&self, floor: VersionId) -> bool {
+        let listed = self.listings.iter().filter(|claim| !claim.is_refuted);
+        listed.map(|claim| &claim.highest_version).chain(self.records.keys()).any(|id| *id > floor)
+    }
+
     /// Returns the version that at least 3 holders listed as their only one, if none disagrees.
     fn find_unanimous_version(&self) -> Option<VersionId> {
         let version = self.listings.first()?.get_sole_version();

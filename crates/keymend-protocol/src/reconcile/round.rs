@@ -6,6 +6,7 @@ use keymend_crypto::THRESHOLD;
 use rand::RngExt;
 
 use super::decide::{Decision, Outcome, RoundEvidence, classify_key};
+use super::follow_up::is_drained;
 use super::task::{Phase, Task};
 use super::view::View;
 use super::{Reconciler, RecoveryTimer, RecoveryWrite, Release};
@@ -267,7 +268,17 @@ impl Reconciler {
             }
             _ => false,
         };
-        let state = if is_erased { KeyState::Moved } else { state };
+        // L4: drained holders may never answer, and the retirement that ends the wait needs this node.
+        let is_uncompared = matches!(state, KeyState::Blocked(_))
+            && !has_heard_holders
+            && entry.get_floor().is_some_and(|floor| !task.knows_version_above(floor))
+            && (self.list_possible_holders(context, &key_id).into_iter())
+                .all(|holder| has_answered(holder) || is_drained(context, holder));
+        let state = match state {
+            _ if is_erased => KeyState::Moved,
+            _ if is_uncompared => KeyState::Uncompared,
+            state => state,
+        };
         task.announce_retired_version(context, &entry);
         let release = is_abandoned.then(|| self.decide_release(context, task, &entry));
         self.update_task(key_id, |task| {

@@ -2,6 +2,7 @@
 
 use keymend_crypto::Scheme;
 use keymend_protocol::NodeId;
+use keymend_protocol::api::KeyState;
 use keymend_protocol::cluster::Record;
 use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
@@ -227,4 +228,31 @@ fn completion_in_an_outdated_layout_does_not_count() {
     holders[1..].iter().for_each(|holder| cluster.restart_node(*holder));
     cluster.wait_until("the recovery is complete", is_complete);
     cluster.wait_until_settled(&key);
+}
+
+/// L4: a holder compares its key while the layout in between has too few live holders for R6.
+#[test]
+fn comparison_beside_added_nodes_that_never_started_does_not_block_the_retirement() {
+    let (mut cluster, _, key_id, holders) = start_with_key(6);
+    let mut added = Vec::new();
+    while cluster.get_holders(key_id).iter().filter(|holder| added.contains(*holder)).count() < 2 {
+        let node_id = cluster.add_node();
+        cluster.destroy_node(node_id);
+        cluster.change_layout(&[node_id], &[]);
+        added.push(node_id);
+    }
+    let outsider = find_outsider(&cluster, &holders);
+    for holder in holders {
+        assert!(cluster.inject_message(outsider, holder, ReconcileMessage::Changed(key_id)));
+    }
+    cluster.run_for(5 * SECOND);
+    cluster.change_layout(&[], &added);
+    cluster.wait_until("only the added nodes block", |cluster| {
+        list_blockers_without(cluster, &added).is_empty()
+    });
+    cluster.retire_old_layouts();
+    cluster.run_for(5 * SECOND);
+    for holder in holders {
+        assert_eq!(get_key_state(&cluster, holder, key_id), KeyState::Recovered);
+    }
 }

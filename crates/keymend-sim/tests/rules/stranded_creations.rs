@@ -411,3 +411,19 @@ fn layout_that_arrives_without_an_earlier_retirement_yields_no_second_key() {
     cluster.run_for(40 * SECOND);
     assert_eq!(list_settled_keys(&cluster), BTreeSet::from([key.record.key_id]));
 }
+
+/// V4: each such creation would occupy the dealing window until its timeout.
+#[test]
+fn creation_is_refused_at_once_while_a_former_holder_cannot_vote() {
+    let mut cluster = Cluster::with_node_count(7);
+    let (request, [dead, coordinator, ..]) = create_request(&mut cluster);
+    cluster.destroy_node(dead);
+    cluster.change_layout(&[], &[dead]);
+    cluster.run_for(5 * SECOND);
+    let sent_at = cluster.get_time();
+    let error = cluster.execute_key_request(coordinator, request.clone()).unwrap_err();
+    assert!(cluster.get_time() - sent_at < SECOND / 10, "{error}");
+    assert_eq!(error.code, ErrorCode::Unavailable);
+    cluster.retire_old_layouts();
+    cluster.execute_key_request(coordinator, request).unwrap();
+}
