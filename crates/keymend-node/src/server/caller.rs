@@ -1,8 +1,8 @@
 //! The resources of one HTTP request, which depend on whether its credential is verified (S6).
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::Duration;
 
@@ -15,13 +15,13 @@ use keymend_api::MAX_BODY_BYTES;
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::api::{ErrorCode, RequestError};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::Instant;
 
 use super::charged_body::ChargedBody;
 use super::connection::Connection;
-use super::memory::{MemoryPool, Reservation};
+use super::memory::{EvictionTarget, MemoryPool, Reservation, get_client_share};
 
 /// Holds the largest body and the most streams with which a new connection can start.
 const ANONYMOUS_POOL_BYTES: usize = 32 << 20;
@@ -29,7 +29,7 @@ const CLIENT_POOL_BYTES: usize = 48 << 20;
 /// The approximate memory of a stream apart from its contents. Its execution needs as much again.
 const STREAM_OVERHEAD_BYTES: usize = 4 * 1024;
 const MAX_UNCHARGED_RESPONSE_BYTES: u64 = 16 * 1024;
-/// A full pool closes the connection of a client's response that has not advanced for this long.
+/// A full pool closes a client's connection that has unsent responses and sent nothing for this long.
 const RESPONSE_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const CLIENT_THREAD_COUNT: usize = 2;
 
@@ -48,11 +48,13 @@ pub(crate) struct Caller {
     resources: Arc<Resources>,
     connection: Arc<Connection>,
     has_authorization: bool,
+    /// Set once its credential is verified.
+    client: OnceLock<PublicKey>,
     /// Whether it uses the resources of anonymous traffic.
     is_anonymous: AtomicBool,
     /// The bytes that have arrived, not the length that the request declares, and their reservation.
     memory: Mutex<(usize, Option<Arc<Reservation>>)>,
-    eviction: Arc<Notify>,
+    eviction: Arc<EvictionTarget>,
 }
 
 impl Resources {
@@ -93,6 +95,7 @@ impl Caller {
             memory: (STREAM_OVERHEAD_BYTES + target_length + header_sizes.sum::<usize>(), None)
                 .into(),
             eviction: Arc::default(),
+            client: OnceLock::new(),
             resources,
             connection,
             has_authorization,
@@ -114,10 +117,12 @@ impl Caller {
         extra_bytes: usize,
     ) -> Result<Arc<Reservation>, RequestError> {
         self.is_anonymous.store(false, Relaxed);
+        self.client.get_or_init(|| client);
         self.connection.record_verification();
         let (total_count, reservation) = &mut *self.memory.lock();
         (*total_count, *reservation) = (*total_count + STREAM_OVERHEAD_BYTES + extra_bytes, None);
-        let reserved = self.resources.request_memory.reserve_client_bytes(client, *total_count)?;
+        let reserved =
+            self.resources.request_memory.reserve_client_bytes(client, *total_count, None)?;
         Ok(Arc::clone(reservation.insert(reserved.into())))
     }
 
@@ -154,7 +159,7 @@ impl Caller {
 
     /// Returns once a newer request has taken this one's memory.
     pub(super) async fn wait_for_eviction(&self) -> RequestError {
-        self.eviction.notified().await;
+        self.eviction.signal.notified().await;
         self.get_pool().create_refusal()
     }
 
@@ -204,8 +209,16 @@ impl Caller {
         };
         self.memory.lock().1 = None;
         let bytes = to_bytes(body, usize::MAX).await.expect("response bodies are in memory");
-        let reservation =
-            pool.reserve_bytes(STREAM_OVERHEAD_BYTES + bytes.len(), Some(eviction))?;
+        let byte_count = STREAM_OVERHEAD_BYTES + bytes.len();
+        let reservation = match self.client.get() {
+            // An empty pool admits a response of any size.
+            Some(client) => pool.reserve_client_bytes(
+                *client,
+                byte_count.min(get_client_share(CLIENT_POOL_BYTES)),
+                Some(eviction),
+            )?,
+            None => pool.reserve_bytes(byte_count, Some(eviction))?,
+        };
         Ok(Body::new(ChargedBody::new(bytes, reservation)))
     }
 
@@ -222,7 +235,7 @@ impl Caller {
     fn add_bytes(
         &self,
         byte_count: usize,
-        eviction: Option<&Arc<Notify>>,
+        eviction: Option<&Arc<EvictionTarget>>,
     ) -> Result<(), RequestError> {
         let (total_count, reservation) = &mut *self.memory.lock();
         (*total_count, *reservation) = (*total_count + byte_count, None);
@@ -275,6 +288,22 @@ mod tests {
         assert!(charge_bytes(1000).await.is_ok() && caller.add_bytes(1 << 20, None).is_ok());
         drop(unsent_body);
         assert!(charge_bytes(1 << 20).await.is_ok());
+    }
+
+    /// S6
+    #[tokio::test(start_paused = true)]
+    async fn unsent_responses_of_one_client_leave_room_for_another() {
+        let resources = Resources::new();
+        let fill_share = |client| {
+            let connection =
+                Connection::new(super::super::TimeBudget::new().into(), Arc::default());
+            let caller = Caller::new(resources.clone(), connection, &Request::new(()));
+            caller.record_verification(PublicKey([client; 32]), 0).unwrap();
+            let add_response =
+                || caller.charge_response(vec![0; 1 << 20].into()).now_or_never()?.ok();
+            std::iter::from_fn(add_response).take(100).collect::<Vec<_>>()
+        };
+        assert_eq!([1, 2].map(fill_share).each_ref().map(Vec::len), [35, 9]);
     }
 
     /// S6

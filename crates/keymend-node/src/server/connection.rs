@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Mutex as FifoMutex, MutexGuard, Notify, Semaphore};
 use tokio::time::Instant;
 
+use super::memory::EvictionTarget;
 use super::time_budget::{SourceBudget, TimeBudget};
 
 /// A verified request earns the credit that it used, and one for a request that fails.
@@ -32,9 +33,9 @@ pub(super) struct Connection {
     credits: Semaphore,
     verification: Notify,
     /// Notified when an unsent response from before the authentication is evicted.
-    pub eviction: Arc<Notify>,
+    pub eviction: Arc<EvictionTarget>,
     /// The same for a later response.
-    pub client_eviction: Arc<Notify>,
+    pub client_eviction: Arc<EvictionTarget>,
     pub opened_at: Instant,
     pub usage: Mutex<Usage>,
 }
@@ -82,9 +83,9 @@ impl Connection {
     /// Returns once the connection has to close, because it holds the memory of an evicted response.
     pub async fn wait_for_eviction(&self) {
         tokio::select! {
-            () = self.client_eviction.notified() => {}
-            () = self.eviction.notified() => if self.is_authenticated() {
-                self.client_eviction.notified().await;
+            () = self.client_eviction.signal.notified() => {}
+            () = self.eviction.signal.notified() => if self.is_authenticated() {
+                self.client_eviction.signal.notified().await;
             },
         }
     }

@@ -10,6 +10,17 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+/// The progress of its holder protects a reservation for this long after its own.
+const MAX_SHARED_PROGRESS_TIME: Duration = Duration::from_secs(60);
+
+/// The holder of evictable reservations: a request or a connection.
+#[derive(Default)]
+pub(super) struct EvictionTarget {
+    pub signal: Notify,
+    /// Counts for all its reservations, because the responses of a connection wait for each other.
+    pub progressed_at: Mutex<Option<Instant>>,
+}
+
 /// A byte limit. A full pool evicts its oldest evictable reservations, so a sender that stalls
 /// excludes nobody.
 pub(super) struct MemoryPool {
@@ -31,9 +42,22 @@ struct PoolState {
     evictable: BTreeMap<u64, EvictableEntry>,
 }
 
+impl PoolState {
+    fn release_bytes(&mut self, client: Option<PublicKey>, byte_count: usize) {
+        self.byte_count -= byte_count;
+        if let Some(client) = client
+            && let Some(count) = self.client_byte_counts.remove(&client)
+            && count > byte_count
+        {
+            self.client_byte_counts.insert(client, count - byte_count);
+        }
+    }
+}
+
 struct EvictableEntry {
     byte_count: usize,
-    signal: Arc<Notify>,
+    client: Option<PublicKey>,
+    target: Arc<EvictionTarget>,
     progressed_at: Instant,
 }
 
@@ -44,6 +68,11 @@ pub(crate) struct Reservation {
     /// `None` if it cannot be evicted.
     id: Option<u64>,
     client: Option<PublicKey>,
+}
+
+/// Returns what one client can reserve of the `byte_count` that the others have left.
+pub(super) fn get_client_share(byte_count: usize) -> usize {
+    byte_count / 4 * 3
 }
 
 impl MemoryPool {
@@ -63,49 +92,77 @@ impl MemoryPool {
     pub fn reserve_bytes(
         self: &Arc<Self>,
         byte_count: usize,
-        eviction: Option<&Arc<Notify>>,
+        eviction: Option<&Arc<EvictionTarget>>,
+    ) -> Result<Reservation, RequestError> {
+        self.add_reservation(None, byte_count, eviction)
+    }
+
+    fn add_reservation(
+        self: &Arc<Self>,
+        client: Option<PublicKey>,
+        byte_count: usize,
+        eviction: Option<&Arc<EvictionTarget>>,
     ) -> Result<Reservation, RequestError> {
         let (byte_count, mut state) = (byte_count.min(self.capacity), self.state.lock());
-        while state.byte_count + byte_count > self.capacity {
+        while let Err(refusal) = self.check_capacity(&state, client, byte_count) {
             let is_stalled = |_: &u64, entry: &mut EvictableEntry| {
-                entry.progressed_at.elapsed() >= self.stall_timeout
+                let is_target_active = (entry.target.progressed_at.lock())
+                    .is_some_and(|time| time.elapsed() < self.stall_timeout);
+                let timeout =
+                    if is_target_active { MAX_SHARED_PROGRESS_TIME } else { self.stall_timeout };
+                entry.progressed_at.elapsed() >= timeout
             };
             let stalled = state.evictable.extract_if(.., is_stalled).next();
-            let (_, evicted) = stalled.ok_or_else(|| self.create_refusal())?;
-            state.byte_count -= evicted.byte_count;
-            evicted.signal.notify_one();
+            let (_, evicted) = stalled.ok_or(refusal)?;
+            state.release_bytes(evicted.client, evicted.byte_count);
+            evicted.target.signal.notify_one();
         }
         state.byte_count += byte_count;
+        if let Some(client) = client {
+            *state.client_byte_counts.entry(client).or_default() += byte_count;
+        }
         state.next_id += 1;
         let id = eviction.map(|_| state.next_id);
-        let entry = eviction.map(|signal| EvictableEntry {
+        let entry = eviction.map(|target| EvictableEntry {
             byte_count,
-            signal: Arc::clone(signal),
+            client,
+            target: Arc::clone(target),
             progressed_at: Instant::now(),
         });
         state.evictable.extend(id.zip(entry));
-        Ok(Reservation { pool: Arc::clone(self), byte_count, id, client: None })
+        Ok(Reservation { pool: Arc::clone(self), byte_count, id, client })
     }
 
-    /// Reserves `byte_count` without eviction. A client can fill three quarters of what the others
+    fn check_capacity(
+        &self,
+        state: &PoolState,
+        client: Option<PublicKey>,
+        byte_count: usize,
+    ) -> Result<(), RequestError> {
+        if state.byte_count + byte_count > self.capacity {
+            return Err(self.create_refusal());
+        }
+        let Some(client) = client else { return Ok(()) };
+        let counts = &state.client_byte_counts;
+        let own_count = counts.get(&client).copied().unwrap_or(0);
+        let share = get_client_share(self.capacity + own_count - counts.values().sum::<usize>());
+        if own_count + byte_count > share {
+            let message =
+                format!("the client's {} exceed its share of {share} bytes", self.subject);
+            return Err(RequestError::new(ErrorCode::Overloaded, message));
+        }
+        Ok(())
+    }
+
+    /// Reserves `byte_count` for `client`. It can fill three quarters of what the others
     /// have left, so a further client finds room.
     pub fn reserve_client_bytes(
         self: &Arc<Self>,
         client: PublicKey,
         byte_count: usize,
+        eviction: Option<&Arc<EvictionTarget>>,
     ) -> Result<Reservation, RequestError> {
-        let mut reservation = self.reserve_bytes(byte_count, None)?;
-        let counts = &mut self.state.lock().client_byte_counts;
-        let own_count = counts.get(&client).copied().unwrap_or(0);
-        let share = (self.capacity + own_count - counts.values().sum::<usize>()) / 4 * 3;
-        if own_count + reservation.byte_count > share {
-            let message =
-                format!("the client's {} exceed its share of {share} bytes", self.subject);
-            return Err(RequestError::new(ErrorCode::Overloaded, message));
-        }
-        counts.insert(client, own_count + reservation.byte_count);
-        reservation.client = Some(client);
-        Ok(reservation)
+        self.add_reservation(Some(client), byte_count, eviction)
     }
 
     pub fn has_unevictable_bytes(&self) -> bool {
@@ -132,14 +189,8 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         let mut state = self.pool.state.lock();
-        if let Some(client) = self.client
-            && let Some(count) = state.client_byte_counts.remove(&client)
-            && count > self.byte_count
-        {
-            state.client_byte_counts.insert(client, count - self.byte_count);
-        }
         if self.id.is_none_or(|id| state.evictable.remove(&id).is_some()) {
-            state.byte_count -= self.byte_count;
+            state.release_bytes(self.client, self.byte_count);
         }
     }
 }
@@ -157,7 +208,8 @@ mod tests {
         let mut reservations: Vec<_> = [None, Some(&signals[0]), Some(&signals[1]), None]
             .map(|eviction| pool.reserve_bytes(1, eviction).unwrap())
             .into();
-        let list_evictions = || signals.each_ref().map(|signal| signal.notified().now_or_never());
+        let list_evictions =
+            || signals.each_ref().map(|target| target.signal.notified().now_or_never());
         assert_eq!(list_evictions(), [Some(()), None]);
         reservations.push(pool.reserve_bytes(1, None).unwrap());
         assert_eq!(list_evictions(), [None, Some(())]);

@@ -33,8 +33,9 @@ use keymend_protocol::api::{ErrorCode, RequestError};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{JoinSet, yield_now};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
+use tokio_util::io::InspectWriter;
 use tower_service::Service;
 
 pub(crate) use self::caller::Caller;
@@ -198,6 +199,9 @@ impl HttpServer {
         watcher: Watcher,
         connection: Arc<Connection>,
     ) -> Result<(), axum::BoxError> {
+        let target = Arc::clone(&connection.client_eviction);
+        let record_progress = move |_: &[u8]| *target.progressed_at.lock() = Some(Instant::now());
+        let stream = InspectWriter::new(stream, record_progress);
         let (builder, stream) = (self.builder.clone(), TokioIo::new(stream));
         let has_request = Arc::new(AtomicBool::new(false));
         let expiry = wait_until_unused(has_request.clone());
@@ -287,6 +291,40 @@ mod tests {
     use tokio::io::{AsyncWriteExt, duplex};
 
     use super::*;
+
+    /// S6: the responses share 160 KB/s, so each one advances less often than the connection.
+    #[tokio::test(start_paused = true)]
+    async fn full_response_pool_keeps_a_connection_that_reads_slowly() {
+        let budget = Arc::new(TimeBudget::new());
+        let router = Router::new().fallback(async || vec![0u8; 1 << 20]);
+        let metrics = Arc::new(Metrics::new());
+        let server = HttpServer::new(router, None, metrics, budget.clone(), Arc::default());
+        let (connection, shutdown) =
+            (Connection::new(budget, Arc::default()), GracefulShutdown::new());
+        connection.record_verification();
+        let (client_stream, stream) = duplex(1 << 16);
+        tokio::spawn(server.serve_stream(true, stream, shutdown.watcher(), connection.clone()));
+        let (mut client, transport) = h2::client::handshake(client_stream).await.unwrap();
+        tokio::spawn(transport);
+        let (read_lock, mut refusal_count) = (Arc::new(tokio::sync::Mutex::new(())), 0);
+        for _ in 0..100 {
+            let request = Request::get("https://node/").body(()).unwrap();
+            client = client.ready().await.unwrap();
+            let response = client.send_request(request, true).unwrap().0.await.unwrap();
+            refusal_count += usize::from(!response.status().is_success());
+            let (mut body, read_lock) = (response.into_body(), read_lock.clone());
+            tokio::spawn(async move {
+                while let Some(Ok(chunk)) = body.data().await {
+                    let _guard = read_lock.lock().await;
+                    sleep(Duration::from_millis(100)).await;
+                    body.flow_control().release_capacity(chunk.len()).unwrap();
+                }
+            });
+            sleep(Duration::from_millis(100)).await;
+        }
+        assert!(timeout(Duration::ZERO, connection.wait_for_eviction()).await.is_err());
+        assert!(refusal_count > 0, "the pool is not full");
+    }
 
     /// S6: the server queues a reset for each malformed request.
     #[tokio::test]
