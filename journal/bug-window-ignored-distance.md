@@ -12,5 +12,6 @@ but the minimum did not.
 
 **Test.** `overload::smallest_window_carries_the_load_between_distant_zones`.
 
-**Still open.** Within one site the same delay still causes refusals: `known_issues::slow_sessions_on_idle_nodes_cause_no_refusal`. The window cannot
-tell it from an overload. The second suspect, fa02c90, is in the driver, which the simulator does not run, and remains untested.
+**Within one site** the same delay caused 188 refusals. The window now measures the delay that it has at its smallest size, and accepts an eighth more.
+That floor follows a shorter delay at once, so queueing, which varies, should not raise it far. A floor that any size could raise would drift upwards
+in an overload. The test is `overload::slow_sessions_on_idle_nodes_cause_no_refusal`.

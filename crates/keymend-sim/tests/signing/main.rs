@@ -9,7 +9,6 @@ mod five_holder;
 mod fixture;
 mod hedging;
 mod isolation;
-mod known_issues;
 mod overload;
 mod policy;
 mod renewal;

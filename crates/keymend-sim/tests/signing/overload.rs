@@ -5,7 +5,7 @@ use std::time::Duration;
 use keymend_crypto::Scheme;
 use keymend_protocol::api::{AttemptHint, ErrorCode, MAX_MESSAGE_BYTES, Operation, Payload};
 use keymend_protocol::route::RouteMessage;
-use keymend_protocol::sign::{Refusal, SignMessage};
+use keymend_protocol::sign::{Refusal, SignMessage, VoleMessage};
 
 use crate::fixture::{DEADLINE, Fixture, JOB_TIME, get_proposal};
 
@@ -220,7 +220,7 @@ fn smallest_window_carries_the_load_between_distant_zones() {
 }
 
 /// Sends 125 requests per second for 8 s. Each job takes 30 ms, whatever the load.
-pub fn count_refusals_with_slow_jobs(link_delay: Duration) -> usize {
+fn count_refusals_with_slow_jobs(link_delay: Duration) -> usize {
     let options =
         keymend_sim::ClusterOptions { link_delay, worker_count: 256, ..Default::default() };
     let mut cluster = keymend_sim::Cluster::start(options);
@@ -239,4 +239,96 @@ pub fn count_refusals_with_slow_jobs(link_delay: Duration) -> usize {
         cluster.run_for(Duration::from_millis(8));
     }
     handles.into_iter().filter(|handle| cluster.wait_for_reply(*handle).result.is_err()).count()
+}
+
+#[test]
+fn slow_sessions_on_idle_nodes_cause_no_refusal() {
+    assert_eq!(count_refusals_with_slow_jobs(Duration::from_micros(250)), 0);
+}
+
+/// The only two other signers answer the coordinator, but not each other.
+#[test]
+fn stalled_sessions_release_their_slots() {
+    let mut fixture = Fixture::new(Scheme::EcdsaSecp256k1);
+    fixture.keep_three_holders();
+    let coordinator = fixture.coordinator;
+    fixture.set_interceptor(move |sender, recipient, message| {
+        [sender, recipient].contains(&coordinator) || matches!(message, SignMessage::Vole(_))
+    });
+    for handle in fixture.start_requests(48) {
+        assert_eq!(fixture.wait_for_result(handle).0.unwrap_err().code, ErrorCode::Unavailable);
+    }
+    fixture.assert_no_open_session();
+}
+
+#[test]
+fn forged_proposals_consume_a_bounded_number_of_voles() {
+    let mut fixture = Fixture::new(Scheme::EcdsaSecp256k1);
+    fixture.sign_payload();
+    let (coordinator, signer, mut start) = fixture.take_first_start();
+    let proposal = get_proposal(&mut start).unwrap();
+    std::sync::Arc::make_mut(&mut proposal.request).authorization.signature.0[0] ^= 1;
+    for number in 1..=200 {
+        proposal.attempt_id.number = number;
+        let message = SignMessage::EcdsaStart { proposal: proposal.clone(), round1: None };
+        assert!(fixture.cluster.inject_message(coordinator, signer, message));
+        fixture.cluster.run_for(Duration::from_millis(2));
+    }
+    let is_response = |(_, recipient, message): &(_, _, _)| {
+        *recipient == signer && matches!(message, SignMessage::Vole(VoleMessage::Response { .. }))
+    };
+    let count = fixture.take_messages().into_iter().filter(is_response).count();
+    assert!(count < 100, "{count} refills");
+    // The only quorum includes the signer, which still accepts valid requests.
+    let others = fixture.peers.into_iter().filter(|peer| *peer != signer);
+    others.take(2).for_each(|peer| fixture.cluster.crash_node(peer));
+    assert!(fixture.sign_payload() < DEADLINE);
+}
+
+#[test]
+fn requests_for_a_lost_key_start_few_attempts() {
+    let mut fixture = Fixture::new(Scheme::EcdsaSecp256k1);
+    // Three holders answer as if they had lost their shares, and their repair has not failed yet.
+    let intact_holders = [fixture.coordinator, fixture.peers[0]];
+    fixture.set_interceptor(move |sender, _, message| {
+        if let SignMessage::EcdsaRound1 { session_id, .. } = message
+            && !intact_holders.contains(&sender)
+        {
+            let reason = Refusal::VersionMissing(Vec::new());
+            *message = SignMessage::Refusal { attempt_id: session_id.attempt_id, reason };
+        }
+        true
+    });
+    for _ in 0..20 {
+        fixture.expect_failure();
+    }
+    let count = fixture.count_attempts();
+    assert!(count < 20, "{count} attempts");
+    fixture.set_interceptor(|_, _, _| true);
+    fixture.cluster.run_for(Duration::from_secs(1));
+    fixture.sign_payload();
+}
+
+/// Each node runs 25 jobs per second, so no session of a full minimum window ends within 2 s.
+#[test]
+fn keeps_signing_with_far_too_little_cpu() {
+    let mut fixture = Fixture::with_job_time(Scheme::EcdsaSecp256k1, Duration::from_millis(40));
+    let Fixture { cluster, key, .. } = &mut fixture;
+    let mut handles = Vec::new();
+    for holder in key.record.holders.into_iter().cycle().take(1500) {
+        handles.push(cluster.send_sign_request(holder, key));
+        cluster.run_for(Duration::from_millis(20));
+    }
+    let results = handles.into_iter().map(|handle| cluster.wait_for_reply(handle).result);
+    let signed_count = results.skip(500).filter(Result::is_ok).count();
+    // In those 20 s the nodes run 2,500 jobs, and a signature needs about 15 with its refills.
+    assert!(signed_count >= 120, "{signed_count} signatures");
+}
+
+#[test]
+fn session_that_times_out_for_lack_of_cpu_is_overloaded() {
+    let mut fixture = Fixture::with_job_time(Scheme::EcdsaSecp256k1, Duration::from_millis(80));
+    for handle in fixture.start_requests(16) {
+        assert_eq!(fixture.wait_for_result(handle).0.unwrap_err().code, ErrorCode::Overloaded);
+    }
 }

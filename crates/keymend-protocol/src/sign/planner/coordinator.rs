@@ -10,7 +10,7 @@ use super::attempt::{Attempt, Phase};
 use super::history::History;
 use super::queue::count_slots;
 use super::selection::{Choice, Selection};
-use super::window::Window;
+use super::window::{STARVATION_DELAY, Window};
 use super::{Planner, Protocol};
 use crate::api::{
     ErrorCode, Request, RequestError, Response, SignatureOutput, WaitList, WaitReason,
@@ -52,7 +52,7 @@ pub(super) struct SigningCoordination {
     pub(super) history: History,
     /// Whether an attempt has failed since the last one started. Its replacement is no hedge.
     pub(super) has_failure: bool,
-    /// Whether the last failure was a signer's [`crate::sign::Refusal::Busy`].
+    /// Whether the last failure was a signer's [`crate::sign::Refusal::Busy`], or congestion.
     pub(super) is_overloaded: bool,
     has_rechecked_versions: bool,
     pub(super) has_slot: bool,
@@ -148,6 +148,7 @@ impl Planner {
                 history.has_culprit |= version.record.holders.contains(&node_id);
             }
         }
+        let has_rechecked_versions = self.lost_keys.apply_refusals(context, &key_id, &mut history);
         let coordination = Box::new(SigningCoordination {
             id: (offset >> 24) + self.schemes.allocate_serial(),
             requester,
@@ -163,7 +164,7 @@ impl Planner {
             attempt_count: 0,
             has_failure: false,
             is_overloaded: false,
-            has_rechecked_versions: false,
+            has_rechecked_versions,
             has_slot: true,
             awaited: None,
         });
@@ -215,12 +216,25 @@ impl Planner {
         if now >= coordination.deadline {
             context.add_count(Counter::DroppedRequests(DropCause::Deadline), 1);
             self.record_session(context, coordination, now - coordination.admitted_at);
+            // S6: after `unavailable`, a client would repeat the request at once.
+            coordination.is_overloaded |= coordination.has_slot
+                && (coordination.own_delay > context.limits.latency_target
+                    || !self.common_delay.get_grace_period(now).is_zero());
             return Err(Outcome::Failed(self.describe_failure(context, coordination)));
         }
         let grace_period = self.common_delay.get_grace_period(now);
         self.mark_overdue_attempts(context, coordination, grace_period);
         if coordination.attempts.iter().all(|attempt| attempt.is_overdue) {
             self.start_planned_attempts(context, coordination)?;
+            // Signers that await each other over a cut link add no load, and must block no other key.
+            let is_stalled = |attempt: &Attempt| {
+                attempt.find_pair().is_some() && attempt.has_silent_link(context)
+            };
+            if coordination.attempts.last().is_some_and(is_stalled)
+                && self.can_release_slot(context)
+            {
+                self.release_slot(coordination);
+            }
         }
         let timely = coordination.attempts.iter().filter(|attempt| !attempt.is_overdue);
         let due_at = timely
@@ -246,6 +260,15 @@ impl Planner {
         let Some(best) = self.find_best_signers(context, coordination)? else { return Ok(()) };
         let grace_period = self.common_delay.get_grace_period(context.get_now());
         let cause = coordination.find_cause(context, &best, grace_period);
+        // S6: nodes that lack CPU look silent, and each hedge takes it from the open attempts.
+        let is_recent =
+            |attempt: &Attempt| context.get_now() - attempt.created_at < STARVATION_DELAY;
+        if self.get_window(coordination).is_starved()
+            && !grace_period.is_zero()
+            && coordination.attempts.last().is_some_and(is_recent)
+        {
+            return Ok(());
+        }
         let count =
             plan_attempts(&coordination.describe_situation(context, cause, &best), &self.budget);
         let mut best = Some(Selection::Chosen(best));
@@ -288,9 +311,7 @@ impl Planner {
                     if now - coordination.admitted_at >= 2 * self.common_delay.get_grace_period(now)
                         && coordination.has_slot
                     {
-                        // This bounds their payloads, and leaves an eighth for the other keys.
-                        if self.released_slot_count > context.limits.coordinated_signatures / 8 * 7
-                        {
+                        if !self.can_release_slot(context) {
                             return Err(Outcome::Failed(
                                 self.describe_failure(context, coordination),
                             ));
@@ -346,6 +367,7 @@ impl Planner {
         context: &mut Context,
         coordination: &mut SigningCoordination,
     ) -> Result<(), Outcome> {
+        self.lost_keys.record_refusals(context, &coordination.key_id, &coordination.history);
         let entry = context.keys.get_entry(&coordination.key_id);
         let newest_layout = context.cluster.get_newest_layout().map(|placement| placement.get_id());
         let highest = entry.and_then(|entry| entry.get_committed().next());
@@ -399,11 +421,10 @@ impl Planner {
         delay: Duration,
     ) {
         if coordination.has_slot {
-            self.get_window(coordination).record_delay(
-                delay,
-                get_delay_target(context.limits.latency_target, coordination),
-                count_slots(&coordination.request),
-            );
+            let target = get_delay_target(context.limits.latency_target, coordination);
+            let window = self.get_window(coordination);
+            window.record_delay(delay, target, count_slots(&coordination.request));
+            window.update_starvation_limit(context.get_now(), delay, target);
         }
     }
 
@@ -428,6 +449,11 @@ impl Planner {
             coordination.has_slot = true;
         }
         coordination.has_slot
+    }
+
+    /// Bounds the payloads of the requests without a slot, and leaves an eighth for the other keys.
+    fn can_release_slot(&self, context: &Context) -> bool {
+        self.released_slot_count <= context.limits.coordinated_signatures / 8 * 7
     }
 
     fn release_slot(&mut self, coordination: &mut SigningCoordination) {

@@ -8,6 +8,7 @@ mod attempt;
 mod coordinator;
 mod history;
 mod invariant;
+mod lost_keys;
 mod queue;
 mod result;
 mod selection;
@@ -22,6 +23,7 @@ use keymend_crypto::Scheme;
 use self::admission::AdmissionQueue;
 pub(super) use self::admission::VerifiedRequest;
 use self::coordinator::SigningCoordination;
+use self::lost_keys::LostKeys;
 use super::SignMessage;
 use super::input::{SigningResult, SigningTimer};
 use super::interface::Report;
@@ -52,6 +54,7 @@ pub(crate) struct Planner {
     common_delay: DelayEstimate,
     /// The pairs of other signers, each in ascending order, whose link may be cut (S5).
     unlinked_pairs: Suspensions<[NodeId; 2], 500, 16_000>,
+    lost_keys: LostKeys,
     has_warmed_up: bool,
 }
 
@@ -77,6 +80,7 @@ impl Default for Planner {
             budget: AttemptBudget::default(),
             common_delay: DelayEstimate::default(),
             unlinked_pairs: Suspensions::default(),
+            lost_keys: LostKeys::default(),
             has_warmed_up: false,
         }
     }
@@ -164,6 +168,8 @@ impl Planner {
         }
         if self.schemes.handle_peer_connected(context, peer_id, boot_id) {
             context.get_health(peer_id).is_recovered = false;
+            // A new process can have a restored disk or salvaged shares.
+            self.lost_keys = LostKeys::default();
         }
         self.handle_reports(context);
         if is_cell_peer {
@@ -202,6 +208,7 @@ impl Planner {
         self.admission_queues.iter_mut().for_each(|admission| admission.window.round_trip = median);
         self.budget.record_time(HEARTBEAT_INTERVAL);
         self.unlinked_pairs.remove_expired_entries(context.get_now());
+        self.lost_keys.remove_expired_entries(context.get_now());
         for peer_id in peer_ids.into_iter().chain([context.id]) {
             self.maintain_peer(context, peer_id);
         }

@@ -3,6 +3,14 @@
 use std::time::Duration;
 
 use super::Protocol;
+use crate::Instant;
+use crate::sign::interface::SIGNING_TIMEOUT;
+
+/// A delay beyond this multiple of the target shrinks the window, whatever its cause.
+const MAX_TARGET_FACTOR: u32 = 4;
+
+/// Sessions with a longer delay are close to their timeout, which would waste their work.
+pub(super) const STARVATION_DELAY: Duration = SIGNING_TIMEOUT.checked_div(2).unwrap();
 
 /// A window that keeps the delay of sessions near a target, so that an overload waits in the
 /// coordinator's queue, where it can be ordered and refused, and not at the signers.
@@ -15,6 +23,12 @@ pub(super) struct Window {
     pub(super) used_slot_count: usize,
     /// The smoothed duration of recent sessions.
     pub(super) session_time: Duration,
+    /// The delay that even the smallest window has. Follows shorter delays at once.
+    delay_floor: Duration,
+    /// The end of the first of the consecutive sessions that exceeded [`STARVATION_DELAY`].
+    starved_since: Option<Instant>,
+    /// Overrides the minimum size while the nodes have far too little CPU.
+    starvation_limit: Option<f32>,
 }
 
 impl Window {
@@ -25,22 +39,31 @@ impl Window {
             round_trip: Duration::ZERO,
             used_slot_count: 0,
             session_time: Duration::ZERO,
+            delay_floor: Duration::ZERO,
+            starved_since: None,
+            starvation_limit: None,
         }
     }
 
     pub(super) fn has_free_slot(&self) -> bool {
-        (self.used_slot_count as f32) < self.get_size()
+        (self.used_slot_count as f32) < self.starvation_limit.unwrap_or(self.get_size())
     }
 
     /// A request that has released its slots can exceed the window by half, or the queue would take
     /// every slot before it.
     pub(super) fn can_resume_request(&self) -> bool {
-        (self.used_slot_count as f32) < 1.5 * self.get_size()
+        (self.used_slot_count as f32) < 1.5 * self.starvation_limit.unwrap_or(self.get_size())
     }
 
     /// Adapts to a session that still has its `slot_count` slots, and took `delay` longer than its
     /// round trips.
     pub(super) fn record_delay(&mut self, delay: Duration, target: Duration, slot_count: usize) {
+        if self.used_slot_count as f32 <= self.get_min_size().ceil() {
+            self.delay_floor += delay.saturating_sub(self.delay_floor) / 8;
+        }
+        self.delay_floor = self.delay_floor.min(delay);
+        // A delay that neither varies nor grows with the window is no queueing.
+        let target = (self.delay_floor * 9 / 8).clamp(target, MAX_TARGET_FACTOR * target);
         let step = match self.has_free_slot() {
             _ if delay > target => -0.5,
             false if delay < target / 2 => 1.0,
@@ -51,6 +74,33 @@ impl Window {
         let size = self.get_size() + step * slot_count as f32;
         self.offset =
             size.clamp(self.get_min_size(), self.get_max_size()) - self.get_initial_size();
+    }
+
+    /// Goes below the minimum size if even that lets sessions time out. The arguments are those of
+    /// [`Self::record_delay`].
+    pub(super) fn update_starvation_limit(
+        &mut self,
+        now: Instant,
+        delay: Duration,
+        target: Duration,
+    ) {
+        let min_size = self.get_min_size();
+        if delay > STARVATION_DELAY {
+            // One pause delays only the sessions that were open during it.
+            if now - *self.starved_since.get_or_insert(now) >= delay {
+                self.starvation_limit =
+                    Some((self.starvation_limit.unwrap_or(min_size) / 2.0).max(1.0));
+            }
+        } else if delay < STARVATION_DELAY / 2 {
+            let step = if delay < target { min_size / 4.0 } else { 0.25 };
+            self.starvation_limit =
+                self.starvation_limit.map(|limit| limit + step).filter(|limit| *limit < min_size);
+            self.starved_since.take_if(|_| self.starvation_limit.is_none());
+        }
+    }
+
+    pub(super) fn is_starved(&self) -> bool {
+        self.starvation_limit.is_some()
     }
 
     pub(super) fn record_session_time(&mut self, duration: Duration) {

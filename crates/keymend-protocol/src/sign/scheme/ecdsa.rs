@@ -12,6 +12,7 @@ use keymend_crypto::ecdsa::{
     get_peers,
 };
 
+use super::frost::MAX_BACKLOG_PER_COORDINATOR;
 use super::{Method, Schemes};
 use crate::authorize::SignatureCheck;
 use crate::key::{HeldVersion, KeyRecord};
@@ -89,7 +90,10 @@ impl Schemes {
         }
         let is_full = self.get_or_insert_peer(coordinator).session_count
             >= context.limits.ecdsa_sessions_per_peer
-            || self.ecdsa_sessions.len() >= context.limits.ecdsa_sessions;
+            || self.ecdsa_sessions.len() >= context.limits.ecdsa_sessions
+            // No pool of VOLEs bounds the verification jobs of such a coordinator.
+            || (self.get_or_insert_peer(coordinator).has_forged_request
+                && self.backlog >= MAX_BACKLOG_PER_COORDINATOR);
         let admitted = match is_full {
             true => Err(Refusal::Busy),
             false => context.admit_proposal(coordinator, &proposal, Method::EcdsaThree),
@@ -202,19 +206,13 @@ impl Schemes {
             peers.into_iter().for_each(|peer| self.expedite_setup(context, peer));
             return Err(Refusal::PeerUnavailable);
         }
-        let record = version.record.clone();
-        let voles =
-            peers.map(|peer| self.get_vole_pool(peer).take_receiver_half(context.get_now(), id));
-        let preparation = Box::new(Preparation { version, authorization, voles });
-        let (is_coordinator, is_waiting) =
-            (id.coordinator == context.id, !preparation.is_complete());
         let session = Session {
             serial: self.allocate_serial(),
             proposal: proposal.clone(),
-            is_proposed: !is_coordinator,
-            record: record.clone(),
+            is_proposed: id.coordinator != context.id,
+            record: version.record.clone(),
             peers,
-            stage: SessionStage::Preparing(preparation),
+            stage: SessionStage::Computing,
             round1: peers
                 .map(|peer| self.get_or_insert_peer(peer).process.early_messages.take_message(id)),
             round2: [None, None],
@@ -223,13 +221,36 @@ impl Schemes {
         };
         self.ecdsa_sessions.insert(id, Box::new(session));
         self.get_or_insert_peer(id.coordinator).session_count += 1;
+        match authorization {
+            Authorization::Unverified(check) if self.peers[&id.coordinator].has_forged_request => {
+                self.start_verification(context, id, version, check)
+            }
+            _ => self.acquire_voles(context, id, version, authorization),
+        }
+        Ok(())
+    }
+
+    /// Takes or awaits the VOLEs of the open session `id`.
+    pub(super) fn acquire_voles(
+        &mut self,
+        context: &mut Context,
+        id: SessionId,
+        version: HeldVersion,
+        authorization: Authorization,
+    ) {
+        let (record, peers) = (version.record.clone(), self.ecdsa_sessions[&id].peers);
+        let voles =
+            peers.map(|peer| self.get_vole_pool(peer).take_receiver_half(context.get_now(), id));
+        let preparation = Box::new(Preparation { version, authorization, voles });
+        let (is_coordinator, is_waiting) =
+            (id.coordinator == context.id, !preparation.is_complete());
+        self.set_stage(id, SessionStage::Preparing(preparation));
         self.advance_session(context, id);
         if is_coordinator && is_waiting {
             self.queue_proposals(context, id);
         }
         // A coordinator selects 2 of 4 holders, so each of them sees only half of its attempts.
         self.record_ecdsa_demand(context, &record, if is_coordinator { 1 } else { 2 });
-        Ok(())
     }
 
     /// Passes the new VOLEs with `peer_id` to the sessions that wait for one, oldest first.

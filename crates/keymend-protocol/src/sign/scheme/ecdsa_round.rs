@@ -13,9 +13,10 @@ use super::ecdsa::{Authorization, Preparation, Session, SessionStage};
 use super::{SchemeResult, Schemes};
 use crate::Context;
 use crate::api::RequestError;
+use crate::authorize::SignatureCheck;
 use crate::encoding::hash_parts;
 use crate::entropy::Purpose;
-use crate::key::KeyRecord;
+use crate::key::{HeldVersion, KeyRecord};
 use crate::sign::interface::{Aggregate, AggregateError, Progress, Report};
 use crate::sign::signer::{build_signed_event, get_arguments, verify_request};
 use crate::sign::{AttemptId, Proposal, Refusal, SessionId, SignMessage, VoleMessage};
@@ -31,6 +32,7 @@ pub(crate) struct RoundResult(SessionHandle, Result<RoundOutput, RoundError>);
 
 #[allow(clippy::large_enum_variant, reason = "a job's result is boxed as a whole")]
 enum RoundOutput {
+    Verified(HeldVersion, SigningTarget),
     Proposal,
     First((AwaitingRound1, [Round1Message; 2])),
     Second((AwaitingRound2, [Round2Message; 2])),
@@ -121,6 +123,22 @@ impl Schemes {
         self.run_round(context, id, || Ok(()), |()| RoundOutput::Proposal);
     }
 
+    /// Verifies the request of session `id` in a job of its own, so that a forgery consumes no VOLE.
+    pub(super) fn start_verification(
+        &mut self,
+        context: &mut Context,
+        id: SessionId,
+        version: HeldVersion,
+        check: SignatureCheck,
+    ) {
+        let request = self.ecdsa_sessions[&id].proposal.request.clone();
+        let work = move || {
+            let target = verify_request(&check, &request, &version.record.descriptor);
+            Ok(RoundOutput::Verified(version, target.map_err(RoundError::Rejected)?))
+        };
+        self.run_round(context, id, work, std::convert::identity);
+    }
+
     fn start_round1(&mut self, context: &mut Context, id: SessionId, preparation: Preparation) {
         let Preparation { version, authorization, mut voles } = preparation;
         let (proposal, entropy) =
@@ -168,6 +186,9 @@ impl Schemes {
         let is_open = session.is_some_and(|session| session.serial == handle.serial);
         match result {
             Ok(_) if !is_open => {}
+            Ok(RoundOutput::Verified(version, target)) => {
+                self.acquire_voles(context, handle.id, version, Authorization::Verified(target))
+            }
             Ok(RoundOutput::Proposal) if session.is_some_and(|session| session.is_proposed) => {}
             Ok(RoundOutput::Proposal) => self.send_proposals(context, handle.id, [None, None]),
             Ok(RoundOutput::First(output)) => self.send_round1(context, handle.id, output),
@@ -270,7 +291,7 @@ impl Schemes {
         self.close_ecdsa_session(id)
     }
 
-    fn set_stage(&mut self, id: SessionId, stage: SessionStage) -> &mut Session {
+    pub(super) fn set_stage(&mut self, id: SessionId, stage: SessionStage) -> &mut Session {
         let session =
             self.ecdsa_sessions.get_mut(&id).expect("a continuation runs only for an open session");
         session.stage = stage;
@@ -286,7 +307,10 @@ impl Schemes {
         error: RoundError,
     ) {
         let reason = match error {
-            RoundError::Rejected(error) => Refusal::Rejected(error),
+            RoundError::Rejected(error) => {
+                self.get_or_insert_peer(handle.id.coordinator).has_forged_request = true;
+                Refusal::Rejected(error)
+            }
             RoundError::Failed(error) => {
                 let problem = format!("key_id {}: {error}", handle.record.key_id);
                 match error.get_class() {

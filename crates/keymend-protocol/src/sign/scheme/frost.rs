@@ -21,7 +21,7 @@ use crate::sign::{AttemptId, FrostStart, Proposal, Refusal, SignMessage};
 use crate::{AuditEvent, Context, NodeId};
 
 /// S6: one coordinator cannot fill a signer's whole backlog. This exceeds a correct one's window.
-const MAX_BACKLOG_PER_COORDINATOR: Duration = Duration::from_millis(40);
+pub(super) const MAX_BACKLOG_PER_COORDINATOR: Duration = Duration::from_millis(40);
 
 /// The coordinator's side of an attempt.
 ///

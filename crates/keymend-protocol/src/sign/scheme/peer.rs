@@ -19,6 +19,8 @@ use crate::{BootId, Context, NodeId};
 pub(super) struct SigningPeer {
     /// Outlasts the peer's restarts, which would otherwise end it.
     pub(super) quarantine: Quarantine,
+    /// Whether the peer has proposed a request that does not verify, which no correct node does.
+    pub(super) has_forged_request: bool,
     pub(super) process: ProcessState,
     /// The ECDSA sessions that the peer coordinates on this node.
     pub(super) session_count: usize,
