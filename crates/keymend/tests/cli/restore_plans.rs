@@ -108,7 +108,19 @@ async fn second_plan_replaces_only_the_policy_that_its_archive_has_replaced() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn second_plan_disables_a_destroyed_key_that_the_first_has_yet_to_deliver() {
+    destroy_key_between_plans(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn second_plan_disables_a_destroyed_key_of_a_first_plan_under_a_freeze() {
+    destroy_key_between_plans(true).await;
+}
+
+async fn destroy_key_between_plans(is_frozen: bool) {
     let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
+    if is_frozen {
+        new.run_command("freeze cluster --operator-key operator-1.key");
+    }
     let [_, destroyed] =
         ["enabled", "destroyed"].map(|name| old.create_keys(&format!("--name {name}")).remove(0));
     old.export_keys();
@@ -119,7 +131,8 @@ async fn second_plan_disables_a_destroyed_key_that_the_first_has_yet_to_deliver(
     old.export_keys();
     new.run_command(&proposal.replace("--plan plan", "--plan second"));
     new.run_command("backup restore run --plan plan 1 2 5");
-    new.build_command(&format!("backup restore enable --plan plan {APPROVAL}")).output().unwrap();
+    let release = if is_frozen { "unfreeze --all" } else { "backup restore enable --plan plan" };
+    new.build_command(&format!("{release} {APPROVAL}")).output().unwrap();
     new.expect_error(1, "sign default/destroyed --message 00", "isabled");
 }
 

@@ -11,7 +11,7 @@ use keymend_types::transfer::ImportEntry;
 
 use super::history::RestrictionHistory;
 use super::target::{Restrictions, Target, TargetFinder};
-use crate::approval::{describe_scope, describe_target};
+use crate::approval::{describe_scope, describe_target, get_unix_time_ms};
 use crate::commands::import::identity::{list_equivalent_entries, list_recorded_key_ids};
 use crate::commands::import::inventory::{Condition, Inventory};
 use crate::commands::import::plan::{EntryDetails, Remarks, describe_entry};
@@ -62,6 +62,7 @@ impl Selection {
         let hidden_key_id = finder.find_hidden_restriction(&holds);
         let Remarks { omissions, warnings } = &mut selection.remarks;
         let (mut destroyed_ids, mut target_ids) = (BTreeSet::new(), BTreeSet::new());
+        let mut unrecorded_keys = Vec::new();
         let mut arrived = BTreeMap::<_, Restrictions>::new();
         // Of the equivalent IDs of a key, the latest one is that in use.
         let mut keys = keys.to_vec();
@@ -89,7 +90,11 @@ impl Selection {
                 Target::Key { entry, other_ids } => (*entry, other_ids),
                 Target::Destroyed => {
                     selection.destroyed_count += 1;
-                    destroyed_ids.extend(finder.list_arrived_ids(key));
+                    let arrived_ids = finder.list_arrived_ids(key);
+                    if arrived_ids.is_empty() && !is_own_cluster && may_be_planned(key, state) {
+                        unrecorded_keys.push(key);
+                    }
+                    destroyed_ids.extend(arrived_ids);
                     continue;
                 }
                 Target::Blocked(other) => {
@@ -154,6 +159,18 @@ impl Selection {
             let selected_key = selected.entry(key_id).or_insert(entry);
             add_archived_restrictions(&mut selected_key.restrictions);
             selected_key.other_ids.extend(other_ids);
+        }
+        if unrecorded_keys.len() > MAX_DISABLED_KEY_COUNT {
+            warnings.push(format!(
+                "{} destroyed keys are too many to disable, and an earlier plan may have them; end \
+                 that plan with `keymend import close`",
+                std::mem::take(&mut unrecorded_keys).len()
+            ));
+        }
+        for key in unrecorded_keys {
+            if let Target::Key { entry, .. } = finder.find_target(key)? {
+                destroyed_ids.insert(entry.key_id);
+            }
         }
         for (key_id, SelectedKey { restrictions, other_ids, .. }) in &mut selected {
             if !is_own_cluster {
@@ -305,4 +322,15 @@ impl Selection {
         }
         Ok(())
     }
+}
+
+/// Returns whether an unexpired plan can have `key` without a hold, because it relies on a freeze.
+fn may_be_planned(key: &CertifiedRecord, state: &ClusterState) -> bool {
+    let namespace = key.record.descriptor.namespace;
+    state.find_key_freeze(&key.record.key_id, namespace).is_some()
+        && state.get_imports().values().any(|import| {
+            import.is_restore
+                && import.namespaces.contains(&namespace)
+                && get_unix_time_ms() < import.expires_at_ms
+        })
 }
