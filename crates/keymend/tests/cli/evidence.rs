@@ -183,6 +183,12 @@ async fn payload_filter_compares_bytes_and_counts_only_matching_rows() {
     workspace.run_command(&format!("sign {bip340} --message {first}"));
     workspace.run_command(&format!("sign {bip340} --digest {second}"));
     wait_for_checkpoints(&workspace, 10);
+    // Two of five signers log no request, but a busy cluster can have used only three.
+    let read_log =
+        |node_id: u32| fs::read_to_string(find_log_file(&workspace, &json!(node_id))).unwrap();
+    let text: String = (1..=5).map(read_log).collect();
+    let line = text.lines().find(|line| line.contains(&format!(r#""digest":"{:064x}""#, 0)));
+    write_edited_event(&workspace.get_path("fifth"), line.unwrap(), "/request", Value::Null);
     for filter in [
         format!("--digest {first}"),
         format!("--message {second}"),
