@@ -12,8 +12,6 @@ older version too, so every set of 3 matching shares can be brought together.
 
 **Cost.** The set-aside file keeps old shares, and counts as retained damage, until all its keys are recovered, moved or destroyed.
 
-**Not fixed.** The operator must choose the version. Two automatic ways were considered, and neither was built. Storing the higher version
-without its certificate loses a key whose 3 matching shares are all stored so. An entry with several settled versions changes an invariant
-of the reconciler and the dealers. `salvage_ages::known_issues` shows it.
+[A later fix](bug-salvage-held-one-version.md) spares the operator the choice of the version.
 
 **Test.** `share_that_a_salvage_replaced_can_be_salvaged_again`.

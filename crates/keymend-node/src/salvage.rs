@@ -38,7 +38,7 @@ pub struct SalvageReport {
     pub invalid_keys: BTreeMap<KeyId, String>,
     /// The imported keys whose settled share the source would have erased.
     pub skipped_keys: BTreeSet<KeyId>,
-    /// The keys of which the node and the source had different versions, which it cannot all hold.
+    /// The keys of which a version of the source was left out, because the node has a newer one.
     pub conflicting_keys: BTreeSet<KeyId>,
 }
 
@@ -98,13 +98,14 @@ pub fn salvage_shares(
                         && !(is_own_directory && index == 0)
                         && settled_keys.insert(key_id);
                     let floors = entry.get_floor().zip(source_entry.get_floor());
-                    if floors.is_some_and(|(held, salvaged)| held != salvaged)
-                        || omits_prepared_share(entry, &source_entry.versions)
+                    let is_omitted = omits_share(entry, &source_entry.versions);
+                    if replaceable_keys.contains(&key_id)
+                        && is_first_settled
+                        && (is_omitted || floors.is_some_and(|(held, salvaged)| held != salvaged))
                     {
+                        *entry = KeyEntry::default();
+                    } else if is_omitted {
                         report.conflicting_keys.insert(key_id);
-                        if replaceable_keys.contains(&key_id) && is_first_settled {
-                            *entry = KeyEntry::default();
-                        }
                     }
                     if entry.merge_salvaged_versions(source_entry.versions) {
                         salvaged_keys.insert(key_id);
@@ -139,13 +140,11 @@ pub fn salvage_shares(
     Ok(report)
 }
 
-/// V7: returns whether a merge would leave out one of `versions` that no settled one has replaced.
-fn omits_prepared_share(entry: &KeyEntry, versions: &[HeldVersion]) -> bool {
+/// V5, V7: returns whether a merge would leave out one of `versions`.
+fn omits_share(entry: &KeyEntry, versions: &[HeldVersion]) -> bool {
     let mut merged = entry.clone();
     merged.merge_salvaged_versions(versions.to_vec());
-    versions.iter().any(|version| {
-        Some(version.id) > merged.get_floor() && merged.find_version(&version.id.digest).is_none()
-    })
+    versions.iter().any(|version| merged.find_version(&version.id.digest).is_none())
 }
 
 /// P7: a second import of a lost key starts at version 1 again, so a higher version can be the lost one.

@@ -214,9 +214,7 @@ impl Lifecycle {
                 request.item.operation == Operation::RefreshKey(parent.key_id)
                     && !self.has_refreshed(settled, request.derive_seed())
             }
-            Reason::Supersede => {
-                Some(resharing.get_highest().compute_version_id()) > entry.get_floor()
-            }
+            Reason::Supersede => entry.can_supersede(resharing.get_highest().compute_version_id()),
             Reason::Renewal => {
                 entry.get_committed().all(|held| context.needs_renewal(&held.record))
             }

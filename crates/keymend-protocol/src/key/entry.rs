@@ -102,6 +102,16 @@ impl KeyEntry {
 
     /// Adds `version`, or strengthens its certificate if it is already held.
     pub(crate) fn insert_version(&mut self, version: HeldVersion) {
+        if Some(version.id) >= self.get_floor() {
+            let is_settled = version.get_stage() == Stage::Settled;
+            self.insert_without_erasure(version);
+            if is_settled {
+                self.erase_obsolete_versions();
+            }
+        }
+    }
+
+    fn insert_without_erasure(&mut self, version: HeldVersion) {
         match self.versions.binary_search_by_key(&version.id, |held| held.id) {
             Ok(offset) if version.get_stage() >= self.versions[offset].get_stage() => {
                 self.versions[offset] = version
@@ -112,19 +122,36 @@ impl KeyEntry {
                 self.versions.insert(offset, version)
             }
         }
-        self.erase_obsolete_versions();
+        self.clear_obsolete_fields();
+    }
+
+    /// V3: returns whether `version` is above every version that is known to have had 3 shares here.
+    pub(crate) fn can_supersede(&self, version: VersionId) -> bool {
+        Some(version) > self.get_floor()
+            || (Some(version) == self.get_floor() && self.has_versions_below_floor())
+    }
+
+    /// V1: returns whether a salvage has left versions below the settled one.
+    pub(crate) fn has_versions_below_floor(&self) -> bool {
+        self.versions.len() > 1 && Some(self.versions[0].id) < self.get_floor()
     }
 
     /// Like [`Self::insert_version`], for a version that this entry has not admitted in a dealing.
     pub(crate) fn insert_recovered_version(&mut self, version: HeldVersion) {
+        self.note_rival(&version);
+        self.insert_version(version);
+    }
+
+    fn note_rival(&mut self, version: &HeldVersion) {
         self.has_repaired_rival |= version.get_stage() != Stage::Settled
             && self.find_version(&version.id.digest).is_none()
             && self.get_floor().is_some_and(|floor| floor.number > 1 && floor < version.id);
-        self.insert_version(version);
     }
 
     /// T8: adds the verified `versions` of an earlier disk of this node, except the obsolete ones.
     /// Returns whether the entry has gained a share or a stronger certificate.
+    ///
+    /// V1: the held versions stay, until the reconciler has seen 3 shares of a higher settled one.
     pub fn merge_salvaged_versions(&mut self, versions: Vec<HeldVersion>) -> bool {
         // V7: a node drops prepared versions before it confirms another. If it has confirmed none
         // since `versions` were stored, they are what a restore of their disk would give it.
@@ -139,10 +166,14 @@ impl KeyEntry {
                 && Some(version.get_stage()) > held_stage
                 && (accepts_prepared || version.certificate.is_some())
             {
-                self.insert_recovered_version(version);
+                self.note_rival(&version);
+                self.insert_without_erasure(version);
                 has_changed = true;
             }
         }
+        // No certificate is stored below the floor.
+        let floor = self.get_floor();
+        self.versions.retain(|held| held.certificate.is_some() || Some(held.id) > floor);
         has_changed
     }
 
@@ -170,6 +201,11 @@ impl KeyEntry {
         let floor = self.get_floor();
         self.versions.retain(|version| Some(version.id) >= floor);
         self.versions.shrink_to_fit();
+        self.clear_obsolete_fields();
+    }
+
+    fn clear_obsolete_fields(&mut self) {
+        let floor = self.get_floor();
         self.has_repaired_rival &= self.versions.last().map(|version| version.id) > floor;
         if floor.is_some() {
             (self.has_confirmed_creation, self.released) = (false, None);
@@ -333,7 +369,7 @@ mod tests {
     #[test]
     fn salvage_takes_a_prepared_version_only_from_a_disk_that_is_not_older() {
         for (held, expected) in [
-            (vec![(1, Settled)], vec![2, 4]),
+            (vec![(1, Settled)], vec![1, 2, 4]),
             (vec![(2, Settled)], vec![2, 4]),
             (vec![(2, Settled), (3, Committed)], vec![2, 3]),
             (vec![(3, Settled)], vec![3]),

@@ -87,6 +87,12 @@ impl Task {
     pub(super) fn decide_next_step(&self, own_id: NodeId, entry: &KeyEntry) -> Decision {
         let mut outcome = Outcome::default();
         let floor = entry.get_floor();
+        // V1: storing the settled version again erases the lower ones.
+        if entry.has_versions_below_floor() {
+            let settled =
+                entry.get_settled().filter(|held| self.has_settled_quorum(held.id, entry));
+            outcome.updates.extend(settled.cloned());
+        }
         for (&version, certified) in
             self.records.iter().rev().take_while(|(version, _)| Some(**version) > floor)
         {

@@ -86,7 +86,9 @@ impl Reconciler {
             self.dropped_creations.insert(key_id);
         }
         let previous = previous.and_then(|key| key.committed);
-        if entry.versions.iter().all(|version| version.get_stage() == Stage::Settled) {
+        if entry.versions.iter().all(|version| version.get_stage() == Stage::Settled)
+            && !entry.has_versions_below_floor()
+        {
             return;
         }
         let now = context.get_now();
@@ -232,10 +234,8 @@ impl Reconciler {
         entry: &KeyEntry,
     ) -> bool {
         let Some(task) = self.tasks.get(&key_id) else { return false };
-        let Some((&top_id, top)) = task
-            .records
-            .last_key_value()
-            .filter(|(version, _)| Some(**version) > entry.get_floor())
+        let Some((&top_id, top)) =
+            task.records.last_key_value().filter(|(version, _)| entry.can_supersede(**version))
         else {
             return false;
         };
@@ -253,7 +253,9 @@ impl Reconciler {
         let own_index =
             top.record.find_index(context.id).filter(|_| entry.get_committed().next().is_some());
         let mut candidates = (task.records.iter().rev())
-            .take_while(|(version, _)| Some(**version) >= entry.get_floor())
+            .take_while(|(version, _)| {
+                Some(**version) >= entry.get_floor() || entry.has_versions_below_floor()
+            })
             .filter(|(_, certified)| !is_stranded(certified, &context.cluster));
         let parent = candidates.find_map(|(version, certified)| {
             let held = entry.find_committed(&version.digest);

@@ -120,14 +120,38 @@ fn has_quorum(backups: &[(NodeId, Disk)], key_id: KeyId) -> bool {
 
 #[test]
 fn key_with_three_shares_converges_from_backups_of_random_ages() {
-    for seed in 0..90 {
+    check_random_ages(90, |history, index, cluster| {
+        history.choose(cluster.get_rng()).unwrap()[index].clone()
+    });
+}
+
+/// T8
+#[test]
+fn key_with_three_shares_converges_from_salvages_of_random_ages() {
+    check_random_ages(90, |history, index, cluster| {
+        let mut ages = [(); 2].map(|()| cluster.get_rng().random_range(0..history.len()));
+        ages.sort();
+        let [(_, older), (node_id, mut newer)] = ages.map(|age| history[age][index].clone());
+        for (key_id, entry) in older.entries {
+            let (mut merged, source) = ((*entry).clone(), newer.entries.entry(key_id).or_default());
+            merged.merge_salvaged_versions(source.versions.clone());
+            *source = merged.into();
+        }
+        (node_id, newer)
+    });
+}
+
+fn check_random_ages(
+    seed_count: u64,
+    draw_disk: impl Fn(&[Vec<(NodeId, Disk)>], usize, &mut Cluster) -> (NodeId, Disk),
+) {
+    for seed in 0..seed_count {
         let mut cluster =
             Cluster::start(ClusterOptions { seed, node_count: 7, ..Default::default() });
         let key_id = cluster.create_key(Scheme::Ed25519).record.key_id;
         let history = record_history(&mut cluster, key_id);
         let backups = loop {
-            let draw_backup =
-                |index: usize| history.choose(cluster.get_rng()).unwrap()[index].clone();
+            let draw_backup = |index: usize| draw_disk(&history, index, &mut cluster);
             let backups: Vec<_> = (0..history[0].len()).map(draw_backup).collect();
             if has_quorum(&backups, key_id) {
                 break backups;

@@ -2,9 +2,10 @@
 
 use std::fs;
 
-use keymend_protocol::KeyId;
 use keymend_protocol::key::KeyEntry;
+use keymend_protocol::{KeyId, NodeId};
 use keymend_store::WriteOperation;
+use keymend_store::inspect::read_share_files;
 use keymend_testbed::LocalCluster;
 
 use crate::fencing::{back_up_and_refresh_key, read_entries, start_populated_cluster};
@@ -13,7 +14,10 @@ use crate::support::{Workspace, wait_until};
 const SALVAGE: &str = "node salvage --config node-1/node.toml";
 
 /// Gives node 1 the only copy of version 1 of a key, and salvages version 2.
-async fn salvage_newer_version(workspace: &Workspace) -> (LocalCluster, KeyId) {
+async fn salvage_newer_version(
+    workspace: &Workspace,
+    replaces_share: bool,
+) -> (LocalCluster, KeyId) {
     let (cluster, key_id) = start_populated_cluster(workspace).await;
     wait_until("the creations have settled", || {
         workspace.run_json("node status 1").to_string().contains(r#""unsettled":0"#)
@@ -22,7 +26,8 @@ async fn salvage_newer_version(workspace: &Workspace) -> (LocalCluster, KeyId) {
     for (source, target) in [("node-1/data/shares", "newer"), ("backup", "node-1/data/shares")] {
         fs::rename(workspace.get_path(source), workspace.get_path(target)).unwrap();
     }
-    workspace.run_command(&format!("{SALVAGE} newer"));
+    let option = if replaces_share { format!("--replace {key_id}") } else { String::new() };
+    workspace.run_command(&format!("{SALVAGE} newer {option}"));
     (cluster, key_id.parse().unwrap())
 }
 
@@ -36,7 +41,7 @@ fn list_version_numbers(workspace: &Workspace, cluster: &LocalCluster, key_id: K
 #[tokio::test(flavor = "multi_thread")]
 async fn share_that_a_salvage_replaced_can_be_salvaged_again() {
     let workspace = Workspace::new();
-    let (cluster, key_id) = salvage_newer_version(&workspace).await;
+    let (cluster, key_id) = salvage_newer_version(&workspace, true).await;
     assert!(list_version_numbers(&workspace, &cluster, key_id).contains(&2));
     let entries = fs::read_dir(workspace.get_path("node-1/data")).unwrap();
     let mut names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
@@ -48,7 +53,7 @@ async fn share_that_a_salvage_replaced_can_be_salvaged_again() {
 #[tokio::test(flavor = "multi_thread")]
 async fn replacement_takes_the_newest_version_apart_from_the_share_file_of_the_node() {
     let workspace = Workspace::new();
-    let (cluster, key_id) = salvage_newer_version(&workspace).await;
+    let (cluster, key_id) = salvage_newer_version(&workspace, true).await;
     fs::create_dir(workspace.get_path("copy")).unwrap();
     for entry in fs::read_dir(workspace.get_path("node-1/data")).unwrap().map(Result::unwrap) {
         if entry.path().is_file() {
@@ -64,7 +69,7 @@ async fn replacement_takes_the_newest_version_apart_from_the_share_file_of_the_n
 #[tokio::test(flavor = "multi_thread")]
 async fn forwarding_record_is_a_conflict_and_can_be_replaced() {
     let workspace = Workspace::new();
-    let (cluster, key_id) = salvage_newer_version(&workspace).await;
+    let (cluster, key_id) = salvage_newer_version(&workspace, true).await;
     let (mut store, entries) = read_entries(&cluster, 1);
     let (key, entry) = entries.into_iter().find(|(key, _)| *key == key_id.0).unwrap();
     let value =
@@ -78,15 +83,23 @@ async fn forwarding_record_is_a_conflict_and_can_be_replaced() {
     assert_eq!(list_version_numbers(&workspace, &cluster, key_id), [1]);
 }
 
-mod known_issues {
-    use super::*;
-
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue: a node holds one salvaged version")]
-    async fn node_holds_each_salvaged_version_until_one_has_three_shares() {
-        let workspace = Workspace::new();
-        let (cluster, key_id) = salvage_newer_version(&workspace).await;
-        let numbers = list_version_numbers(&workspace, &cluster, key_id);
-        assert_eq!(numbers, [1, 2], "known issue: a node holds one salvaged version");
-    }
+#[tokio::test(flavor = "multi_thread")]
+async fn node_holds_each_salvaged_version_until_one_has_three_shares() {
+    let workspace = Workspace::new();
+    let (cluster, key_id) = salvage_newer_version(&workspace, false).await;
+    assert_eq!(list_version_numbers(&workspace, &cluster, key_id), [1, 2]);
+    cluster.restart_node(NodeId(1)).await.unwrap();
+    let sealing_key = cluster.get_node_files(NodeId(1)).unwrap().read_sealing_key().unwrap();
+    let (path, cluster_id) =
+        (workspace.get_path("node-1/data/shares"), cluster.get_cluster_state().get_cluster_id());
+    wait_until("the obsolete share is erased", || {
+        let records =
+            read_share_files(&path, cluster_id.0, 1, &sealing_key).unwrap().remove(0).unwrap();
+        records
+            .values
+            .get(&key_id.0)
+            .is_some_and(|value| KeyEntry::decode(value).unwrap().versions.len() == 1)
+    });
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    assert_eq!(list_version_numbers(&workspace, &cluster, key_id), [2]);
 }

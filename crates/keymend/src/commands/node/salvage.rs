@@ -47,9 +47,9 @@ impl Arguments {
         }
         if !report.conflicting_keys.is_empty() {
             context.output.print_note(format_args!(
-                "warning: this node and the source had different versions of these keys, and the node \
-                 holds only one: {}; if one stays unrecoverable, salvage sources of the same age on 3 of \
-                 its holders with --replace KEY_ID",
+                "warning: this node has a newer version than the source of these keys, so their shares \
+                 were left out: {}; if one stays unrecoverable, salvage this source with --replace KEY_ID, \
+                 and then the newer ones without it",
                 crate::output::format_list(&report.conflicting_keys)
             ));
         }
