@@ -11,9 +11,9 @@ The same condition guarded damaged records.
 **Fix.** The node queries the holders of each key with a retained record. It erases the record only once a round has shown 3 shares of the settled
 version that it holds. This only postpones an erasure.
 
-`node salvage DIRECTORY --replace` also cleared the entry for each file of the source, so an obsolete set-aside file won. It now takes the newest version,
-and from the node's own directory the newest set-aside one.
+`node salvage DIRECTORY --replace` also cleared the entry for each file of the source, so an obsolete set-aside file won. Taking the newest
+made a second call undo the first, so it now takes every version of the source.
 
 **Cost.** One query per retained key, and about a second more until the erasure.
 
-**Tests.** `version_without_three_shares_does_not_make_damage_erasable` and `replacement_takes_the_newest_version_apart_from_the_share_file_of_the_node`.
+**Tests.** `version_without_three_shares_does_not_make_damage_erasable` and `replacement_takes_every_version_in_a_directory`.

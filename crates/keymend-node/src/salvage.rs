@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use keymend_protocol::KeyId;
 use keymend_protocol::cluster::ClusterState;
-use keymend_protocol::key::{HeldVersion, KeyEntry};
+use keymend_protocol::key::{HeldVersion, KeyEntry, Stage, VersionId};
 use keymend_store::inspect::read_share_files;
 use keymend_store::{SealingKey, WriteOperation};
 use serde::Serialize;
@@ -67,10 +67,8 @@ pub fn salvage_shares(
     let mut entries: BTreeMap<_, _> = entries.into_iter().collect();
     let (mut source_keys, mut salvaged_keys) = (BTreeSet::new(), BTreeSet::new());
     let (mut report, mut replaces_shares) = (SalvageReport::default(), false);
-    let mut settled_keys = BTreeSet::new();
-    // The first file of its own directory is what the node holds, so that replaces nothing.
-    let is_own_directory = source.canonicalize().ok() == directory.get_path().canonicalize().ok();
-    for (index, file) in source_files.into_iter().enumerate() {
+    let mut source_versions = BTreeMap::<KeyId, Vec<Vec<HeldVersion>>>::new();
+    for file in source_files {
         let Ok(file) = file.map_err(|error| report.file_errors.push(error.to_string())) else {
             continue;
         };
@@ -83,40 +81,40 @@ pub fn salvage_shares(
                 continue;
             }
             match verify_versions(config, &cluster, key_id, &value) {
-                Ok(versions) => {
-                    let entry = entries.entry(key_id).or_default();
-                    if erases_imported_share(entry, &versions)
-                        && !replaceable_keys.contains(&key_id)
-                    {
-                        report.skipped_keys.insert(key_id);
-                        continue;
-                    }
-                    let source_entry = KeyEntry { versions, ..KeyEntry::default() };
-                    let held_versions = entry.versions.clone();
-                    // The newest version among the files of the source replaces that of the node.
-                    let is_first_settled = source_entry.get_settled().is_some()
-                        && !(is_own_directory && index == 0)
-                        && settled_keys.insert(key_id);
-                    let floors = entry.get_floor().zip(source_entry.get_floor());
-                    let is_omitted = omits_share(entry, &source_entry.versions);
-                    if replaceable_keys.contains(&key_id)
-                        && is_first_settled
-                        && (is_omitted || floors.is_some_and(|(held, salvaged)| held != salvaged))
-                    {
-                        *entry = KeyEntry::default();
-                    } else if is_omitted {
-                        report.conflicting_keys.insert(key_id);
-                    }
-                    if entry.merge_salvaged_versions(source_entry.versions) {
-                        salvaged_keys.insert(key_id);
-                    }
-                    let is_replaced =
-                        |held: &HeldVersion| entry.find_version(&held.id.digest).is_none();
-                    replaces_shares |= held_versions.iter().any(is_replaced);
-                }
+                Ok(versions) => source_versions.entry(key_id).or_default().push(versions),
                 Err(error) => drop(report.invalid_keys.insert(key_id, error.to_string())),
             }
         }
+    }
+    for (key_id, mut sources) in source_versions {
+        let (entry, is_replaceable) =
+            (entries.entry(key_id).or_default(), replaceable_keys.contains(&key_id));
+        if !is_replaceable && sources.iter().any(|versions| erases_imported_share(entry, versions))
+        {
+            report.skipped_keys.insert(key_id);
+            continue;
+        }
+        sources.sort_by_key(|versions| find_settled_id(versions));
+        let source_floor = sources.last().and_then(|versions| find_settled_id(versions));
+        let merge_sources = |mut merged: KeyEntry| {
+            let results =
+                sources.iter().map(|versions| merged.merge_salvaged_versions(versions.clone()));
+            let has_changed = results.filter(|has_changed| *has_changed).count() > 0;
+            (merged, has_changed)
+        };
+        let (mut merged, mut has_changed) = merge_sources(entry.clone());
+        if is_replaceable
+            && source_floor.is_some()
+            && (entry.get_floor() != source_floor || lacks_share(&merged, sources.iter().flatten()))
+        {
+            (merged, has_changed) = merge_sources(KeyEntry::default());
+        }
+        report
+            .conflicting_keys
+            .extend(lacks_share(&merged, sources.iter().flatten()).then_some(key_id));
+        salvaged_keys.extend(has_changed.then_some(key_id));
+        replaces_shares |= lacks_share(&merged, &entry.versions);
+        *entry = merged;
     }
     (report.source_key_count, report.salvaged_key_count) = (source_keys.len(), salvaged_keys.len());
 
@@ -140,11 +138,12 @@ pub fn salvage_shares(
     Ok(report)
 }
 
-/// V5, V7: returns whether a merge would leave out one of `versions`.
-fn omits_share(entry: &KeyEntry, versions: &[HeldVersion]) -> bool {
-    let mut merged = entry.clone();
-    merged.merge_salvaged_versions(versions.to_vec());
-    versions.iter().any(|version| merged.find_version(&version.id.digest).is_none())
+fn find_settled_id(versions: &[HeldVersion]) -> Option<VersionId> {
+    versions.iter().rfind(|version| version.get_stage() == Stage::Settled).map(|version| version.id)
+}
+
+fn lacks_share<'a>(entry: &KeyEntry, versions: impl IntoIterator<Item = &'a HeldVersion>) -> bool {
+    versions.into_iter().any(|version| entry.find_version(&version.id.digest).is_none())
 }
 
 /// P7: a second import of a lost key starts at version 1 again, so a higher version can be the lost one.

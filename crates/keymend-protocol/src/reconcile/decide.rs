@@ -100,7 +100,12 @@ impl Task {
             let Some(index) = certified.record.find_index(own_id) else {
                 // V1: a share of a key that moved away is erased only after all new holders confirm it.
                 let has_confirmed = |holder: &NodeId| {
-                    self.views.get(holder).is_some_and(|view| view.get_floor() >= Some(version))
+                    self.views.get(holder).is_some_and(|view| {
+                        // A holder with lower, salvaged versions has not seen 3 shares of its own.
+                        let floor = view.get_floor();
+                        floor >= Some(version)
+                            && view.versions.iter().all(|(held, _)| Some(*held) >= floor)
+                    })
                 };
                 let erases_share =
                     self.has_damaged_record || entry.get_committed().any(|held| held.id < version);

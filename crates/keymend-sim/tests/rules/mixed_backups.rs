@@ -120,7 +120,7 @@ fn has_quorum(backups: &[(NodeId, Disk)], key_id: KeyId) -> bool {
 
 #[test]
 fn key_with_three_shares_converges_from_backups_of_random_ages() {
-    check_random_ages(90, |history, index, cluster| {
+    check_random_ages(0..90, |history, index, cluster| {
         history.choose(cluster.get_rng()).unwrap()[index].clone()
     });
 }
@@ -128,7 +128,8 @@ fn key_with_three_shares_converges_from_backups_of_random_ages() {
 /// T8
 #[test]
 fn key_with_three_shares_converges_from_salvages_of_random_ages() {
-    check_random_ages(90, |history, index, cluster| {
+    // In seed 542, a former holder has the third share.
+    check_random_ages((0..90).chain([542]), |history, index, cluster| {
         let mut ages = [(); 2].map(|()| cluster.get_rng().random_range(0..history.len()));
         ages.sort();
         let [(_, older), (node_id, mut newer)] = ages.map(|age| history[age][index].clone());
@@ -142,10 +143,10 @@ fn key_with_three_shares_converges_from_salvages_of_random_ages() {
 }
 
 fn check_random_ages(
-    seed_count: u64,
+    seeds: impl Iterator<Item = u64>,
     draw_disk: impl Fn(&[Vec<(NodeId, Disk)>], usize, &mut Cluster) -> (NodeId, Disk),
 ) {
-    for seed in 0..seed_count {
+    for seed in seeds {
         let mut cluster =
             Cluster::start(ClusterOptions { seed, node_count: 7, ..Default::default() });
         let key_id = cluster.create_key(Scheme::Ed25519).record.key_id;

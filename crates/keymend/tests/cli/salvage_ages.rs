@@ -51,18 +51,12 @@ async fn share_that_a_salvage_replaced_can_be_salvaged_again() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn replacement_takes_the_newest_version_apart_from_the_share_file_of_the_node() {
+async fn replacement_takes_every_version_in_a_directory() {
     let workspace = Workspace::new();
     let (cluster, key_id) = salvage_newer_version(&workspace, true).await;
-    fs::create_dir(workspace.get_path("copy")).unwrap();
-    for entry in fs::read_dir(workspace.get_path("node-1/data")).unwrap().map(Result::unwrap) {
-        if entry.path().is_file() {
-            fs::copy(entry.path(), workspace.get_path("copy").join(entry.file_name())).unwrap();
-        }
-    }
-    for (source, expected_number) in [("copy", 2), ("node-1/data", 1), ("copy", 2)] {
-        workspace.run_command(&format!("{SALVAGE} {source} --replace {key_id}"));
-        assert_eq!(list_version_numbers(&workspace, &cluster, key_id), [expected_number]);
+    for option in [&format!("--replace {key_id}"), ""].repeat(2) {
+        workspace.run_command(&format!("{SALVAGE} node-1/data {option}"));
+        assert_eq!(list_version_numbers(&workspace, &cluster, key_id), [1, 2]);
     }
 }
 
