@@ -12,6 +12,9 @@ archiving lifts it. The events of creations and refreshes name no client, and sh
 | A fixed rate per client | No default suits both one large client and many small ones |
 | A client's total since the start | A short flood would stop the client that has logged most over months |
 
+**Wrong guesses,** found by a model tester. Every dealer checked the shared quota, so one small volume stopped most creations; only the coordinator does now. The
+quota also applied while archiving worked, and on a very small volume prevented the rotation that would have freed space.
+
 **Cost.** A client is slowed from one day before its own events would fill the volume, 6 days after the alert. A flood still takes 63% of the remaining
 space per day, and half of it again after a restart, so operators have days and not minutes to revoke it. No rule makes a finite volume last.
 

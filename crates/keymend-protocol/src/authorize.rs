@@ -222,21 +222,18 @@ impl Context {
                 format!("node_id {} cannot write its audit log", self.id),
             ));
         }
-        self.check_audit_quota(request.authorization.client, permission)?;
+        // A dealing needs all 5 holders, so only its coordinator checks that quota.
+        if !matches!(
+            permission,
+            Permission::Read | Permission::Inspect | Permission::Create | Permission::Refresh
+        ) {
+            self.check_audit_quota(AuditAccount::Client(request.authorization.client))?;
+        }
         Ok(check)
     }
 
     /// S6
-    fn check_audit_quota(
-        &self,
-        client: PublicKey,
-        permission: Permission,
-    ) -> Result<(), RequestError> {
-        let account = match permission {
-            Permission::Read | Permission::Inspect => return Ok(()),
-            Permission::Create | Permission::Refresh => AuditAccount::Dealings,
-            _ => AuditAccount::Client(client),
-        };
+    pub(crate) fn check_audit_quota(&self, account: AuditAccount) -> Result<(), RequestError> {
         if self.exhausted_audit_accounts.contains(&account) {
             let message = format!(
                 "the recent audit events of {account} take more space than node_id {} has left; archive its log or enlarge the volume",

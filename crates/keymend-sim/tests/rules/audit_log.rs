@@ -161,3 +161,16 @@ fn omitted_change_from_a_peer_is_logged_once() {
         assert_eq!(events.iter().filter(|event| **event == expected).count(), 1, "{node_id}");
     }
 }
+
+/// S6
+#[test]
+fn exhausted_quota_stops_only_the_dealings_that_its_node_coordinates() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let accounts = [keymend_protocol::AuditAccount::Dealings];
+    for holder in &holders[..4] {
+        cluster.with_node(*holder, |node| node.set_exhausted_audit_accounts(accounts.into()));
+    }
+    let error = cluster.refresh_key(holders[0], key_id).unwrap_err();
+    assert!(error.to_string().contains("recent audit events"), "{error}");
+    cluster.refresh_key(holders[4], key_id).unwrap();
+}

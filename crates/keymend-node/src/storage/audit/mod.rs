@@ -346,12 +346,11 @@ impl AuditThread {
         };
         self.health.free_bytes.store(free_bytes, Relaxed);
         self.metrics.audit_remaining_days.set(remaining_days.into());
-        self.update_exhausted_accounts(usable_bytes);
+        self.update_exhausted_accounts(if frees_space { u64::MAX } else { usable_bytes });
     }
 
     fn update_exhausted_accounts(&mut self, usable_bytes: u64) {
-        // With a retention, no client can fill the volume.
-        let (Some(log), None) = (&self.log, self.options.max_file_count) else { return };
+        let Some(log) = &self.log else { return };
         let remaining_bytes = usable_bytes.max(log.count_bytes_until_rotation());
         let log_bytes = self.health.log_bytes.load(Relaxed);
         let accounts =
