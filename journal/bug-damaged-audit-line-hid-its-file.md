@@ -12,3 +12,6 @@ The test also showed that the previous fix took any newest file with a zero firs
 file must now be zeros, and it is renamed. There is no cost.
 
 **Test.** `reading_continues_after_a_page_that_a_power_loss_has_zeroed`.
+
+Another model tester found that two unsynced rotations leave two blank files, and that the node continued one without a start line.
+`power_loss_after_two_unsynced_rotations_leaves_one_chain` and `reading_continues_in_a_file_without_a_start_line` test that.

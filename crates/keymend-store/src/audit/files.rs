@@ -166,11 +166,11 @@ pub fn list_log_files(directory: &Path) -> Result<Vec<AuditFile>, StoreError> {
     Ok(scan_directory(directory)?.0)
 }
 
-/// Also returns the file of an unfinished rotation, which has no content and is no part of the log.
-/// Its predecessor is still plain, unlike that of a file which has lost its content later.
+/// Also returns the files of unfinished rotations, which have no content and are no part of the log.
+/// Their predecessor is still plain, unlike that of a file which has lost its content later.
 pub(super) fn scan_directory(
     directory: &Path,
-) -> Result<(Vec<AuditFile>, Option<AuditFile>), StoreError> {
+) -> Result<(Vec<AuditFile>, Vec<AuditFile>), StoreError> {
     let parse_file_name = |path: PathBuf| {
         let name = path.file_name()?.to_str()?.strip_prefix("audit-")?;
         let digits = name.strip_suffix(".jsonl").or_else(|| name.strip_suffix(".jsonl.zst"))?;
@@ -185,9 +185,10 @@ pub(super) fn scan_directory(
         File::open(&file.plain_path).is_ok_and(has_only_zeros)
             && !file.get_compressed_path().exists()
     };
-    let is_rotating = matches!(&files[..], [.., previous, newest] if !previous.is_compressed() && is_blank(newest));
-    let unfinished_file = files.pop_if(|_| is_rotating);
-    Ok((files, unfinished_file))
+    let newest_index = files.iter().rposition(|file| !is_blank(file));
+    let newest_index = newest_index.filter(|index| !files[*index].is_compressed());
+    let unfinished_files = files.split_off(newest_index.map_or(files.len(), |index| index + 1));
+    Ok((files, unfinished_files))
 }
 
 /// Returns the bytes that an unprivileged process can still write to the volume of `directory`.

@@ -83,9 +83,9 @@ impl AuditLog {
     ) -> Result<Self, StoreError> {
         let directory = directory.as_ref().to_owned();
         let directory_lock = lock_directory(&directory)?;
-        let (mut files, unfinished_file) = scan_directory(&directory)?;
+        let (mut files, unfinished_files) = scan_directory(&directory)?;
         // D1: zeros can be misread lines.
-        unfinished_file.iter().try_for_each(|file| file.set_aside(get_time_ms()))?;
+        unfinished_files.iter().try_for_each(|file| file.set_aside(get_time_ms()))?;
         let current_file = match files.pop() {
             Some(newest_file) => OpenFile::resume(&directory, newest_file)?,
             None => OpenFile::create(&directory, ChainHead::default())?,

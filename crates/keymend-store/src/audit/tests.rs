@@ -484,3 +484,20 @@ fn reading_continues_after_a_page_that_a_power_loss_has_zeroed() {
         assert_eq!(entries, ["{}", "error", "{}", "{1}"]);
     }
 }
+
+#[test]
+fn power_loss_after_two_unsynced_rotations_leaves_one_chain() {
+    let directory = TempDir::new().unwrap();
+    let (_, files) = create_rotated_log(&directory);
+    files[2..].iter().for_each(|file| fs::write(&file.plain_path, "").unwrap());
+    open_log(&directory, u64::MAX).append_events(&["{1}"]).unwrap();
+    assert_eq!(list_entries(&directory), ["{}", "{1}"]);
+}
+
+#[test]
+fn reading_continues_in_a_file_without_a_start_line() {
+    let (directory, path, _) = create_signed_log();
+    fs::write(path, "").unwrap();
+    open_log(&directory, u64::MAX).append_events(&["{1}"]).unwrap();
+    assert_eq!(list_entries(&directory), ["error", "{1}"]);
+}

@@ -230,7 +230,7 @@ impl<S, F: FnMut(&[u8; 32], &[u8], &[u8; 64]) -> Option<S>, G: FnMut(LogEntry<'_
             };
             if let Err(reason) = result {
                 let is_damage = match reason {
-                    BreakReason::MalformedLine => true,
+                    BreakReason::MalformedLine | BreakReason::MissingStart => true,
                     BreakReason::HashMismatch | BreakReason::SequenceMismatch { .. } => {
                         !is_first_line
                     }
