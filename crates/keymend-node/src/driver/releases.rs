@@ -18,7 +18,6 @@ pub(super) struct ReleaseQueue<T> {
     writes: PendingBatches,
     /// While only syncs are overdue, outputs still wait for the write, which survives a kill.
     syncs: PendingBatches,
-    warned_at: Option<Instant>,
 }
 
 /// The release events that await one stage.
@@ -27,6 +26,7 @@ struct PendingBatches {
     finished_count: u64,
     /// For each batch, the number of release events up to its end, and its deadline.
     batches: VecDeque<(u64, Instant)>,
+    warned_at: Option<Instant>,
 }
 
 impl PendingBatches {
@@ -47,7 +47,7 @@ impl PendingBatches {
 impl<T> ReleaseQueue<T> {
     pub fn new() -> Self {
         let (writes, syncs) = Default::default();
-        Self { outputs: VecDeque::new(), writes, syncs, warned_at: None }
+        Self { outputs: VecDeque::new(), writes, syncs }
     }
 
     pub fn push_output(&mut self, recorded_count: u64, output: T) {
@@ -62,9 +62,12 @@ impl<T> ReleaseQueue<T> {
             if now < deadline {
                 return None;
             }
-            if self.warned_at.is_none_or(|time| now >= time + WARNING_INTERVAL) {
-                self.warned_at = Some(now);
-                tracing::warn!(timeout = ?WRITE_TIMEOUT, "signing ahead of a slow audit log");
+            let is_written = self.outputs.front()?.0 <= counts.written;
+            let (stage, batches) =
+                if is_written { ("sync", &mut self.syncs) } else { ("write", &mut self.writes) };
+            if batches.warned_at.is_none_or(|time| now >= time + WARNING_INTERVAL) {
+                batches.warned_at = Some(now);
+                tracing::warn!(timeout = ?WRITE_TIMEOUT, "signing ahead of a slow audit log {stage}");
             }
         }
         self.outputs.pop_front().map(|(_, output)| output)
