@@ -168,6 +168,23 @@ async fn stalled_rotation_delays_no_write() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn stalled_first_sync_delays_no_write() {
+    let workspace = Workspace::new();
+    let (cluster, client) = start_slow_cluster(&workspace, "").await;
+    let keys = [create_key(&workspace, "ed25519")];
+    cluster.kill_all_nodes();
+    workspace.write_file("sync-stalls", "");
+    for node_id in cluster.get_node_ids() {
+        cluster.restart_node(node_id).await.unwrap();
+    }
+    wait_until("the key signs", || {
+        let sign = format!("sign {} --message 01", keys[0].key_id);
+        workspace.build_command(&sign).output().unwrap().status.success()
+    });
+    check_logs_of_signatures(&workspace, &client, &keys, Crash::Kill).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn signature_is_synced_in_three_logs_before_the_client_has_it() {
     let workspace = Workspace::new();
     let (_cluster, client) = start_slow_cluster(&workspace, "").await;

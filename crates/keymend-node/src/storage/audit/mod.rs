@@ -168,7 +168,8 @@ impl AuditWriter {
             needs_sync: false,
             pending_sync: None,
             sync_sender,
-            unsigned_byte_count: 0,
+            // The first checkpoint is due at once.
+            unsigned_byte_count: CHECKPOINT_BYTES,
             last_checkpoint: Instant::now(),
             growth_rate: GrowthRate::default(),
             usage: AccountUsage::new(Instant::now()),
@@ -289,8 +290,7 @@ impl AuditThread {
                 }
             }
             let is_final = is_stopping && self.pending_sync.is_none();
-            let needs_checkpoint =
-                is_final || has_failed || sync_result.is_err() || self.log.is_none();
+            let needs_checkpoint = is_final || has_failed || sync_result.is_err();
             let write_result = self.write_lines(needs_checkpoint);
             // After a failed write, the sync still finishes a rotation, whose retention frees space.
             let result = sync_result.and(write_result).and(self.start_sync());
