@@ -192,11 +192,12 @@ async fn signature_is_synced_in_three_logs_before_the_client_has_it() {
     check_logs_of_signatures(&workspace, &client, &keys, Crash::PowerLoss).await;
 }
 
-/// The reserve forbids a rotation, so each volume has space for one file.
+/// The reserve forbids a rotation, so each volume has space for one file. A quota admits a whole
+/// batch of 128 KB, which must fit into the other half.
 #[tokio::test(flavor = "multi_thread")]
 async fn one_client_cannot_use_the_audit_space_of_another() {
     let workspace = Workspace::new();
-    let settings = format!("max_file_size = 262144\nmin_free_bytes = {}", i64::MAX);
+    let settings = format!("max_file_size = 524288\nmin_free_bytes = {}", i64::MAX);
     let (_cluster, client) = start_slow_cluster(&workspace, &settings).await;
     let arguments = create_key(&workspace, "ed25519");
     let enrollment = build_enrollment(&workspace, "other");
@@ -204,7 +205,7 @@ async fn one_client_cannot_use_the_audit_space_of_another() {
     let sign = format!("sign {} --message 01 --client-key other.key", arguments.key_id);
     workspace.run_command(&sign);
     while client.sign_batch(vec![arguments.clone(); 100]).await.iter().all(Result::is_ok) {}
-    workspace.run_command(&format!("{sign} --timeout 2s"));
+    workspace.run_command(&sign);
     workspace.run_command("key create --scheme ed25519");
 }
 

@@ -29,7 +29,9 @@ use serde::Serialize;
 use self::archive::Archiver;
 use self::backlog::{BacklogCounts, Reservation};
 pub use self::capacity::{AUDIT_WARNING_DAYS, AuditCapacity};
-use self::capacity::{GrowthRate, MAX_REMAINING_DAYS, compute_remaining_days};
+use self::capacity::{
+    GrowthRate, MAX_REMAINING_DAYS, compute_remaining_days, estimate_stored_bytes,
+};
 use self::quota::AccountUsage;
 use self::sync::{SyncRequest, report_durable_releases, start_sync_thread};
 use super::JoinGuard;
@@ -351,7 +353,9 @@ impl AuditThread {
 
     fn update_exhausted_accounts(&mut self, usable_bytes: u64) {
         let Some(log) = &self.log else { return };
-        let remaining_bytes = usable_bytes.max(log.count_bytes_until_rotation());
+        // The open file takes plain lines, but the accounts count compressed ones.
+        let file_bytes = estimate_stored_bytes(0, log.count_bytes_until_rotation() as usize);
+        let remaining_bytes = usable_bytes.max(file_bytes as u64);
         let log_bytes = self.health.log_bytes.load(Relaxed);
         let accounts =
             self.usage.list_exhausted_accounts(log_bytes, remaining_bytes, Instant::now());
