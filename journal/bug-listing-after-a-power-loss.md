@@ -9,6 +9,7 @@ third other holder answers (R6), so no node completed.
 
 **Argument.** A page still needs the scans of 3 holders of every possible key, and a confirmed key is settled on 3. So it can lack a key
 only if a scanning holder has lost it unknowingly. A blank node still scans only after a complete recovery, and so does one that lacks a settled share that
-a responsive peer lists. That leaves 3 holders from backups that predate the key, beside 2 silent ones. Their recoveries were already complete.
+a responsive peer lists. So does one that [lacks a key which its peers have only committed](bug-listing-omitted-a-committed-key.md), which the first version of this argument missed.
+What remains needs 2 silent holders, and either 3 backups that predate the key, or one from the middle of its creation beside 2 holders that missed the settlement.
 
 **Test.** `listing_succeeds_after_a_power_loss_from_which_one_zone_does_not_return`.

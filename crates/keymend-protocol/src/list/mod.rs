@@ -457,6 +457,9 @@ fn scan_keys(
     let start = cursor.after.map_or(Bound::Unbounded, Bound::Excluded);
     let mut keys = Vec::new();
     for (scanned_count, key_id) in (1..).zip(reconciler.list_known_keys(context, start)) {
+        if reconciler.may_have_lost_certificate(context, &key_id) {
+            return None;
+        }
         let key = (context.keys.get_entry(&key_id).and_then(find_settled_record))
             .or_else(|| reconciler.find_lost_record(&key_id).cloned())
             .filter(|key| filter.is_match(&key.record));

@@ -3,6 +3,7 @@
 use std::ops::Bound::{self, Unbounded};
 
 use super::Reconciler;
+use crate::api::KeyState;
 use crate::key::{CertifiedRecord, Stage};
 use crate::{Context, KeyId, Seed};
 
@@ -28,6 +29,18 @@ impl Reconciler {
     pub(crate) fn find_lost_record(&self, key_id: &KeyId) -> Option<&CertifiedRecord> {
         let task = self.tasks.get(key_id).filter(|_| self.is_unrecoverable(key_id))?;
         task.records.values().rfind(|known| known.certificate.get_stage() == Stage::Settled)
+    }
+
+    /// V2: returns whether this node stores nothing of a key that it must once have prepared, and has
+    /// yet to repair. It may then have lost a settle certificate that only silent holders still have.
+    pub(crate) fn may_have_lost_certificate(&self, context: &Context, key_id: &KeyId) -> bool {
+        self.tasks.get(key_id).is_some_and(|task| {
+            let is_holder = |known: &CertifiedRecord| known.record.holders.contains(&context.id);
+            matches!(task.state, KeyState::Pending | KeyState::Blocked(_))
+                && context.keys.get_entry(key_id).is_none()
+                && !self.dropped_creations.contains(key_id)
+                && (task.has_listed_gap() || task.records.values().any(is_holder))
+        })
     }
 
     /// Returns a key with `seed` that this node has found unrecoverable.

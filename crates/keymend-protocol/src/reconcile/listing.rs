@@ -57,6 +57,11 @@ impl Task {
             .filter(|_| is_unanimous && self.round_count == 0 && self.listings.len() >= THRESHOLD)
     }
 
+    /// Returns whether a listing that is not refuted claims that this node lacks a version.
+    pub(super) fn has_listed_gap(&self) -> bool {
+        self.listings.iter().any(|listing| listing.is_ahead && !listing.is_refuted)
+    }
+
     /// Returns whether only refuted listings, of at most 2 peers, claim that this node lacks a version.
     pub(super) fn is_refuted(&self) -> bool {
         let mut claims = self.listings.iter().filter(|listing| listing.is_ahead);

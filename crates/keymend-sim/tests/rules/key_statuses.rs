@@ -96,6 +96,30 @@ fn read_with_three_live_holders_stores_the_certificate_that_two_of_them_lack() {
     }
 }
 
+/// V2: the 2 other running holders have only committed the key, so their scans lack it too.
+#[test]
+fn holder_that_has_lost_a_key_does_not_vouch_that_it_never_settled() {
+    for is_replaced in [false, true] {
+        let (mut cluster, _) = start_with_partly_settled_key(3);
+        [1, 2].into_iter().for_each(|node_id| cluster.crash_node(NodeId(node_id)));
+        let mut backup = cluster.snapshot_disk(NodeId(3));
+        backup.entries.clear();
+        match is_replaced {
+            true => replace_nodes(&mut cluster, &[NodeId(3)]),
+            false => cluster.restore_disk(NodeId(3), &backup),
+        }
+        cluster.clear_frame_hook();
+        for _ in 0..200 {
+            let statuses = read_statuses(&mut cluster, NodeId(4), build_listing());
+            assert_eq!(statuses, Err(ErrorCode::Unavailable), "is_replaced {is_replaced}");
+            cluster.run_for(SECOND / 5);
+        }
+        cluster.restart_node(NodeId(1));
+        cluster.run_for(10 * SECOND);
+        assert_eq!(read_statuses(&mut cluster, NodeId(4), build_listing()), Ok(vec![Enabled]));
+    }
+}
+
 #[test]
 fn lost_key_is_unrecoverable_by_id_name_and_creation_request() {
     let (mut cluster, key_id, _) = start_with_lost_key();
@@ -373,4 +397,31 @@ fn key_is_not_denied_while_a_silent_node_may_have_its_last_share() {
     cluster.run_for(10 * SECOND);
     assert_statuses(&mut cluster, key_id, &[Err(ErrorCode::Unavailable)]);
     assert_eq!(cluster.get_node(holders[0]).get_key_presence(&key_id), KeyPresence::Unknown);
+}
+
+/// T6, D3
+#[test]
+fn replacement_becomes_ready_while_a_key_status_is_omitted() {
+    let scheduled = KeyStatus::PendingDestruction { not_before_ms: 0 };
+    for (valid, omitted) in [
+        (&[][..], KeyStatus::Disabled),
+        (&[], scheduled),
+        (&[scheduled], KeyStatus::Destroyed),
+        (&[scheduled], KeyStatus::Enabled),
+    ] {
+        let (mut cluster, _, key_id, [replaced, ..]) = start_with_key(5);
+        let destroyed_id = cluster.create_key(Scheme::Ed25519).record.key_id;
+        valid.iter().for_each(|status| cluster.set_key_status(key_id, *status));
+        let rotation = cluster.propose_rotation();
+        cluster.set_key_status(key_id, omitted);
+        cluster.run_for(5 * SECOND);
+        cluster.publish_rotation(rotation);
+        // The omission keeps the holders from erasing this key.
+        cluster.schedule_destruction(destroyed_id);
+        cluster.set_key_status(destroyed_id, KeyStatus::Destroyed);
+        replace_nodes(&mut cluster, &[replaced]);
+        cluster.run_for(10 * SECOND);
+        let status = cluster.get_node(replaced).get_status();
+        assert_eq!((status.is_ready, status.omitted_changes.len()), (true, 1), "{omitted:?}");
+    }
 }
