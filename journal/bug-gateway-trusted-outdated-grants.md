@@ -7,6 +7,9 @@
 **Fix.** A client that may read now reads each key before its first use, whatever its other grants are. That depends on no cluster state.
 For a client without `read`, the gateway first merges the states of 3 nodes. It caches a key once a read or a signature has shown its namespace.
 
+A model review found a regression: for 5 s after the client had lost `read`, each first `Sign` was refused. A denied read now causes that merge too
+(`test_gateway_keeps_signing_after_its_client_loses_the_permission_read`).
+
 **Limit.** Without `read`, only a signature shows a key's namespace. A grant that arrives between that merge and the signature therefore
 still causes one, which the gateway discards. Requiring `read` would stop the services that are enrolled with `sign` alone, as documented.
 

@@ -174,9 +174,11 @@ seed 1000, which failed on 3 of the connection errors above. The later run of th
 ## Wrong guesses and corrections of the checker
 
 - I attributed the first `unavailable` errors to a load average above 100. Recording each node's run-queue delay showed
-  that the error after 4 s also occurred on nodes that had CPU time: it was the batch bug. A failure is now excused only if
+  that the error after 4 s also occurred on nodes that had CPU time: it was the batch bug. A failure was then excused only if
   it lasted the coordinator's full 2 s, and too many nodes waited over 1 s for a CPU. Two early failures, both with
-  "found no 3 holders" while every step was several times slower than usual, predate that record and remain unexplained.
+  "found no 3 holders" while every step was several times slower than usual, predate that record. Two later recordings, at a load
+  average near 100 on 32 cores, had 112 and 17 failures of that check in the same 30 s. Those examined had that message, and some had made no attempt within their 2 s.
+  The same binary passed at a lower load. So a lack of CPU is the likely cause. The checker no longer excuses it.
 - The Python clients' own latency had a p99 of 650 ms, with or without faults, because one interpreter also parses the
   inspections. Latency is therefore judged only by the harness.
 - These expectations were stricter than the rules, and were replaced:

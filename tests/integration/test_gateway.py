@@ -251,6 +251,18 @@ def test_cluster_signs_nothing_in_another_namespace_after_the_grants_widen(clust
         assert_refused_before_signing(cluster, kms, key_id, expected)
 
 
+def test_gateway_keeps_signing_after_its_client_loses_the_permission_read(cluster, kms):
+    key_path = cluster.directory / "narrowed.key"
+    public_key = cluster.run_keymend("client", "keygen", key_path)["public_key"]
+    command = ["client", "enroll", "--name=narrowed", f"--public-key={public_key}"]
+    cluster.approve_change(*command, f"--namespace={NAMESPACE}", "--allow=sign", "--allow=read")
+    key_id = create_key(kms)
+    with cluster.start_gateway("--client-key", key_path) as gateway:
+        cluster.approve_change(*command, f"--namespace={NAMESPACE}", "--allow=sign")
+        response = gateway.create_client().sign(KeyId=key_id, Message=b"a", SigningAlgorithm=ECDSA)
+    assert response["KeyId"].endswith(key_id)
+
+
 def test_unusable_keys_are_refused(cluster, kms):
     with cluster.create_client() as client:
         taproot_key = client.create_key(NAMESPACE, "bip340")

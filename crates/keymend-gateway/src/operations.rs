@@ -97,10 +97,7 @@ impl Call<'_> {
     async fn sign_message(&self, request: SignRequest) -> Result<Value> {
         let reference = self.resolve_reference(&request.key_id).await?;
         let (spec, payload) = request.parse_payload()?;
-        if self.guard.needs_read(self.client, self.namespace, &reference.key_id).await? {
-            self.fetch_key(&reference).await?;
-            self.guard.add_key(reference.key_id);
-        }
+        self.check_namespace(&reference).await?;
         let arn = reference.format_arn(self.region);
         let KeyReference { key_id, derivation_path } = reference;
         let arguments = SignArguments { key_id, payload, derivation_path, tweak: Tweak::None };
@@ -135,6 +132,23 @@ impl Call<'_> {
             "Signature": BASE64_STANDARD.encode(signature),
             "SigningAlgorithm": spec.signing_algorithm,
         }))
+    }
+
+    /// Refuses a key of another namespace, unless the nodes would refuse to sign with it.
+    async fn check_namespace(&self, reference: &KeyReference) -> Result<()> {
+        let needs_read = || self.guard.needs_read(self.client, self.namespace, &reference.key_id);
+        if !needs_read().await? {
+            return Ok(());
+        }
+        let result = self.fetch_key(reference).await.map(|_| self.guard.add_key(reference.key_id));
+        // The client can have lost `read` since the last periodic merge.
+        if result.as_ref().is_err_and(|error| error.exception == Exception::AccessDenied)
+            && self.client.sync_cluster_state().await.is_ok()
+            && !needs_read().await?
+        {
+            return Ok(());
+        }
+        result
     }
 
     /// An alias is the name of a key in the gateway's namespace.
