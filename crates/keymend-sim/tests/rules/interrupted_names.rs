@@ -341,6 +341,18 @@ mod known_issues {
     use crate::imports::{import_key, open_and_deal};
 
     #[test]
+    #[should_panic(expected = "known issue: entries of an earlier release do not keep a name")]
+    fn key_of_an_earlier_release_keeps_its_name_after_three_restores() {
+        let mut cluster = Cluster::with_node_count(5);
+        let key_id = confirm_creation_of_earlier_release(&mut cluster);
+        restart_without_key(&mut cluster, &NODES[..3], key_id);
+        assert!(
+            create_name(&mut cluster, NODES[0]).is_err(),
+            "known issue: entries of an earlier release do not keep a name"
+        );
+    }
+
+    #[test]
     #[should_panic(expected = "known issue: a name gets a second key after 5 lost disks")]
     fn name_has_one_key_after_five_lost_disks() {
         let mut cluster = Cluster::with_node_count(5);

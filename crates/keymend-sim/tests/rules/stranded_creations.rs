@@ -378,8 +378,9 @@ fn two_layouts_with_one_number_yield_one_key() {
 }
 
 /// The corrupt holder shows its share once its cell has layout 3, and still lacks the retirement.
-#[test]
-fn layout_that_arrives_without_an_earlier_retirement_yields_no_second_key() {
+///
+/// Returns whether only the retry's key settles. If `is_concurrent`, layout 3 is proposed without the retirement.
+fn has_one_key_after_reordered_changes(is_concurrent: bool) -> bool {
     let mut cluster = start_two_cells(0);
     let placement = cluster.get_cluster_state().get_newest_layout().unwrap().clone();
     let (request, holders) = create_request(&mut cluster);
@@ -394,13 +395,15 @@ fn layout_that_arrives_without_an_earlier_retirement_yields_no_second_key() {
     let old_cell = Vec::from_iter(members.map(|member| member.node_id));
     cluster.partition_nodes(&old_cell);
     let new_holder = cluster.get_holders(key_id)[0];
+    let earlier_state = cluster.get_cluster_state().clone();
     let retirement = cluster.sign_records(cluster.get_cluster_state().propose_retirement());
     cluster.submit_changes(new_holder, &[retirement]);
     cluster.run_for(SECOND);
     let key = cluster.execute_key_request(new_holder, request).unwrap();
 
     let layout = Record::Layout(Layout { number: 3, ..placement.get_layout().clone() });
-    let change = cluster.sign_records(cluster.get_cluster_state().attach_retirements(layout));
+    let state = if is_concurrent { &earlier_state } else { cluster.get_cluster_state() };
+    let change = cluster.sign_records(state.attach_retirements(layout));
     let mut disk = cluster.snapshot_disk(holders[0]);
     disk.entries = hidden_entries;
     disk.changes.push(change);
@@ -409,7 +412,14 @@ fn layout_that_arrives_without_an_earlier_retirement_yields_no_second_key() {
     cluster.run_for(40 * SECOND);
     cluster.heal_partitions();
     cluster.run_for(40 * SECOND);
-    assert_eq!(list_settled_keys(&cluster), BTreeSet::from([key.record.key_id]));
+    let settled_ids = list_settled_keys(&cluster);
+    assert!(settled_ids.contains(&key.record.key_id));
+    settled_ids.len() == 1
+}
+
+#[test]
+fn layout_that_arrives_without_an_earlier_retirement_yields_no_second_key() {
+    assert!(has_one_key_after_reordered_changes(false));
 }
 
 /// V4: each such creation would occupy the dealing window until its timeout.
@@ -426,4 +436,17 @@ fn creation_is_refused_at_once_while_a_former_holder_cannot_vote() {
     assert_eq!(error.code, ErrorCode::Unavailable);
     cluster.retire_old_layouts();
     cluster.execute_key_request(coordinator, request).unwrap();
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: a layout beside a retirement yields a second key")]
+    fn layout_that_is_concurrent_with_a_retirement_yields_no_second_key() {
+        assert!(
+            has_one_key_after_reordered_changes(true),
+            "known issue: a layout beside a retirement yields a second key"
+        );
+    }
 }
