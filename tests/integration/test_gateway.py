@@ -251,6 +251,22 @@ def test_cluster_signs_nothing_in_another_namespace_after_the_grants_widen(clust
         assert_refused_before_signing(cluster, kms, key_id, expected)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue: without the permission read, only a signature shows a key's descriptor",
+)
+def test_known_issues_gateway_without_read_refuses_a_key_before_signing(cluster):
+    with cluster.create_client() as client:
+        key_id = client.create_key(NAMESPACE, "bip340").key_id
+    key_path = cluster.directory / "signer.key"
+    public_key = cluster.run_keymend("client", "keygen", key_path)["public_key"]
+    command = ["client", "enroll", "--name=signer", f"--public-key={public_key}"]
+    cluster.approve_change(*command, f"--namespace={NAMESPACE}", "--allow=sign")
+    with cluster.start_gateway("--client-key", key_path) as gateway:
+        assert_refused_before_signing(cluster, gateway.create_client(), key_id, "InvalidKeyUsage")
+
+
 def test_gateway_keeps_signing_after_its_client_loses_the_permission_read(cluster, kms):
     key_path = cluster.directory / "narrowed.key"
     public_key = cluster.run_keymend("client", "keygen", key_path)["public_key"]

@@ -425,3 +425,21 @@ fn replacement_becomes_ready_while_a_key_status_is_omitted() {
         assert_eq!((status.is_ready, status.omitted_changes.len()), (true, 1), "{omitted:?}");
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    /// No node can tell that its disk is an old backup.
+    #[test]
+    #[should_panic(expected = "known issue: restored holders vouch for the absence of a key")]
+    fn three_restored_holders_omit_no_key_of_two_silent_ones() {
+        let mut cluster = Cluster::with_node_count(5);
+        let backups = [1, 2, 3].map(|id| (NodeId(id), cluster.snapshot_disk(NodeId(id))));
+        cluster.create_key(Scheme::Ed25519);
+        cluster.list_nodes().into_iter().for_each(|node_id| cluster.crash_node(node_id));
+        backups.iter().for_each(|(node_id, backup)| cluster.restore_disk(*node_id, backup));
+        cluster.run_for(10 * SECOND);
+        let statuses = read_statuses(&mut cluster, NodeId(1), build_listing());
+        assert!(statuses.is_err(), "known issue: restored holders vouch for the absence of a key");
+    }
+}
