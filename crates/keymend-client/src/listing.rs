@@ -171,7 +171,9 @@ impl PageRequest<'_> {
                 }
                 Some(Attempt::Sent(sent_at)) => {
                     let is_expected = now - *sent_at < HEDGE_DELAY
-                        && endpoint.check_reachability(CHECK_INTERVAL) < Reachability::Unreachable;
+                        && (endpoint.check_reachability(CHECK_INTERVAL)
+                            < Reachability::Unreachable
+                            || endpoint.has_received_since(*sent_at));
                     expected_zones.extend(is_expected.then_some(zone.as_str()));
                 }
                 Some(Attempt::Refused(_)) => {}

@@ -60,14 +60,24 @@ async fn page_on_a_slow_link_is_not_interrupted() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn slow_pages_are_requested_from_at_most_five_nodes() {
+async fn no_further_page_is_requested_while_five_arrive() {
     let cluster = MockCluster::start().await;
     limit_response_rate(&cluster, 2000, Duration::from_millis(30)).await;
     let client = cluster.create_client();
     assert_eq!(client.connect_all().await, []);
-    assert_eq!(client.list_keys(None, Bytes::new(), 255).await.unwrap().keys.len(), 255);
-    let request_count = cluster.get_log().len();
-    assert!(request_count <= 5, "{request_count} requests");
+    let (view, started_at) = (client.shared.cluster.get_view(), tokio::time::Instant::now());
+    // Until its page starts to arrive, a node can also be replaced as silent.
+    let count_requests = async {
+        wait_until(async || {
+            view.endpoints.values().filter(|node| node.has_received_since(started_at)).count() >= 5
+        })
+        .await;
+        cluster.get_log().len()
+    };
+    let (page, request_count) =
+        tokio::join!(client.list_keys(None, Bytes::new(), 255), count_requests);
+    assert_eq!(page.unwrap().keys.len(), 255);
+    assert_eq!(cluster.get_log().len(), request_count);
 }
 
 fn disable_many_keys(cluster: &MockCluster) {
