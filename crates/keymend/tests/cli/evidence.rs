@@ -108,9 +108,11 @@ async fn query_rejects_forged_events_and_reports_a_modified_log() {
     let cosignature =
         workspace.run_command("cosigner approve batch.json --cosigner-key cosigner.key --yes");
     workspace.run_command(&format!("sign --prepared batch.json --cosignature {cosignature}"));
+    wait_for_checkpoints(&workspace, 1);
+    // The signer of a hedge can add its checkpoint until it is killed.
+    cluster.kill_all_nodes();
     let [row] = wait_for_checkpoints(&workspace, 1).try_into().unwrap();
     assert_eq!((&row["cosigners"], &row["verification"]), (&json!([cosigner]), &json!("verified")));
-    cluster.kill_all_nodes();
     let path = find_log_file(&workspace, &row["logged_by"][0]);
     let text = fs::read_to_string(&path).unwrap();
     let line = text.lines().find(|line| line.contains("\"c0ffee\"")).unwrap();
@@ -148,7 +150,8 @@ async fn query_rejects_forged_events_and_reports_a_modified_log() {
     assert_eq!(rows[0]["verification"], "unknown_client");
     fs::remove_dir_all(&directory).unwrap();
 
-    fs::write(&path, text.replace(line, "")).unwrap();
+    let other_lines = text.split_inclusive('\n').filter(|line| !line.contains("\"c0ffee\""));
+    fs::write(&path, String::from_iter(other_lines)).unwrap();
     workspace.expect_error(4, "audit query --logs .", "sequence number is");
     let rows = run_for_rows(&workspace, 4, "audit query --logs .");
     assert_eq!(rows[0]["logged_by"], json!(row["logged_by"].as_array().unwrap()[1..]));
@@ -161,6 +164,9 @@ async fn query_rejects_a_long_message_in_place_of_its_hash() {
     let key_id = workspace.run_command("key create --scheme ed25519");
     let message = "ab".repeat(129);
     workspace.run_command(&format!("sign {key_id} --message {message}"));
+    wait_for_checkpoints(&workspace, 1);
+    // The signer of a hedge can add its checkpoint until it is killed.
+    cluster.kill_all_nodes();
     let [row] = wait_for_checkpoints(&workspace, 1).try_into().unwrap();
     cluster.kill_all_nodes();
     let text = fs::read_to_string(find_log_file(&workspace, &row["logged_by"][0])).unwrap();
