@@ -58,7 +58,7 @@ int fdatasync(int file) {
 async fn start_slow_cluster(workspace: &Workspace, audit_settings: &str) -> (LocalCluster, Client) {
     // A cluster starts only in an empty directory.
     let build_workspace = Workspace::new();
-    let library = build_workspace.get_path(build_workspace.compile_library(VOLUME_LIBRARY_SOURCE));
+    let library = build_workspace.compile_library(VOLUME_LIBRARY_SOURCE);
     let directory = workspace.get_directory().display().to_string();
     let mut options = ClusterOptions::new(BINARY, &directory, 5);
     options.node_settings = format!("[audit]\n{audit_settings}").parse().unwrap();
@@ -66,7 +66,7 @@ async fn start_slow_cluster(workspace: &Workspace, audit_settings: &str) -> (Loc
     let delay_ms = if audit_settings == ROTATION_SETTINGS { 30 / 4 } else { 30 };
     options.environment = Some(Arc::new(move |node_id| {
         vec![
-            ("LD_PRELOAD".into(), library.display().to_string()),
+            ("LD_PRELOAD".into(), build_workspace.get_path(library).display().to_string()),
             ("DIRECTORY".into(), directory.clone()),
             ("DELAY_MS".into(), (node_id.0 % 2 * delay_ms).to_string()),
         ]

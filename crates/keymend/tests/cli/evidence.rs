@@ -168,7 +168,6 @@ async fn query_rejects_a_long_message_in_place_of_its_hash() {
     // The signer of a hedge can add its checkpoint until it is killed.
     cluster.kill_all_nodes();
     let [row] = wait_for_checkpoints(&workspace, 1).try_into().unwrap();
-    cluster.kill_all_nodes();
     let text = fs::read_to_string(find_log_file(&workspace, &row["logged_by"][0])).unwrap();
     let line = text.lines().find(|line| line.contains("message_sha256")).unwrap();
     let payload = json!({"message": message});
