@@ -15,6 +15,15 @@ A model tester found that the first sync after a start still ran on the writing 
 **Cost.** Up to one `fdatasync` per signature and signer. A crash can leave the new file blank, so readers ignore that case. If the kernel writes the
 new file back before the old one, a power loss leaves a gap, which `audit verify` reports.
 
+Three alternating runs each of `brief.toml` had all 48 nodes on one ext4 disk of a 32-core EPYC. The later commit has other fixes too.
+
+| Commit | p50, ms | p99, ms | Maximum, ms |
+|---|---|---|---|
+| b1e4f9b | 3, 3, 3 | 11, 22, 8 | 24, 36, 22 |
+| 93a35c3 | 7, 8, 6 | 26, 117, 17 | 118, 292, 76 |
+
+`zone-loss.toml` was unchanged, with maxima of 227 to 245 ms. With `hot-key.toml`, the three scenarios took 7.6% more CPU time.
+
 **No fix exists** for a crash while the volumes of all signers are stalled. No node can then store anything, so it must either sign without a record or not
 sign within 300 ms. D3 promises that signing survives such a stall. Waiting was measured [earlier](safety-and-availability.md): with syncs blocked for 15 s, p99 was
 9,264 ms. `audit_faults::known_issues` shows both crashes.
