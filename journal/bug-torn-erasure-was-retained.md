@@ -19,7 +19,9 @@ write, which peers repair.
 `corruption_at_every_offset_loses_only_its_record` failed, so the rule was narrowed.
 
 **Not fixed.** A page that the power loss destroys as a whole has the same bytes as a misread page of current records. So has the rest of a
-record of more than 4 KiB whose first page was erased. Telling them apart needs a durable list of the pages to be written, and so a new
-format. `known_issues::erasure_that_destroys_its_page_leaves_no_damage` shows it.
+record of more than 4 KiB whose first page was erased. With one sync per batch no rule can tell them apart: a batch that
+destroyed its page, and an acknowledged one whose page is misread, follow the same synced writes. Erasing the page can then lose a share.
+A durable list of the free pages would separate the cases, if each batch synced it before its acknowledgement. That was not built: it doubles the syncs of
+every dealing and repair, and an outdated list would let a misread share be erased. `known_issues::erasure_that_destroys_its_page_leaves_no_damage` shows it.
 
 **Tests.** `erasure_of_any_subset_of_sectors_leaves_no_damage` and `damaged_header_after_the_free_end_of_another_page_is_retained`.

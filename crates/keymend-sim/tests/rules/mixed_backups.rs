@@ -292,4 +292,25 @@ mod known_issues {
             "known issue: a listing just after a restore omits a key"
         );
     }
+
+    /// The key moves away and back. Its 5 holders are then restored to the time before the moves.
+    #[test]
+    #[should_panic(expected = "known issue: a former holder keeps a share")]
+    fn restored_former_holder_erases_the_only_share_of_a_higher_version() {
+        let (mut cluster, _, key_id, holders) = start_with_key(7);
+        let mut backups = take_backups(&cluster, &holders);
+        cluster.change_layout(&[], &holders[..1]);
+        cluster.run_for(20 * SECOND);
+        let mut added = cluster.get_holders(key_id).to_vec();
+        added.retain(|holder| !holders.contains(holder));
+        backups.extend(take_backups(&cluster, &added));
+        cluster.change_layout(&holders[..1], &[]);
+        cluster.run_for(20 * SECOND);
+        assert!(cluster.get_holders(key_id) == holders && has_converged(&cluster, key_id));
+        cluster.retire_old_layouts();
+        restore_disks(&mut cluster, &backups);
+        cluster.submit_changes(NodeId(1), &cluster.list_changes());
+        cluster.run_for(120 * SECOND);
+        assert!(has_converged(&cluster, key_id), "known issue: a former holder keeps a share");
+    }
 }
