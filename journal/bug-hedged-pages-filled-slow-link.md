@@ -6,7 +6,8 @@
 too few nodes to show that. Bytes on a connection that a probe had replaced did not count as progress either.
 
 **Fix.** At most 2 nodes are replaced while their pages arrive, preferably from other zones. Replacing none would let one node that
-sends slowly on purpose stop a listing. Progress counts on all open connections to a node.
+sends slowly on purpose stop a listing. Progress counts on all open connections to a node, and no node is replaced while
+a complete page waits for its verification.
 
 **Test.** `no_further_page_is_requested_while_five_arrive`. Its first version allowed 5 requests in all, which was wrong:
 on a starved machine, a node that has not begun its page is rightly replaced as silent.

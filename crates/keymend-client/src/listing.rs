@@ -108,11 +108,17 @@ impl Client {
 impl PageRequest<'_> {
     async fn collect_pages(&mut self, deadline: Instant) -> Result<()> {
         let mut last_error = None;
-        while self.start_attempts()? {
+        loop {
+            let finished = self.responses.try_join_next();
+            if !self.start_attempts(finished.is_some())? {
+                return Ok(());
+            }
             if Instant::now() >= deadline {
                 return Err(self.client.describe_timeout(last_error));
             }
             let (endpoint, response) = tokio::select! {
+                biased;
+                Some(joined) = std::future::ready(finished) => unwrap_output(joined).await,
                 Some(joined) = self.responses.join_next() => unwrap_output(joined).await,
                 () = sleep(CHECK_INTERVAL) => continue,
             };
@@ -140,7 +146,6 @@ impl PageRequest<'_> {
             }
             last_error = Some(error);
         }
-        Ok(())
     }
 
     /// S7: returns whether 3 nodes that could hold a key together have refused with `code`.
@@ -152,8 +157,8 @@ impl PageRequest<'_> {
     }
 
     /// Returns false once 3 nodes that could hold a key together have answered. Until then, it
-    /// keeps enough attempts in flight for that.
-    fn start_attempts(&mut self) -> Result<bool> {
+    /// keeps enough attempts in flight for that, but judges none while a response waits to be merged.
+    fn start_attempts(&mut self, has_unmerged_response: bool) -> Result<bool> {
         let (view, now) = (self.client.shared.cluster.get_view(), Instant::now());
         let cells = &view.state.get_newest_layout().ok_or(Error::MissingLayout)?.get_layout().cells;
         let members = &cells[self.cell_selector % cells.len()].members;
@@ -183,6 +188,9 @@ impl PageRequest<'_> {
         }
         if count_placeable(merged_zones.iter().copied()) >= THRESHOLD {
             return Ok(false);
+        }
+        if has_unmerged_response {
+            return Ok(true);
         }
         expected_zones.extend(merged_zones);
         slow_zones.sort_unstable();
