@@ -8,7 +8,8 @@
 For a client without `read`, the gateway first merges the states of 3 nodes. It caches a key once a read or a signature has shown its namespace.
 
 A model review found a regression: for 5 s after the client had lost `read`, each first `Sign` was refused. A denied read now causes that merge too
-(`test_gateway_keeps_signing_after_its_client_loses_the_permission_read`).
+(`test_gateway_keeps_signing_after_its_client_loses_the_permission_read`). It also found that the merge accepted one answer, or 3 of one zone.
+It now needs 3 nodes that can hold a key together (`one_zone_confirms_no_cluster_state`).
 
 **Limit.** Without `read`, only a signature shows a key's namespace. A grant that arrives between that merge and the signature therefore
 still causes one, which the gateway discards. Requiring `read` would stop the services that are enrolled with `sign` alone, as documented.

@@ -54,6 +54,12 @@ impl Client {
         results.into_iter().map(|result| extract_key(result).and_then(resolve_status)).collect()
     }
 
+    /// Like [`Self::sync_cluster_state`], but fails unless 3 nodes answer, at most 2 of them in a zone.
+    pub async fn confirm_cluster_state(&self) -> Result<Arc<ClusterState>> {
+        self.apply_timeout(async { Ok(self.clone().merge_independent_states().await) }).await?;
+        Ok(self.get_cluster_state())
+    }
+
     /// Returns once it has merged the states of 3 nodes that could hold a key together, with
     /// the changes that a rotation has omitted on them.
     async fn merge_independent_states(self) -> Vec<SignedChange> {

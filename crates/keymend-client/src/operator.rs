@@ -318,7 +318,10 @@ impl Client {
         result.unwrap_or_else(|_| Err(self.describe_timeout(Some(endpoint.describe_silence()))))
     }
 
-    async fn apply_timeout<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
+    pub(crate) async fn apply_timeout<T>(
+        &self,
+        call: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         let result = tokio::time::timeout(self.timeout, call).await;
         result.unwrap_or_else(|_| Err(self.describe_timeout(None)))
     }

@@ -41,7 +41,7 @@ impl NamespaceGuard {
             return Ok(true);
         }
         // The grants can have widened since the last periodic merge.
-        let state = client.sync_cluster_state().await;
+        let state = client.confirm_cluster_state().await;
         let state = state.map_err(|error| KmsError::from_client(error, Exception::KmsInternal))?;
         Ok(requires_read(&state).unwrap_or(true))
     }

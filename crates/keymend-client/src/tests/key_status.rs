@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use keymend_types::NodeId;
 use keymend_types::api::{ErrorCode, Operation, Response};
 use keymend_types::cluster::{KeyStatus, Record};
 use keymend_types::key::{Claim, KeyAttributes, KeyDescriptor, KeyName};
@@ -206,4 +207,15 @@ async fn two_nodes_cannot_hide_an_omitted_restriction_in_the_result_of_a_dealing
     cluster.shared.outdated_states.lock().extend(outdated_states);
     let key = cluster.create_client().refresh_key(arguments.key_id).await.unwrap();
     assert_eq!(key.status, EffectiveStatus::Disabled);
+}
+
+#[tokio::test]
+async fn one_zone_confirms_no_cluster_state() {
+    let mut cluster = MockCluster::start().await;
+    cluster.create_client().confirm_cluster_state().await.unwrap();
+    for node_id in (1..=NODE_COUNT).map(NodeId).filter(|id| get_zone(*id) != get_zone(NodeId(1))) {
+        cluster.stop_node(node_id).await;
+    }
+    let client = cluster.create_client().with_timeout(Duration::from_secs(1));
+    assert!(client.confirm_cluster_state().await.is_err_and(|error| error.is_retryable()));
 }

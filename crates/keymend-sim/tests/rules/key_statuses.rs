@@ -433,7 +433,7 @@ mod known_issues {
     #[test]
     #[should_panic(expected = "known issue: restored holders vouch for the absence of a key")]
     fn three_restored_holders_omit_no_key_of_two_silent_ones() {
-        let mut cluster = Cluster::with_node_count(5);
+        let (mut cluster, ..) = start_with_key(5);
         let backups = [1, 2, 3].map(|id| (NodeId(id), cluster.snapshot_disk(NodeId(id))));
         cluster.create_key(Scheme::Ed25519);
         cluster.list_nodes().into_iter().for_each(|node_id| cluster.crash_node(node_id));
