@@ -139,8 +139,11 @@ impl PeerHealth {
     pub(crate) fn acquire_probe(&mut self, now: Instant) -> bool {
         let is_due = now >= self.next_probe_at;
         if is_due {
-            self.next_probe_at =
-                now + (self.get_silence(now) / 8).clamp(PROBE_INTERVAL, 5 * PROBE_INTERVAL);
+            // S5: a spare holder's silence has to show within the hedge margin of an attempt.
+            let silence = self.get_silence(now);
+            let min_interval =
+                if silence.is_zero() { MIN_HEDGE_MARGIN / 2 } else { PROBE_INTERVAL };
+            self.next_probe_at = now + (silence / 8).clamp(min_interval, 5 * PROBE_INTERVAL);
         }
         is_due
     }

@@ -1,13 +1,15 @@
 //! S5: the latency and the attempts per request under faults, at 500 requests per second.
 
-use std::cell::Cell;
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use keymend_crypto::Scheme;
-use keymend_protocol::NodeId;
 use keymend_protocol::message::Message;
 use keymend_protocol::sign::SignMessage;
+use keymend_protocol::sign::five_holder::FiveHolderMessage;
+use keymend_protocol::{EcdsaMode, NodeId};
 use keymend_sim::{Cluster, ClusterOptions, FrameFaults};
 
 const REQUEST_COUNT: u32 = 600;
@@ -36,17 +38,37 @@ fn bounds_latency_and_attempts() {
     ] {
         let case =
             Case { round_trip_ms, max_jitter_ms, paused_nodes, max_latency_ms, max_hedge_count };
-        for scheme in [Scheme::Ed25519, Scheme::EcdsaSecp256k1] {
-            check_case(&case, scheme);
-        }
+        // The choice of signers before a fault depends on the seed.
+        let (case, seed_count) = (&case, if paused_nodes.is_empty() { 1 } else { 5 });
+        std::thread::scope(|scope| {
+            for seed in 0..seed_count {
+                for scheme in [Scheme::Ed25519, Scheme::EcdsaSecp256k1] {
+                    scope.spawn(move || check_case(case, scheme, EcdsaMode::Baseline, seed));
+                }
+            }
+        });
+        // With five holders, all 12 requests before the first timeout include a paused one.
+        let max_hedge_count = max_hedge_count.max(if paused_nodes.is_empty() { 0 } else { 12 });
+        check_case(
+            &Case { max_hedge_count, ..*case },
+            Scheme::EcdsaSecp256k1,
+            EcdsaMode::default(),
+            0,
+        );
     }
 }
 
 /// Sends requests for one key to nodes 1 to 3.
-fn check_case(case: &Case, scheme: Scheme) {
+fn check_case(case: &Case, scheme: Scheme, ecdsa_mode: EcdsaMode, seed: u64) {
     let link_delay = Duration::from_millis(case.round_trip_ms) / 2;
     let job_time = Duration::from_micros(100);
-    let mut cluster = Cluster::start(ClusterOptions { link_delay, job_time, ..Default::default() });
+    let mut cluster = Cluster::start(ClusterOptions {
+        ecdsa_mode,
+        seed,
+        link_delay,
+        job_time,
+        ..Default::default()
+    });
     let key = cluster.create_key(scheme);
     cluster.wait_until_ready();
     let max_delay = Duration::from_millis(case.max_jitter_ms);
@@ -56,14 +78,18 @@ fn check_case(case: &Case, scheme: Scheme) {
         ..Default::default()
     });
     cluster.run_for(Duration::from_secs(5));
-    let proposal_count = Rc::new(Cell::new(0));
-    let counter = Rc::clone(&proposal_count);
-    cluster.set_frame_hook(move |_, _, frame| {
-        if let Message::Sign(SignMessage::FrostStart(_) | SignMessage::EcdsaStart { .. }) =
-            frame.message
-        {
-            counter.update(|count| count + 1);
-        }
+    let attempts = Rc::new(RefCell::new(BTreeSet::new()));
+    let recorded_attempts = Rc::clone(&attempts);
+    cluster.set_frame_hook(move |sender, _, frame| {
+        let attempt_id = match &frame.message {
+            Message::Sign(SignMessage::FrostStart(start)) => start.proposal.attempt_id,
+            Message::Sign(SignMessage::EcdsaStart { proposal, .. }) => proposal.attempt_id,
+            Message::Sign(SignMessage::FiveHolder(FiveHolderMessage::Start(start))) => {
+                start.proposal.attempt_id
+            }
+            _ => return keymend_sim::Verdict::Deliver,
+        };
+        recorded_attempts.borrow_mut().insert((sender, attempt_id));
         keymend_sim::Verdict::Deliver
     });
     let mut handles = Vec::new();
@@ -80,10 +106,13 @@ fn check_case(case: &Case, scheme: Scheme) {
     };
     // The first requests wait for the nonce pools to grow.
     let latency_ms = handles.into_iter().skip(250).map(wait_for_latency).max().unwrap();
-    let attempt_count = proposal_count.get() / 2;
-    assert!(latency_ms <= case.max_latency_ms, "{scheme}, {case:?}: {latency_ms} ms");
+    let attempt_count = attempts.borrow().len() as u32;
+    assert!(
+        latency_ms <= case.max_latency_ms,
+        "{scheme}, {ecdsa_mode:?}, seed {seed}, {case:?}: {latency_ms} ms"
+    );
     assert!(
         attempt_count <= REQUEST_COUNT + case.max_hedge_count,
-        "{scheme}, {case:?}: {attempt_count} attempts"
+        "{scheme}, {ecdsa_mode:?}, seed {seed}, {case:?}: {attempt_count} attempts"
     );
 }

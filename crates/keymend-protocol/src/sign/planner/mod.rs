@@ -54,6 +54,8 @@ pub(crate) struct Planner {
     common_delay: DelayEstimate,
     /// The pairs of other signers, each in ascending order, whose link may be cut (S5).
     unlinked_pairs: Suspensions<[NodeId; 2], 500, 16_000>,
+    /// The holders whose response to a five-holder attempt came after its hedge had ended, or never.
+    late_holders: Suspensions<NodeId, 20, 1000>,
     lost_keys: LostKeys,
     has_warmed_up: bool,
 }
@@ -80,6 +82,7 @@ impl Default for Planner {
             budget: AttemptBudget::default(),
             common_delay: DelayEstimate::default(),
             unlinked_pairs: Suspensions::default(),
+            late_holders: Suspensions::default(),
             lost_keys: LostKeys::default(),
             has_warmed_up: false,
         }
@@ -208,6 +211,7 @@ impl Planner {
         self.admission_queues.iter_mut().for_each(|admission| admission.window.round_trip = median);
         self.budget.record_time(HEARTBEAT_INTERVAL);
         self.unlinked_pairs.remove_expired_entries(context.get_now());
+        self.late_holders.remove_expired_entries(context.get_now());
         self.lost_keys.remove_expired_entries(context.get_now());
         for peer_id in peer_ids.into_iter().chain([context.id]) {
             self.maintain_peer(context, peer_id);

@@ -20,6 +20,7 @@ const REFUSAL_PENALTY: Duration = Duration::from_millis(50);
 const MAX_LISTED_VERSIONS: usize = 16;
 /// How long the signers of a failure that identified nobody rank behind the others.
 const FAILURE_SUSPICION: Duration = Duration::from_secs(10);
+const MAX_SUSPENSION_EXTENSION: Duration = Duration::from_secs(1);
 
 impl Attempt {
     pub(super) fn has_all_holders(&self) -> bool {
@@ -165,6 +166,7 @@ impl Planner {
             health.clear_suspicion();
             if winner.has_all_holders() {
                 health.set_reliable(now, true);
+                self.late_holders.record_success(peer);
             }
         }
         // A holder that answers probes but withholds its part must not cost every request a hedge.
@@ -179,9 +181,12 @@ impl Planner {
             }
             if let Phase::Proposed(_) = overtaken.phase {
                 let awaited = self.schemes.list_awaited(context, overtaken.method, overtaken.id);
-                awaited
-                    .into_iter()
-                    .for_each(|peer| context.get_health(peer).set_reliable(now, false));
+                for peer in awaited {
+                    // Each trial of a distant holder stalls the requests of several round trips.
+                    let extension = 25 * context.get_health(peer).get_round_trip();
+                    self.late_holders
+                        .record_failure(now + extension.min(MAX_SUSPENSION_EXTENSION), peer);
+                }
             } else {
                 // Any holder can stall another in a later round, so none of them is blamed.
                 self.schemes.record_five_holder_stall(context, overtaken.record.holders);

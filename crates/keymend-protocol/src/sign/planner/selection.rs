@@ -20,6 +20,9 @@ const LATENCY_JITTER_US: u64 = 2000;
 const SETUP_LATENCY: Duration = Duration::from_millis(100);
 /// One failure within the request outweighs any penalty from earlier requests.
 const FAILURE_PENALTY: u32 = 20;
+/// In a retry, a holder whose answer is overdue ranks behind one that only shared an attempt and
+/// a zone with a suspect.
+const OVERDUE_PENALTY: u32 = FAILURE_PENALTY * 7 / 2;
 /// A holder that is recovering or has a fault ranks behind any that has only earlier penalties.
 const UNREADY_PENALTY: u32 = 5;
 /// A pair that has recently failed to exchange messages ranks behind two suspected holders.
@@ -102,7 +105,7 @@ impl Planner {
             let methods = self.schemes.list_methods(now, version, coordination.id);
             let method = *methods.last().expect("every scheme has a method for 3 signers");
             let (candidates, silent_count) =
-                self.list_candidates(context, version, method, coordination);
+                self.list_candidates(context, version, method, coordination, is_untried_required);
             if silent_count > 0
                 && candidates.len() + silent_count >= THRESHOLD - 1
                 && matches!(fallback, Selection::Impossible)
@@ -178,7 +181,8 @@ impl Planner {
         context: &mut Context,
         version: &HeldVersion,
         method: Method,
-        SigningCoordination { history, admitted_at, .. }: &SigningCoordination,
+        SigningCoordination { history, admitted_at, attempt_count, .. }: &SigningCoordination,
+        is_untried_required: bool,
     ) -> (Vec<Candidate>, usize) {
         let (now, scheme) = (context.get_now(), version.record.descriptor.scheme);
         let (mut candidates, mut silent_count) = (Vec::with_capacity(HOLDER_COUNT - 1), 0);
@@ -215,11 +219,20 @@ impl Planner {
                 Protocol::Ecdsa => 2 * round_trip + SETUP_LATENCY,
             };
             let failure_score = holder.map_or(0, |holder| holder.failure_score);
+            let is_overdue = *attempt_count > 0 && health.is_falling_silent(now, grace_period);
+            // A further concurrent attempt with a holder that has stalled one would waste a token.
+            if is_untried_required && is_overdue && failure_score > 0 {
+                continue;
+            }
             candidates.push(Candidate {
                 node_id,
                 is_ready,
-                is_reliable: failure_score == 0 && !has_fault && health.is_reliable(now),
+                is_reliable: failure_score == 0
+                    && !has_fault
+                    && health.is_reliable(now)
+                    && !self.late_holders.is_suspended(now, &node_id),
                 penalty: failure_score * FAILURE_PENALTY
+                    + OVERDUE_PENALTY * u32::from(is_overdue)
                     + health.get_penalty(now)
                     + UNREADY_PENALTY * u32::from(has_fault || !health.is_recovered),
                 round_trip,

@@ -221,6 +221,19 @@ fn single_fault_moves_only_a_few_requests_to_the_fallback() {
 }
 
 #[test]
+fn single_late_point_moves_only_a_few_requests_to_the_fallback() {
+    let mut fixture = create_fixture();
+    let (coordinator, mut is_first) = (fixture.coordinator, true);
+    fixture.intercept_five_holder_messages(move |_, recipient, message| {
+        let is_point = matches!(message, FiveHolderMessage::Point { .. });
+        !is_point || recipient != coordinator || !std::mem::take(&mut is_first)
+    });
+    fixture.sign_at_intervals(200);
+    let fallback_count = fixture.count_attempts();
+    assert!((1..=12).contains(&fallback_count), "{fallback_count} of 200");
+}
+
+#[test]
 fn requests_meet_the_deadline_when_two_holders_lose_their_link() {
     for delay in [build_options().link_delay, WIDE_AREA_DELAY] {
         let mut fixture = create_fixture_with_zone_delay(delay);
