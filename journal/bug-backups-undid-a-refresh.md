@@ -11,6 +11,9 @@ has admitted in a dealing. It supersedes any other.
 **Argument.** A settle certificate needs that holder's signature. It dropped or refused every version that was dealt before its refresh, so it can have one only by repair or salvage, which sets the flag in the
 same write. The supersession is dealt from the committed version, is admitted like any other, and erases it. The rule withholds a signature and erases nothing, so V1 and R6 are unaffected.
 
+**A second reader refuted that** on real nodes. A restored holder has the rival first, and repairs the refresh below it; 5 such restores in turn undid refreshes without a corrupt node. The first fix also missed
+a holder that had only committed the refresh. The flag is now set in either order, and for a resharing in any stage (`recovery_notes_a_rival_above_a_resharing_in_either_order`).
+
 **Wrong guess.** We had argued that no rule can help, because 3 restored disks have the key. They do, but their nodes are honest and erase those shares after the new dealing.
 
 **Cost.** One more dealing if a holder misses a later refresh or move of a key and repairs it before it settles.

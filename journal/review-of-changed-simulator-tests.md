@@ -21,3 +21,8 @@ A replaced process that keeps running still uses the fault budget, while its rep
 | A late restart that drops prepared creations, and retries | `drop_prepared_creations` |
 | Backups of different ages | Within P7's budget in every seed with restores. On all nodes, across refreshes, moves and retirements, in `key_with_three_shares_converges_from_backups_of_random_ages` |
 | A former holder that misses a move | Layout changes with stops, partitions and restores. Paused moves have only directed tests |
+
+## Seed 1,000,002,035,830
+
+A cancellation reached no node before 4 holders had erased the key. A later request got `key_unrecoverable`, which was true, and the checker called it false. It now accepts that code only for a key that
+a destruction has validly erased, and of which the disks have no 3 shares.

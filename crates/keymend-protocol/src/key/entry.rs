@@ -25,7 +25,7 @@ pub struct KeyEntry {
     pub successor: Option<CertifiedRecord>,
     /// V3: whether this node may have signed the settle claim of a creation that is unsettled here.
     pub has_confirmed_creation: bool,
-    /// V7: whether an unsettled version was repaired above a settled resharing, and so may predate it.
+    /// V7: whether a repair has left an unsettled version above a resharing, which it may predate.
     pub has_repaired_rival: bool,
     /// V3: a creation that no longer reserves its seed. Only the store's copy of an entry has it.
     pub released: Option<Arc<HeldVersion>>,
@@ -143,9 +143,14 @@ impl KeyEntry {
     }
 
     fn note_rival(&mut self, version: &HeldVersion) {
-        self.has_repaired_rival |= version.get_stage() != Stage::Settled
+        let mut ids = self.versions.iter().map(|held| held.id).chain(self.get_floor());
+        let is_rival = version.get_stage() != Stage::Settled
             && self.find_version(&version.id.digest).is_none()
-            && self.get_floor().is_some_and(|floor| floor.number > 1 && floor < version.id);
+            && ids.any(|id| id.number > 1 && id < version.id);
+        // A restored disk can have the rival before it has the resharing.
+        let has_rival =
+            version.id.number > 1 && self.versions.last().is_some_and(|held| held.id > version.id);
+        self.has_repaired_rival |= is_rival || has_rival;
     }
 
     /// T8: adds the verified `versions` of an earlier disk of this node, except the obsolete ones.
@@ -377,6 +382,24 @@ mod tests {
             let mut entry = create_entry(&held);
             entry.merge_salvaged_versions(create_entry(&[(2, Settled), (4, Prepared)]).versions);
             assert_eq!(Vec::from_iter(entry.versions.iter().map(|held| held.id.number)), expected);
+        }
+    }
+
+    /// V7
+    #[test]
+    fn recovery_notes_a_rival_above_a_resharing_in_either_order() {
+        for (held, (number, stage), expected) in [
+            (vec![(1, Settled)], (5, Committed), false),
+            (vec![(2, Settled)], (5, Committed), true),
+            (vec![(2, Settled)], (5, Settled), false),
+            (vec![(2, Settled), (5, Prepared)], (5, Committed), false),
+            (vec![(1, Settled), (2, Committed)], (5, Committed), true),
+            (vec![(1, Settled), (5, Prepared)], (2, Settled), true),
+            (vec![(1, Settled), (2, Prepared), (5, Prepared)], (2, Settled), true),
+        ] {
+            let mut entry = create_entry(&held);
+            entry.insert_recovered_version(create_version(number, stage));
+            assert_eq!(entry.has_repaired_rival, expected, "{held:?} {number} {stage:?}");
         }
     }
 

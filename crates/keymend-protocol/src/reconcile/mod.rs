@@ -40,7 +40,7 @@ pub(crate) use release::Release;
 pub use view::KeyView;
 
 use crate::api::KeyState;
-use crate::cluster::{LayoutId, SignedChange};
+use crate::cluster::{LayoutId, Record, SignedChange};
 use crate::key::{CertifiedRecord, Stage, VersionId};
 use crate::repair::Repairs;
 use crate::{Context, IncarnationDigest, Instant, KeyId, NodeId, Priority};
@@ -146,7 +146,11 @@ impl Reconciler {
     pub(crate) fn reopen_recovery(&mut self, context: &Context) {
         self.has_recovered = false;
         // R8: a layout from after the start has no key that the backup lacks.
-        self.has_completed &= count_earlier_changes(context) == self.earlier_change_count;
+        if count_earlier_changes(context) != self.earlier_change_count {
+            self.has_completed = false;
+            // The peers' claims are as outdated, until their next summaries.
+            self.inventories.values_mut().for_each(|inventory| inventory.has_completed = false);
+        }
     }
 
     /// Notes that the node started with stored keys.
@@ -322,12 +326,16 @@ impl Reconciler {
     }
 }
 
-/// Counts the changes in the cluster state that were submitted before this process started.
+/// Counts the changes in the cluster state that were submitted before this process started, and
+/// the adoptions, whose records can be as old.
 fn count_earlier_changes(context: &Context) -> usize {
     let uptime = context.get_now() - context.started_at;
     let started_at_ms = context.time.unix_ms.saturating_sub(uptime.as_millis() as u64);
     let is_earlier = |change: &&SignedChange| {
         change.submission.is_none_or(|submission| submission.submitted_at_ms < started_at_ms)
+            || change.parse_body().is_ok_and(|body| {
+                body.get_records().iter().any(|record| matches!(record, Record::Adopt(_)))
+            })
     };
     context.cluster.get_changes().values().filter(is_earlier).count()
 }

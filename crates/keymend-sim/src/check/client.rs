@@ -222,6 +222,9 @@ impl Checker {
                     || (error.code == ErrorCode::KeyDisabled
                         && (self.mistakes.list_disabled_keys(cluster, reply.latency))
                             .any(|key_id| key_id.get_seed() == key_seed))
+                    || (error.code == ErrorCode::KeyUnrecoverable
+                        && is_destroyed
+                        && self.has_lost_quorum(cluster, &operation))
                     || (error.code == ErrorCode::KeyNotFound && !is_confirmed),
                 "S7",
                 "a valid request got the final error {:?}: {error}",
@@ -229,6 +232,17 @@ impl Checker {
             ),
         }
         Ok(())
+    }
+
+    /// Returns whether the honest disks have no 3 shares of any version of the key of `operation`.
+    fn has_lost_quorum(&self, cluster: &Cluster, operation: &Operation) -> bool {
+        operation.get_key_id().filter(|key_id| self.keys.contains_key(key_id)).is_some_and(
+            |key_id| {
+                self.list_copies(cluster, *key_id)
+                    .iter()
+                    .all(|copies| copies.shares.len() < THRESHOLD)
+            },
+        )
     }
 
     /// V2, S7: a read or a listing shows only a key that 3 nodes have settled, and none as lost while P7 protects it.

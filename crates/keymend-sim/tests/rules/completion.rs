@@ -256,3 +256,28 @@ fn comparison_beside_added_nodes_that_never_started_does_not_block_the_retiremen
         assert_eq!(get_key_state(&cluster, holder, key_id), KeyState::Recovered);
     }
 }
+
+/// An adopted layout can have keys from before the start, and only its 3 silent nodes could show them.
+#[test]
+fn completion_before_the_adoption_of_a_layout_does_not_count() {
+    let mut cluster = Cluster::with_node_count(7);
+    let added = [(); 3].map(|()| cluster.add_node());
+    let rotation = cluster.propose_rotation();
+    cluster.change_layout(&added, &[]);
+    cluster.run_for(SECOND);
+    added.into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    cluster.publish_rotation(rotation);
+    let (_, layout) = cluster.get_cluster_state().list_omitted_changes().next().unwrap();
+    let adoption = layout.propose_adoption().unwrap();
+    cluster.lift_omitted_changes();
+    cluster.run_for(SECOND);
+    [1, 2].into_iter().for_each(|id| cluster.restart_node(NodeId(id)));
+    cluster.run_for(10 * SECOND);
+    assert!(get_recovery(&cluster, NodeId(1)).is_complete);
+    cluster.publish_records(adoption);
+    cluster.run_for(10 * SECOND);
+    assert!(!get_recovery(&cluster, NodeId(1)).is_complete);
+    added.into_iter().for_each(|node_id| cluster.restart_node(node_id));
+    cluster
+        .wait_until("node 1 is complete", |cluster| get_recovery(cluster, NodeId(1)).is_complete);
+}

@@ -145,25 +145,34 @@ fn create_key_beside_hidden_creation(
 /// The moves are paused at first, so that the original holders do not know the confirmed key.
 #[test]
 fn later_layout_with_the_original_holders_yields_no_second_key() {
-    let (mut cluster, request, layout, holders) =
-        create_key_beside_hidden_creation(Cluster::retire_old_layouts);
-    let expected = list_settled_keys(&cluster);
-    set_move_rate(&mut cluster, 1, 0);
-    cluster.publish_records(vec![Record::Layout(Layout { number: 3, ..layout })]);
-    cluster.run_for(40 * SECOND);
-    for holder in holders {
-        cluster.execute_key_request(holder, request.clone()).unwrap_err();
+    for retire_layouts in [retire_without_target, Cluster::retire_old_layouts] {
+        let (mut cluster, request, layout, holders) =
+            create_key_beside_hidden_creation(retire_layouts);
+        let expected = list_settled_keys(&cluster);
+        set_move_rate(&mut cluster, 1, 0);
+        cluster.publish_records(vec![Record::Layout(Layout { number: 3, ..layout })]);
+        cluster.run_for(40 * SECOND);
+        for holder in holders {
+            cluster.execute_key_request(holder, request.clone()).unwrap_err();
+        }
+        set_move_rate(&mut cluster, 2, 50);
+        cluster.run_for(10 * SECOND);
+        for holder in holders {
+            let key = cluster.execute_key_request(holder, request.clone()).unwrap();
+            assert_eq!(BTreeSet::from([key.record.key_id]), expected);
+        }
+        swap_cells(&mut cluster);
+        cluster.run_for(40 * SECOND);
+        assert_eq!(list_settled_keys(&cluster), expected);
+        assert_nothing_awaits_move(&cluster);
     }
-    set_move_rate(&mut cluster, 2, 50);
-    cluster.run_for(10 * SECOND);
-    for holder in holders {
-        let key = cluster.execute_key_request(holder, request.clone()).unwrap();
-        assert_eq!(BTreeSet::from([key.record.key_id]), expected);
-    }
-    swap_cells(&mut cluster);
-    cluster.run_for(40 * SECOND);
-    assert_eq!(list_settled_keys(&cluster), expected);
-    assert_nothing_awaits_move(&cluster);
+}
+
+/// Retires the old layouts as release 0.2.0-alpha.2 did.
+fn retire_without_target(cluster: &mut Cluster) {
+    let mut records = cluster.get_cluster_state().propose_retirement();
+    records.retain(|record| matches!(record, Record::RetireLayout(_)));
+    cluster.publish_records(records);
 }
 
 /// P7: no holder counted the creation against this retirement, so it could be a confirmed key.
@@ -185,11 +194,8 @@ fn creation_settles_if_its_holders_returned_before_the_retirement() {
 /// A retirement of release 0.2.0-alpha.2 does not show which layout 2 its operators knew.
 #[test]
 fn holder_of_two_keys_with_one_seed_returns_neither() {
-    let (mut cluster, request, layout, holders) = create_key_beside_hidden_creation(|cluster| {
-        let mut records = cluster.get_cluster_state().propose_retirement();
-        records.retain(|record| matches!(record, Record::RetireLayout(_)));
-        cluster.publish_records(records);
-    });
+    let (mut cluster, request, layout, holders) =
+        create_key_beside_hidden_creation(retire_without_target);
     for number in [2, 3] {
         cluster.publish_records(vec![Record::Layout(Layout { number, ..layout.clone() })]);
     }
