@@ -12,7 +12,8 @@ archiving lifts it. The events of creations and refreshes name no client, and sh
 | A fixed rate per client | No default suits both one large client and many small ones |
 | A client's total since the start | A short flood would stop the client that has logged most over months |
 
-**Wrong guesses,** found by a model tester. Every dealer checked the shared quota, so one small volume stopped most creations; only the coordinator does now. The
+**Wrong guesses,** found by a model tester. Every dealer checked the shared quota, but announced nothing, so one small volume stopped most creations. Checking it only at
+the coordinator let a client fill 4 volumes through a fifth node. Now every holder checks it, and its status tells clients to avoid it. The
 quota also applied while archiving worked, and on a very small volume prevented the rotation that would have freed space.
 
 **Cost.** A client is slowed from one day before its own events would fill the volume, 6 days after the alert. A flood still takes 63% of the remaining

@@ -18,6 +18,8 @@ use crate::{Config, NodeError};
 
 /// Bounds the memory of one write.
 const BATCH_LENGTH: usize = 4096;
+/// Peers ignore a node that shows more than 64 versions of a key, and dealings add some.
+const MAX_SALVAGED_VERSION_COUNT: usize = 32;
 
 /// The result of [`salvage_shares`].
 #[derive(Debug, Default, Serialize)]
@@ -38,7 +40,7 @@ pub struct SalvageReport {
     pub invalid_keys: BTreeMap<KeyId, String>,
     /// The imported keys whose settled share the source would have erased.
     pub skipped_keys: BTreeSet<KeyId>,
-    /// The keys of which a version of the source was left out, because the node has a newer one.
+    /// The keys of which a version of the source was left out, because the node has a newer one or too many.
     pub conflicting_keys: BTreeSet<KeyId>,
 }
 
@@ -108,6 +110,9 @@ pub fn salvage_shares(
             && (entry.get_floor() != source_floor || lacks_share(&merged, sources.iter().flatten()))
         {
             (merged, has_changed) = merge_sources(KeyEntry::default());
+        }
+        if merged.versions.len() > MAX_SALVAGED_VERSION_COUNT {
+            (merged, has_changed) = (entry.clone(), false);
         }
         report
             .conflicting_keys

@@ -222,18 +222,21 @@ impl Context {
                 format!("node_id {} cannot write its audit log", self.id),
             ));
         }
-        // A dealing needs all 5 holders, so only its coordinator checks that quota.
-        if !matches!(
-            permission,
-            Permission::Read | Permission::Inspect | Permission::Create | Permission::Refresh
-        ) {
-            self.check_audit_quota(AuditAccount::Client(request.authorization.client))?;
-        }
+        self.check_audit_quota(request.authorization.client, permission)?;
         Ok(check)
     }
 
     /// S6
-    pub(crate) fn check_audit_quota(&self, account: AuditAccount) -> Result<(), RequestError> {
+    fn check_audit_quota(
+        &self,
+        client: PublicKey,
+        permission: Permission,
+    ) -> Result<(), RequestError> {
+        let account = match permission {
+            Permission::Read | Permission::Inspect => return Ok(()),
+            Permission::Create | Permission::Refresh => AuditAccount::Dealings,
+            _ => AuditAccount::Client(client),
+        };
         if self.exhausted_audit_accounts.contains(&account) {
             let message = format!(
                 "the recent audit events of {account} take more space than node_id {} has left; archive its log or enlarge the volume",

@@ -64,6 +64,10 @@ impl NodeView<'_> {
             state: self.context.state,
             is_ready: self.health.is_ready(self.context, self.reconciler, self.signing),
             is_stopping: self.health.is_stopping,
+            is_dealing_quota_exhausted: self
+                .context
+                .exhausted_audit_accounts
+                .contains(&crate::AuditAccount::Dealings),
             faults: self.health.list_faults(self.context),
             clock_offset_ms: self.context.clock_offset_ms,
             startup: link::get_startup_status(self.context),

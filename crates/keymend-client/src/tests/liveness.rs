@@ -80,6 +80,18 @@ async fn no_further_page_is_requested_while_five_arrive() {
     assert_eq!(cluster.get_log().len(), request_count);
 }
 
+/// No node counts as unreachable within 400 ms.
+#[tokio::test]
+async fn page_is_first_requested_from_three_nodes() {
+    let cluster = MockCluster::start().await;
+    cluster.set_script(|_, _, _| Reply::Stall);
+    let client = cluster.create_client();
+    assert_eq!(client.connect_all().await, []);
+    let client = client.with_timeout(Duration::from_millis(350));
+    client.list_keys(None, Bytes::new(), 1).await.unwrap_err();
+    assert!(cluster.get_log().len() <= 3);
+}
+
 fn disable_many_keys(cluster: &MockCluster) {
     let state = cluster.get_state();
     let build_record = |index: u16| {

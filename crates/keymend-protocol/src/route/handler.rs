@@ -129,12 +129,7 @@ impl Routes {
             Service::KeyDetails(key) => (Priority::Signing, Some(key.record.descriptor.namespace)),
             Service::Inspection | Service::Report { .. } => (Priority::Signing, None),
         };
-        let quota = match service {
-            Service::Dealing(_) => context.check_audit_quota(crate::AuditAccount::Dealings),
-            _ => Ok(()),
-        };
-        let authorization = context.authorize_request(&request, namespace);
-        let check = match authorization.and_then(|check| quota.map(|()| check)) {
+        let check = match context.authorize_request(&request, namespace) {
             Ok(_) if self.unverified_count >= context.limits.unverified_requests => {
                 let message =
                     format!("node_id {} has {} requests queued", context.id, self.unverified_count);

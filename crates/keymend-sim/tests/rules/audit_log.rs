@@ -164,7 +164,7 @@ fn omitted_change_from_a_peer_is_logged_once() {
 
 /// S6
 #[test]
-fn exhausted_quota_stops_only_the_dealings_that_its_node_coordinates() {
+fn holder_with_an_exhausted_quota_joins_no_dealing_and_says_so() {
     let (mut cluster, _, key_id, holders) = start_with_key(5);
     let accounts = [keymend_protocol::AuditAccount::Dealings];
     for holder in &holders[..4] {
@@ -172,5 +172,7 @@ fn exhausted_quota_stops_only_the_dealings_that_its_node_coordinates() {
     }
     let error = cluster.refresh_key(holders[0], key_id).unwrap_err();
     assert!(error.to_string().contains("recent audit events"), "{error}");
-    cluster.refresh_key(holders[4], key_id).unwrap();
+    cluster.refresh_key(holders[4], key_id).unwrap_err();
+    let can_deal = holders.map(|holder| cluster.get_node(holder).get_status().can_deal());
+    assert_eq!(can_deal, [false, false, false, false, true]);
 }

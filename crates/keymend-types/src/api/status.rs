@@ -42,6 +42,9 @@ pub struct NodeStatus {
     /// Whether the node has received a stop signal. It still serves, but counts as no key's holder.
     #[serde(default)]
     pub is_stopping: bool,
+    /// Whether the node refuses creations and refreshes, because they have used their audit quota.
+    #[serde(default)]
+    pub is_dealing_quota_exhausted: bool,
     /// What the node has found wrong with itself (D3). It recovers from each fault by itself.
     #[serde(default)]
     pub faults: BTreeSet<NodeFault>,
@@ -105,7 +108,9 @@ impl NodeStatus {
             *fault == NodeFault::WrongClock
                 && u128::from(self.clock_offset_ms.unsigned_abs()) <= MAX_CLOCK_SKEW.as_millis()
         };
-        self.state == NodeState::Serving && self.faults.iter().all(is_tolerated)
+        self.state == NodeState::Serving
+            && !self.is_dealing_quota_exhausted
+            && self.faults.iter().all(is_tolerated)
     }
 
     /// Returns whether the node says of itself that it can go on signing with the shares that it has.

@@ -386,6 +386,7 @@ mod tests {
             state: NodeState::Serving,
             is_ready: true,
             is_stopping: false,
+            is_dealing_quota_exhausted: false,
             faults: Default::default(),
             clock_offset_ms: 0,
             startup: None,

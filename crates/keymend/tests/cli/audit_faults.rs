@@ -205,7 +205,7 @@ async fn one_client_cannot_use_the_audit_space_of_another() {
     let sign = format!("sign {} --message 01 --client-key other.key", arguments.key_id);
     workspace.run_command(&sign);
     while client.sign_batch(vec![arguments.clone(); 100]).await.iter().all(Result::is_ok) {}
-    workspace.run_command(&sign);
+    workspace.run_command(&format!("{sign} --timeout 2s"));
     workspace.run_command("key create --scheme ed25519");
 }
 

@@ -54,10 +54,52 @@ async fn share_that_a_salvage_replaced_can_be_salvaged_again() {
 async fn replacement_takes_every_version_in_a_directory() {
     let workspace = Workspace::new();
     let (cluster, key_id) = salvage_newer_version(&workspace, true).await;
-    for option in [&format!("--replace {key_id}"), ""].repeat(2) {
-        workspace.run_command(&format!("{SALVAGE} node-1/data {option}"));
-        assert_eq!(list_version_numbers(&workspace, &cluster, key_id), [1, 2]);
+    fs::create_dir(workspace.get_path("copy")).unwrap();
+    for entry in fs::read_dir(workspace.get_path("node-1/data")).unwrap().map(Result::unwrap) {
+        if entry.path().is_file() {
+            fs::copy(entry.path(), workspace.get_path("copy").join(entry.file_name())).unwrap();
+        }
     }
+    for source in ["node-1/data", "copy"] {
+        fs::copy(workspace.get_path("copy/shares"), workspace.get_path("node-1/data/shares"))
+            .unwrap();
+        for option in [&format!("--replace {key_id}"), ""].repeat(2) {
+            workspace.run_command(&format!("{SALVAGE} {source} {option}"));
+            assert_eq!(list_version_numbers(&workspace, &cluster, key_id), [1, 2]);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn salvage_names_a_key_with_more_versions_than_peers_accept() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    for index in 0..33 {
+        wait_until("the version has settled", || {
+            workspace.run_json("node status 1").to_string().contains(r#""unsettled":0"#)
+        });
+        cluster.kill_node(NodeId(1)).await.unwrap();
+        fs::copy(
+            workspace.get_path("node-1/data/shares"),
+            workspace.get_path(&format!("backup-{index}")),
+        )
+        .unwrap();
+        cluster.restart_node(NodeId(1)).await.unwrap();
+        cluster.wait_until_ready(&[NodeId(1)], crate::support::TIMEOUT).await.unwrap();
+        workspace.run_command(&format!("key refresh {key_id}"));
+    }
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    workspace.wait_for_unlock(1);
+    fs::copy(workspace.get_path("backup-0"), workspace.get_path("node-1/data/shares")).unwrap();
+    let reports = Vec::from_iter(
+        (1..33).map(|index| workspace.run_json(&format!("{SALVAGE} backup-{index}"))),
+    );
+    assert_eq!(
+        list_version_numbers(&workspace, &cluster, key_id.parse().unwrap()),
+        Vec::from_iter(1..=32)
+    );
+    assert_eq!(reports[31]["conflicting_keys"][0], key_id);
 }
 
 #[tokio::test(flavor = "multi_thread")]

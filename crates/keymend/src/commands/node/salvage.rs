@@ -47,7 +47,7 @@ impl Arguments {
         }
         if !report.conflicting_keys.is_empty() {
             context.output.print_note(format_args!(
-                "warning: this node has a newer version than the source of these keys, so their shares \
+                "warning: this node has a newer version than the source, or too many versions, of these keys, so their shares \
                  were left out: {}; if one stays unrecoverable, salvage this source with --replace KEY_ID, \
                  and then the newer ones without it",
                 crate::output::format_list(&report.conflicting_keys)
