@@ -10,15 +10,14 @@
 
 **Argument.** An omitted change grants nothing. The danger is that retired keys forge one, to stop the cluster after every rotation.
 
-- A restriction of signing that carries the approval of a *current* operator needs one node. That operator can freeze the whole cluster alone, so the adversary
+- A restriction of signing that a *current* operator submitted needs one node. That operator can freeze the whole cluster alone, so the adversary
   gains nothing beyond delivering a restriction that the operator approved. The old quorum's signatures are still verified, and the limit on freezes applies.
-  Every rotation that retires less than a quorum leaves such an approver on every revocation.
-- A restriction by a wholly retired quorum needs 3 nodes of any zones. This is a trade: a corrupt zone with a retired *quorum* can now restrict signing, with an
-  alarm, until the operators lift that. We rank a revocation that holds above that. One retired key gains nothing.
+- A restriction that a retired operator submitted needs 3 nodes of any zones. This is a trade: a corrupt zone with a retired *quorum* can now restrict signing, with an
+  alarm, until the operators lift that. We rank a revocation that holds above that. One retired key also needs a proposal that the rest of a quorum approved.
 - Changes of nodes and layouts, those of later releases and the freezes of retired operators still need 3 possible holders of one key.
 - A corrupt peer that announces an invented change only removes itself from the majority, as its silence would.
 
-**What stays open.** Suppose that at most 2 nodes have a revocation, and all its approvers are retired. The other nodes receive the same bytes as when retired keys
+**What stays open.** Suppose that at most 2 nodes have a revocation, and its submitter is retired. The other nodes receive the same bytes as when retired keys
 give a new revocation to 2 honest nodes that missed the rotation, and T6 demands that they ignore that one. Taking it from one node would let retired keys stop the
 cluster through any node that was down. `cluster status` names the change, and `operator adopt` spreads it.
 

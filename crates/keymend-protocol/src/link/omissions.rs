@@ -29,12 +29,20 @@ pub(super) struct PeerOmissions {
     total_count: usize,
     /// The digests that have arrived since `total_count` changed or `missing` was cleared.
     received_count: usize,
+    /// When the latest of `missing` arrived for the first time.
+    fetched_at: Option<Instant>,
 }
 
 impl PeerOmissions {
-    /// T3: returns whether this node has every omitted change of the peer.
+    /// T3: returns whether this node has every omitted change of the peer, except those whose
+    /// witnesses have not appeared in time. Only the operators can end that state.
     pub(super) fn are_merged(&self, context: &Context) -> bool {
-        self.received_count >= self.total_count && !self.has_missing_change(context)
+        let is_overdue =
+            self.fetched_at.is_some_and(|time| context.get_now() - time >= UNRESPONSIVE_AFTER);
+        self.received_count >= self.total_count
+            && self.missing.iter().all(|(digest, witnesses)| {
+                context.cluster.is_omission_known(digest) || (is_overdue && witnesses.is_some())
+            })
     }
 
     fn has_missing_change(&self, context: &Context) -> bool {
@@ -187,10 +195,13 @@ pub(super) fn handle_changes(
     changes.truncate(MAX_DIGEST_COUNT);
     let (changes, unconfirmed): (Vec<_>, Vec<_>) = changes.into_iter().partition(|change| {
         let digest = change.compute_digest();
-        let link = context.links.links.get_mut(&link_id);
-        let Some(entry) = link.and_then(|link| link.sync.omissions.missing.get_mut(&digest)) else {
-            return false;
-        };
+        let now = context.get_now();
+        let Some(link) = context.links.links.get_mut(&link_id) else { return false };
+        let PeerOmissions { missing, fetched_at, .. } = &mut link.sync.omissions;
+        let Some(entry) = missing.get_mut(&digest) else { return false };
+        if entry.is_none() {
+            *fetched_at = Some(now);
+        }
         let witnesses = *entry.insert(context.cluster.select_witnesses(change));
         is_confirmed(context, &digest, witnesses)
     });

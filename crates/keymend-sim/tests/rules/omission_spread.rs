@@ -74,8 +74,34 @@ fn omitted_revocation_spreads_from_one_zone() {
 }
 
 #[test]
-fn omitted_revocation_spreads_from_one_node_if_a_current_operator_approved_it() {
+fn omitted_revocation_spreads_from_one_node_if_a_current_operator_submitted_it() {
     assert_eq!(list_uninformed_nodes(ClusterOptions::default(), &[1], 1), []);
+}
+
+#[test]
+fn proposal_that_a_retired_operator_submits_does_not_spread_from_one_node() {
+    let mut cluster = Cluster::with_node_count(5);
+    let stopped = omit_changes(&mut cluster, &[1], 1, |cluster| {
+        let mut change = revoke_client(cluster);
+        change.add_submission(&cluster.get_operator_keys()[1], cluster.get_unix_ms());
+        vec![change]
+    });
+    stopped.iter().for_each(|node_id| cluster.restart_node(*node_id));
+    cluster.run_for(5 * SECOND);
+    for node_id in cluster.list_nodes() {
+        let omission_count = cluster.get_node(node_id).get_status().omitted_changes.len();
+        assert_eq!(omission_count, usize::from(node_id == NodeId(1)));
+    }
+}
+
+/// T3: the nodes that have the change are needed for the majority.
+#[test]
+fn change_without_witnesses_does_not_prevent_a_start() {
+    let mut cluster = Cluster::with_node_count(5);
+    omit_changes(&mut cluster, &[1, 2], 0, |cluster| sign_freezes(cluster, 0, 1));
+    cluster.restart_node(NodeId(3));
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_node(NodeId(3)).get_status().state, NodeState::Serving);
 }
 
 /// T9: one corrupt zone must not let a retired operator freeze the cluster.

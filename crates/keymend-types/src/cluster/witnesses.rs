@@ -5,9 +5,9 @@ use super::{ClusterState, Record, SignedChange};
 /// The peers that must announce an omitted change, because retired keys can sign one at any time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Witnesses {
-    /// For a restriction of signing that a current operator approved, who could freeze as much (T9).
+    /// For a restriction of signing that a current operator submitted, who could freeze as much (T9).
     OneNode,
-    /// For a restriction of signing that a whole quorum of retired operators approved.
+    /// For a restriction of signing that the old quorum approved, and a retired operator submitted.
     ThreeNodes,
     /// For any other change: 3 nodes that can hold one key, and so include an honest one.
     ThreeHolders,
@@ -30,10 +30,13 @@ impl ClusterState {
         });
         let is_restriction = signed.get_min_versions().find_node_upgrade().is_none()
             && signed.parse_body().is_ok_and(|body| !body.get_records().iter().any(affects_nodes));
-        match self.get_operators().list_approvers(signed).next() {
+        // T10: an approval alone can belong to a proposal that the rotation was meant to cancel.
+        let operators = self.get_operators();
+        match freeze {
             _ if !is_restriction || exceeds_limit => Witnesses::ThreeHolders,
-            Some(_) => Witnesses::OneNode,
-            None if freeze.is_some() => Witnesses::ThreeHolders,
+            Some(_) if operators.list_approvers(signed).next().is_some() => Witnesses::OneNode,
+            Some(_) => Witnesses::ThreeHolders,
+            None if operators.verify_submission(signed).is_ok() => Witnesses::OneNode,
             None => Witnesses::ThreeNodes,
         }
     }
