@@ -14,7 +14,7 @@ unauthenticated link gets no restart, so this bypasses no [budget](bug-unbounded
 A TLS key update would interrupt nothing, but derives its keys from the stolen ones.
 
 **Cost.** Once an hour during such an outage, each link pauses for about 3 round trips, and a request that needs it then gets a retryable error. If the peer stalls for 5 s
-in that moment, the link is lost until new connections work. The alert clears for 30 to 45 minutes after each restart.
+in that moment, or the new session cannot authenticate, the link is lost until new connections work. The alert clears for 30 to 45 minutes after each restart.
 
 **Tests.** `link_that_cannot_be_renewed_keeps_signing_and_is_reported` now also bounds the age of each session. It used to drop the first heartbeat of each
 new link, which would also hit a restarted session, so it now blocks new connections instead. `session_restarts_on_its_socket_with_a_new_secret` uses real sockets.

@@ -24,7 +24,7 @@ use crate::server::{ConnectionSlots, TimeBudget};
 
 /// Shorter than the first retransmission of a SYN, so a healed partition is noticed within 1 s.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(400);
-/// A further incoming handshake waits until the oldest one can be aborted.
+/// A further incoming handshake aborts the oldest one of the address that has the most.
 const MAX_HANDSHAKE_COUNT: usize = 256;
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-keymend/1/link";
 

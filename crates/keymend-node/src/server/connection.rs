@@ -23,7 +23,7 @@ pub(super) type Turn<'a> = [MutexGuard<'a, ()>; 2];
 /// The state that a connection shares with its requests.
 pub(super) struct Connection {
     budget: Arc<TimeBudget>,
-    source: Arc<SourceBudget>,
+    pub source: Arc<SourceBudget>,
     /// Lets only one of the connection's requests wait for a turn.
     request_queue: FifoMutex<()>,
     /// The same for the thread of anonymous requests.

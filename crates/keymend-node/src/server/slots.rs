@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::task::AbortHandle;
+use tokio::task::{AbortHandle, yield_now};
 use tokio::time::{Instant, sleep};
 
 use super::connection::Connection;
@@ -48,21 +48,36 @@ impl ConnectionSlots {
         self.connections.push((connection, task.abort_handle()));
     }
 
-    /// Waits for a slot, and runs `task` in it within the time budget.
+    /// Runs `task` within the time budget. Without a free slot, it replaces the oldest task of the
+    /// address that has the most, so one address cannot delay the listener.
     pub async fn spawn_anonymous_task(
         &mut self,
         address: IpAddr,
         task: impl Future<Output = ()> + Send + 'static,
     ) {
+        self.remove_closed_connections();
+        let connections = self.connections.iter().enumerate().rev();
+        if self.connections.len() >= self.capacity
+            && let Some((index, _)) =
+                connections.max_by_key(|(_, (connection, _))| Arc::strong_count(&connection.source))
+        {
+            self.connections.remove(index).1.abort();
+            // The aborted task counts for its address until it is dropped.
+            yield_now().await;
+        }
         let run_task =
             |connection: Arc<Connection>| async move { connection.throttle_transport(task).await };
         self.spawn_connection(address, run_task).await;
     }
 
-    /// Removes the closed connections, or else closes one.
-    fn release_slot(&mut self) -> bool {
+    fn remove_closed_connections(&mut self) {
         self.connections.retain(|(_, task)| !task.is_finished());
         self.sources.retain(|_, source| Arc::strong_count(source) > 1);
+    }
+
+    /// Removes the closed connections, or else closes one.
+    fn release_slot(&mut self) -> bool {
+        self.remove_closed_connections();
         self.connections.len() < self.capacity
             || self
                 .find_replaceable()
@@ -113,6 +128,23 @@ mod tests {
         slots.spawn_connection(Ipv4Addr::LOCALHOST.into(), serve_connection).await;
         sleep(POLL_INTERVAL).await;
         sender
+    }
+
+    /// S6: the idle connections of one address neither delay nor replace that of another.
+    #[tokio::test(start_paused = true)]
+    async fn anonymous_task_replaces_one_of_the_busiest_address_at_once() {
+        let (mut slots, start) =
+            (ConnectionSlots::new(3, TimeBudget::new().into()), Instant::now());
+        let mut senders = Vec::new();
+        for octet in [1, 2, 2, 2, 3] {
+            let (sender, receiver) = oneshot::channel::<()>();
+            let task = async { receiver.await.unwrap_or_default() };
+            slots.spawn_anonymous_task([127, 0, 0, octet].into(), task).await;
+            senders.push(sender);
+        }
+        assert_eq!(start.elapsed(), Duration::ZERO);
+        sleep(POLL_INTERVAL).await;
+        assert_eq!(list_closed(&senders), [false, true, true, false, false]);
     }
 
     fn list_closed(senders: &[oneshot::Sender<()>]) -> Vec<bool> {
