@@ -12,7 +12,7 @@ replacement is killed. Both allowances are gone; before that, a run at a load av
 On b1e4f9b it now reports 6 incomplete listings, 1,744 false statuses and 25 errors that stay retryable.
 
 **Wrong first versions.** It expected `key_unrecoverable` 0.1 s after a survivor's restart, but a node first needs its peers' inventories, and until then
-answers the true `unavailable`. A sleep of 5 s followed. The final phase now starts once every node refuses the lost keys for good, and the recorder fails if an idle cluster needs over 10 s for that. A listing after the last inspections showed two interrupted creations
+answers the true `unavailable`. A sleep of 5 s followed. The final phase now starts once every node refuses the lost keys that it does not judge, and at the latest after those 5 s. A model review rejected a version that allowed 10 s and probed the judged keys. A listing after the last inspections showed two interrupted creations
 that had settled meanwhile, so the listings now come first.
 
 **Tests.** The falsified histories for `check_statuses`, `check_errors`, `check_final_answers` and `check_availability` in `test_promises.py`.

@@ -17,7 +17,7 @@ NAMESPACE = "promises"
 # V3: holders resume an interrupted settlement after at most 20 s.
 SETTLEMENT_TIMEOUT_S = 30
 # A node knows which shares its peers lack within about 4 s (docs/monitoring.md).
-INVENTORY_TIMEOUT_S = 10
+INVENTORY_TIMEOUT_S = 5
 BATCH_SIZE = 20
 # A function, and the delay in seconds between its calls.
 Step = tuple[Callable[[], object], float]
@@ -96,8 +96,10 @@ class Workload:
                 for s in statuses
             )
 
+        # After the deadline, check_final_answers reports each error that is still retryable.
+        deadline = time.monotonic() + INVENTORY_TIMEOUT_S
+        wait_until("final errors", lambda: time.monotonic() > deadline or self._are_losses_final())
         wait_until("idle cluster", is_idle)
-        wait_until("final error for each lost key", self._are_losses_final, INVENTORY_TIMEOUT_S)
         cluster_file = endpoints.send_request(endpoints.node_ids[0], "/v1/cluster")["result"]
         endpoints.history.write_event("idle", node_ids=endpoints.node_ids, **cluster_file)
         self._use_initial_keys()
@@ -137,9 +139,11 @@ class Workload:
         observers = (NodeObserver(self.client, node_id) for node_id in endpoints.node_ids)
         reports = [key for observer in observers for key in observer.inspect_keys()]
         lost_ids = {key["key_id"] for key in reports if key["state"] == "unrecoverable"}
-        keys = [key for key in self._initial_keys if key["key_id"] in lost_ids]
+        # The final phase must send the first request for each initial key.
+        lost_ids -= {key["key_id"] for key in self._initial_keys}
+        keys = [key for key in self.keys if key["key_id"] in lost_ids]
         items = [create_sign_item(generator, key) for key in keys]
-        return not items or not any(
+        return bool(items) and not any(
             outcome.get("error", {}).get("retryable")
             for node_id in endpoints.node_ids
             for outcome in self.client.send_items(node_id, "sign", items)
