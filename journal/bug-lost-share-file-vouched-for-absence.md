@@ -5,10 +5,13 @@ reads got `key_not_found`, and `node approve` would have fenced the last holder.
 
 **Cause.** Listings, denials and the fencing guard took incarnation 1 for a store that has seen every dealing. A replacement likewise kept `inventory-complete` after losing its file.
 
-**Fix.** A node that has run before, and finds its share file missing, empty or without a readable record, writes `store-lost` and removes `inventory-complete`. It then counts as a replacement
+**Fix.** A node that has run before, and finds its share file missing, empty or partly unreadable, writes `store-lost` and removes `inventory-complete`. It then counts as a replacement
 in all these rules, and says so in its status. The marker outlasts the next restart, which finds a valid, empty file.
 
 An empty store alone would not do as the sign: a new cluster with one node down could then list nothing.
+
+A model review found two gaps in the first version. `node salvage` and `node erase-damage` also create the file, so the check is now where all three load it. One readable record hid
+the loss of the others, so any damage now counts (`nodes_with_a_damaged_record_deny_no_key_of_a_silent_node`).
 
 **Limit.** A directory from an old backup, a file that is cut between two records, or a directory with only `identity` still looks intact.
 

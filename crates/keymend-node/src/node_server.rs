@@ -71,16 +71,10 @@ impl NodeServer {
         let key = SigningKey::from_seed(directory.get_incarnation_seed());
         let acceptor = create_acceptor(config, &key)?;
         let thread_count = config.get_worker_thread_count();
-        // R8: loading creates a new share file, so the loss is recorded first.
+        // R8: a full disk can keep `load_entries` from recording a loss.
         let is_store_missing = InventoryMarker::is_store_missing(&config.data_directory);
-        if is_store_missing {
-            InventoryMarker::record_loss(&config.data_directory);
-        }
         let (store, entries) = load_entries(&directory, thread_count)?;
-        let is_store_unreadable = entries.is_empty() && store.may_have_unloaded_records();
-        if is_store_unreadable {
-            InventoryMarker::record_loss(&config.data_directory);
-        }
+        let is_store_unreadable = store.may_have_unloaded_records();
         let entries: Vec<_> =
             entries.into_iter().map(|(key_id, entry)| (key_id, Arc::new(entry))).collect();
         let (mut cluster_store, cluster) = ClusterStore::load_state(&directory, file_state)?;

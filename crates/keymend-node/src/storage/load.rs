@@ -9,6 +9,7 @@ use keymend_protocol::key::{EntryError, KeyEntry};
 use keymend_store::{DataDirectory, ShareStore};
 use zeroize::Zeroizing;
 
+use super::InventoryMarker;
 use crate::NodeError;
 
 /// The records that one thread verifies at a time. A smaller store starts only one thread.
@@ -25,6 +26,10 @@ pub(crate) fn load_entries(
     directory: &DataDirectory,
     max_thread_count: NonZeroUsize,
 ) -> Result<(ShareStore, Vec<(KeyId, KeyEntry)>), NodeError> {
+    // R8: opening creates a new share file, so the loss is recorded first.
+    if InventoryMarker::is_store_missing(directory.get_path()) {
+        InventoryMarker::record_loss(directory.get_path());
+    }
     let (result, decoded_entries) = thread::scope(|scope| {
         let (mut senders, mut threads) = (Vec::new(), Vec::new());
         let mut chunk_count = 0;
@@ -61,6 +66,9 @@ pub(crate) fn load_entries(
         Err(cause) => Err(NodeError::InvalidEntry { key_id, cause }),
     };
     let entries = decoded_entries.into_iter().map(check_entry).collect::<Result<_, _>>()?;
+    if store.may_have_unloaded_records() {
+        InventoryMarker::record_loss(directory.get_path());
+    }
     if store.has_damaged_records() {
         tracing::warn!(?report, "each damaged record is kept until its key is recovered");
     }

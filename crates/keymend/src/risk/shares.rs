@@ -84,6 +84,11 @@ pub async fn assess_share_risk(
     let mut holder_sets = keys.values().flat_map(|key| key.settled_versions.values());
     risk.summary.may_overlook_keys |=
         may_have_last_shares && !holder_sets.any(|holders| BTreeSet::from(*holders) == uninformed);
+    // A damaged store can have kept that key, and lost another.
+    risk.summary.may_overlook_keys |= may_have_last_shares
+        && !cluster_status
+            .select_nodes(&(&uninformed - fenced), |status| status.has_lost_store)
+            .is_empty();
     if keys.is_empty() {
         return Ok(risk);
     }

@@ -1,5 +1,6 @@
 //! Every read of a key carries its status.
 
+use std::path::Path;
 use std::process::Command;
 
 use keymend_protocol::NodeId;
@@ -115,11 +116,13 @@ async fn delivers_a_change_although_the_outdated_cluster_file_cannot_be_saved() 
 }
 
 /// R8: the nodes keep their identities, and the second start finds the new, empty share files.
-#[tokio::test(flavor = "multi_thread")]
-async fn nodes_that_lost_their_share_files_deny_no_key_of_a_silent_node() {
+async fn check_lost_records(lose_records: impl Fn(&Workspace, NodeId, &Path)) {
     let workspace = Workspace::new();
     let cluster = workspace.start_cluster(5).await;
     let key_id = workspace.run_command("key create --scheme ed25519");
+    workspace.write_file("key-id", &key_id);
+    workspace.run_command("key create --scheme ed25519 --count 3");
+    workspace.run_command("cluster status --wait=5m");
     cluster.kill_node(NodeId(5)).await.unwrap();
     let node_ids = [1, 2, 3, 4].map(NodeId);
     for is_first_start in [true, false] {
@@ -129,7 +132,7 @@ async fn nodes_that_lost_their_share_files_deny_no_key_of_a_silent_node() {
         for node_id in node_ids {
             if is_first_start {
                 let path = workspace.get_path(&format!("node-{node_id}/data/shares"));
-                std::fs::remove_file(path).unwrap();
+                lose_records(&workspace, node_id, &path);
             }
             cluster.restart_node(node_id).await.unwrap();
         }
@@ -140,4 +143,29 @@ async fn nodes_that_lost_their_share_files_deny_no_key_of_a_silent_node() {
     let public_key = workspace.run_command("client keygen host.key");
     let approval = format!("node approve 5 --public-key {public_key} --skip-host-check --dry-run");
     workspace.expect_error(1, &approval, "--accept-key-loss");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_that_lost_their_share_files_deny_no_key_of_a_silent_node() {
+    check_lost_records(|workspace, node_id, path| {
+        std::fs::remove_file(path).unwrap();
+        // This creates a new share file too.
+        if node_id == NodeId(1) {
+            workspace.run_command("node erase-damage --config node-1/node.toml");
+        }
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_with_a_damaged_record_deny_no_key_of_a_silent_node() {
+    check_lost_records(|workspace, _, path| {
+        let key_id = const_hex::decode(workspace.read_file("key-id")).unwrap();
+        let mut content = std::fs::read(path).unwrap();
+        while let Some(offset) = content.windows(key_id.len()).position(|bytes| bytes == key_id) {
+            content[offset - 16..offset + key_id.len()].fill(0xa5);
+        }
+        std::fs::write(path, content).unwrap();
+    })
+    .await;
 }
