@@ -90,6 +90,12 @@ async fn extended_key_of_another_address_type_is_not_imported_for_taproot() {
 /// The DKG of frost-secp256k1-tr returns shares of the output key of BIP 86.
 #[tokio::test(flavor = "multi_thread")]
 async fn key_packages_of_a_taproot_dkg_keep_their_address() {
+    for prefix in ["", "02", "03"] {
+        check_taproot_packages(prefix).await;
+    }
+}
+
+async fn check_taproot_packages(prefix: &str) {
     let (workspace, context) = (Workspace::new(), Secp256k1::new());
     let _cluster = workspace.start_cluster(5).await;
     let (mut manifest, mut packages, mut expected) =
@@ -102,7 +108,6 @@ async fn key_packages_of_a_taproot_dkg_keep_their_address() {
             8 => (output.x_only_public_key().0, "bitcoin_taproot_untweaked"),
             _ => (internal_key, "bitcoin_taproot"),
         };
-        let prefix = ["", "02", "03"][secret as usize % 3];
         manifest += &format!("\nbip340,{prefix}{listed_key},{secret}");
         expected.push((
             secret,
