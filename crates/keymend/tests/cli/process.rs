@@ -326,3 +326,40 @@ fn preflight_loads_the_certificate() {
     let (report, _) = workspace.run_with_code(1, "node preflight --config node.toml");
     assert!(report.contains("has no PEM certificate"), "{report}");
 }
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test]
+    #[should_panic(expected = "known issue: memory stays resident after an overload")]
+    async fn resident_memory_falls_after_an_overload() {
+        let workspace = Workspace::new();
+        let cluster = workspace.start_cluster(5).await;
+        let sum_resident_kib = || -> u64 {
+            let read_resident_kib = |node_id| {
+                let pid = cluster.get_pid(node_id).unwrap();
+                let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+                let value = status.split_once("RssAnon:").unwrap().1.split_whitespace().next();
+                value.unwrap().parse::<u64>().unwrap()
+            };
+            cluster.get_node_ids().into_iter().map(read_resident_kib).sum()
+        };
+        let key_id = workspace.run_command("key create --scheme ed25519");
+        let sign_message = format!("sign {key_id} --message 01 --timeout 2m");
+        workspace.run_command(&sign_message);
+        let initial_kib = sum_resident_kib();
+        let row = format!("{key_id},{}\n", "01".repeat(16 << 10));
+        workspace.write_file("batch.csv", format!("key_id,message\n{}", row.repeat(1024)));
+        // Without a quorum, the other two holders queue the whole batch.
+        (3..=5).for_each(|node_id| cluster.pause_node(NodeId(node_id)).unwrap());
+        workspace.build_command("sign --batch batch.csv --timeout 8s").output().unwrap();
+        (3..=5).for_each(|node_id| cluster.resume_node(NodeId(node_id)).unwrap());
+        tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+        workspace.run_command(&sign_message);
+        let growth_kib = sum_resident_kib().saturating_sub(initial_kib);
+        assert!(
+            growth_kib < 4 << 10,
+            "known issue: memory stays resident after an overload: {growth_kib} KiB"
+        );
+    }
+}
