@@ -5,8 +5,9 @@ behind the first window were refused as `overloaded`.
 
 **Cause.** A request released its slot only if its signers were silent to the coordinator.
 
-**Fix.** It also does so once two responsive signers have awaited each other for 100 ms and no other attempt can start.
+**Fix.** It also does so once two responsive signers have awaited each other for 100 ms and no untried pair remains.
 
-**Wrong guess.** Releasing it only when every pair had been tried missed the requests that had no token for a hedge.
+**Wrong guess.** The first fix also released the slot of a request that only lacked a token for its hedge. That hedge then waited behind the queue: a model
+tester saw 37 of 9,000 batch items fail during a cut between two other zones.
 
-**Test.** `overload::stalled_sessions_release_their_slots`.
+**Test.** `overload::stalled_sessions_release_their_slots`, `overload::long_batch_survives_a_cut_between_two_other_zones`.

@@ -332,3 +332,37 @@ fn session_that_times_out_for_lack_of_cpu_is_overloaded() {
         assert_eq!(fixture.wait_for_result(handle).0.unwrap_err().code, ErrorCode::Overloaded);
     }
 }
+
+fn start_batch(fixture: &mut Fixture, item_count: usize) -> Vec<keymend_protocol::RequestHandle> {
+    let arguments = (0..item_count).map(|_| fixture.create_arguments()).collect();
+    let requests = fixture.authorize_batch(arguments);
+    requests.into_iter().map(|request| fixture.start_request(request)).collect()
+}
+
+/// The batch takes longer than the timeout of a request that has left the queue.
+#[test]
+fn long_batch_survives_a_short_pause_of_a_needed_signer() {
+    let mut fixture = Fixture::new(Scheme::Ed25519);
+    fixture.keep_three_holders();
+    let handles = start_batch(&mut fixture, 2048);
+    fixture.cluster.set_job_time(fixture.peers[1], Duration::from_millis(2));
+    fixture.cluster.pause_node(fixture.peers[0]);
+    fixture.cluster.run_for(Duration::from_millis(600));
+    fixture.cluster.resume_node(fixture.peers[0]);
+    for handle in handles {
+        fixture.wait_for_signature(handle);
+    }
+}
+
+#[test]
+fn long_batch_survives_a_cut_between_two_other_zones() {
+    let mut fixture = Fixture::with_delay(Scheme::EcdsaSecp256k1, Duration::from_millis(20));
+    let [first, second, third, fourth] = fixture.peers;
+    for (left, right) in [(first, third), (first, fourth), (second, third), (second, fourth)] {
+        fixture.cluster.block_direction(left, right);
+        fixture.cluster.block_direction(right, left);
+    }
+    for handle in start_batch(&mut fixture, 1500) {
+        fixture.wait_for_signature(handle);
+    }
+}

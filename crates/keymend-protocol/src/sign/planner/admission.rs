@@ -77,13 +77,25 @@ impl Planner {
             context.refuse_request(requester, &queued.request, error);
         } else if requester.call.hint.is_speculative {
             drop_request(context, queued, DropCause::Speculative);
-        } else if let Some(refused) = queue.push_request(&context.limits, context.get_now(), queued)
-        {
+        } else {
+            self.enqueue_request(context, protocol, queued);
+        }
+        self.handle_reports(context);
+    }
+
+    /// Queues the request of an enrolled client, or refuses it if there is no room.
+    pub(super) fn enqueue_request(
+        &mut self,
+        context: &mut Context,
+        protocol: Protocol,
+        queued: QueuedRequest,
+    ) {
+        let queue = &mut self.admission_queues[protocol as usize].queue;
+        if let Some(refused) = queue.push_request(&context.limits, context.get_now(), queued) {
             drop_request(context, refused, DropCause::QueueFull);
         } else if !std::mem::replace(&mut self.has_queue_timer, true) {
             context.start_timer(EXPIRY_INTERVAL, SigningTimer::Queue);
         }
-        self.handle_reports(context);
     }
 
     /// Starts queued requests while there is capacity. The queues are served round-robin.

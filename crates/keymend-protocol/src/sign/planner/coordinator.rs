@@ -8,7 +8,7 @@ use keymend_crypto::derivation::SigningTarget;
 use super::admission::{AdmissionQueue, AdmittedRequest};
 use super::attempt::{Attempt, Phase};
 use super::history::History;
-use super::queue::count_slots;
+use super::queue::{QueuedRequest, count_slots};
 use super::selection::{Choice, Selection};
 use super::window::{STARVATION_DELAY, Window};
 use super::{Planner, Protocol};
@@ -66,6 +66,8 @@ pub(super) enum Outcome {
     Failed(RequestError),
     /// The key may have a version that this node lacks.
     Stale,
+    /// A batch item has waited for silent holders, and finds no slot at their return.
+    Requeued,
 }
 
 impl SigningCoordination {
@@ -230,8 +232,12 @@ impl Planner {
             let is_stalled = |attempt: &Attempt| {
                 attempt.find_pair().is_some() && attempt.has_silent_link(context)
             };
-            if coordination.attempts.last().is_some_and(is_stalled)
+            // A request with an untried pair keeps its slot, or its hedge would wait behind the queue.
+            if coordination.has_slot
+                && !coordination.attempts.is_empty()
+                && coordination.attempts.iter().all(is_stalled)
                 && self.can_release_slot(context)
+                && !matches!(self.select_signers(context, coordination, true), Selection::Chosen(_))
             {
                 self.release_slot(coordination);
             }
@@ -276,9 +282,15 @@ impl Planner {
             let selection =
                 best.take().unwrap_or_else(|| self.select_signers(context, coordination, true));
             let Selection::Chosen(choice) = selection else { break };
-            if !self.acquire_slot(context, coordination)
-                || !self.prepare_signers(context, coordination, &choice)
+            let has_slot = self.acquire_slot(context, coordination);
+            // A whole batch leaves the queue during a silence, and needs more than one timeout.
+            if !has_slot
+                && coordination.attempt_count == 0
+                && coordination.requester.call.is_batch(&coordination.request)
             {
+                return Err(Outcome::Requeued);
+            }
+            if !has_slot || !self.prepare_signers(context, coordination, &choice) {
                 break;
             }
             if coordination.attempts.len() >= PAIR_COUNT as usize {
@@ -501,6 +513,10 @@ impl Planner {
             Outcome::Failed(error) => {
                 context.log_request(&request, call, || error.message.clone());
                 context.refuse_request(requester, &request, error);
+            }
+            Outcome::Requeued => {
+                let queued = QueuedRequest { requester, request: Arc::unwrap_or_clone(request) };
+                self.enqueue_request(context, coordination.target.get_scheme().into(), queued);
             }
             Outcome::Stale => {
                 context.emit_event(Event::KeyRequested { sender: context.id, key_id });
