@@ -7,6 +7,9 @@ A model tester found this regression of dc37fb9. Its client read many batch resp
 **Fix.** Any write to the connection protects its responses, each for up to 60 s after its own last chunk. That alone would let a slow reader fill
 the pool and block other clients again, so a client now gets three quarters of what the others leave, as for requests.
 
+**Wrong guess.** That sufficed only for an in-memory stream. Over TCP, a model tester's reader was still closed, because the kernel reports a large send buffer as
+writable only every few seconds. `TCP_NOTSENT_LOWAT` now limits its unsent part to 64 KiB. No test in the project covers this option.
+
 **Cost.** One client can have 36 MiB of unsent responses instead of 48 MiB.
 
 **Tests.** `full_response_pool_keeps_a_connection_that_reads_slowly`, `unsent_responses_of_one_client_leave_room_for_another`.

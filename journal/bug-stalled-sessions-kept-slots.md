@@ -8,6 +8,7 @@ behind the first window were refused as `overloaded`.
 **Fix.** It also does so once two responsive signers have awaited each other for 100 ms and no untried pair remains.
 
 **Wrong guess.** The first fix also released the slot of a request that only lacked a token for its hedge. That hedge then waited behind the queue: a model
-tester saw 37 of 9,000 batch items fail during a cut between two other zones.
+tester saw 1,177 of 30,000 batch items fail during a cut between two other zones, and 38 before that fix. By reading, the timeouts of stalled sessions also counted as a lack
+of CPU, and a busy pair was never ranked lower. Now the first needs congestion, and any pair that a hedge overtakes ranks lower.
 
-**Test.** `overload::stalled_sessions_release_their_slots`, `overload::long_batch_survives_a_cut_between_two_other_zones`.
+**Test.** `overload::stalled_sessions_release_their_slots`, `overload::stalled_batch_item_hedges_ahead_of_the_queue`.

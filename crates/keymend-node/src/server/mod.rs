@@ -181,6 +181,9 @@ impl HttpServer {
         (socket, watcher): (TcpStream, Watcher),
         connection: Arc<Connection>,
     ) -> Result<(), axum::BoxError> {
+        // A full send buffer of several MiB would hide a slow reader's progress for seconds.
+        #[cfg(target_os = "linux")]
+        drop(socket2::SockRef::from(&socket).set_tcp_notsent_lowat(64 * 1024));
         let (reader, writer) = socket.into_split();
         let socket = tokio::io::join(SlicedReader(reader), writer);
         let Some(acceptor) = &self.acceptor else {

@@ -354,15 +354,23 @@ fn long_batch_survives_a_short_pause_of_a_needed_signer() {
     }
 }
 
+/// The first attempts of the first items stall, which exhausts the tokens for hedges.
 #[test]
-fn long_batch_survives_a_cut_between_two_other_zones() {
-    let mut fixture = Fixture::with_delay(Scheme::EcdsaSecp256k1, Duration::from_millis(20));
-    let [first, second, third, fourth] = fixture.peers;
-    for (left, right) in [(first, third), (first, fourth), (second, third), (second, fourth)] {
-        fixture.cluster.block_direction(left, right);
-        fixture.cluster.block_direction(right, left);
-    }
-    for handle in start_batch(&mut fixture, 1500) {
+fn stalled_batch_item_hedges_ahead_of_the_queue() {
+    let mut fixture = Fixture::new(Scheme::EcdsaSecp256k1);
+    let (coordinator, mut stalled_ids) = (fixture.coordinator, std::collections::BTreeSet::new());
+    fixture.cluster.set_job_time(coordinator, Duration::from_millis(1));
+    fixture.set_interceptor(move |sender, recipient, message| {
+        let SignMessage::EcdsaRound1 { session_id, .. } = message else { return true };
+        let attempt_id = session_id.attempt_id;
+        if stalled_ids.len() < 64 {
+            stalled_ids.insert(attempt_id.signing_id);
+        }
+        [sender, recipient].contains(&coordinator)
+            || attempt_id.number >= 3
+            || !stalled_ids.contains(&attempt_id.signing_id)
+    });
+    for handle in start_batch(&mut fixture, 500) {
         fixture.wait_for_signature(handle);
     }
 }

@@ -434,9 +434,15 @@ impl Planner {
     ) {
         if coordination.has_slot {
             let target = get_delay_target(context.limits.latency_target, coordination);
+            // A cut link delays a session too, but not its first job or its first response.
+            let threshold = context.limits.latency_target / 3;
+            let is_congested = coordination.own_delay >= threshold
+                || self.common_delay.get_grace_period(context.get_now()) >= threshold;
             let window = self.get_window(coordination);
             window.record_delay(delay, target, count_slots(&coordination.request));
-            window.update_starvation_limit(context.get_now(), delay, target);
+            if is_congested || delay <= STARVATION_DELAY {
+                window.update_starvation_limit(context.get_now(), delay, target);
+            }
         }
     }
 

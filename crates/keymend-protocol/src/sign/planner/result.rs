@@ -154,8 +154,10 @@ impl Planner {
         let now = context.get_now();
         winner.token.take().into_iter().for_each(|token| self.budget.refund_token(token));
         for overtaken in coordination.attempts.iter().filter(|attempt| attempt.is_overdue) {
-            if let (Some(pair), Some(_)) =
-                (overtaken.find_pair(), overtaken.find_stall_duration(context))
+            if let Some(pair) = overtaken.find_pair()
+                && (overtaken.find_stall_duration(context).is_some()
+                    || (overtaken.created_at < winner.created_at
+                        && !pair.iter().any(|peer| context.is_silent(*peer))))
             {
                 self.unlinked_pairs.record_failure(now, pair);
             }
