@@ -12,3 +12,5 @@ tester saw 1,177 of 30,000 batch items fail during a cut between two other zones
 of CPU, and a busy pair was never ranked lower. Now the first needs congestion, and any pair that a hedge overtakes ranks lower.
 
 **Test.** `overload::stalled_sessions_release_their_slots`, `overload::stalled_batch_item_hedges_ahead_of_the_queue`.
+
+**Still open.** The tester's script then lost 1 and 2 of 3,000 items, probably for lack of hedge tokens: `overload::known_issues::every_stalled_batch_item_reaches_a_working_pair`.

@@ -354,9 +354,22 @@ fn long_batch_survives_a_short_pause_of_a_needed_signer() {
     }
 }
 
-/// The first attempts of the first items stall, which exhausts the tokens for hedges.
 #[test]
 fn stalled_batch_item_hedges_ahead_of_the_queue() {
+    assert_eq!(count_failures_after_stalls(3), 0);
+}
+
+mod known_issues {
+    #[test]
+    #[should_panic(expected = "known issue: stalled requests exhaust the hedge budget")]
+    fn every_stalled_batch_item_reaches_a_working_pair() {
+        let count = super::count_failures_after_stalls(5);
+        assert_eq!(count, 0, "known issue: stalled requests exhaust the hedge budget");
+    }
+}
+
+/// Signs a batch whose first 64 items stall in their first `stall_count` attempts.
+fn count_failures_after_stalls(stall_count: u32) -> usize {
     let mut fixture = Fixture::new(Scheme::EcdsaSecp256k1);
     let (coordinator, mut stalled_ids) = (fixture.coordinator, std::collections::BTreeSet::new());
     fixture.cluster.set_job_time(coordinator, Duration::from_millis(1));
@@ -367,10 +380,9 @@ fn stalled_batch_item_hedges_ahead_of_the_queue() {
             stalled_ids.insert(attempt_id.signing_id);
         }
         [sender, recipient].contains(&coordinator)
-            || attempt_id.number >= 3
+            || attempt_id.number >= stall_count
             || !stalled_ids.contains(&attempt_id.signing_id)
     });
-    for handle in start_batch(&mut fixture, 500) {
-        fixture.wait_for_signature(handle);
-    }
+    let handles = start_batch(&mut fixture, 500);
+    handles.into_iter().filter(|handle| fixture.wait_for_result(*handle).0.is_err()).count()
 }
