@@ -1,10 +1,12 @@
 //! P10: a later plan for a new cluster keeps the key IDs and the restrictions of both clusters.
 
 use keymend_api::ClusterFile;
-use keymend_protocol::cluster::{KeyStatus, Record, SignedChange};
+use keymend_protocol::cluster::{KeyStatus, PolicyScope, Record, SignedChange};
 use keymend_testbed::LocalCluster;
 
 use crate::support::{APPROVAL, Workspace};
+
+const FREEZE: &str = "freeze cluster --operator-key operator-1.key";
 
 /// Returns a cluster with a recovery set, and one with `node_count` nodes that restores its archive.
 async fn start_clusters(node_count: u32) -> (Workspace, LocalCluster, Workspace, LocalCluster) {
@@ -56,7 +58,7 @@ async fn key_that_lost_its_name_under_a_freeze_keeps_its_id() {
     old.create_keys("--name taken");
     old.export_keys();
     let other_id = new.create_keys("--name taken").remove(0);
-    new.run_command("freeze cluster --operator-key operator-1.key");
+    new.run_command(FREEZE);
     let restore_key = || {
         new.run_command(&new.prepare_restore(old.get_directory()));
         new.deal_plan(old.get_directory());
@@ -86,8 +88,16 @@ async fn second_loss_brings_back_no_restriction_that_the_operators_ended() {
     assert_eq!(new.restore_archive(&old).1["signed_count"], 2);
 }
 
+fn assert_cosigners(workspace: &Workspace, name: &str, expected: &[&String]) {
+    let scope = PolicyScope::Key(get_key_id(workspace, name).parse().unwrap());
+    let state = ClusterFile::load_state(workspace.get_path("cluster.json")).unwrap();
+    let policies = serde_json::to_string(state.get_policies(scope)).unwrap();
+    assert_eq!(state.get_policies(scope).len(), expected.len(), "{policies}");
+    assert!(expected.iter().all(|cosigner| policies.contains(*cosigner)), "{policies}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
-async fn second_plan_replaces_only_the_policy_that_its_archive_has_replaced() {
+async fn later_plan_adds_a_differing_policy_and_removes_none() {
     let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
     let key_id = old.create_keys("--name key").remove(0);
     let first = set_policy(&old, &key_id, "first.key");
@@ -95,31 +105,105 @@ async fn second_plan_replaces_only_the_policy_that_its_archive_has_replaced() {
     new.restore_archive(&old);
     let second = set_policy(&old, &key_id, "second.key");
     old.export_keys();
-    let proposal = new.prepare_restore(old.get_directory());
-    new.run_command(&proposal);
-    let policies = new.run_command("policy list");
-    assert!(policies.contains(&second) && !policies.contains(&first), "{policies}");
+    let (proposal, new_id) = (new.prepare_restore(old.get_directory()), get_key_id(&new, "key"));
+    new.expect_error(4, &proposal, &new_id);
+    assert_cosigners(&new, "key", &[&first, &second]);
 
-    set_policy(&new, &get_key_id(&new, "key"), "own.key");
-    set_policy(&old, &key_id, "third.key");
+    let own = set_policy(&new, &new_id, "own.key");
+    new.expect_error(1, &proposal, &format!("have ended one like it: {new_id}"));
+    let third = set_policy(&old, &key_id, "third.key");
     old.export_keys();
-    new.expect_error(1, &proposal, "keep the policy that they have in this cluster");
+    new.expect_error(4, &proposal, "need both");
+    assert_cosigners(&new, "key", &[&own, &third]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn policy_of_a_duplicate_does_not_replace_the_archived_policy() {
+    let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
+    old.import_secrets(0, &[1], |_| "key".into());
+    new.import_secrets(0, &[1], |_| "duplicate".into());
+    let archived = set_policy(&old, &get_key_id(&old, "key"), "cosigner.key");
+    old.export_keys();
+    new.run_command(&new.prepare_restore(old.get_directory()));
+    let inherited = set_policy(&new, &get_key_id(&new, "duplicate"), "cosigner.key");
+    new.restore_archive(&old);
+    assert_cosigners(&new, "key", &[&archived, &inherited]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn later_plan_applies_a_namespace_freeze_to_arrived_keys_once() {
+    let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
+    old.create_keys("--name key");
+    old.export_keys();
+    new.restore_archive(&old);
+    old.run_command("freeze namespace default --operator-key operator-1.key");
+    old.export_keys();
+    let (proposal, key_id) = (new.prepare_restore(old.get_directory()), get_key_id(&new, "key"));
+    new.run_command(&proposal);
+    new.expect_error(1, "sign default/key --message 00", "isabled");
+    new.run_command(&format!("key enable {key_id} {APPROVAL}"));
+    new.expect_error(1, &proposal, &format!("have ended one like it: {key_id}"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ended_disabling_does_not_outrank_an_archived_destruction() {
+    let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
+    let archived_id = old.create_keys("--name key").remove(0);
+    old.export_keys();
+    new.restore_archive(&old);
+    for action in ["disable", "enable"] {
+        new.run_command(&format!("key {action} {} {APPROVAL}", get_key_id(&new, "key")));
+    }
+    old.destroy_keys(&archived_id);
+    old.export_keys();
+    new.run_command(&new.prepare_restore(old.get_directory()));
+    new.expect_error(1, "sign default/key --message 00", "isabled");
+}
+
+/// Proposes 2 plans under a freeze, and returns whether the name of a key in neither is available.
+async fn check_name_of_destroyed_key(has_additional_key: bool) -> bool {
+    let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
+    old.create_keys("");
+    let key_id = old.create_keys("--name destroyed").remove(0);
+    old.export_keys();
+    old.destroy_keys(&key_id);
+    old.export_keys();
+    new.run_command(FREEZE);
+    new.run_command(&new.prepare_restore(old.get_directory()));
+    if has_additional_key {
+        old.create_keys("");
+        old.export_keys();
+    }
+    new.run_command(&new.prepare_restore(old.get_directory()));
+    new.run_command(&format!("unfreeze --all {APPROVAL}"));
+    let mut creation = new.build_command("key create --scheme ed25519 --name destroyed");
+    creation.output().unwrap().status.success()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeated_plan_under_a_freeze_reserves_no_name_of_a_destroyed_key() {
+    assert!(check_name_of_destroyed_key(false).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn second_plan_between_two_freezes_disables_a_destroyed_key() {
+    destroy_key_between_plans(true, true).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn second_plan_disables_a_destroyed_key_that_the_first_has_yet_to_deliver() {
-    destroy_key_between_plans(false).await;
+    destroy_key_between_plans(false, false).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn second_plan_disables_a_destroyed_key_of_a_first_plan_under_a_freeze() {
-    destroy_key_between_plans(true).await;
+    destroy_key_between_plans(true, false).await;
 }
 
-async fn destroy_key_between_plans(is_frozen: bool) {
+async fn destroy_key_between_plans(is_frozen: bool, is_freeze_interrupted: bool) {
     let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
     if is_frozen {
-        new.run_command("freeze cluster --operator-key operator-1.key");
+        new.run_command(FREEZE);
     }
     let [_, destroyed] =
         ["enabled", "destroyed"].map(|name| old.create_keys(&format!("--name {name}")).remove(0));
@@ -129,7 +213,13 @@ async fn destroy_key_between_plans(is_frozen: bool) {
     new.deal_plan(old.get_directory());
     old.destroy_keys(&destroyed);
     old.export_keys();
+    if is_freeze_interrupted {
+        new.run_command(&format!("unfreeze --all {APPROVAL}"));
+    }
     new.run_command(&proposal.replace("--plan plan", "--plan second"));
+    if is_freeze_interrupted {
+        new.run_command(FREEZE);
+    }
     new.run_command("backup restore run --plan plan 1 2 5");
     let release = if is_frozen { "unfreeze --all" } else { "backup restore enable --plan plan" };
     new.build_command(&format!("{release} {APPROVAL}")).output().unwrap();
@@ -159,4 +249,59 @@ async fn no_key_arrives_while_the_public_key_of_a_disabled_key_is_unknown() {
     }
     let proposal = new.prepare_restore(old.get_directory()) + " --dry-run --timeout 5s";
     new.expect_error(4, &proposal, &key_id);
+}
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: a second plan reserves the name of a destroyed key")]
+    async fn plan_from_a_larger_archive_reserves_no_name_of_a_destroyed_key() {
+        let is_available = check_name_of_destroyed_key(true).await;
+        assert!(is_available, "known issue: a second plan reserves the name of a destroyed key");
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: a restored key lacks the disabling of its duplicate")]
+    async fn key_gets_the_disabling_of_a_duplicate_that_was_imported_after_the_proposal() {
+        let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
+        old.import_secrets(0, &[1], |_| "key".into());
+        old.export_keys();
+        new.run_command(&new.prepare_restore(old.get_directory()));
+        std::fs::rename(new.get_path("plan"), new.get_path("pending")).unwrap();
+        new.import_secrets(0, &[1], |_| "duplicate".into());
+        new.run_command(&format!("key disable {} {APPROVAL}", get_key_id(&new, "duplicate")));
+        std::fs::rename(new.get_path("pending"), new.get_path("plan")).unwrap();
+        new.deal_plan(old.get_directory());
+        new.run_command("backup restore run --plan plan 1 2 5");
+        new.run_command(&format!("backup restore enable --plan plan {APPROVAL}"));
+        let report = new.run_json("backup restore run --plan plan");
+        assert_eq!(
+            report["signed_count"], 0,
+            "known issue: a restored key lacks the disabling of its duplicate"
+        );
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: cluster sync does not report an outranked disabling")]
+    async fn sync_reports_an_offline_disabling_that_a_cancelled_schedule_outranks() {
+        let workspace = Workspace::new();
+        let _cluster = workspace.start_cluster(5).await;
+        let key_id = workspace.create_keys("").remove(0);
+        workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
+        for action in ["schedule-destruction", "enable"] {
+            workspace.run_command(&format!("key {action} {key_id} {APPROVAL}"));
+        }
+        workspace.run_command(&format!(
+            "key disable {key_id} --offline --allow-unconfirmed --cluster outdated.json {APPROVAL}"
+        ));
+        let sync =
+            workspace.build_command("cluster sync --cluster outdated.json").output().unwrap();
+        let signing = workspace.build_command(&format!("sign {key_id} --message 00")).output();
+        assert!(
+            String::from_utf8_lossy(&sync.stderr).contains(&key_id)
+                || !signing.unwrap().status.success(),
+            "known issue: cluster sync does not report an outranked disabling"
+        );
+    }
 }

@@ -94,13 +94,28 @@ impl ProposeArguments {
         let state = session.get_state();
         check_archived_omissions(&archive, &session.get_restricted_state())?;
         let selection = self.select_keys(context, &archive, &state).await?;
-        let Selection { entries, details, records, remarks, intact_count, destroyed_count, .. } =
-            selection;
+        let Selection {
+            entries,
+            details,
+            records,
+            remarks,
+            intact_count,
+            destroyed_count,
+            conflicts,
+            ..
+        } = selection;
         remarks.print_warnings();
+        conflicts.iter().for_each(|conflict| print_diagnostic(format_args!("warning: {conflict}")));
+        let check_conflicts = || {
+            let message =
+                "the restrictions of the archive and the cluster conflict; see the warnings";
+            ensure!(conflicts.is_empty(), Failure::Incomplete(message.into()));
+            Ok(())
+        };
         if entries.is_empty() && !records.is_empty() {
             context.output.print_note("No key needs a plan, so the change only restricts keys.");
             self.proposal.approval.apply_change(&session, session.build_change(records)).await?;
-            return remarks.require_completeness();
+            return remarks.require_completeness().and_then(|()| check_conflicts());
         }
         if entries.is_empty() {
             remarks.require_completeness()?;
@@ -115,7 +130,8 @@ impl ProposeArguments {
         let dealers = custodians.map(|custodian| custodian.signing_key).collect();
         let mut plan = self.proposal.build_plan(context, &state, (entries, details), dealers)?;
         (plan.import.is_restore, plan.remarks) = (true, remarks);
-        self.proposal.propose_plan(&session, plan, records).await
+        self.proposal.propose_plan(&session, plan, records).await?;
+        check_conflicts()
     }
 
     async fn select_keys(

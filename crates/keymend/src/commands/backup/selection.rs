@@ -4,10 +4,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use keymend_types::KeyId;
 use keymend_types::cluster::{ClusterState, FreezeTarget, KeyStatus, PolicyScope, Record};
 use keymend_types::key::CertifiedRecord;
-use keymend_types::transfer::ImportEntry;
+use keymend_types::transfer::{ImportEntry, build_key_tree};
+use keymend_types::{KeyId, Namespace};
 
 use super::history::RestrictionHistory;
 use super::target::{Restrictions, Target, TargetFinder};
@@ -31,8 +31,10 @@ pub struct Selection {
     pub remarks: Remarks,
     pub intact_count: usize,
     pub destroyed_count: usize,
-    /// The keys whose own policy differs from that of their other IDs.
-    kept_policy_ids: Vec<KeyId>,
+    /// The differences that the operators must resolve. The proposal exits with 4 if there is one.
+    pub conflicts: Vec<String>,
+    /// The keys that get a policy beside one that none of their other IDs has.
+    conflicting_policy_ids: Vec<KeyId>,
 }
 
 /// One key of the plan.
@@ -57,11 +59,11 @@ impl Selection {
         let mut finder = TargetFinder::new(old_state, state, inventory);
         let (old_holds, holds) = (old_state.list_restore_holds(), state.list_restore_holds());
         let old_key_ids = list_recorded_key_ids(old_state);
-        let [old_history, history] = [old_state, state].map(RestrictionHistory::new);
+        let history = RestrictionHistory::new(state);
         let is_own_cluster = old_state.get_cluster_id() == state.get_cluster_id();
         let hidden_key_id = finder.find_hidden_restriction(&holds);
         let Remarks { omissions, warnings } = &mut selection.remarks;
-        let (mut destroyed_ids, mut target_ids) = (BTreeSet::new(), BTreeSet::new());
+        let (mut destroyed_ids, mut targets) = (BTreeSet::new(), BTreeMap::new());
         let mut unrecorded_keys = Vec::new();
         let mut arrived = BTreeMap::<_, Restrictions>::new();
         // Of the equivalent IDs of a key, the latest one is that in use.
@@ -91,7 +93,7 @@ impl Selection {
                 Target::Destroyed => {
                     selection.destroyed_count += 1;
                     let arrived_ids = finder.list_arrived_ids(key);
-                    if arrived_ids.is_empty() && !is_own_cluster && may_be_planned(key, state) {
+                    if arrived_ids.is_empty() && !is_own_cluster {
                         unrecorded_keys.push(key);
                     }
                     destroyed_ids.extend(arrived_ids);
@@ -103,16 +105,12 @@ impl Selection {
                 }
             };
             let key_id = entry.key_id;
-            target_ids.insert(key_id);
+            targets.insert(key_id, entry.clone());
             // In its own cluster, the key keeps the records of its ID.
             let old_ids = (equivalents.iter().map(|other| other.key_id).chain([archived_id]))
                 .filter(|other| *other != key_id);
             let add_archived_restrictions = |restrictions: &mut Restrictions| {
                 restrictions.add_keys(old_state, &old_holds, old_ids.clone());
-                let policies = old_ids.clone().flat_map(|old_id| old_history.list_policies(old_id));
-                restrictions
-                    .archived_policies
-                    .extend(policies.filter(|_| !is_own_cluster).cloned());
             };
             if let Some(difference) = finder.describe_difference(key, &entry) {
                 warnings.push(format!("{} {difference}", name()));
@@ -160,6 +158,11 @@ impl Selection {
             add_archived_restrictions(&mut selected_key.restrictions);
             selected_key.other_ids.extend(other_ids);
         }
+        if !unrecorded_keys.is_empty() {
+            let is_intact = |key_id: &KeyId| arrived.contains_key(key_id);
+            let namespaces = list_namespaces_of_unknown_plans(state, &history, &targets, is_intact);
+            unrecorded_keys.retain(|key| namespaces.contains(&key.record.descriptor.namespace));
+        }
         if unrecorded_keys.len() > MAX_DISABLED_KEY_COUNT {
             warnings.push(format!(
                 "{} destroyed keys are too many to disable, and an earlier plan may have them; end \
@@ -172,25 +175,64 @@ impl Selection {
                 destroyed_ids.insert(entry.key_id);
             }
         }
+        let mut ended_ids = BTreeSet::new();
         for (key_id, SelectedKey { restrictions, other_ids, .. }) in &mut selected {
-            if !is_own_cluster {
-                history.remove_known(*key_id, restrictions);
+            if !is_own_cluster && history.remove_known((state, &holds), *key_id, restrictions) {
+                ended_ids.insert(*key_id);
             }
             restrictions.add_keys(state, &holds, other_ids.iter().copied());
         }
         selection.add_keys(selected.into_values(), (old_state, state), &holds)?;
-        for key_id in destroyed_ids.difference(&target_ids) {
-            arrived.entry(*key_id).or_default().is_stopped = true;
+        let is_enabled = |key_id: &KeyId| {
+            state.get_key_status(key_id) == KeyStatus::Enabled || holds.contains(key_id)
+        };
+        let mut frozen_ids = Vec::new();
+        for (key_id, restrictions) in &mut arrived {
+            if history.remove_known((state, &holds), *key_id, restrictions) {
+                ended_ids.insert(*key_id);
+            }
+            let namespace = targets[key_id].descriptor.namespace;
+            let freezes = list_missing_freezes((old_state, state), namespace);
+            if freezes.is_empty() || restrictions.is_stopped || !is_enabled(key_id) {
+                continue;
+            }
+            if history.has_disabling(key_id)
+                || freezes.iter().all(|target| history.has_freeze(target))
+            {
+                ended_ids.insert(*key_id);
+            } else {
+                frozen_ids.push(*key_id);
+            }
         }
-        arrived
-            .iter_mut()
-            .for_each(|(key_id, restrictions)| history.remove_known(*key_id, restrictions));
+        if frozen_ids.len() > MAX_DISABLED_KEY_COUNT {
+            selection.conflicts.push(format!(
+                "the archive has a namespace or cluster freeze of {} keys that arrived earlier, which \
+                 are too many to disable; run `keymend freeze` for them: {}",
+                frozen_ids.len(),
+                format_list(&frozen_ids)
+            ));
+            frozen_ids.clear();
+        }
+        // A destruction is final, so no ended disabling outranks it.
+        destroyed_ids.retain(|key_id| {
+            !targets.contains_key(key_id) && (is_enabled(key_id) || !history.has_disabling(key_id))
+        });
+        for key_id in destroyed_ids.into_iter().chain(frozen_ids) {
+            arrived.entry(key_id).or_default().is_stopped = true;
+        }
         selection.restrict_arrived_keys(arrived, state);
-        if !selection.kept_policy_ids.is_empty() {
+        if !ended_ids.is_empty() {
             selection.remarks.warnings.push(format!(
-                "these keys keep the policy that they have in this cluster, although they have another \
-                 under an earlier ID: {}",
-                format_list(&selection.kept_policy_ids)
+                "the archive has a disabling, freeze or policy of these keys, which is not repeated \
+                 because this cluster's operators have ended one like it: {}",
+                format_list(&ended_ids)
+            ));
+        }
+        if !selection.conflicting_policy_ids.is_empty() {
+            selection.conflicts.push(format!(
+                "these keys have another policy in this cluster than under an earlier ID, so with this \
+                 change they need both until `keymend policy set` selects one: {}",
+                format_list(&selection.conflicting_policy_ids)
             ));
         }
         Ok(selection)
@@ -212,8 +254,9 @@ impl Selection {
         }
         if !restricted_ids.is_empty() {
             self.remarks.warnings.push(format!(
-                "the archive has a destruction, disabling, freeze or policy of {} keys that arrived \
-                 earlier, so this change disables them or sets that policy: {}",
+                "the archive has a destruction, disabling, freeze or policy of {} keys that an earlier \
+                 plan has restored or may still restore, so this change disables them or adds that \
+                 policy: {}",
                 restricted_ids.len(),
                 format_list(&restricted_ids)
             ));
@@ -236,21 +279,27 @@ impl Selection {
         }
     }
 
-    /// T9: replaces a policy of `key_id` only if the archive shows that its own are the newer ones.
-    fn set_policies(&mut self, key_id: KeyId, restrictions: Restrictions, state: &ClusterState) {
-        let Restrictions { policies, archived_policies, .. } = restrictions;
+    /// T9: adds the policies that `key_id` lacks. It ends none, because nothing proves which is newer.
+    fn set_policies(
+        &mut self,
+        key_id: KeyId,
+        mut restrictions: Restrictions,
+        state: &ClusterState,
+    ) {
         let scope = PolicyScope::Key(key_id);
         let present: Vec<_> =
             state.get_policies(scope).iter().map(|policy| &policy.cosigners).collect();
-        if policies.iter().all(|set| present.contains(&set)) {
+        if restrictions.policies.iter().all(|set| present.contains(&set)) {
             return;
         }
-        if present.iter().all(|set| archived_policies.contains(set)) {
-            self.records
-                .extend(policies.into_iter().map(|set| state.propose_policy(scope, Some(set))));
-        } else {
-            self.kept_policy_ids.push(key_id);
+        // A record replaces all present policies, so the change sets those again.
+        let required_count = restrictions.policies.len();
+        restrictions.add_keys(state, &BTreeSet::new(), [key_id]);
+        if restrictions.policies.len() > required_count {
+            self.conflicting_policy_ids.push(key_id);
         }
+        let policies = restrictions.policies.into_iter();
+        self.records.extend(policies.map(|set| state.propose_policy(scope, Some(set))));
     }
 
     /// X3, P10: each key arrives unable to sign, and only one without a restriction awaits enabling.
@@ -265,12 +314,9 @@ impl Selection {
         let mut renamed_ids = Vec::new();
         for SelectedKey { entry, restrictions, is_renamed, .. } in keys {
             let (key_id, namespace) = (entry.key_id, entry.descriptor.namespace);
-            let is_missing = |target: &FreezeTarget| {
-                old_state.find_freeze(*target).is_some() && state.find_freeze(*target).is_none()
-            };
-            let wide_freezes = [FreezeTarget::Cluster, FreezeTarget::Namespace(namespace)];
-            missing_freezes.extend(wide_freezes.into_iter().filter(is_missing));
-            let is_stopped = restrictions.is_stopped || wide_freezes.iter().any(is_missing);
+            let freezes = list_missing_freezes((old_state, state), namespace);
+            let is_stopped = restrictions.is_stopped || !freezes.is_empty();
+            missing_freezes.extend(freezes);
             let (can_sign, is_held) =
                 (state.can_key_sign(&key_id, namespace), holds.contains(&key_id));
             let awaits_enabling = !is_stopped && (can_sign || is_held);
@@ -324,13 +370,49 @@ impl Selection {
     }
 }
 
-/// Returns whether an unexpired plan can have `key` without a hold, because it relies on a freeze.
-fn may_be_planned(key: &CertifiedRecord, state: &ClusterState) -> bool {
-    let namespace = key.record.descriptor.namespace;
-    state.find_key_freeze(&key.record.key_id, namespace).is_some()
-        && state.get_imports().values().any(|import| {
-            import.is_restore
-                && import.namespaces.contains(&namespace)
-                && get_unix_time_ms() < import.expires_at_ms
-        })
+fn list_wide_targets(namespace: Namespace) -> [FreezeTarget; 2] {
+    [FreezeTarget::Cluster, FreezeTarget::Namespace(namespace)]
+}
+
+/// Returns the freezes of `namespace` and of the cluster that `old_state` has and `state` lacks.
+fn list_missing_freezes(
+    (old_state, state): (&ClusterState, &ClusterState),
+    namespace: Namespace,
+) -> Vec<FreezeTarget> {
+    let is_missing = |target: &FreezeTarget| {
+        old_state.find_freeze(*target).is_some() && state.find_freeze(*target).is_none()
+    };
+    list_wide_targets(namespace).into_iter().filter(is_missing).collect()
+}
+
+/// Returns the namespaces in which an unexpired plan can have a key that is not among `targets`, and
+/// that has no hold because the plan relied on a freeze. Any later freeze makes that plan usable again.
+///
+/// `state` has only the Merkle root of a plan, so this compares it with the likely subsets of `targets`.
+fn list_namespaces_of_unknown_plans(
+    state: &ClusterState,
+    history: &RestrictionHistory,
+    targets: &BTreeMap<KeyId, ImportEntry>,
+    is_intact: impl Fn(&KeyId) -> bool,
+) -> BTreeSet<Namespace> {
+    let has_status = |key_id: &KeyId| state.get_key_statuses().contains_key(key_id);
+    let filters: [&dyn Fn(&KeyId) -> bool; 4] =
+        [&|_| true, &is_intact, &|key_id| !is_intact(key_id), &has_status];
+    let imports = state.get_imports().values().filter(|import| {
+        let matches_root = |filter: &dyn Fn(&KeyId) -> bool| {
+            let entries = targets.values().filter(|entry| {
+                import.namespaces.contains(&entry.descriptor.namespace) && filter(&entry.key_id)
+            });
+            build_key_tree(&Vec::from_iter(entries.cloned())).get_root() == import.key_root
+        };
+        import.is_restore
+            && get_unix_time_ms() < import.expires_at_ms
+            && !filters.into_iter().any(matches_root)
+    });
+    let was_frozen = |namespace: &Namespace| {
+        list_wide_targets(*namespace)
+            .iter()
+            .any(|target| history.has_freeze(target) || state.find_freeze(*target).is_some())
+    };
+    imports.flat_map(|import| import.namespaces.iter().copied()).filter(was_frozen).collect()
 }

@@ -30,8 +30,6 @@ pub enum Target {
 pub struct Restrictions {
     pub is_stopped: bool,
     pub policies: Vec<CosignerSet>,
-    /// The present and ended policies in the archive, which `policies` may replace.
-    pub archived_policies: Vec<CosignerSet>,
 }
 
 impl Restrictions {
