@@ -352,6 +352,22 @@ pub enum EntryError {
 }
 
 #[cfg(test)]
+mod known_issues {
+    use crate::key::Stage::{Prepared, Settled};
+    use crate::key::fixture::create_entry;
+
+    /// T8: version 2 can be the only one with 3 shares. The share is only set aside.
+    #[test]
+    #[should_panic(expected = "known issue: a salvage drops a prepared share")]
+    fn salvage_of_a_newer_backup_keeps_a_prepared_share() {
+        let mut entry = create_entry(&[(1, Settled), (2, Prepared)]);
+        entry.merge_salvaged_versions(create_entry(&[(3, Settled)]).versions);
+        let has_share = entry.versions.iter().any(|held| held.id.number == 2);
+        assert!(has_share, "known issue: a salvage drops a prepared share");
+    }
+}
+
+#[cfg(test)]
 mod tests {
     use crate::key::Stage::{Committed, Prepared, Settled};
     use crate::key::fixture::{create_entry, create_version};

@@ -111,6 +111,8 @@ impl Task {
                     self.has_damaged_record || entry.get_committed().any(|held| held.id < version);
                 if is_settled
                     && (!erases_share || certified.record.holders.iter().all(has_confirmed))
+// After restores, the holders can confirm different versions.
+ && (!erases_share || self.has_settled_quorum(version, entry))
                 {
                     outcome.successor = Some(certified.clone());
                     break;

@@ -232,6 +232,27 @@ fn prepared_shares_wait_for_the_holder_with_their_certificate() {
     cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
 }
 
+/// V1: all 5 new holders have a settled version, but no 3 have the same one.
+#[test]
+fn former_holders_keep_the_only_version_with_three_shares() {
+    let options = ClusterOptions { node_count: 12, cell_count: 2, ..Default::default() };
+    let mut cluster = Cluster::start(options);
+    let key = cluster.create_key(Scheme::Ed25519);
+    let key_id = key.record.key_id;
+    cluster.wait_until_settled(&key);
+    let mut backups = take_backups(&cluster, &key.record.holders[..3]);
+    swap_cells(&mut cluster);
+    cluster.wait_until("the key has moved", |cluster| has_converged(cluster, key_id));
+    let holders = cluster.get_holders(key_id);
+    for node_ids in [&holders[..2], &holders[2..3]] {
+        backups.extend(take_backups(&cluster, node_ids));
+        refresh_and_settle(&mut cluster, key_id);
+    }
+    restore_disks(&mut cluster, &backups);
+    cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
+    cluster.sign_with_key(holders[0], &key).unwrap();
+}
+
 /// Moves a key to another cell, retires its layout, pauses the moves, and restores its 10 holders.
 fn restore_key_to_retired_layout() -> (Cluster, KeyId) {
     let options = ClusterOptions { node_count: 12, cell_count: 2, ..Default::default() };
