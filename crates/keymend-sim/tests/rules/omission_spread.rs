@@ -155,6 +155,24 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "known issue: a returning cell serves before it has a revocation")]
+    fn returning_cell_serves_only_with_the_omitted_revocation() {
+        let options = ClusterOptions { node_count: 15, cell_count: 3, ..Default::default() };
+        let mut cluster = Cluster::start(options);
+        let stopped =
+            omit_changes(&mut cluster, &[1, 2, 3, 4, 5], 0, |cluster| vec![revoke_client(cluster)]);
+        stopped.iter().for_each(|node_id| cluster.restart_node(*node_id));
+        let get_status = |cluster: &Cluster| cluster.get_node(stopped[0]).get_status();
+        cluster.wait_until("the node serves", |cluster| {
+            get_status(cluster).state == NodeState::Serving
+        });
+        assert!(
+            !get_status(&cluster).omitted_changes.is_empty(),
+            "known issue: a returning cell serves before it has a revocation"
+        );
+    }
+
+    #[test]
     #[should_panic(expected = "known issue: a revocation by retired operators stays on 2 nodes")]
     fn omitted_revocation_of_retired_operators_spreads_from_two_nodes() {
         let uninformed = list_uninformed_nodes(ClusterOptions::default(), &[1, 2], 0);

@@ -102,6 +102,15 @@ impl NodeStatus {
         self.incarnation == Some(1) && !self.has_lost_store
     }
 
+    /// Returns whether the node knows every key that it holds together with one of `peers`.
+    pub fn knows_keys_of(&self, peers: &BTreeSet<NodeId>) -> bool {
+        let Self { incarnation, recovery, .. } = self;
+        self.has_original_store()
+            || self.has_complete_inventory
+            || (incarnation.is_some()
+                && !recovery.unheard_peers.iter().any(|peer| peers.contains(peer)))
+    }
+
     /// Returns whether the node says of itself that it can take part in a creation.
     pub fn can_deal(&self) -> bool {
         let is_tolerated = |fault: &NodeFault| {

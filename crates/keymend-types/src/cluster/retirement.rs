@@ -134,11 +134,12 @@ impl ClusterState {
                 ));
             }
             // A replacement has no share of an unrecoverable key, and so does not count it.
+            // Without the inventories of its other holders, it does not even know the key.
+            let silent_ids = unconfirmed.iter().map(|member| member.node_id).collect();
             let knows_lost_keys = |member: &&Member| {
-                statuses
-                    .get(&member.node_id)
-                    .is_some_and(|status| status.recovery.unrecoverable > 0)
-                    && !unconfirmed.contains(member)
+                statuses.get(&member.node_id).is_some_and(|status| {
+                    status.recovery.unrecoverable > 0 || !status.knows_keys_of(&silent_ids)
+                }) && !unconfirmed.contains(member)
             };
             let doubtful =
                 cell.members.iter().filter(knows_lost_keys).chain(unconfirmed.iter().copied());

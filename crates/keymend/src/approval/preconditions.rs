@@ -473,6 +473,19 @@ mod tests {
 
     /// T8
     #[test]
+    fn retirement_waits_for_the_only_holder_that_can_know_a_key() {
+        let lose_stores: fn(&mut NodeStatus) = |status| match status.node_id.0 {
+            1..=4 => {
+                (status.has_lost_store, status.recovery.unheard_peers) = (true, [NodeId(5)].into())
+            }
+            _ => status.keys.awaiting_move = None,
+        };
+        assert!(can_retire(&[1, 2, 3, 5], lose_stores));
+        assert!(!can_retire(&[1, 2, 3, 4, 5], lose_stores));
+    }
+
+    /// T8
+    #[test]
     fn node_outside_the_layouts_is_not_removed_while_it_has_shares() {
         let (state, mut cluster_status) = build_cluster();
         let node_id = NodeId(11);

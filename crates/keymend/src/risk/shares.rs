@@ -58,7 +58,7 @@ pub async fn assess_share_risk(
     });
     let mut doubtful = &(&members - &intact) | fenced;
     // A fenced disk can have the last share of a key that none of its other holders knows.
-    let informed = cluster_status.select_nodes(&members, |status| knows_keys_of(status, fenced));
+    let informed = cluster_status.select_nodes(&members, |status| status.knows_keys_of(fenced));
     let uninformed = &(&members - &informed) | fenced;
     let may_have_last_shares = count_placeable_holders(&state, &uninformed) == HOLDER_COUNT;
     if may_have_last_shares {
@@ -118,15 +118,6 @@ fn has_its_shares(status: &NodeStatus, state: &ClusterState) -> bool {
     (status.recovery.is_complete && status.has_original_store())
         || (status.recovery.has_settled_shares
             && count_placeable_holders(state, &unheard_peers) < THRESHOLD)
-}
-
-/// Returns whether the node knows every key that it holds together with one of `peers`.
-fn knows_keys_of(status: &NodeStatus, peers: &BTreeSet<NodeId>) -> bool {
-    let NodeStatus { incarnation, recovery, .. } = status;
-    status.has_original_store()
-        || status.has_complete_inventory
-        || (incarnation.is_some()
-            && !recovery.unheard_peers.iter().any(|peer| peers.contains(peer)))
 }
 
 fn list_possible_holders(state: &ClusterState, key_id: KeyId) -> BTreeSet<NodeId> {
