@@ -16,3 +16,20 @@ The median CPU per signature rose by 18%, 16% and 11%. The audit write is the li
 
 `zone-rebuild-burst` fails with both commits on this processor. It was not profiled, and fa02c90 remains untested.
 [A later fix](bug-late-point-suspended-five-holders.md) addresses a possible cause of the failed `hot-key` run.
+
+## With the sync of the audit log
+
+Two further series of 3 alternating runs on 32 virtual EPYC cores, with all logs on one disk. A cell has the median, the p99 and the maximum in ms.
+
+| Scenario | Commit | b1e4f9b | That commit |
+|---|---|---|---|
+| `brief` | 93a35c3 | 3/11/24; 3/22/36; 3/8/22 | 7/26/118; 8/117/292; 6/17/76 |
+| `zone-loss` | 93a35c3 | 69/112/243; 67/111/245; 68/107/227 | 69/113/233; 69/111/229; 70/112/245 |
+| `hot-key` | 93a35c3 | 25/46/156; **39/5260/6479**; **25/123/363** | 30/57/225; 29/51/124; 29/51/144 |
+| `brief` | 8cab215 | 3/9/18; 3/9/19; 3/8/16 | 9/21/37; 7/25/142; 8/32/114 |
+| `second-loss` | 8cab215 | 3/8/39; 3/21/44; 3/8/41 | 7/19/114; 7/25/53; 6/17/122 |
+| `unthrottled-triggers` | 8cab215 | 3/10/69; 3/10/82; 3/9/95 (a larger scenario) | **4/11/55** (a missed trigger); 3/11/116; 4/11/91 |
+| `zone-rebuild-burst` | 8cab215 | **43/172/331; 44/224/807; 43/184/545** | **49/2473/7217; 49/2409/6865; 47/731/2512** |
+
+The host's CPU time rose by 8% and 10%. `zone-rebuild-burst` became much worse: 11,966, 13,461 and 7,184 late requests against 41, 330 and 248,
+and 188, 197 and 0 failed ones against none. The added CPU time is the suspect; it was not profiled.

@@ -361,6 +361,26 @@ fn stalled_batch_item_hedges_ahead_of_the_queue() {
 
 mod known_issues {
     #[test]
+    #[should_panic(expected = "known issue: a requeued batch starves a single request")]
+    fn single_request_survives_a_short_pause_beside_a_long_batch() {
+        use super::{Duration, Fixture, Scheme, start_batch};
+        let mut fixture = Fixture::new(Scheme::Ed25519);
+        fixture.keep_three_holders();
+        start_batch(&mut fixture, 2048);
+        fixture.cluster.set_job_time(fixture.peers[1], Duration::from_millis(2));
+        fixture.cluster.pause_node(fixture.peers[0]);
+        fixture.cluster.run_for(Duration::from_millis(200));
+        let handle = start_batch(&mut fixture, 1).remove(0);
+        fixture.cluster.run_for(Duration::from_millis(600));
+        fixture.cluster.resume_node(fixture.peers[0]);
+        let result = fixture.wait_for_result(handle).0;
+        assert!(
+            result.is_ok(),
+            "known issue: a requeued batch starves a single request: {result:?}"
+        );
+    }
+
+    #[test]
     #[should_panic(expected = "known issue: stalled requests exhaust the hedge budget")]
     fn every_stalled_batch_item_reaches_a_working_pair() {
         let count = super::count_failures_after_stalls(5);

@@ -149,7 +149,8 @@ impl ClusterState {
             {
                 blockers.push(format!(
                     "nodes {node_ids} have not answered with a count, and may have the last shares of \
-                     unrecoverable keys; start them, or restore or destroy those keys"
+                     unrecoverable keys; start them, restore or destroy those keys, or name drained \
+                     nodes in `layout retire --accept-key-loss`"
                 ));
             }
             blockers

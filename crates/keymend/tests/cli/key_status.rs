@@ -169,3 +169,28 @@ async fn nodes_with_a_damaged_record_deny_no_key_of_a_silent_node() {
     })
     .await;
 }
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: truncated share files hide a key")]
+    async fn nodes_with_truncated_share_files_omit_no_key_of_a_silent_node() {
+        let workspace = Workspace::new();
+        let cluster = workspace.start_cluster(5).await;
+        workspace.run_command("key create --scheme ed25519");
+        workspace.run_command("cluster status --wait=5m");
+        for node_id in cluster.get_node_ids() {
+            cluster.kill_node(node_id).await.unwrap();
+        }
+        let node_ids = [1, 2, 3, 4].map(NodeId);
+        for node_id in node_ids {
+            let path = workspace.get_path(&format!("node-{node_id}/data/shares"));
+            std::fs::File::options().write(true).open(path).unwrap().set_len(512).unwrap();
+            cluster.restart_node(node_id).await.unwrap();
+        }
+        cluster.wait_until_ready(&node_ids, crate::support::TIMEOUT).await.unwrap();
+        let output = workspace.build_command("key list").output().unwrap();
+        assert!(!output.status.success(), "known issue: truncated share files hide a key");
+    }
+}
