@@ -26,3 +26,5 @@ fresh entropy or an honest peer.
   a session would still repeat that session's secrets, and at 4,000 signatures/s nearly every snapshot has one.
 - Both other signers can be corrupt, and with 3 live holders no further peer can be asked (P4).
 - Deterministic nonces with proofs of their derivation resist this, but are another protocol.
+
+**Model review.** The argument on snapshots holds. That on triple seeds excludes a fix only against an active thief; the fix against a passive one remains to be tried.

@@ -359,6 +359,19 @@ fn stalled_batch_item_hedges_ahead_of_the_queue() {
     assert_eq!(count_failures_after_stalls(3), 0);
 }
 
+#[test]
+fn long_batch_survives_a_cut_between_two_other_zones() {
+    let mut fixture = Fixture::with_delay(Scheme::EcdsaSecp256k1, Duration::from_millis(20));
+    let [first, second, third, fourth] = fixture.peers;
+    for (left, right) in [(first, third), (first, fourth), (second, third), (second, fourth)] {
+        fixture.cluster.block_direction(left, right);
+        fixture.cluster.block_direction(right, left);
+    }
+    for handle in start_batch(&mut fixture, 1500) {
+        fixture.wait_for_signature(handle);
+    }
+}
+
 mod known_issues {
     #[test]
     #[should_panic(expected = "known issue: a requeued batch starves a single request")]

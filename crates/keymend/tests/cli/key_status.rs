@@ -189,7 +189,7 @@ mod known_issues {
             std::fs::File::options().write(true).open(path).unwrap().set_len(512).unwrap();
             cluster.restart_node(node_id).await.unwrap();
         }
-        cluster.wait_until_ready(&node_ids, crate::support::TIMEOUT).await.unwrap();
+        cluster.wait_until_ready(&node_ids, TIMEOUT).await.unwrap();
         let output = workspace.build_command("key list").output().unwrap();
         assert!(!output.status.success(), "known issue: truncated share files hide a key");
     }
