@@ -374,6 +374,25 @@ fn long_batch_survives_a_cut_between_two_other_zones() {
 
 mod known_issues {
     #[test]
+    #[should_panic(expected = "known issue: slow signers sign nothing")]
+    fn keeps_signing_when_only_the_signers_lack_cpu() {
+        use super::{Duration, Fixture, Scheme};
+        let (mut fixture, interval) =
+            (Fixture::new(Scheme::EcdsaSecp256k1), Duration::from_millis(40));
+        fixture.keep_three_holders();
+        let Fixture { cluster, key, coordinator, peers, .. } = &mut fixture;
+        peers[..2].iter().for_each(|peer| cluster.set_job_time(*peer, interval));
+        let mut handles = Vec::new();
+        for _ in 0..750 {
+            handles.push(cluster.send_sign_request(*coordinator, key));
+            cluster.run_for(interval);
+        }
+        let mut results =
+            handles.into_iter().skip(250).map(|handle| cluster.wait_for_reply(handle).result);
+        assert!(results.any(|result| result.is_ok()), "known issue: slow signers sign nothing");
+    }
+
+    #[test]
     #[should_panic(expected = "known issue: a requeued batch starves a single request")]
     fn single_request_survives_a_short_pause_beside_a_long_batch() {
         use super::{Duration, Fixture, Scheme, start_batch};

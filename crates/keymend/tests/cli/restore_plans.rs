@@ -254,6 +254,57 @@ async fn no_key_arrives_while_the_public_key_of_a_disabled_key_is_unknown() {
 mod known_issues {
     use super::*;
 
+    fn restore_under_freeze(old: &Workspace, new: &Workspace) {
+        new.run_command(FREEZE);
+        new.run_command(&new.prepare_restore(old.get_directory()));
+        new.deal_plan(old.get_directory());
+        new.run_command("backup restore run --plan plan 1 2 5");
+        new.run_command(&format!("unfreeze --all {APPROVAL}"));
+    }
+
+    fn is_successful(workspace: &Workspace, arguments: &str) -> bool {
+        workspace.build_command(arguments).output().unwrap().status.success()
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: an ended freeze hides an archived one")]
+    async fn later_plan_applies_a_cluster_freeze_after_a_restore_under_a_freeze() {
+        let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
+        old.create_keys("--name key");
+        old.export_keys();
+        restore_under_freeze(&old, &new);
+        old.create_keys("");
+        old.export_keys();
+        old.run_command(FREEZE);
+        old.export_keys();
+        new.run_command(&new.prepare_restore(old.get_directory()));
+        assert!(
+            !is_successful(&new, "sign default/key --message 00"),
+            "known issue: an ended freeze hides an archived one"
+        );
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: a second loss repeats an ended freeze")]
+    async fn second_loss_brings_back_no_ended_freeze() {
+        let (old, _old_cluster, new, cluster) = start_clusters(5).await;
+        old.create_keys("--name key");
+        old.export_keys();
+        old.run_command(FREEZE);
+        old.export_keys();
+        restore_under_freeze(&old, &new);
+        new.lose_disks(&cluster, 1..=3).await;
+        new.run_command(&new.prepare_restore(old.get_directory()));
+        new.deal_plan(old.get_directory());
+        new.run_command("backup restore run --plan plan 1 2 5");
+        let is_enabled =
+            is_successful(&new, &format!("backup restore enable --plan plan {APPROVAL}"));
+        assert!(
+            is_enabled || is_successful(&new, "sign default/key --message 00"),
+            "known issue: a second loss repeats an ended freeze"
+        );
+    }
+
     #[tokio::test(flavor = "multi_thread")]
     #[should_panic(expected = "known issue: a second plan reserves the name of a destroyed key")]
     async fn plan_from_a_larger_archive_reserves_no_name_of_a_destroyed_key() {
