@@ -14,8 +14,4 @@ A restriction that the cluster's operators have ended is not repeated, and a war
 
 **Cost.** After a co-signer change in the old cluster, a key needs both policies until `policy set`. `later_plan_adds_a_differing_policy_and_removes_none` replaces the test that expected a replacement.
 
-**Open,** each with a test in `restore_plans::known_issues`:
-
-- If the archive gains a key between two plans under a freeze, and the first has not run, no root matches and the names are reserved. The cluster state has only the root, and a key freeze, which reserves no name, would end with `unfreeze --all`.
-- A public key that is imported and disabled after `restore propose` signs under its restored name. Not attempted.
-- `cluster sync` does not report an offline disabling that a cancelled schedule outranks. Not attempted.
+[One rule](bug-restore-guessed-what-it-had-carried-over.md) has since replaced these cases.

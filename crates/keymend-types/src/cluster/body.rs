@@ -15,6 +15,8 @@ const POLICY_VERSION: &str = "0.2.0-alpha.2";
 const TRANSFER_VERSION: &str = "0.2.0-alpha.2";
 /// The first release that knows the targets of retirements.
 const RETIREMENT_TARGET_VERSION: &str = "0.2.0-alpha.3";
+/// The first release that records which restrictions a restore has carried over.
+const CARRIED_RESTRICTION_VERSION: &str = "0.2.0-alpha.3";
 
 /// What every release from 0.2.0-alpha.1 on can read of every change. Earlier changes have none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +80,7 @@ impl Record {
             Self::Policy(_) | Self::Freeze(_) | Self::OperatorName(_) => Some(POLICY_VERSION),
             Self::Client(client) if client.expires_at_ms.is_some() => Some(POLICY_VERSION),
             Self::RetirementTarget(_) => Some(RETIREMENT_TARGET_VERSION),
+            Self::CarriedRestriction(_) => Some(CARRIED_RESTRICTION_VERSION),
             Self::Import(_) | Self::RecoverySet(_) => Some(TRANSFER_VERSION),
             Self::Client(client) => {
                 let mut grants = client.grants.iter();

@@ -50,6 +50,7 @@ impl ClusterState {
             // No other record replaces these.
             Record::RetireLayout(_)
             | Record::RetirementTarget(_)
+            | Record::CarriedRestriction(_)
             | Record::ConfirmState(_)
             | Record::AcceptKeyLoss(_)
             | Record::AcceptKeyRisk(_)

@@ -166,7 +166,7 @@ impl ClusterState {
 
     /// Returns the record that sets the status of `key_id`.
     pub fn propose_key_status(&self, key_id: KeyId, status: KeyStatus) -> Record {
-        let previous = self.get_key_statuses().get(&key_id);
+        let previous = self.find_status_record(&key_id);
         // T7: a destruction and a cancellation both directly follow their schedule.
         let is_unscheduled = previous.is_none_or(|record| record.status <= KeyStatus::Disabled);
         let step = match status {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ChangeHeader, Freeze, KeyRisk, Layout, LayoutId, PolicyRecord};
 use crate::encoding::{hash_parts, hex_array};
-use crate::transfer::{Import, RecoverySet};
+use crate::transfer::{CarriedRestriction, Import, RecoverySet};
 use crate::{BootId, ChangeDigest, IncarnationDigest, KeyId, Namespace, NodeId, StateDigest};
 
 /// One statement of the operator quorum.
@@ -53,6 +53,8 @@ pub enum Record {
     RecoverySet(RecoverySet),
     /// Names the layout that a retirement leaves active. Each later layout's change repeats it (L2).
     RetirementTarget(RetirementTarget),
+    /// Names the keys to which a restore has applied a restriction of their other IDs (P10).
+    CarriedRestriction(CarriedRestriction),
 }
 
 /// States that no key of the layouts up to `retired` awaited a move to `target`.

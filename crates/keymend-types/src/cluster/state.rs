@@ -7,12 +7,13 @@ use std::sync::Arc;
 use keymend_crypto::identity::PublicKey;
 
 use super::chain::ParsedChange;
-use super::subject::SubjectMap;
+use super::subject::{SubjectMap, SubjectRecord};
 use super::submission::Submission;
 use super::view::RecordView;
 use super::{
     Change, ChangeError, ClientRecord, Incarnation, KeyStatus, KeyStatusRecord, LayoutId,
-    MinVersions, MoveRate, NodeRecord, OperatorChain, OperatorSet, Placement, SignedChange,
+    MinVersions, MoveRate, NodeRecord, OperatorChain, OperatorSet, Placement, PolicyScope,
+    SignedChange,
 };
 use crate::encoding::hash_parts;
 use crate::transfer::{Import, RecoverySet};
@@ -476,7 +477,32 @@ impl ClusterState {
     /// only disable the key (T6).
     pub fn get_key_status(&self, key_id: &KeyId) -> KeyStatus {
         let default = KeyStatusRecord { key_id: *key_id, sequence: 0, status: KeyStatus::Enabled };
-        self.records.key_statuses.compute_value(key_id, default).status
+        let mut record = self.find_status_record(key_id).unwrap_or(default);
+        let omitted = self.records.key_statuses.list_omitted(key_id);
+        omitted.iter().for_each(|omitted| record.restrict_to(omitted));
+        record.status
+    }
+
+    /// Returns the record that the next status of `key_id` must outrank.
+    pub fn find_status_record(&self, key_id: &KeyId) -> Option<KeyStatusRecord> {
+        let newest = self.get_key_statuses().get(key_id).copied();
+        let records = newest.into_iter().chain(self.records.carried.find_disabling(*key_id));
+        records.reduce(|mut record, other| {
+            record.merge_record(other);
+            record
+        })
+    }
+
+    /// P10: returns whether a restore has applied the restrictions of `change` to `scope`.
+    pub fn is_restriction_carried(&self, change: ChangeDigest, scope: PolicyScope) -> bool {
+        self.records.carried.scopes.contains(&(change, scope))
+    }
+
+    /// Returns each key that a destruction under another ID keeps disabled, with that change.
+    pub fn list_carried_destructions(&self) -> impl Iterator<Item = (KeyId, ChangeDigest)> {
+        let table = &self.records.carried;
+        (table.destructions.iter().map(|(key_id, change)| (*key_id, *change)))
+            .filter(|(key_id, _)| self.find_status_record(key_id) == table.find_disabling(*key_id))
     }
 
     /// Returns whether no record keeps `key_id`, a key of `namespace`, from signing.

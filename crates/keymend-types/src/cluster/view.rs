@@ -15,7 +15,7 @@ use super::{
     Change, ChangeError, ClientRecord, Incarnation, KeyStatus, KeyStatusRecord, LayoutId, MoveRate,
     NodeRecord, OperatorName, Placement, Record, RetirementTarget, SignedChange,
 };
-use crate::transfer::{Import, RecoverySet};
+use crate::transfer::{CarriedTable, Import, RecoverySet};
 use crate::{ChangeDigest, ImportId, IncarnationDigest, KeyId, NodeId};
 
 #[derive(Clone, Debug, Default)]
@@ -44,6 +44,7 @@ pub(super) struct RecordView {
     pub(super) freezes: FreezeTable,
     pub(super) operator_names: SubjectMap<PublicKey, OperatorName>,
     pub(super) imports: BTreeMap<ImportId, Import>,
+    pub(super) carried: CarriedTable,
     pub(super) recovery_set: SubjectMap<(), RecoverySet>,
     /// T6: the omitted changes that are neither adopted nor lifted.
     pub(super) omitted_changes: BTreeSet<ChangeDigest>,
@@ -93,6 +94,9 @@ impl RecordView {
                 }
                 Record::KeyStatus(record) => self.apply_key_status(record, is_omitted),
                 Record::RecoverySet(set) => self.recovery_set.insert_record((), set, is_omitted),
+                Record::CarriedRestriction(record) => {
+                    self.carried.insert_record(record, is_omitted)
+                }
                 Record::Layout(_) => self.has_omitted_layout |= is_omitted,
                 Record::Node(node) if is_omitted => {
                     self.nodes.insert_record(node.node_id, node, true)

@@ -2,12 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::cluster::{Change, ClusterState, KeyStatus, KeyStatusRecord, RESTRICTION_STEP, Record};
+use crate::cluster::{Change, ClusterState, KeyStatus, KeyStatusRecord, Record};
 use crate::{ImportId, KeyId};
-
-/// What a restriction that a restore carries over adds to the sequence number. That distinguishes it
-/// from the holds of 0.2.0-alpha.2, which add as much as any disabling.
-const CARRIED_RESTRICTION_STEP: u64 = RESTRICTION_STEP - 1_000;
 
 /// The newest status of a key, if only restores have set it.
 #[derive(Clone, Debug, Default)]
@@ -25,44 +21,7 @@ impl ClusterState {
     /// P10: unlike a disabling, it takes the next sequence number. So neither it nor the enabling
     /// that follows outranks a disabling or a destruction that this state lacks.
     pub fn propose_restore_hold(&self, key_id: KeyId) -> Record {
-        self.propose_disabling(key_id, 1)
-    }
-
-    /// Returns the record with which a restore disables `key_id` for a restriction under another ID.
-    pub fn propose_carried_restriction(&self, key_id: KeyId) -> Record {
-        self.propose_disabling(key_id, CARRIED_RESTRICTION_STEP)
-    }
-
-    /// Returns the keys that a status other than the hold of a restore has ever stopped.
-    pub fn list_once_disabled_keys(&self) -> BTreeSet<KeyId> {
-        let (mut key_ids, mut sequences, mut of_restores) =
-            (BTreeSet::new(), BTreeSet::new(), Vec::new());
-        for change in self.get_changes().values().filter_map(|signed| signed.parse_body().ok()) {
-            let is_restore = find_restore_id(change.get_records()).is_some();
-            for record in change.get_records() {
-                let Record::KeyStatus(KeyStatusRecord { key_id, sequence, status }) = *record
-                else {
-                    continue;
-                };
-                sequences.extend([(key_id, 0), (key_id, sequence)]);
-                match status {
-                    KeyStatus::Enabled => {}
-                    _ if is_restore => of_restores.push((key_id, sequence)),
-                    _ => drop(key_ids.insert(key_id)),
-                }
-            }
-        }
-        of_restores.retain(|(key_id, sequence)| {
-            let previous = sequence.checked_sub(CARRIED_RESTRICTION_STEP);
-            previous.is_some_and(|previous| sequences.contains(&(*key_id, previous)))
-        });
-        key_ids.extend(of_restores.into_iter().map(|(key_id, _)| key_id));
-        key_ids
-    }
-
-    fn propose_disabling(&self, key_id: KeyId, step: u64) -> Record {
-        let sequence =
-            self.get_key_statuses().get(&key_id).map_or(0, |record| record.sequence) + step;
+        let sequence = self.find_status_record(&key_id).map_or(0, |record| record.sequence) + 1;
         Record::KeyStatus(KeyStatusRecord { key_id, sequence, status: KeyStatus::Disabled })
     }
 
@@ -81,8 +40,7 @@ impl ClusterState {
                 else {
                     continue;
                 };
-                let newest =
-                    self.get_key_statuses().get(&key_id).map_or(0, |newest| newest.sequence);
+                let newest = self.find_status_record(&key_id).map_or(0, |newest| newest.sequence);
                 if newest == 1 || newest.checked_sub(1) == Some(sequence) {
                     preceded_key_ids.insert(key_id);
                 }

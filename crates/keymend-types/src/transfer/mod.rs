@@ -3,6 +3,7 @@
 //! `docs/transfer-protocol.md` describes the protocols.
 
 mod backup;
+mod carried;
 mod hold;
 mod import;
 
@@ -13,6 +14,8 @@ use serde::{Deserialize, Serialize};
 pub use self::backup::{
     BackupDealing, RecoveryKey, RecoveryPublicKey, RecoverySet, RecoveryTimestamp,
 };
+pub use self::carried::CarriedRestriction;
+pub(crate) use self::carried::CarriedTable;
 pub use self::hold::RestoreDisabling;
 pub use self::import::{
     Dealer, Import, ImportArguments, ImportEntry, ImportKeys, MAX_DEALER_COUNT, SignedImportKey,

@@ -14,7 +14,7 @@ use super::control::{
     describe_client, describe_freeze, describe_operator, describe_policy, describe_revival,
 };
 use super::rotation::list_omissions;
-use super::transfer::{describe_import, describe_recovery_set};
+use super::transfer::{describe_carried_restriction, describe_import, describe_recovery_set};
 
 /// The last millisecond of the year 9999.
 const MAX_TIMESTAMP_MS: u64 = 253_402_300_799_999;
@@ -76,6 +76,7 @@ pub(super) fn describe_record(record: &Record, state: &ClusterState) -> Vec<Stri
     let line = match record {
         Record::Layout(layout) => return describe_layout(layout, state),
         Record::Import(import) => return describe_import(import),
+        Record::CarriedRestriction(record) => return describe_carried_restriction(record),
         Record::RecoverySet(set) => return describe_recovery_set(set),
         Record::Adopt(digest) => format!("Adopt the omitted change {digest}, with these effects:"),
         Record::AdoptedHeader(_) => return Vec::new(),

@@ -17,7 +17,9 @@ use super::control::{
 use super::description::format_timestamp;
 use super::rotation::{find_adoption_problem, find_rotation_problem};
 use super::schedule::check_schedules;
-use super::transfer::{find_import_problem, find_recovery_set_problem, is_restore_hold};
+use super::transfer::{
+    find_carryover_problem, find_import_problem, find_recovery_set_problem, is_restore_hold,
+};
 use crate::cluster_status::ClusterStatus;
 use crate::failure::Failure;
 use crate::output::format_list;
@@ -224,6 +226,13 @@ fn find_problem(record: &Record, records: &[Record], state: &ClusterState) -> Op
         Record::KeyStatus(key) => {
             (state.propose_key_status(key.key_id, key.status), format!("key {}", key.key_id))
         }
+        // A restore adds its policies to the present ones.
+        Record::Policy(policy)
+            if policy.replaces.is_empty()
+                && matches!(records.last(), Some(Record::CarriedRestriction(_))) =>
+        {
+            return find_policy_problem(policy, state);
+        }
         Record::Policy(policy) => (
             state.propose_policy(policy.scope, policy.cosigners.clone()),
             format!("the policy of {}", describe_scope(policy.scope)),
@@ -242,6 +251,7 @@ fn find_problem(record: &Record, records: &[Record], state: &ClusterState) -> Op
                 || records.contains(&Record::RetireLayout(target.retired));
             return (!is_valid).then(|| describe_staleness("the layout"));
         }
+        Record::CarriedRestriction(record) => return find_carryover_problem(record, state),
         Record::Import(import) => return find_import_problem(import, state),
         Record::RecoverySet(set) => return find_recovery_set_problem(set, state),
         Record::Adopt(digest) => {

@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use keymend_types::cluster::{Change, ClusterState, KeyStatus, KeyStatusRecord, Record};
-use keymend_types::transfer::{Import, RecoverySet};
+use keymend_types::cluster::{
+    Change, ClusterState, FreezeTarget, KeyStatus, KeyStatusRecord, PolicyScope, Record,
+};
+use keymend_types::transfer::{CarriedRestriction, Import, RecoverySet};
 
+use super::control::describe_scope;
 use super::description::format_timestamp;
 
 fn join_all(items: impl IntoIterator<Item = impl ToString>) -> String {
@@ -27,6 +30,16 @@ pub(super) fn describe_import(import: &Import) -> Vec<String> {
     let dealers = import.dealers.iter().map(|dealer| ("dealer", const_hex::encode(dealer.0.0)));
     let lines = fields.into_iter().chain(dealers).map(|(name, value)| format!("  {name} {value}"));
     [title].into_iter().chain(lines).collect()
+}
+
+pub(super) fn describe_carried_restriction(record: &CarriedRestriction) -> Vec<String> {
+    let change = record.change;
+    let title = match record.is_destruction {
+        true => format!("Disable these keys, which change {change} has destroyed under other IDs:"),
+        false => format!("Let no later restore repeat the restrictions of change {change} for:"),
+    };
+    let scopes = record.scopes.iter().map(|scope| format!("  {}", describe_scope(*scope)));
+    [title].into_iter().chain(scopes).collect()
 }
 
 pub(super) fn describe_recovery_set(set: &RecoverySet) -> Vec<String> {
@@ -55,6 +68,20 @@ pub(super) fn find_import_problem(import: &Import, state: &ClusterState) -> Opti
     })
 }
 
+/// P10: the freeze that replaces an archived one must still be in force.
+pub(super) fn find_carryover_problem(
+    record: &CarriedRestriction,
+    state: &ClusterState,
+) -> Option<String> {
+    record.scopes.iter().find_map(|scope| {
+        let PolicyScope::Namespace(namespace) = *scope else { return None };
+        let targets = [FreezeTarget::Cluster, FreezeTarget::Namespace(namespace)];
+        (targets.iter().all(|target| state.find_freeze(*target).is_none())).then(|| {
+            format!("namespace {namespace} is no longer frozen; propose the restore again")
+        })
+    })
+}
+
 /// X3: returns whether `key`, one of `records`, is the next hold of the restore that they approve.
 pub(super) fn is_restore_hold(
     key: &KeyStatusRecord,
@@ -63,8 +90,7 @@ pub(super) fn is_restore_hold(
 ) -> bool {
     matches!(records.first(), Some(Record::Import(import)) if import.is_restore)
         && state.get_key_status(&key.key_id) <= KeyStatus::Disabled
-        && [state.propose_restore_hold(key.key_id), state.propose_carried_restriction(key.key_id)]
-            .contains(&Record::KeyStatus(*key))
+        && state.propose_restore_hold(key.key_id) == Record::KeyStatus(*key)
 }
 
 /// X1: a recovery key serves one set, so that its destruction ends only that set's archives.

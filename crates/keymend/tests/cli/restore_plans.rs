@@ -251,87 +251,174 @@ async fn no_key_arrives_while_the_public_key_of_a_disabled_key_is_unknown() {
     new.expect_error(4, &proposal, &key_id);
 }
 
+fn restore_under_freeze(old: &Workspace, new: &Workspace) {
+    new.run_command(FREEZE);
+    new.run_command(&new.prepare_restore(old.get_directory()));
+    new.deal_plan(old.get_directory());
+    new.run_command("backup restore run --plan plan 1 2 5");
+    new.run_command(&format!("unfreeze --all {APPROVAL}"));
+}
+
+fn is_successful(workspace: &Workspace, arguments: &str) -> bool {
+    workspace.build_command(arguments).output().unwrap().status.success()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn later_plan_applies_a_cluster_freeze_after_a_restore_under_a_freeze() {
+    let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
+    old.create_keys("--name key");
+    old.export_keys();
+    restore_under_freeze(&old, &new);
+    old.create_keys("");
+    old.export_keys();
+    old.run_command(FREEZE);
+    old.export_keys();
+    new.run_command(&new.prepare_restore(old.get_directory()));
+    assert!(
+        !is_successful(&new, "sign default/key --message 00"),
+        "an ended freeze hides an archived one"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn second_loss_brings_back_no_ended_freeze() {
+    let (old, _old_cluster, new, cluster) = start_clusters(5).await;
+    old.create_keys("--name key");
+    old.export_keys();
+    old.run_command(FREEZE);
+    old.export_keys();
+    restore_under_freeze(&old, &new);
+    new.lose_disks(&cluster, 1..=3).await;
+    new.run_command(&new.prepare_restore(old.get_directory()));
+    new.deal_plan(old.get_directory());
+    new.run_command("backup restore run --plan plan 1 2 5");
+    let is_enabled = is_successful(&new, &format!("backup restore enable --plan plan {APPROVAL}"));
+    assert!(
+        is_enabled || is_successful(&new, "sign default/key --message 00"),
+        "a second loss repeats an ended freeze"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn plan_from_a_larger_archive_reserves_no_name_of_a_destroyed_key() {
+    let is_available = check_name_of_destroyed_key(true).await;
+    assert!(is_available, "a second plan reserves the name of a destroyed key");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn key_gets_the_disabling_of_a_duplicate_that_was_imported_after_the_proposal() {
+    let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
+    old.import_secrets(0, &[1], |_| "key".into());
+    old.export_keys();
+    new.run_command(&new.prepare_restore(old.get_directory()));
+    new.deal_plan(old.get_directory());
+    std::fs::rename(new.get_path("plan"), new.get_path("pending")).unwrap();
+    new.import_secrets(0, &[1], |_| "duplicate".into());
+    new.run_command(&format!("key disable {} {APPROVAL}", get_key_id(&new, "duplicate")));
+    std::fs::rename(new.get_path("pending"), new.get_path("plan")).unwrap();
+    new.run_with_code(4, "backup restore run --plan plan 1 2 5");
+    assert_eq!(new.list_field("key_id").len(), 1);
+    new.run_command(&new.prepare_restore(old.get_directory()));
+    new.deal_plan(old.get_directory());
+    let report = new.run_json("backup restore run --plan plan 1 2 5");
+    assert_eq!(report["disabled_count"], 1);
+    new.run_with_code(1, &format!("backup restore enable --plan plan {APPROVAL}"));
+    assert_eq!(report["signed_count"], 0, "a restored key lacks the disabling of its duplicate");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_key_arrives_beside_a_duplicate_that_was_disabled_after_the_proposal() {
+    let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
+    old.import_secrets(0, &[1], |_| "key".into());
+    old.export_keys();
+    new.import_secrets(0, &[1], |_| "duplicate".into());
+    new.run_command(&new.prepare_restore(old.get_directory()));
+    new.deal_plan(old.get_directory());
+    new.run_command(&format!("key disable {} {APPROVAL}", get_key_id(&new, "duplicate")));
+    new.run_with_code(4, "backup restore run --plan plan 1 2 5");
+    assert_eq!(new.list_field("key_id").len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_archived_disabling_is_applied_once() {
+    let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
+    let archived_id = old.create_keys("--name key").remove(0);
+    old.export_keys();
+    new.restore_archive(&old);
+    let (proposal, key_id) = (new.prepare_restore(old.get_directory()), get_key_id(&new, "key"));
+    for _ in 0..2 {
+        old.run_command(&format!("key disable {archived_id} {APPROVAL}"));
+        old.export_keys();
+        new.run_command(&proposal);
+        new.expect_error(1, "sign default/key --message 00", "isabled");
+        new.run_command(&format!("key enable {key_id} {APPROVAL}"));
+        new.expect_error(1, &proposal, &format!("have ended one like it: {key_id}"));
+        old.run_command(&format!("key enable {archived_id} {APPROVAL}"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn outdated_copy_does_not_undo_an_archived_destruction() {
+    let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
+    old.create_keys("");
+    let key_ids =
+        ["free", "taken"].map(|name| old.create_keys(&format!("--name {name}")).remove(0));
+    old.export_keys();
+    let outdated_state = old.read_file("archive/cluster.json");
+    old.destroy_keys(&key_ids.join(" "));
+    old.export_keys();
+    new.restore_archive(&old);
+    new.create_keys("--name taken");
+    old.write_file("archive/cluster.json", outdated_state);
+    new.expect_error(0, &new.prepare_restore(old.get_directory()), "2 keys were disabled");
+    new.deal_plan(old.get_directory());
+    assert_eq!(new.run_json("backup restore run --plan plan 1 2 5")["disabled_count"], 2);
+    new.run_with_code(1, &format!("backup restore enable --plan plan {APPROVAL}"));
+    new.run_command(&format!("key enable {} {APPROVAL}", get_key_id(&new, "free")));
+    new.run_command("sign default/free --message 00");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn archived_freeze_of_over_1000_arrived_keys_needs_the_same_freeze() {
+    let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
+    old.create_keys("--count 1001");
+    old.export_keys();
+    restore_under_freeze(&old, &new);
+    old.run_command(FREEZE);
+    old.export_keys();
+    let proposal = new.prepare_restore(old.get_directory());
+    for _ in 0..2 {
+        new.expect_error(4, &proposal, "freeze of 1001 keys");
+    }
+    new.run_command(FREEZE);
+    new.run_command(&format!("{proposal} --propose proposal"));
+    new.run_command(&format!("unfreeze --all {APPROVAL}"));
+    new.expect_error(
+        1,
+        "proposal submit proposal --operator-key operator-1.key",
+        "no longer frozen",
+    );
+    new.run_command(FREEZE);
+    new.expect_error(0, &proposal, "ends both");
+    new.run_command(&format!("unfreeze --all {APPROVAL}"));
+    new.expect_error(1, &proposal, "1001 are intact");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn approvers_see_no_removal_of_a_policy_in_a_restore() {
+    let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
+    let key_id = old.create_keys("").remove(0);
+    for (file_name, exit_code) in [("first.key", 0), ("second.key", 4)] {
+        set_policy(&old, &key_id, file_name);
+        old.export_keys();
+        new.run_with_code(exit_code, &new.prepare_restore(old.get_directory()));
+    }
+    let history = new.run_command("cluster history");
+    assert!(history.contains("co-signers") && !history.contains("REMOVE"), "{history}");
+}
+
 mod known_issues {
     use super::*;
-
-    fn restore_under_freeze(old: &Workspace, new: &Workspace) {
-        new.run_command(FREEZE);
-        new.run_command(&new.prepare_restore(old.get_directory()));
-        new.deal_plan(old.get_directory());
-        new.run_command("backup restore run --plan plan 1 2 5");
-        new.run_command(&format!("unfreeze --all {APPROVAL}"));
-    }
-
-    fn is_successful(workspace: &Workspace, arguments: &str) -> bool {
-        workspace.build_command(arguments).output().unwrap().status.success()
-    }
-
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue: an ended freeze hides an archived one")]
-    async fn later_plan_applies_a_cluster_freeze_after_a_restore_under_a_freeze() {
-        let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
-        old.create_keys("--name key");
-        old.export_keys();
-        restore_under_freeze(&old, &new);
-        old.create_keys("");
-        old.export_keys();
-        old.run_command(FREEZE);
-        old.export_keys();
-        new.run_command(&new.prepare_restore(old.get_directory()));
-        assert!(
-            !is_successful(&new, "sign default/key --message 00"),
-            "known issue: an ended freeze hides an archived one"
-        );
-    }
-
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue: a second loss repeats an ended freeze")]
-    async fn second_loss_brings_back_no_ended_freeze() {
-        let (old, _old_cluster, new, cluster) = start_clusters(5).await;
-        old.create_keys("--name key");
-        old.export_keys();
-        old.run_command(FREEZE);
-        old.export_keys();
-        restore_under_freeze(&old, &new);
-        new.lose_disks(&cluster, 1..=3).await;
-        new.run_command(&new.prepare_restore(old.get_directory()));
-        new.deal_plan(old.get_directory());
-        new.run_command("backup restore run --plan plan 1 2 5");
-        let is_enabled =
-            is_successful(&new, &format!("backup restore enable --plan plan {APPROVAL}"));
-        assert!(
-            is_enabled || is_successful(&new, "sign default/key --message 00"),
-            "known issue: a second loss repeats an ended freeze"
-        );
-    }
-
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue: a second plan reserves the name of a destroyed key")]
-    async fn plan_from_a_larger_archive_reserves_no_name_of_a_destroyed_key() {
-        let is_available = check_name_of_destroyed_key(true).await;
-        assert!(is_available, "known issue: a second plan reserves the name of a destroyed key");
-    }
-
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue: a restored key lacks the disabling of its duplicate")]
-    async fn key_gets_the_disabling_of_a_duplicate_that_was_imported_after_the_proposal() {
-        let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
-        old.import_secrets(0, &[1], |_| "key".into());
-        old.export_keys();
-        new.run_command(&new.prepare_restore(old.get_directory()));
-        std::fs::rename(new.get_path("plan"), new.get_path("pending")).unwrap();
-        new.import_secrets(0, &[1], |_| "duplicate".into());
-        new.run_command(&format!("key disable {} {APPROVAL}", get_key_id(&new, "duplicate")));
-        std::fs::rename(new.get_path("pending"), new.get_path("plan")).unwrap();
-        new.deal_plan(old.get_directory());
-        new.run_command("backup restore run --plan plan 1 2 5");
-        new.run_command(&format!("backup restore enable --plan plan {APPROVAL}"));
-        let report = new.run_json("backup restore run --plan plan");
-        assert_eq!(
-            report["signed_count"], 0,
-            "known issue: a restored key lacks the disabling of its duplicate"
-        );
-    }
 
     #[tokio::test(flavor = "multi_thread")]
     #[should_panic(expected = "known issue: cluster sync does not report an outranked disabling")]

@@ -1,9 +1,9 @@
 //! `keymend backup`.
 
 pub mod archive;
+pub mod carryover;
 mod coverage;
 mod export;
-mod history;
 mod node_state;
 mod receipt;
 mod restore;

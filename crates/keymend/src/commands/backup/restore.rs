@@ -119,6 +119,7 @@ impl ProposeArguments {
         }
         if entries.is_empty() {
             remarks.require_completeness()?;
+            check_conflicts()?;
         }
         let counts = format!("{intact_count} are intact, and {destroyed_count} destroyed");
         let message = format!("the cluster lists every archived key: {counts}");

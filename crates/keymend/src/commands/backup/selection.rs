@@ -4,14 +4,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use keymend_types::cluster::{ClusterState, FreezeTarget, KeyStatus, PolicyScope, Record};
+use keymend_types::cluster::{ClusterState, KeyStatus, PolicyScope, Record};
 use keymend_types::key::CertifiedRecord;
-use keymend_types::transfer::{ImportEntry, build_key_tree};
+use keymend_types::transfer::ImportEntry;
 use keymend_types::{KeyId, Namespace};
 
-use super::history::RestrictionHistory;
-use super::target::{Restrictions, Target, TargetFinder};
-use crate::approval::{describe_scope, describe_target, get_unix_time_ms};
+use super::carryover::{Carryover, Restriction, RestrictionIndex};
+use super::target::{Target, TargetFinder};
+use crate::approval::{describe_scope, describe_target};
 use crate::commands::import::identity::{list_equivalent_entries, list_recorded_key_ids};
 use crate::commands::import::inventory::{Condition, Inventory};
 use crate::commands::import::plan::{EntryDetails, Remarks, describe_entry};
@@ -33,20 +33,19 @@ pub struct Selection {
     pub destroyed_count: usize,
     /// The differences that the operators must resolve. The proposal exits with 4 if there is one.
     pub conflicts: Vec<String>,
-    /// The keys that get a policy beside one that none of their other IDs has.
-    conflicting_policy_ids: Vec<KeyId>,
 }
 
 /// One key of the plan.
 struct SelectedKey {
     entry: ImportEntry,
     /// Those of the key's other IDs, in this cluster or the archive's.
-    restrictions: Restrictions,
-    /// This cluster's other keys with its public key.
-    other_ids: BTreeSet<KeyId>,
+    restrictions: Vec<Restriction>,
     /// Whether its name, and so its ID, depends on another key.
     is_renamed: bool,
 }
+
+/// The archived restrictions of keys that are not in the plan.
+type KeyRestrictions = BTreeMap<(KeyId, Namespace), Vec<Restriction>>;
 
 impl Selection {
     /// Decides on each of `keys`. `old_state` is that of their cluster, and `state` that of the restoring one.
@@ -57,15 +56,14 @@ impl Selection {
     ) -> Result<Self> {
         let (mut selection, mut selected) = (Self::default(), BTreeMap::<_, SelectedKey>::new());
         let mut finder = TargetFinder::new(old_state, state, inventory);
-        let (old_holds, holds) = (old_state.list_restore_holds(), state.list_restore_holds());
+        let holds = state.list_restore_holds();
         let old_key_ids = list_recorded_key_ids(old_state);
-        let history = RestrictionHistory::new(state);
+        let [old_index, index] = [old_state, state].map(RestrictionIndex::new);
         let is_own_cluster = old_state.get_cluster_id() == state.get_cluster_id();
         let hidden_key_id = finder.find_hidden_restriction(&holds);
-        let Remarks { omissions, warnings } = &mut selection.remarks;
-        let (mut destroyed_ids, mut targets) = (BTreeSet::new(), BTreeMap::new());
-        let mut unrecorded_keys = Vec::new();
-        let mut arrived = BTreeMap::<_, Restrictions>::new();
+        let Remarks { omissions, warnings, duplicate_ids } = &mut selection.remarks;
+        let (mut arrived, mut destroyed) = (KeyRestrictions::new(), KeyRestrictions::new());
+        let mut target_ids = BTreeSet::new();
         // Of the equivalent IDs of a key, the latest one is that in use.
         let mut keys = keys.to_vec();
         keys.sort_by_key(|key| std::cmp::Reverse(key.record.descriptor.creation_layout));
@@ -76,6 +74,7 @@ impl Selection {
                 format!("archived key_id {archived_id}, {}", describe_entry(&entry))
             };
             let equivalents = list_equivalent_entries(old_state, descriptor, &old_key_ids);
+            let old_ids = equivalents.iter().map(|other| other.key_id).chain([archived_id]);
             let is_destroyed = |key_id| old_state.get_key_status(key_id) == KeyStatus::Destroyed;
             let successor = equivalents.iter().find(|other| {
                 other.descriptor.creation_layout > descriptor.creation_layout
@@ -92,11 +91,16 @@ impl Selection {
                 Target::Key { entry, other_ids } => (*entry, other_ids),
                 Target::Destroyed => {
                     selection.destroyed_count += 1;
-                    let arrived_ids = finder.list_arrived_ids(key);
-                    if arrived_ids.is_empty() && !is_own_cluster {
-                        unrecorded_keys.push(key);
+                    let mut key_ids = finder.list_arrived_ids(key);
+                    if key_ids.is_empty() && !is_own_cluster {
+                        key_ids.push(finder.compute_default_id(descriptor)?);
                     }
-                    destroyed_ids.extend(arrived_ids);
+                    let mut restrictions = old_index.list_for_keys(old_ids);
+                    restrictions.retain(Restriction::is_destruction);
+                    for key_id in key_ids {
+                        let entry = destroyed.entry((key_id, descriptor.namespace)).or_default();
+                        entry.extend(restrictions.clone());
+                    }
                     continue;
                 }
                 Target::Blocked(other) => {
@@ -105,13 +109,16 @@ impl Selection {
                 }
             };
             let key_id = entry.key_id;
-            targets.insert(key_id, entry.clone());
-            // In its own cluster, the key keeps the records of its ID.
-            let old_ids = (equivalents.iter().map(|other| other.key_id).chain([archived_id]))
-                .filter(|other| *other != key_id);
-            let add_archived_restrictions = |restrictions: &mut Restrictions| {
-                restrictions.add_keys(old_state, &old_holds, old_ids.clone());
-            };
+            target_ids.insert(key_id);
+            // In its own cluster, the key keeps the records of its ID and the freezes.
+            let mut restrictions = old_index.list_for_keys(old_ids.filter(|id| *id != key_id));
+            if !is_own_cluster {
+                restrictions.extend(old_index.list_wide_freezes(descriptor.namespace));
+                if finder.is_key_known(&key_id) {
+                    let entry = arrived.entry((key_id, descriptor.namespace)).or_default();
+                    entry.extend(restrictions.clone());
+                }
+            }
             if let Some(difference) = finder.describe_difference(key, &entry) {
                 warnings.push(format!("{} {difference}", name()));
             }
@@ -124,9 +131,6 @@ impl Selection {
                 Condition::Intact if holds.contains(&key_id) => entry.original = None,
                 Condition::Intact => {
                     selection.intact_count += 1;
-                    if !is_own_cluster {
-                        add_archived_restrictions(arrived.entry(key_id).or_default());
-                    }
                     continue;
                 }
                 Condition::Missing => {
@@ -148,117 +152,67 @@ impl Selection {
                 ));
             }
             let is_renamed = entry.descriptor.get_name() != descriptor.get_name();
-            let entry = SelectedKey {
-                entry,
-                is_renamed,
-                restrictions: Restrictions::default(),
-                other_ids: BTreeSet::new(),
-            };
-            let selected_key = selected.entry(key_id).or_insert(entry);
-            add_archived_restrictions(&mut selected_key.restrictions);
-            selected_key.other_ids.extend(other_ids);
+            duplicate_ids.extend(inventory.list_duplicates(descriptor).filter(|id| *id != key_id));
+            restrictions.extend(index.list_for_keys(other_ids));
+            let entry = SelectedKey { entry, is_renamed, restrictions: Vec::new() };
+            selected.entry(key_id).or_insert(entry).restrictions.extend(restrictions);
         }
-        if !unrecorded_keys.is_empty() {
-            let is_intact = |key_id: &KeyId| arrived.contains_key(key_id);
-            let namespaces = list_namespaces_of_unknown_plans(state, &history, &targets, is_intact);
-            unrecorded_keys.retain(|key| namespaces.contains(&key.record.descriptor.namespace));
-        }
-        if unrecorded_keys.len() > MAX_DISABLED_KEY_COUNT {
-            warnings.push(format!(
-                "{} destroyed keys are too many to disable, and an earlier plan may have them; end \
-                 that plan with `keymend import close`",
-                std::mem::take(&mut unrecorded_keys).len()
-            ));
-        }
-        for key in unrecorded_keys {
-            if let Target::Key { entry, .. } = finder.find_target(key)? {
-                destroyed_ids.insert(entry.key_id);
-            }
-        }
-        let mut ended_ids = BTreeSet::new();
-        for (key_id, SelectedKey { restrictions, other_ids, .. }) in &mut selected {
-            if !is_own_cluster && history.remove_known((state, &holds), *key_id, restrictions) {
-                ended_ids.insert(*key_id);
-            }
-            restrictions.add_keys(state, &holds, other_ids.iter().copied());
-        }
-        selection.add_keys(selected.into_values(), (old_state, state), &holds)?;
-        let is_enabled = |key_id: &KeyId| {
-            state.get_key_status(key_id) == KeyStatus::Enabled || holds.contains(key_id)
-        };
-        let mut frozen_ids = Vec::new();
-        for (key_id, restrictions) in &mut arrived {
-            if history.remove_known((state, &holds), *key_id, restrictions) {
-                ended_ids.insert(*key_id);
-            }
-            let namespace = targets[key_id].descriptor.namespace;
-            let freezes = list_missing_freezes((old_state, state), namespace);
-            if freezes.is_empty() || restrictions.is_stopped || !is_enabled(key_id) {
-                continue;
-            }
-            if history.has_disabling(key_id)
-                || freezes.iter().all(|target| history.has_freeze(target))
-            {
-                ended_ids.insert(*key_id);
+        let mut carryover = Carryover::new(state, &holds);
+        arrived.retain(|(key_id, _), _| !selected.contains_key(key_id));
+        destroyed.retain(|(key_id, _), _| !target_ids.contains(key_id));
+        for (key @ (key_id, _), restrictions) in destroyed {
+            if finder.is_key_known(&key_id) {
+                arrived.insert(key, restrictions);
             } else {
-                frozen_ids.push(*key_id);
+                // Another plan can still deliver the key, but a status would reserve its name.
+                let scope = PolicyScope::Key(key_id);
+                restrictions.iter().for_each(|source| carryover.record_scope(source, scope));
             }
         }
-        if frozen_ids.len() > MAX_DISABLED_KEY_COUNT {
-            selection.conflicts.push(format!(
-                "the archive has a namespace or cluster freeze of {} keys that arrived earlier, which \
-                 are too many to disable; run `keymend freeze` for them: {}",
-                frozen_ids.len(),
-                format_list(&frozen_ids)
-            ));
-            frozen_ids.clear();
-        }
-        // A destruction is final, so no ended disabling outranks it.
-        destroyed_ids.retain(|key_id| {
-            !targets.contains_key(key_id) && (is_enabled(key_id) || !history.has_disabling(key_id))
-        });
-        for key_id in destroyed_ids.into_iter().chain(frozen_ids) {
-            arrived.entry(key_id).or_default().is_stopped = true;
-        }
-        selection.restrict_arrived_keys(arrived, state);
-        if !ended_ids.is_empty() {
-            selection.remarks.warnings.push(format!(
-                "the archive has a disabling, freeze or policy of these keys, which is not repeated \
-                 because this cluster's operators have ended one like it: {}",
-                format_list(&ended_ids)
-            ));
-        }
-        if !selection.conflicting_policy_ids.is_empty() {
+        selection.add_keys(selected.into_values(), (old_state, state), &holds, &mut carryover)?;
+        selection.restrict_arrived_keys(arrived, &mut carryover);
+        selection.remarks.warnings.extend(carryover.list_warnings());
+        if !carryover.conflicting_policy_ids.is_empty() {
             selection.conflicts.push(format!(
                 "these keys have another policy in this cluster than under an earlier ID, so with this \
                  change they need both until `keymend policy set` selects one: {}",
-                format_list(&selection.conflicting_policy_ids)
+                format_list(&carryover.conflicting_policy_ids)
             ));
         }
+        selection.records.extend(carryover.into_records());
         Ok(selection)
     }
 
     /// P10: an earlier plan can have used an outdated copy of the archive.
-    fn restrict_arrived_keys(&mut self, keys: BTreeMap<KeyId, Restrictions>, state: &ClusterState) {
-        let mut restricted_ids = Vec::new();
-        for (key_id, restrictions) in keys {
-            let record_count = self.records.len();
-            if restrictions.is_stopped {
-                self.records.push(match self.entries.is_empty() {
-                    true => state.propose_key_status(key_id, KeyStatus::Disabled),
-                    false => state.propose_carried_restriction(key_id),
-                });
+    fn restrict_arrived_keys(&mut self, mut keys: KeyRestrictions, carryover: &mut Carryover) {
+        let is_missing = |key, source: &_| carryover.find_missing_freeze(key, source).is_some();
+        let frozen_ids: Vec<_> = (keys.iter())
+            .filter(|(key, sources)| sources.iter().any(|source| is_missing(**key, source)))
+            .map(|((key_id, _), _)| *key_id)
+            .collect();
+        if frozen_ids.len() > MAX_DISABLED_KEY_COUNT {
+            self.conflicts.push(format!(
+                "the archive has a namespace or cluster freeze of {} keys that arrived earlier, which \
+                 are too many to disable; make the same freeze with `keymend freeze`, and repeat \
+                 this command: {}",
+                frozen_ids.len(),
+                format_list(&frozen_ids)
+            ));
+            for (key, sources) in &mut keys {
+                sources.retain(|source| !is_missing(*key, source));
             }
-            self.set_policies(key_id, restrictions, state);
-            restricted_ids.extend((self.records.len() > record_count).then_some(key_id));
         }
-        if !restricted_ids.is_empty() {
+        keys.retain(|key, restrictions| {
+            let added = carryover.restrict_key(*key, restrictions);
+            added.is_stopped || added.has_policy
+        });
+        if !keys.is_empty() {
             self.remarks.warnings.push(format!(
                 "the archive has a destruction, disabling, freeze or policy of {} keys that an earlier \
                  plan has restored or may still restore, so this change disables them or adds that \
                  policy: {}",
-                restricted_ids.len(),
-                format_list(&restricted_ids)
+                keys.len(),
+                format_list(keys.keys().map(|(key_id, _)| key_id))
             ));
         }
     }
@@ -279,60 +233,37 @@ impl Selection {
         }
     }
 
-    /// T9: adds the policies that `key_id` lacks. It ends none, because nothing proves which is newer.
-    fn set_policies(
-        &mut self,
-        key_id: KeyId,
-        mut restrictions: Restrictions,
-        state: &ClusterState,
-    ) {
-        let scope = PolicyScope::Key(key_id);
-        let present: Vec<_> =
-            state.get_policies(scope).iter().map(|policy| &policy.cosigners).collect();
-        if restrictions.policies.iter().all(|set| present.contains(&set)) {
-            return;
-        }
-        // A record replaces all present policies, so the change sets those again.
-        let required_count = restrictions.policies.len();
-        restrictions.add_keys(state, &BTreeSet::new(), [key_id]);
-        if restrictions.policies.len() > required_count {
-            self.conflicting_policy_ids.push(key_id);
-        }
-        let policies = restrictions.policies.into_iter();
-        self.records.extend(policies.map(|set| state.propose_policy(scope, Some(set))));
-    }
-
     /// X3, P10: each key arrives unable to sign, and only one without a restriction awaits enabling.
     fn add_keys(
         &mut self,
         keys: impl Iterator<Item = SelectedKey>,
         (old_state, state): (&ClusterState, &ClusterState),
         holds: &BTreeSet<KeyId>,
+        carryover: &mut Carryover,
     ) -> Result<()> {
         let (mut stopped_key_ids, mut namespaces) = (Vec::new(), BTreeSet::new());
         let (mut avoidable_count, mut missing_freezes) = (0, BTreeSet::new());
         let mut renamed_ids = Vec::new();
         for SelectedKey { entry, restrictions, is_renamed, .. } in keys {
             let (key_id, namespace) = (entry.key_id, entry.descriptor.namespace);
-            let freezes = list_missing_freezes((old_state, state), namespace);
-            let is_stopped = restrictions.is_stopped || !freezes.is_empty();
-            missing_freezes.extend(freezes);
+            let find_freeze = |source| carryover.find_missing_freeze((key_id, namespace), source);
+            missing_freezes.extend(restrictions.iter().filter_map(find_freeze));
+            let added = carryover.restrict_key((key_id, namespace), &restrictions);
             let (can_sign, is_held) =
                 (state.can_key_sign(&key_id, namespace), holds.contains(&key_id));
-            let awaits_enabling = !is_stopped && (can_sign || is_held);
+            let has_status = state.get_key_statuses().contains_key(&key_id);
+            let awaits_enabling = !added.is_stopped && (can_sign || is_held);
             if awaits_enabling {
                 self.records.push(state.propose_restore_hold(key_id));
                 avoidable_count += usize::from(can_sign);
-            } else if is_stopped && (is_held || state.get_key_status(&key_id) == KeyStatus::Enabled)
-            {
-                // The end of a freeze in this cluster must not enable the key.
-                self.records.push(state.propose_carried_restriction(key_id));
-                avoidable_count += usize::from(!restrictions.is_stopped);
+            } else if added.is_stopped {
+                avoidable_count += usize::from(!added.has_own_stop);
                 stopped_key_ids.push(key_id);
-            } else if is_renamed && !state.get_key_statuses().contains_key(&key_id) {
+            } else if !has_status && state.get_key_status(&key_id) != KeyStatus::Enabled {
+                stopped_key_ids.push(key_id);
+            } else if is_renamed && !has_status {
                 renamed_ids.push(key_id);
             }
-            self.set_policies(key_id, restrictions, state);
             namespaces.insert(namespace);
             self.entries.push(entry);
             self.details.push(EntryDetails { awaits_enabling, ..Default::default() });
@@ -368,51 +299,4 @@ impl Selection {
         }
         Ok(())
     }
-}
-
-fn list_wide_targets(namespace: Namespace) -> [FreezeTarget; 2] {
-    [FreezeTarget::Cluster, FreezeTarget::Namespace(namespace)]
-}
-
-/// Returns the freezes of `namespace` and of the cluster that `old_state` has and `state` lacks.
-fn list_missing_freezes(
-    (old_state, state): (&ClusterState, &ClusterState),
-    namespace: Namespace,
-) -> Vec<FreezeTarget> {
-    let is_missing = |target: &FreezeTarget| {
-        old_state.find_freeze(*target).is_some() && state.find_freeze(*target).is_none()
-    };
-    list_wide_targets(namespace).into_iter().filter(is_missing).collect()
-}
-
-/// Returns the namespaces in which an unexpired plan can have a key that is not among `targets`, and
-/// that has no hold because the plan relied on a freeze. Any later freeze makes that plan usable again.
-///
-/// `state` has only the Merkle root of a plan, so this compares it with the likely subsets of `targets`.
-fn list_namespaces_of_unknown_plans(
-    state: &ClusterState,
-    history: &RestrictionHistory,
-    targets: &BTreeMap<KeyId, ImportEntry>,
-    is_intact: impl Fn(&KeyId) -> bool,
-) -> BTreeSet<Namespace> {
-    let has_status = |key_id: &KeyId| state.get_key_statuses().contains_key(key_id);
-    let filters: [&dyn Fn(&KeyId) -> bool; 4] =
-        [&|_| true, &is_intact, &|key_id| !is_intact(key_id), &has_status];
-    let imports = state.get_imports().values().filter(|import| {
-        let matches_root = |filter: &dyn Fn(&KeyId) -> bool| {
-            let entries = targets.values().filter(|entry| {
-                import.namespaces.contains(&entry.descriptor.namespace) && filter(&entry.key_id)
-            });
-            build_key_tree(&Vec::from_iter(entries.cloned())).get_root() == import.key_root
-        };
-        import.is_restore
-            && get_unix_time_ms() < import.expires_at_ms
-            && !filters.into_iter().any(matches_root)
-    });
-    let was_frozen = |namespace: &Namespace| {
-        list_wide_targets(*namespace)
-            .iter()
-            .any(|target| history.has_freeze(target) || state.find_freeze(*target).is_some())
-    };
-    imports.flat_map(|import| import.namespaces.iter().copied()).filter(was_frozen).collect()
 }

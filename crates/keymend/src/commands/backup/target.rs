@@ -146,7 +146,8 @@ impl<'a> TargetFinder<'a> {
         let list_known =
             |variant| list_equivalent_entries(self.state, variant, &self.known_key_ids);
         let known: Vec<_> = variants.iter().flat_map(list_known).collect();
-        let other_ids = known.iter().map(|entry| entry.key_id).collect();
+        let default_id = self.compute_default_id(descriptor)?;
+        let other_ids = known.iter().map(|entry| entry.key_id).chain([default_id]).collect();
         let find_rival = |entry: &ImportEntry| {
             let mut key_ids = select_by_seed(&self.reserving_key_ids, entry.key_id.get_seed());
             key_ids.find(|key_id| *key_id != entry.key_id)
@@ -172,6 +173,15 @@ impl<'a> TargetFinder<'a> {
             }
         }
         Ok(Target::Blocked(rival))
+    }
+
+    /// Returns the ID that a key from another cluster gets with its name. A record names any other.
+    pub fn compute_default_id(&self, descriptor: &KeyDescriptor) -> Result<KeyId> {
+        Ok(self.default_layouts.build_default_entry(self.state, descriptor)?.key_id)
+    }
+
+    pub fn is_key_known(&self, key_id: &KeyId) -> bool {
+        self.known_key_ids.contains(key_id)
     }
 
     /// Returns the IDs under which the archived `key` has arrived from another cluster, or is expected to.

@@ -1,6 +1,7 @@
 //! The two files that travel during an import. Neither is trusted or contains a share, but a plan has
 //! the keys' names and chain codes.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -54,6 +55,8 @@ pub struct Remarks {
     pub omissions: Vec<String>,
     /// How keys differ from those in the archive.
     pub warnings: Vec<String>,
+    /// I3: the cluster's other keys with a public key of the plan.
+    pub duplicate_ids: BTreeSet<KeyId>,
 }
 
 impl Remarks {

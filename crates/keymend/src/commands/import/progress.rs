@@ -10,6 +10,7 @@ use keymend_types::transfer::{ImportEntry, SignedImportKey};
 
 use super::inventory::{Condition, Inventory, list_possible_holders};
 use super::plan::Plan;
+use crate::commands::backup::carryover::RestrictionIndex;
 use crate::context::Context;
 use crate::output::format_list;
 
@@ -28,7 +29,36 @@ pub async fn update_progress(
         plan.details[offset].is_finished = result == Ok(true);
         problems.extend(result.err().map(|problem| (offset, problem)));
     }
+    if plan.import.is_restore {
+        for (offset, problem) in find_unreviewed_duplicates(&state, &inventory, plan) {
+            problems.entry(offset).or_insert(problem);
+        }
+    }
     Ok(problems)
+}
+
+/// I3, P10: a key is restored beside another one with its public key only if the proposal has seen
+/// that key and its restrictions. Returns the problem of each other unfinished key, by its offset.
+fn find_unreviewed_duplicates(
+    state: &ClusterState,
+    inventory: &Inventory,
+    plan: &Plan,
+) -> BTreeMap<usize, String> {
+    let index = RestrictionIndex::new(state);
+    let planned_ids: BTreeSet<_> = plan.entries.iter().map(|entry| entry.key_id).collect();
+    find_problems(plan, |ImportEntry { key_id, descriptor, .. }| {
+        let is_reviewed = |other| {
+            plan.remarks.duplicate_ids.contains(&other)
+                && (index.list_for_keys([other]).iter())
+                    .all(|source| source.is_carried(state, *key_id, descriptor.namespace))
+        };
+        let other = (inventory.list_duplicates(descriptor))
+            .find(|other| !planned_ids.contains(other) && !is_reviewed(*other))?;
+        Some(format!(
+            "key_id {other} has this public key, and has arrived or been restricted since the \
+             proposal; propose it with a new plan"
+        ))
+    })
 }
 
 /// Returns whether `entry` is finished, or why it cannot be.
@@ -82,6 +112,13 @@ pub fn find_silent_voters(
             )
         })
     };
+    find_problems(plan, find_problem)
+}
+
+fn find_problems(
+    plan: &Plan,
+    find_problem: impl Fn(&ImportEntry) -> Option<String>,
+) -> BTreeMap<usize, String> {
     let keys = plan.entries.iter().zip(&plan.details).enumerate();
     let unfinished = keys.filter(|(_, (_, details))| !details.is_finished);
     unfinished.filter_map(|(offset, (entry, _))| Some((offset, find_problem(entry)?))).collect()
