@@ -13,6 +13,6 @@ An empty store alone would not do as the sign: a new cluster with one node down 
 A model review found two gaps in the first version. `node salvage` and `node erase-damage` also create the file, so the check is now where all three load it. One readable record hid
 the loss of the others, so any damage now counts (`nodes_with_a_damaged_record_deny_no_key_of_a_silent_node`).
 
-**Limit.** A directory from an old backup, a file that is cut between two records, or a directory with only `identity` still looks intact.
+**Limit.** A directory from an old backup still looks intact. [A later fix](bug-truncated-share-file-counted-as-whole.md) covers truncated files.
 
 **Test.** `nodes_that_lost_their_share_files_deny_no_key_of_a_silent_node`.

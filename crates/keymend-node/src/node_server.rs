@@ -71,14 +71,19 @@ impl NodeServer {
         let key = SigningKey::from_seed(directory.get_incarnation_seed());
         let acceptor = create_acceptor(config, &key)?;
         let thread_count = config.get_worker_thread_count();
-        // R8: a full disk can keep `load_entries` from recording a loss.
-        let is_store_missing = InventoryMarker::is_store_missing(&config.data_directory);
         let (store, entries) = load_entries(&directory, thread_count)?;
-        let is_store_unreadable = store.may_have_unloaded_records();
         let entries: Vec<_> =
             entries.into_iter().map(|(key_id, entry)| (key_id, Arc::new(entry))).collect();
         let (mut cluster_store, cluster) = ClusterStore::load_state(&directory, file_state)?;
         let file_changes = std::mem::take(&mut cluster_store.file_changes);
+        let data = StoredData::new(
+            directory,
+            store,
+            &entries,
+            cluster_store,
+            cluster.list_stored_changes(),
+        );
+        let has_lost_store = data.has_lost_store;
 
         let (events, receiver) = EventSender::create_channel();
         let verifier = watch::Sender::new(ClientVerifier::from_state(&cluster).into());
@@ -98,13 +103,7 @@ impl NodeServer {
                 Arc::clone(&metrics),
             )?,
             store: StoreWriter::start_thread(
-                StoredData::new(
-                    directory,
-                    store,
-                    &entries,
-                    cluster_store,
-                    cluster.list_stored_changes(),
-                ),
+                data,
                 config.get_scrub_interval(),
                 events.clone(),
                 Arc::clone(&metrics),
@@ -131,10 +130,7 @@ impl NodeServer {
         let mut node = Node::new(node_config, key, cluster, entries, entropy, time);
         // The store has yet to examine its damage.
         node.set_possible_damage(true);
-        if is_store_missing
-            || is_store_unreadable
-            || InventoryMarker::is_loss_recorded(&config.data_directory)
-        {
+        if has_lost_store {
             node.mark_store_lost();
         }
 

@@ -32,6 +32,8 @@ pub struct SalvageReport {
     pub damaged_record_count: usize,
     /// The blocks of the source that read as zeros, which can be misread records.
     pub zeroed_block_count: usize,
+    /// The files of the source that have lost their end.
+    pub truncated_file_count: usize,
     /// Why each file of the source that is unreadable or foreign was skipped.
     pub file_errors: Vec<String>,
     /// Whether the node's own share file had damaged records or zeros, and was set aside with them.
@@ -76,6 +78,7 @@ pub fn salvage_shares(
         };
         report.damaged_record_count += file.damaged_record_count;
         report.zeroed_block_count += file.zeroed_block_count;
+        report.truncated_file_count += usize::from(file.is_truncated);
         for (key, value) in file.values {
             let key_id = KeyId(key);
             source_keys.insert(key_id);

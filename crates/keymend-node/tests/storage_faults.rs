@@ -165,6 +165,20 @@ async fn removed_directory_is_written_again() {
     .await;
 }
 
+/// D2, R8
+#[tokio::test]
+async fn removed_directory_is_written_again_with_its_recorded_loss() {
+    let mut cluster = TestCluster::new();
+    let path = cluster.configs[&1].data_directory.clone();
+    fs::remove_file(path.join(SHARE_FILE_NAME)).unwrap();
+    cluster.start_all().await;
+    fs::rename(&path, path.with_extension("old")).unwrap();
+    cluster.wait_for_status(1, |_| path.join(SHARE_FILE_NAME).exists()).await;
+    drop(cluster.remove_node(1));
+    cluster.start_node(1);
+    assert!(cluster.get_handle(1).get_status().await.unwrap().has_lost_store);
+}
+
 /// D2
 #[tokio::test]
 async fn truncated_identity_is_written_again() {

@@ -17,6 +17,7 @@ use crate::file::{
     write_atomically,
 };
 use crate::header::{DIRECTORY_FORMAT_VERSION, FileHeader, HEADER_LENGTH};
+use crate::shares::create_share_file;
 use crate::watched_file::FileStamp;
 use crate::{SealingKey, StoreError};
 
@@ -64,6 +65,7 @@ impl DataDirectory {
         let header = FileHeader::new(cluster_id, node_id, sealing_key);
         let content = seal_identity(header, sealing_key, incarnation_seed);
         write_atomically(&path.join(IDENTITY_FILE_NAME), &content)?;
+        create_share_file(path, &header)?;
         Self::open_locked(path, header, sealing_key, lock)
     }
 

@@ -13,6 +13,7 @@ use crate::error::IoContext;
 use crate::file::{StorageFile, list_directory};
 use crate::header::FileHeader;
 use crate::shares::extent::Extent;
+use crate::shares::length::detect_truncation;
 use crate::shares::read_header;
 use crate::shares::scanner::{DamageCounter, ExtentContent, Scanner};
 use crate::shares::set_aside::list_set_aside_files;
@@ -38,6 +39,8 @@ pub struct StoredRecords {
     pub damaged_record_count: usize,
     /// The number of blocks that read as zeros, which can be misread records (D1).
     pub zeroed_block_count: usize,
+    /// Whether the file has lost its end (D1).
+    pub is_truncated: bool,
 }
 
 /// A value found by [`DirectoryReader::unseal_all_values`].
@@ -178,7 +181,13 @@ fn read_current_records(
         damaged_record_count = damaged_record_count.min(damage_counter.record_count);
     }
     let values = newest_records.into_iter().filter_map(|(key, (_, value))| Some((key, value?)));
-    Ok(StoredRecords { values: values.collect(), damaged_record_count, zeroed_block_count })
+    let is_truncated = File::open(path).is_ok_and(|file| detect_truncation(&file) == Some(true));
+    Ok(StoredRecords {
+        values: values.collect(),
+        damaged_record_count,
+        zeroed_block_count,
+        is_truncated,
+    })
 }
 
 /// Passes each extent of the file at `path` to `on_extent`. An absent file has none.

@@ -435,3 +435,64 @@ fn nothing_is_overwritten_in_a_file_that_reads_as_zeros() {
     assert!(fs::read(&share_path).unwrap()[4096..length].iter().all(|byte| *byte == 0));
     assert_eq!(unseal_all_values(&path), [b"second"]);
 }
+
+/// D1: the evidence outlasts a start that ends before it has recorded the loss.
+#[test]
+fn missing_or_truncated_share_file_is_not_whole_until_the_next_batch() {
+    let (_path, directory, share_path) = create_populated_directory();
+    let bytes = fs::read(&share_path).unwrap();
+    assert!(open_store(&directory).0.is_whole());
+    let lengths = [0, 7, 64, 88, 100, 512, 4096, 8192, bytes.len() - 4096];
+    for length in lengths.map(Some).into_iter().chain([None]) {
+        match length {
+            Some(length) => fs::write(&share_path, &bytes[..length]).unwrap(),
+            None => fs::remove_file(&share_path).unwrap(),
+        }
+        for _ in 0..2 {
+            assert!(!open_store(&directory).0.is_whole(), "length {length:?}");
+        }
+        open_store(&directory).0.write_batch(&[create_put(0, b"repaired share")]).unwrap();
+        assert!(open_store(&directory).0.is_whole(), "length {length:?}");
+    }
+    for length in (256..bytes.len()).step_by(256 * 7) {
+        fs::write(&share_path, &bytes[..length]).unwrap();
+        assert!(!open_store(&directory).0.is_whole(), "length {length}");
+    }
+}
+
+#[test]
+fn new_and_rewritten_share_files_are_whole() {
+    for record_count in [0, 1] {
+        let path = TempDir::new().unwrap();
+        let directory = initialize_directory(&path).unwrap();
+        assert!(open_store(&directory).0.is_whole());
+        let records = (0..record_count).map(|index| ([index; 40], b"share"));
+        open_store(&directory).0.rewrite_file(&directory, records).unwrap();
+        assert!(open_store(&directory).0.is_whole(), "record_count {record_count}");
+    }
+}
+
+/// Release 0.2.0-alpha.2 records no length.
+#[test]
+fn first_batch_records_the_length_of_an_earlier_release() {
+    let (_path, directory, share_path) = create_populated_directory();
+    modify_file(&share_path, |bytes| bytes[88..512].fill(0));
+    let bytes = fs::read(&share_path).unwrap();
+    for length in [100, 512, 4096, 4608, bytes.len()] {
+        fs::write(&share_path, &bytes[..length]).unwrap();
+        assert_eq!(open_store(&directory).0.is_whole(), length == bytes.len(), "length {length}");
+    }
+    open_store(&directory).0.write_batch(&[]).unwrap();
+    File::options().write(true).open(&share_path).unwrap().set_len(8192).unwrap();
+    assert!(!open_store(&directory).0.is_whole());
+}
+
+#[test]
+fn rewrite_with_an_oversized_value_keeps_the_share_file() {
+    let (path, directory, _) = create_populated_directory();
+    let files = read_files(&path);
+    let records = [([0; 40], vec![5; MAX_VALUE_LENGTH + 1])];
+    let result = open_store(&directory).0.rewrite_file(&directory, records.into_iter());
+    assert!(matches!(result, Err(StoreError::ValueTooLarge { length: 65_537 })));
+    assert!(read_files(&path) == files);
+}

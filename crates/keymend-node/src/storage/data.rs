@@ -10,7 +10,7 @@ use keymend_protocol::key::KeyEntry;
 use keymend_store::{DataDirectory, ShareStore, StoreError, WriteOperation};
 use zeroize::Zeroizing;
 
-use super::ClusterStore;
+use super::{ClusterStore, InventoryMarker};
 
 /// The content of the data directory, without the audit log.
 pub(crate) struct StoredData {
@@ -20,6 +20,8 @@ pub(crate) struct StoredData {
     /// The durable entries. The node refers to the same allocations.
     entries: BTreeMap<KeyId, Arc<KeyEntry>>,
     changes: Vec<SignedChange>,
+    /// R8: whether this incarnation has ever found its store not whole.
+    pub has_lost_store: bool,
 }
 
 impl StoredData {
@@ -32,6 +34,9 @@ impl StoredData {
         changes: Vec<SignedChange>,
     ) -> Self {
         Self {
+            // A full disk can keep `load_entries` from recording a loss.
+            has_lost_store: !store.is_whole()
+                || InventoryMarker::is_loss_recorded(directory.get_path()),
             directory,
             store,
             cluster_store,
@@ -108,6 +113,10 @@ impl StoredData {
             self.cluster_store.rewrite_state(&self.directory, &self.changes)?;
         }
         if self.store.find_changed_file().is_some() {
+            let path = self.directory.get_path();
+            if self.has_lost_store && !InventoryMarker::is_loss_recorded(path) {
+                InventoryMarker::record_loss(path);
+            }
             let records = self.entries.iter().map(|(key_id, entry)| (key_id.0, entry.encode()));
             self.store.rewrite_file(&self.directory, records)?;
         }

@@ -2,41 +2,37 @@
 //! its keys since that loss or its replacement.
 
 use std::fs::{self, File};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{io, thread};
 
 use keymend_protocol::api::NodeStatus;
-use keymend_store::SHARE_FILE_NAME;
+use rustix::fs::{Mode, OFlags};
 
 const FILE_NAME: &str = "inventory-complete";
 const LOSS_FILE_NAME: &str = "store-lost";
 
 /// An empty file in the data directory. Its loss only makes the operators' checks more cautious.
 pub(crate) struct InventoryMarker {
-    path: PathBuf,
+    data_directory: PathBuf,
     is_set: bool,
+    /// The device of `data_directory` at the start.
+    device: Option<u64>,
 }
 
-fn create_marker(path: &Path) -> io::Result<()> {
-    File::options().create(true).append(true).mode(0o600).open(path).map(drop)
+fn create_marker(directory: &File, name: &str) -> io::Result<()> {
+    let flags = OFlags::CREATE | OFlags::WRONLY | OFlags::CLOEXEC;
+    Ok(rustix::fs::openat(directory, name, flags, Mode::RUSR | Mode::WUSR).map(drop)?)
 }
 
 impl InventoryMarker {
-    /// Returns whether a node has run in `data_directory`, and its share file is missing or empty.
-    pub fn is_store_missing(data_directory: &Path) -> bool {
-        let metadata = fs::metadata(data_directory.join(SHARE_FILE_NAME));
-        !metadata.is_ok_and(|metadata| metadata.len() > 0)
-            && ["cluster-state", "audit", FILE_NAME]
-                .iter()
-                .any(|name| data_directory.join(name).exists())
-    }
-
     /// Durably replaces the marker by one for the loss of the share file.
     pub fn record_loss(data_directory: &Path) {
         let _ = fs::remove_file(data_directory.join(FILE_NAME));
-        let result = create_marker(&data_directory.join(LOSS_FILE_NAME));
-        if let Err(error) = result.and_then(|()| File::open(data_directory)?.sync_all()) {
+        let result = File::open(data_directory).and_then(|directory| {
+            create_marker(&directory, LOSS_FILE_NAME).and_then(|()| directory.sync_all())
+        });
+        if let Err(error) = result {
             tracing::error!(%error, "cannot record the loss of the share file");
         }
     }
@@ -46,8 +42,11 @@ impl InventoryMarker {
     }
 
     pub fn load_marker(data_directory: &Path) -> Self {
-        let path = data_directory.join(FILE_NAME);
-        Self { is_set: path.exists(), path }
+        Self {
+            data_directory: data_directory.to_owned(),
+            is_set: data_directory.join(FILE_NAME).exists(),
+            device: fs::metadata(data_directory).ok().map(|metadata| metadata.dev()),
+        }
     }
 
     pub fn is_set(&self) -> bool {
@@ -66,10 +65,17 @@ impl InventoryMarker {
             return;
         }
         self.is_set = true;
-        let path = self.path.clone();
+        let (path, device) = (self.data_directory.clone(), self.device);
         // A stalled volume must block neither the event loop nor the exit.
         let _ = thread::Builder::new().spawn(move || {
-            if let Err(error) = create_marker(&path) {
+            let result = File::open(&path).and_then(|directory| {
+                // D2: the volume can have been unmounted.
+                match Some(directory.metadata()?.dev()) == device {
+                    true => create_marker(&directory, FILE_NAME),
+                    false => Err(io::ErrorKind::CrossesDevices.into()),
+                }
+            });
+            if let Err(error) = result {
                 tracing::warn!(?path, %error, "cannot create the inventory marker");
             }
         });

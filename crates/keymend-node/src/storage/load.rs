@@ -26,10 +26,6 @@ pub(crate) fn load_entries(
     directory: &DataDirectory,
     max_thread_count: NonZeroUsize,
 ) -> Result<(ShareStore, Vec<(KeyId, KeyEntry)>), NodeError> {
-    // R8: opening creates a new share file, so the loss is recorded first.
-    if InventoryMarker::is_store_missing(directory.get_path()) {
-        InventoryMarker::record_loss(directory.get_path());
-    }
     let (result, decoded_entries) = thread::scope(|scope| {
         let (mut senders, mut threads) = (Vec::new(), Vec::new());
         let mut chunk_count = 0;
@@ -66,7 +62,10 @@ pub(crate) fn load_entries(
         Err(cause) => Err(NodeError::InvalidEntry { key_id, cause }),
     };
     let entries = decoded_entries.into_iter().map(check_entry).collect::<Result<_, _>>()?;
-    if store.may_have_unloaded_records() {
+    if store.is_whole() {
+        // D1: this records the length of an earlier release's file. Any later batch does so too.
+        let _ = store.write_batch(&[]);
+    } else {
         InventoryMarker::record_loss(directory.get_path());
     }
     if store.has_damaged_records() {

@@ -2,6 +2,7 @@
 
 mod evidence;
 pub(crate) mod extent;
+pub(crate) mod length;
 mod load;
 mod misread;
 mod record;
@@ -23,12 +24,14 @@ use std::sync::Arc;
 pub use self::evidence::DamageReport;
 use self::evidence::Evidence;
 pub use self::extent::FREE_BLOCK;
+use self::length::{PAGE_LENGTH, UNKNOWN_LENGTH, detect_truncation};
 pub use self::scrub::ScrubReport;
 use self::set_aside::{REWRITTEN_FILE_NAME, set_file_aside};
 use self::slot_file::SlotFile;
 use crate::error::IoContext;
 use crate::file::{
     StorageFile, create_atomically, is_same_file, lock_file, open_writable, sync_parent_directory,
+    write_atomically,
 };
 use crate::header::{FileHeader, HEADER_LENGTH};
 use crate::watched_file::{FileStamp, WatchedFile};
@@ -51,6 +54,8 @@ pub struct ShareStore {
     slot_file: SlotFile,
     path: PathBuf,
     header: FileHeader,
+    /// Whether the file had its recorded length when it was opened.
+    had_recorded_length: bool,
     /// D1: what the last examination found, and is not erased yet.
     evidence: Vec<Evidence>,
     /// The examined set-aside files, by the index that `evidence` uses.
@@ -95,13 +100,14 @@ impl ShareStore {
         mut on_record: impl FnMut(&RecordKey, &[u8]),
     ) -> Result<(Self, OpenReport), StoreError> {
         let path = directory.get_path().join(SHARE_FILE_NAME);
-        let mut slot_file = open_slot_file(directory, &path)?;
+        let mut slot_file = open_slot_file(directory, &path, UNKNOWN_LENGTH)?;
         let damaged_record_count = load_slot_file(&mut slot_file, &directory.header, &path)?;
         // R7: an earlier process may have ended between a rename and the sync of the directory.
         sync_parent_directory(&path)?;
         slot_file.recover_records(&mut on_record).add_context("load", &path)?;
         let report = OpenReport { record_count: slot_file.index.len(), damaged_record_count };
         let store = Self {
+            had_recorded_length: detect_truncation(&*slot_file.file) == Some(false),
             slot_file,
             path,
             header: directory.header,
@@ -123,12 +129,7 @@ impl ShareStore {
     /// durable with the next batch or [`ShareStore::sync_erasures`]. A value that shares a page with
     /// damage is erased with that damage.
     pub fn write_batch(&mut self, operations: &[WriteOperation<'_>]) -> Result<(), StoreError> {
-        let value_lengths = operations.iter().filter_map(|operation| operation.get_entry().1);
-        if let Some(length) =
-            value_lengths.map(<[u8]>::len).find(|length| *length > MAX_VALUE_LENGTH)
-        {
-            return Err(StoreError::ValueTooLarge { length });
-        }
+        check_value_lengths(operations)?;
         self.slot_file.write_batch(operations).add_context("write", &self.path)
     }
 
@@ -146,6 +147,12 @@ impl ShareStore {
     /// Like [`Self::has_damaged_records`], but also true if a block has read as zeros.
     pub fn may_have_unloaded_records(&self) -> bool {
         self.has_damaged_records() || self.slot_file.zeroed_space.list_extents().next().is_some()
+    }
+
+    /// D1: returns whether the file has shown that it lost no record. The first batch removes the
+    /// evidence of a missing or truncated file, so the caller records a loss before that.
+    pub fn is_whole(&self) -> bool {
+        self.had_recorded_length && !self.may_have_unloaded_records()
     }
 
     /// D2: returns the path of the share file if another process has removed, replaced or modified
@@ -204,13 +211,33 @@ impl<'a> WriteOperation<'a> {
     }
 }
 
-/// Opens or creates the share file, and locks it.
-fn open_slot_file(directory: &DataDirectory, path: &Path) -> Result<SlotFile, StoreError> {
+/// A longer value would read as damage.
+fn check_value_lengths(operations: &[WriteOperation<'_>]) -> Result<(), StoreError> {
+    let values = operations.iter().filter_map(|operation| operation.get_entry().1);
+    let length = values.map(<[u8]>::len).find(|length| *length > MAX_VALUE_LENGTH);
+    length.map_or(Ok(()), |length| Err(StoreError::ValueTooLarge { length }))
+}
+
+/// Creates the share file of a new data directory, so that a missing one always means a loss.
+pub(crate) fn create_share_file(
+    directory_path: &Path,
+    header: &FileHeader,
+) -> Result<(), StoreError> {
+    let content = encode_first_page(&header.encode(), PAGE_LENGTH);
+    write_atomically(&directory_path.join(SHARE_FILE_NAME), &content).map(drop)
+}
+
+/// Opens the share file, or creates one that records `initial_length`, and locks it.
+fn open_slot_file(
+    directory: &DataDirectory,
+    path: &Path,
+    initial_length: u64,
+) -> Result<SlotFile, StoreError> {
     let (file, stamp) = match fs::metadata(path) {
         Ok(metadata) => (open_writable(path)?, FileStamp::from_metadata(&metadata)),
         // The kernel can release a closed descriptor late, which would look like another writer.
         Err(error) if error.kind() == ErrorKind::NotFound => {
-            create_atomically(path, &encode_first_page(&directory.header.encode()))?
+            create_atomically(path, &encode_first_page(&directory.header.encode(), initial_length))?
         }
         Err(error) => return Err(error).add_context("open", path),
     };
@@ -219,8 +246,9 @@ fn open_slot_file(directory: &DataDirectory, path: &Path) -> Result<SlotFile, St
 }
 
 /// Returns a share file without records.
-fn encode_first_page(header: &[u8]) -> Vec<u8> {
-    let mut bytes = [header, &sequence::encode_reservation(0)].concat();
+fn encode_first_page(header: &[u8], recorded_length: u64) -> Vec<u8> {
+    let fields = [0, recorded_length].map(sequence::encode_checked_number);
+    let mut bytes = [header, &fields.concat()].concat();
     bytes.resize(extent::BLOCK_SIZE, 0);
     bytes.extend(FREE_BLOCK.repeat(extent::PAGE_BLOCK_COUNT as usize - 1));
     bytes
@@ -232,7 +260,7 @@ fn create_slot_file<V: AsRef<[u8]>>(
     path: &Path,
     records: impl Iterator<Item = (RecordKey, V)>,
 ) -> Result<SlotFile, StoreError> {
-    let mut slot_file = open_slot_file(directory, path)?;
+    let mut slot_file = open_slot_file(directory, path, PAGE_LENGTH)?;
     // D2: the volume can have been unmounted since the caller checked the directory.
     if !is_same_file(&directory.lock, directory.get_path()) {
         return Err(StoreError::NotInitialized { path: directory.get_path().to_owned() });
@@ -243,6 +271,7 @@ fn create_slot_file<V: AsRef<[u8]>>(
         let operations: Vec<_> = (batch.iter())
             .map(|(key, value)| WriteOperation::Put { key: *key, value: value.as_ref() })
             .collect();
+        check_value_lengths(&operations)?;
         slot_file.write_batch(&operations).add_context("write", path)?;
     }
     Ok(slot_file)
@@ -256,6 +285,13 @@ fn load_slot_file(
 ) -> Result<usize, StoreError> {
     let header = read_header(&*slot_file.file);
     header.map(|header| header.check_matches(expected_header, path)).transpose()?;
+    if slot_file.file.get_length().add_context("read", path)? <= extent::BLOCK_SIZE as u64
+        && detect_truncation(&*slot_file.file) == Some(true)
+    {
+        // Growth would leave zeros in the first page, which every later start takes for a loss.
+        let first_page = encode_first_page(&expected_header.encode(), UNKNOWN_LENGTH);
+        let _ = slot_file.file.write_bytes(0, &first_page);
+    }
     let damaged_record_count = slot_file.load_index().add_context("read", path)?;
     // D1: only an intact record, or the absence of damaged ones, shows whose file this is.
     let is_own_file = !slot_file.index.is_empty() || damaged_record_count == 0;

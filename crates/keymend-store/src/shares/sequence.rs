@@ -17,10 +17,16 @@ pub(super) const RESERVATION_LENGTH: usize = 24;
 const RESERVED_SEQUENCE_COUNT: u64 = 1 << 20;
 const RESERVED_RANGE: std::ops::Range<u64> = 1 << 34..1 << 35;
 
-/// Encodes what follows the file header: the end of the reserved numbers, and its checksum.
-pub(super) fn encode_reservation(end: u64) -> Vec<u8> {
-    let bytes = end.to_le_bytes();
+/// Encodes a field of block 0: `number` and its checksum.
+pub(super) fn encode_checked_number(number: u64) -> Vec<u8> {
+    let bytes = number.to_le_bytes();
     [&bytes, &blake3::hash(&bytes).as_bytes()[..RESERVATION_LENGTH - bytes.len()]].concat()
+}
+
+/// Returns the number at the start of `bytes`, if its checksum follows it.
+pub(super) fn decode_checked_number(bytes: &[u8]) -> Option<u64> {
+    let number = u64::from_le_bytes(*bytes.first_chunk()?);
+    bytes.starts_with(&encode_checked_number(number)).then_some(number)
 }
 
 impl SlotFile {
@@ -29,15 +35,7 @@ impl SlotFile {
         if count == 0 || self.next_sequence + count <= self.sequence_limit {
             return Ok(());
         }
-        let first_page = Extent {
-            first_block: FIRST_RECORD_BLOCK,
-            block_count: PAGE_BLOCK_COUNT - FIRST_RECORD_BLOCK,
-        };
-        self.reread_zeros(first_page)?;
-        // A torn write could destroy the records that release 0.1.0 stored in the first page.
-        let is_writable = !self.is_first_page_zeroed()
-            && (first_page.get_blocks())
-                .all(|block| self.is_zeroed(block) || self.free_space.find_extent(block).is_some());
+        let is_writable = self.is_first_page_writable()?;
         if is_writable && let Some(reserved_end) = self.read_reservation() {
             let base = self.get_sequence_base();
             let start = self.next_sequence.max(reserved_end).max(base + RESERVED_RANGE.start);
@@ -59,18 +57,29 @@ impl SlotFile {
         Ok(())
     }
 
+    pub(super) fn is_first_page_writable(&mut self) -> io::Result<bool> {
+        let first_page = Extent {
+            first_block: FIRST_RECORD_BLOCK,
+            block_count: PAGE_BLOCK_COUNT - FIRST_RECORD_BLOCK,
+        };
+        self.reread_zeros(first_page)?;
+        // A torn write could destroy the records that release 0.1.0 stored in the first page.
+        Ok(!self.is_first_page_zeroed()
+            && (first_page.get_blocks())
+                .all(|block| self.is_zeroed(block) || self.free_space.find_extent(block).is_some()))
+    }
+
     fn get_sequence_base(&self) -> u64 {
         u64::from(self.block_count) << 32
     }
 
-    fn read_reservation(&self) -> Option<u64> {
+    pub(super) fn read_reservation(&self) -> Option<u64> {
         let mut bytes = [0; RESERVATION_LENGTH];
         self.file.read_bytes(HEADER_LENGTH as u64, &mut bytes).ok()?;
-        let end = u64::from_le_bytes(*bytes.first_chunk()?);
-        (encode_reservation(end) == bytes).then_some(end)
+        decode_checked_number(&bytes)
     }
 
     fn write_reservation(&self, end: u64) -> io::Result<()> {
-        self.file.write_bytes(HEADER_LENGTH as u64, &encode_reservation(end))
+        self.file.write_bytes(HEADER_LENGTH as u64, &encode_checked_number(end))
     }
 }

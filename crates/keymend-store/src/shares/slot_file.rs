@@ -40,6 +40,8 @@ pub(super) struct SlotFile {
     /// D1: the blocks that have read as zeros since the start. They are not part of `free_space`.
     pub(super) zeroed_space: FreeSpace,
     pub(super) block_count: u32,
+    /// `block_count` at the last successful batch, or 0.
+    pub(super) committed_block_count: u32,
     pub(super) next_sequence: u64,
     /// Tombstones that must outlive the pending erasures and the quarantine, or a deleted value
     /// could return.
@@ -72,6 +74,7 @@ impl SlotFile {
             free_space: FreeSpace::default(),
             zeroed_space: FreeSpace::default(),
             block_count: FIRST_RECORD_BLOCK,
+            committed_block_count: 0,
             next_sequence: 0,
             tombstones: BTreeMap::new(),
             quarantine: BTreeSet::new(),
@@ -96,8 +99,9 @@ impl SlotFile {
         erased_blocks
             .filter_map(reserve_block)
             .for_each(|block| append_extent(&mut self.withheld_blocks, block));
-        let result =
-            self.write_records(operations, &mut new_records).and_then(|()| self.file.sync_writes());
+        let result = (self.write_records(operations, &mut new_records))
+            .and_then(|()| self.write_length())
+            .and_then(|()| self.file.sync_writes());
         self.release_withheld_blocks();
         if result.is_ok() {
             self.commit_records(new_records);
@@ -206,6 +210,7 @@ impl SlotFile {
 
     /// Updates the index after a successful sync, which also made the pending erasures durable.
     fn commit_records(&mut self, new_records: Vec<(RecordHeader, Extent)>) {
+        self.committed_block_count = self.block_count;
         self.pending_erasures.clear();
         self.obsolete_extents.append(&mut self.deferred_erasures);
         for (header, extent) in new_records {

@@ -12,6 +12,7 @@ use zeroize::Zeroizing;
 
 use super::evidence::{Content, Evidence};
 use super::extent::{BLOCK_SIZE, FREE_BLOCK, get_block_offset};
+use super::length::detect_truncation;
 use super::record::RecordHeader;
 use super::sequence::RESERVATION_LENGTH;
 use super::slot_file::SlotFile;
@@ -105,7 +106,7 @@ fn generate_batch(rng: &mut StdRng) -> Batch {
 
 /// Returns a store whose records span 1 to 3 blocks, and their values.
 fn create_populated_store() -> (FaultyFile, SlotFile, Values) {
-    let file = FaultyFile::from_bytes(super::encode_first_page(&[0; HEADER_LENGTH]));
+    let file = FaultyFile::from_bytes(super::encode_first_page(&[0; HEADER_LENGTH], 4096));
     let (mut store, mut values, _) = open_store(&file);
     let lengths = (0..).zip([416, 928, 1440, 416]);
     let batch = lengths.map(|(index, length)| ([index; 40], Some(vec![index; length]))).collect();
@@ -140,7 +141,7 @@ fn scrub_file(store: &mut SlotFile, slice_length: usize) -> Vec<RecordKey> {
 #[track_caller]
 fn assert_erased(file: &FaultyFile, store: &SlotFile) {
     let mut bytes = file.lock_state().durable_bytes.clone();
-    bytes.iter_mut().skip(HEADER_LENGTH).take(RESERVATION_LENGTH).for_each(|byte| *byte = 0);
+    bytes.iter_mut().skip(HEADER_LENGTH).take(2 * RESERVATION_LENGTH).for_each(|byte| *byte = 0);
     for entry in store.index.values() {
         let [start, end] =
             [entry.extent.first_block, entry.extent.get_end_block()].map(get_block_offset);
@@ -488,6 +489,31 @@ fn truncation_at_every_length_keeps_the_complete_records() {
                 actual.get(key).map_or(!is_complete, |value| *value == values[key]),
                 "{length}"
             );
+        }
+    }
+}
+
+/// D1: the batch makes the file grow.
+#[test]
+fn truncation_is_detected_after_any_failed_operation_and_a_power_loss_is_none() {
+    let mut rng = StdRng::seed_from_u64(12);
+    for (failure_index, is_failure_fatal) in
+        (0..20).flat_map(|index| [(index, false), (index, true)])
+    {
+        let (file, mut store, _) = create_populated_store();
+        let first_failure = file.lock_state().operation_count + failure_index;
+        let failure_count = if is_failure_fatal { 1 << 30 } else { 1 };
+        file.lock_state().failing_operations = first_failure..first_failure + failure_count;
+        file.lock_state().is_failure_fatal = is_failure_fatal;
+        let batch = generate_large_batch(&mut rng);
+        let is_acknowledged = (0..2).any(|_| write_batch(&mut store, &batch).is_ok());
+        assert!(is_acknowledged || (is_failure_fatal && failure_index < 19));
+        let file = file.simulate_sector_loss(&mut rng, 0.0);
+        assert_eq!(detect_truncation(&file), Some(false), "failure_index {failure_index}");
+        if is_acknowledged {
+            let last_block = store.current_extents.last().unwrap().first_block;
+            file.truncate_to(get_block_offset(last_block - last_block % 8)).unwrap();
+            assert_eq!(detect_truncation(&file), Some(true), "failure_index {failure_index}");
         }
     }
 }

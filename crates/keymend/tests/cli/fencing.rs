@@ -402,3 +402,14 @@ async fn salvage_continues_after_a_foreign_or_unreadable_file() {
     workspace.expect_error(4, salvage, "belongs to node 2");
     assert_eq!(read_entries(&cluster, 1).1.len(), read_entries(&cluster, 3).1.len());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn salvage_reports_a_truncated_source() {
+    let workspace = Workspace::new();
+    let (cluster, _) = start_populated_cluster(&workspace).await;
+    cluster.kill_all_nodes();
+    workspace.wait_for_unlock(1);
+    let content = fs::read(workspace.get_path("node-1/data/shares")).unwrap();
+    fs::write(workspace.get_path("source"), &content[..8192]).unwrap();
+    workspace.expect_error(4, "node salvage source --config node-1/node.toml", "truncated");
+}

@@ -170,27 +170,42 @@ async fn nodes_with_a_damaged_record_deny_no_key_of_a_silent_node() {
     .await;
 }
 
-mod known_issues {
-    use super::*;
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_whose_share_files_end_between_records_deny_no_key_of_a_silent_node() {
+    check_lost_records(|_, _, path| {
+        std::fs::File::options().write(true).open(path).unwrap().set_len(4096).unwrap();
+    })
+    .await;
+}
 
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue: truncated share files hide a key")]
-    async fn nodes_with_truncated_share_files_omit_no_key_of_a_silent_node() {
-        let workspace = Workspace::new();
-        let cluster = workspace.start_cluster(5).await;
-        workspace.run_command("key create --scheme ed25519");
-        workspace.run_command("cluster status --wait=5m");
-        for node_id in cluster.get_node_ids() {
-            cluster.kill_node(node_id).await.unwrap();
-        }
-        let node_ids = [1, 2, 3, 4].map(NodeId);
-        for node_id in node_ids {
-            let path = workspace.get_path(&format!("node-{node_id}/data/shares"));
-            std::fs::File::options().write(true).open(path).unwrap().set_len(512).unwrap();
-            cluster.restart_node(node_id).await.unwrap();
-        }
-        cluster.wait_until_ready(&node_ids, TIMEOUT).await.unwrap();
-        let output = workspace.build_command("key list").output().unwrap();
-        assert!(!output.status.success(), "known issue: truncated share files hide a key");
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_with_only_their_identity_deny_no_key_of_a_silent_node() {
+    check_lost_records(|_, _, path| {
+        let identity_path = path.with_file_name("identity");
+        let identity = std::fs::read(&identity_path).unwrap();
+        std::fs::remove_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::create_dir(path.parent().unwrap()).unwrap();
+        std::fs::write(identity_path, identity).unwrap();
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_with_truncated_share_files_omit_no_key_of_a_silent_node() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    workspace.run_command("key create --scheme ed25519");
+    workspace.run_command("cluster status --wait=5m");
+    for node_id in cluster.get_node_ids() {
+        cluster.kill_node(node_id).await.unwrap();
     }
+    let node_ids = [1, 2, 3, 4].map(NodeId);
+    for node_id in node_ids {
+        let path = workspace.get_path(&format!("node-{node_id}/data/shares"));
+        std::fs::File::options().write(true).open(path).unwrap().set_len(512).unwrap();
+        cluster.restart_node(node_id).await.unwrap();
+    }
+    cluster.wait_until_ready(&node_ids, TIMEOUT).await.unwrap();
+    let output = workspace.build_command("key list").output().unwrap();
+    assert!(!output.status.success(), "truncated share files hide a key");
 }

@@ -70,6 +70,12 @@ impl Arguments {
         let message =
             format!("files of the source were skipped: {}", report.file_errors.join("; "));
         ensure!(report.file_errors.is_empty(), Failure::Incomplete(message));
+        let message = format!(
+            "{} share files of the source are truncated, and can lack records; salvage a complete copy \
+             if there is one",
+            report.truncated_file_count
+        );
+        ensure!(report.truncated_file_count == 0, Failure::Incomplete(message));
         ensure!(
             report.damaged_record_count + report.zeroed_block_count == 0,
             Failure::Incomplete(format!(
