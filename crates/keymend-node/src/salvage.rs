@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
-use std::sync::Arc;
 use std::time::SystemTime;
 
 use keymend_protocol::KeyId;
@@ -121,7 +120,7 @@ pub fn salvage_shares(
             .conflicting_keys
             .extend(lacks_share(&merged, sources.iter().flatten()).then_some(key_id));
         salvaged_keys.extend(has_changed.then_some(key_id));
-        replaces_shares |= lacks_share(&merged, &entry.versions);
+        replaces_shares |= lacks_share(&merged, entry.versions.iter().chain(&entry.released));
         *entry = merged;
     }
     (report.source_key_count, report.salvaged_key_count) = (source_keys.len(), salvaged_keys.len());
@@ -151,7 +150,8 @@ fn find_settled_id(versions: &[HeldVersion]) -> Option<VersionId> {
 }
 
 fn lacks_share<'a>(entry: &KeyEntry, versions: impl IntoIterator<Item = &'a HeldVersion>) -> bool {
-    versions.into_iter().any(|version| entry.find_version(&version.id.digest).is_none())
+    let list_stored = || entry.versions.iter().chain(&entry.released);
+    versions.into_iter().any(|version| list_stored().all(|held| held.id != version.id))
 }
 
 /// P7: a second import of a lost key starts at version 1 again, so a higher version can be the lost one.
@@ -170,7 +170,7 @@ fn verify_versions(
     value: &[u8],
 ) -> Result<Vec<HeldVersion>, Box<dyn std::error::Error>> {
     let KeyEntry { mut versions, released, .. } = KeyEntry::decode(value)?;
-    versions.extend(released.map(Arc::unwrap_or_clone));
+    versions.extend(released);
     for version in &versions {
         match version.to_certified() {
             Some(certified) => certified.verify(cluster)?,

@@ -13,10 +13,13 @@ use crate::audit_budget::Cause;
 use crate::entry_map::EntryMap;
 use crate::event::Event;
 use crate::health::ProbeWrite;
-use crate::key::{HeldVersion, KeyEntry};
+use crate::key::{HeldVersion, KeyEntry, VersionId};
 use crate::lifecycle::LifecycleWrite;
 use crate::reconcile::RecoveryWrite;
 use crate::{Action, AuditEvent, Context, Instant, KeyId, Seed, StateDigest, WriteId};
+
+/// S6: bounds the size of an entry. Only repeated attempts to import or move an unsettled key add more than one.
+const MAX_RELEASED_VERSIONS: usize = 8;
 
 /// Who learns whether a write is durable, after the events of the write have been dispatched (R7).
 pub(crate) enum WriteOwner {
@@ -53,9 +56,12 @@ pub(crate) struct Keyring {
     /// The entry of each key's newest unfinished write.
     staged: BTreeMap<KeyId, (WriteId, Arc<KeyEntry>)>,
     writes: BTreeMap<WriteId, PendingWrite>,
-    /// V3: the released creations. They are stored with their keys' entries, and otherwise unused
+    /// V3: the released versions. They are stored with their keys' entries, and otherwise unused
     /// until a settle certificate appears.
-    pub(crate) released: BTreeMap<KeyId, Arc<HeldVersion>>,
+    pub(crate) released: BTreeMap<KeyId, Vec<HeldVersion>>,
+    /// V1: the prepared versions that were on the disk at the start. If that disk is a backup, they
+    /// can have settled since.
+    pub(crate) loaded_prepared_versions: BTreeSet<VersionId>,
     write_count: u64,
     held_count: usize,
     /// The schemes of the keys that the node has held since it started.
@@ -76,6 +82,23 @@ impl Keyring {
     /// Returns the entry of `key_id` as it will be once the pending writes have finished.
     pub(crate) fn get_latest(&self, key_id: &KeyId) -> Option<&KeyEntry> {
         self.staged.get(key_id).map(|(_, entry)| entry.as_ref()).or_else(|| self.get_entry(key_id))
+    }
+
+    /// Returns the latest entry of `key_id` with its released versions.
+    pub(crate) fn get_latest_with_released(&self, key_id: &KeyId) -> KeyEntry {
+        let released = self.released.get(key_id).cloned().unwrap_or_default();
+        KeyEntry { released, ..self.get_latest(key_id).cloned().unwrap_or_default() }
+    }
+
+    /// V3: adds `held` to the released versions that each later write of its key stores.
+    pub(crate) fn release_version(&mut self, held: HeldVersion) {
+        let released = self.released.entry(held.record.key_id).or_default();
+        released.retain(|other| other.id != held.id);
+        if released.len() >= MAX_RELEASED_VERSIONS {
+            released.remove(0);
+        }
+        released.reserve_exact(1);
+        released.push(held);
     }
 
     /// Returns the latest entry of each key that has a write in flight.
@@ -144,7 +167,7 @@ impl Context {
         self.keys.staged.insert(key_id, (write_id, entry.clone()));
         let entry = match self.keys.released.get(&key_id) {
             Some(released) if !is_destroyed && entry.get_floor().is_none() => {
-                Arc::new(KeyEntry { released: Some(released.clone()), ..KeyEntry::clone(&entry) })
+                Arc::new(KeyEntry { released: released.clone(), ..KeyEntry::clone(&entry) })
             }
             _ => entry,
         };
@@ -209,9 +232,12 @@ impl Context {
 
     /// Takes over an entry that the store has loaded.
     pub(crate) fn load_entry(&mut self, key_id: KeyId, mut entry: Arc<KeyEntry>) {
-        if let Some(released) = entry.released.clone() {
+        let versions = entry.versions.iter().chain(&entry.released);
+        let prepared = versions.filter(|held| held.certificate.is_none());
+        self.keys.loaded_prepared_versions.extend(prepared.map(|held| held.id));
+        if !entry.released.is_empty() {
+            let released = std::mem::take(&mut Arc::make_mut(&mut entry).released);
             self.keys.released.insert(key_id, released);
-            Arc::make_mut(&mut entry).released = None;
         }
         self.set_durable_entry(key_id, entry);
     }

@@ -146,11 +146,9 @@ impl NodeView<'_> {
             return true;
         }
         // A key that no peer lists has no task either, so the state alone proves nothing.
-        match self.reconciler.get_key_state(self.context, key_id) {
-            KeyState::Recovered => self.reconciler.has_damaged_key_quorum(self.context, key_id),
-            KeyState::Moved => self.get_key_presence(key_id) == KeyPresence::Present,
-            _ => false,
-        }
+        let state = self.reconciler.get_key_state(self.context, key_id);
+        matches!(state, KeyState::Recovered | KeyState::Moved)
+            && self.reconciler.has_damaged_key_quorum(self.context, key_id)
     }
 
     fn list_waits(&self) -> Vec<Wait> {

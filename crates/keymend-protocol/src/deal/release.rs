@@ -30,7 +30,7 @@ impl Lifecycle {
         if !context.keys.is_writing(&key_id) {
             // V1: after a repair of the version, this node must not confirm an earlier acknowledgement.
             self.revoke_acknowledgements(context);
-            context.keys.released.insert(key_id, held.into());
+            context.keys.release_version(held);
             context.write_entry(key_id, |entry| entry.versions.clear(), WriteOwner::None);
         }
         let message = format!(

@@ -27,8 +27,8 @@ pub struct KeyEntry {
     pub has_confirmed_creation: bool,
     /// V7: whether a repair has left an unsettled version above a resharing, which it may predate.
     pub has_repaired_rival: bool,
-    /// V3: a creation that no longer reserves its seed. Only the store's copy of an entry has it.
-    pub released: Option<Arc<HeldVersion>>,
+    /// V3: unsettled versions that no longer reserve the seed. Only the store's copy of an entry has them.
+    pub released: Vec<HeldVersion>,
 }
 
 /// A version with this node's share of it.
@@ -62,7 +62,7 @@ impl HeldVersion {
 impl KeyEntry {
     /// Returns whether there is nothing to store.
     pub fn is_empty(&self) -> bool {
-        self.versions.is_empty() && self.successor.is_none() && self.released.is_none()
+        self.versions.is_empty() && self.successor.is_none() && self.released.is_empty()
     }
 
     /// Returns the versions that can sign, highest first.
@@ -108,7 +108,15 @@ impl KeyEntry {
             if is_settled {
                 self.erase_obsolete_versions();
             }
+        } else if self.find_version(&version.id.digest).is_some() {
+            self.insert_without_erasure(version);
         }
+    }
+
+    /// V1: returns whether storing a settle certificate of `version` would erase any share.
+    pub(crate) fn has_share_erased_by(&self, version: VersionId) -> bool {
+        self.versions.iter().any(|held| held.id < version)
+            || self.released.iter().any(|held| held.id != version)
     }
 
     fn insert_without_erasure(&mut self, version: HeldVersion) {
@@ -164,6 +172,12 @@ impl KeyEntry {
         let highest = self.get_committed().next().map(|held| held.id).max(self.get_floor());
         let accepts_prepared =
             self.get_floor().is_none() || highest <= settled.map(|version| version.id).max();
+        // The key has won its seed, so the released shares can be needed.
+        if versions.iter().any(|version| version.get_stage() == Stage::Settled) {
+            for released in std::mem::take(&mut self.released) {
+                self.insert_without_erasure(released);
+            }
+        }
         let mut has_changed = false;
         for version in versions {
             let held_stage = self.find_version(&version.id.digest).map(HeldVersion::get_stage);
@@ -176,9 +190,6 @@ impl KeyEntry {
                 has_changed = true;
             }
         }
-        // No certificate is stored below the floor.
-        let floor = self.get_floor();
-        self.versions.retain(|held| held.certificate.is_some() || Some(held.id) > floor);
         has_changed
     }
 
@@ -213,7 +224,7 @@ impl KeyEntry {
         let floor = self.get_floor();
         self.has_repaired_rival &= self.versions.last().map(|version| version.id) > floor;
         if floor.is_some() {
-            (self.has_confirmed_creation, self.released) = (false, None);
+            (self.has_confirmed_creation, self.released) = (false, Vec::new());
         }
         if self.get_settled().is_some() {
             self.successor = None;
@@ -230,7 +241,7 @@ impl KeyEntry {
 
     /// Returns the buffer length that [`Self::encode_into`] needs.
     pub fn get_max_encoded_length(&self) -> usize {
-        (self.versions.len() + 1 + usize::from(self.released.is_some())) * MAX_VERSION_BYTES
+        (self.versions.len() + 1 + self.released.len()) * MAX_VERSION_BYTES
     }
 
     /// Writes the result of [`Self::encode`] to the start of `buffer`, and returns its length.
@@ -246,12 +257,12 @@ impl KeyEntry {
             successor: self.successor.clone(),
         };
         let is_extended =
-            self.has_confirmed_creation || self.has_repaired_rival || self.released.is_some();
+            self.has_confirmed_creation || self.has_repaired_rival || !self.released.is_empty();
         let encoded = if is_extended {
             let extension = StoredExtension {
                 has_confirmed_creation: self.has_confirmed_creation,
                 has_repaired_rival: self.has_repaired_rival,
-                released: self.released.as_deref().map(store_version),
+                released: self.released.iter().map(store_version).collect(),
             };
             postcard::to_slice(&(EXTENDED_FORMAT_VERSION, &stored, &extension), buffer)
         } else {
@@ -272,11 +283,8 @@ impl KeyEntry {
             successor: stored.successor,
             has_confirmed_creation: extension.has_confirmed_creation,
             has_repaired_rival: extension.has_repaired_rival,
-            released: extension
-                .released
-                .map(StoredVersion::verify_share)
-                .transpose()?
-                .map(Arc::new),
+            released: (extension.released.into_iter().map(StoredVersion::verify_share))
+                .collect::<Result<_, _>>()?,
         })
     }
 }
@@ -317,11 +325,11 @@ impl StoredVersion {
 struct StoredExtension {
     has_confirmed_creation: bool,
     has_repaired_rival: bool,
-    released: Option<StoredVersion>,
+    released: Vec<StoredVersion>,
 }
 
 impl StoredEntry {
-    /// Decodes the output of [`KeyEntry::encode`], without a released creation.
+    /// Decodes the output of [`KeyEntry::encode`], without the released versions.
     pub fn decode(bytes: &[u8]) -> Result<Self, EntryError> {
         Ok(decode_parts(bytes)?.0)
     }
@@ -352,22 +360,6 @@ pub enum EntryError {
 }
 
 #[cfg(test)]
-mod known_issues {
-    use crate::key::Stage::{Prepared, Settled};
-    use crate::key::fixture::create_entry;
-
-    /// T8: version 2 can be the only one with 3 shares. The share is only set aside.
-    #[test]
-    #[should_panic(expected = "known issue: a salvage drops a prepared share")]
-    fn salvage_of_a_newer_backup_keeps_a_prepared_share() {
-        let mut entry = create_entry(&[(1, Settled), (2, Prepared)]);
-        entry.merge_salvaged_versions(create_entry(&[(3, Settled)]).versions);
-        let has_share = entry.versions.iter().any(|held| held.id.number == 2);
-        assert!(has_share, "known issue: a salvage drops a prepared share");
-    }
-}
-
-#[cfg(test)]
 mod tests {
     use crate::key::Stage::{Committed, Prepared, Settled};
     use crate::key::fixture::{create_entry, create_version};
@@ -385,6 +377,23 @@ mod tests {
             let number = create_entry(&versions).find_signable().map(|held| held.id.number);
             assert_eq!(number, expected_number, "{versions:?}");
         }
+    }
+
+    /// T8: version 2 can be the only one with 3 shares.
+    #[test]
+    fn salvage_of_a_newer_backup_keeps_a_prepared_share() {
+        let mut entry = create_entry(&[(1, Settled), (2, Prepared)]);
+        entry.merge_salvaged_versions(create_entry(&[(3, Settled)]).versions);
+        let has_share = entry.versions.iter().any(|held| held.id.number == 2);
+        assert!(has_share, "a salvage drops a prepared share");
+    }
+
+    #[test]
+    fn salvage_of_a_settled_version_keeps_a_released_share() {
+        let released = vec![create_version(1, Committed)];
+        let mut entry = super::KeyEntry { released, ..Default::default() };
+        entry.merge_salvaged_versions(create_entry(&[(2, Settled)]).versions);
+        assert_eq!(Vec::from_iter(entry.versions.iter().map(|held| held.id.number)), [1, 2]);
     }
 
     #[test]

@@ -1,7 +1,5 @@
 //! D1: the evidence that a key no longer needs the records that the store retains of it.
 
-use keymend_crypto::THRESHOLD;
-
 use super::Reconciler;
 use super::queue::Source;
 use crate::api::KeyState;
@@ -14,11 +12,14 @@ impl Reconciler {
     pub(crate) fn check_damaged_key(&mut self, context: &mut Context, key_id: KeyId) {
         let needs_query = match context.keys.get_latest(&key_id) {
             None => {
-                is_placed_elsewhere(context, &key_id) && !self.moved_damaged_keys.contains(&key_id)
+                is_placed_elsewhere(context, &key_id)
+                    && !self.damaged_key_quorums.contains_key(&key_id)
             }
             Some(_) => {
-                self.get_key_state(context, &key_id) == KeyState::Recovered
-                    && !self.has_damaged_key_quorum(context, &key_id)
+                matches!(
+                    self.get_key_state(context, &key_id),
+                    KeyState::Recovered | KeyState::Moved
+                ) && !self.has_damaged_key_quorum(context, &key_id)
             }
         };
         if needs_query {
@@ -31,31 +32,34 @@ impl Reconciler {
 
     /// Remembers what a round has shown. The forwarding record in `entry` lasts only while an old
     /// layout is active.
-    pub(super) fn note_damage_evidence(&mut self, key_id: KeyId, entry: &KeyEntry) {
+    pub(super) fn note_damage_evidence(
+        &mut self,
+        context: &Context,
+        key_id: KeyId,
+        entry: &KeyEntry,
+    ) {
         let Some(task) = self.tasks.get(&key_id).filter(|task| task.has_damaged_record) else {
             return;
         };
-        if entry.successor.is_some() {
-            self.moved_damaged_keys.insert(key_id);
-        }
-        if let Some(held) = entry.get_settled()
-            && let Some(certified) = held.to_certified()
-            && task.count_shares(held.id, &certified, entry) >= THRESHOLD
+        if let Some(floor) = entry.get_floor()
+            && task.can_erase_below(floor, context.id, entry)
         {
-            self.damaged_key_quorums.insert(key_id, held.id);
+            self.damaged_key_quorums.insert(key_id, floor);
         }
     }
 
-    /// V1: returns whether [`Self::check_damaged_key`] has found 3 shares of the held, settled version.
-    /// A key is also `recovered` if all other holders that answer are blank.
+    /// V1: returns whether [`Self::check_damaged_key`] has found that the stored, settled version
+    /// replaces all other shares. A key is also `recovered` if all other holders that answer are blank.
     pub(crate) fn has_damaged_key_quorum(&self, context: &Context, key_id: &KeyId) -> bool {
-        let held = context.keys.get_entry(key_id).and_then(|entry| entry.get_settled());
-        held.is_some_and(|held| self.damaged_key_quorums.get(key_id) == Some(&held.id))
+        let floor = context.keys.get_entry(key_id).and_then(KeyEntry::get_floor);
+        floor.is_some_and(|floor| self.damaged_key_quorums.get(key_id) == Some(&floor))
     }
 
-    /// Returns whether [`Self::check_damaged_key`] has found that `key_id` has moved away.
+    /// Like [`Self::has_damaged_key_quorum`], for a key that has moved away.
     pub(crate) fn has_damaged_key_moved(&self, context: &Context, key_id: &KeyId) -> bool {
-        self.moved_damaged_keys.contains(key_id) && is_placed_elsewhere(context, key_id)
+        self.damaged_key_quorums.contains_key(key_id)
+            && is_placed_elsewhere(context, key_id)
+            && context.keys.get_entry(key_id).is_none_or(|entry| entry.versions.is_empty())
     }
 }
 

@@ -60,14 +60,6 @@ impl Task {
             + usize::from(entry.find_version(&version.digest).is_some())
     }
 
-    /// Returns whether this round shows 3 shares of a settled version that is not below `lowest`.
-    fn has_settled_quorum(&self, lowest: VersionId, entry: &KeyEntry) -> bool {
-        self.records.range(lowest..).any(|(version, known)| {
-            known.certificate.get_stage() == Stage::Settled
-                && self.count_shares(*version, known, entry) >= THRESHOLD
-        })
-    }
-
     /// Returns a holder of `certified`, other than `own_id`, that has not answered in this round.
     pub(super) fn find_silent_holder(
         &self,
@@ -83,37 +75,39 @@ impl Task {
         self.records.values().any(|known| known.certificate.get_stage() == Stage::Settled)
     }
 
+    /// T8: returns the prepared shares below a salvaged version, with the certificates that they
+    /// need to sign, help and deal.
+    fn certify_lower_versions(&self, entry: &KeyEntry) -> impl Iterator<Item = HeldVersion> {
+        let lower = entry.versions.iter().filter(|held| Some(held.id) < entry.get_floor());
+        lower.filter(|held| held.certificate.is_none()).filter_map(|held| {
+            let certificate = Some(self.records.get(&held.id)?.certificate.clone());
+            Some(HeldVersion { certificate, ..held.clone() })
+        })
+    }
+
     /// Walks the known versions from the highest down to the highest settled one that this node has.
     pub(super) fn decide_next_step(&self, own_id: NodeId, entry: &KeyEntry) -> Decision {
         let mut outcome = Outcome::default();
         let floor = entry.get_floor();
-        // V1: storing the settled version again erases the lower ones.
         if entry.has_versions_below_floor() {
-            let settled =
-                entry.get_settled().filter(|held| self.has_settled_quorum(held.id, entry));
-            outcome.updates.extend(settled.cloned());
+            match entry.get_settled().filter(|held| self.can_erase_below(held.id, own_id, entry)) {
+                // V1: storing the settled version again erases the lower ones.
+                Some(settled) => outcome.updates.push(settled.clone()),
+                None => outcome.updates.extend(self.certify_lower_versions(entry)),
+            }
         }
         for (&version, certified) in
             self.records.iter().rev().take_while(|(version, _)| Some(**version) > floor)
         {
             let is_settled = certified.certificate.get_stage() == Stage::Settled;
-            let Some(index) = certified.record.find_index(own_id) else {
-                // V1: a share of a key that moved away is erased only after all new holders confirm it.
-                let has_confirmed = |holder: &NodeId| {
-                    self.views.get(holder).is_some_and(|view| {
-                        // A holder with lower, salvaged versions has not seen 3 shares of its own.
-                        let floor = view.get_floor();
-                        floor >= Some(version)
-                            && view.versions.iter().all(|(held, _)| Some(*held) >= floor)
-                    })
-                };
-                let erases_share =
-                    self.has_damaged_record || entry.get_committed().any(|held| held.id < version);
-                if is_settled
-                    && (!erases_share || certified.record.holders.iter().all(has_confirmed))
-// After restores, the holders can confirm different versions.
- && (!erases_share || self.has_settled_quorum(version, entry))
-                {
+            let index = certified.record.find_index(own_id);
+            // D1: a salvage takes no share below a forwarding record.
+            let erases_share =
+                entry.has_share_erased_by(version) || (self.has_damaged_record && index.is_none());
+            let is_premature =
+                is_settled && erases_share && !self.can_erase_below(version, own_id, entry);
+            let Some(index) = index else {
+                if is_settled && !is_premature {
                     outcome.successor = Some(certified.clone());
                     break;
                 }
@@ -125,10 +119,6 @@ impl Task {
                 .find(|(repaired, _)| *repaired == version)
                 .map(|(_, result)| result);
             let held = entry.find_version(&version.digest);
-            // V1: after a restore, a lower version can be the only one with 3 shares.
-            let is_premature = is_settled
-                && entry.versions.iter().any(|lower| lower.id < version)
-                && !self.has_settled_quorum(version, entry);
             let share = held.filter(|_| !is_premature);
             if let Some(share) = share.or(repair.and_then(|result| result.as_ref().ok())) {
                 if held.is_none_or(|held| held.get_stage() < certified.certificate.get_stage()) {

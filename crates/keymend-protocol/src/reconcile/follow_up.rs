@@ -13,7 +13,6 @@ use crate::api::KeyState;
 use crate::deal::{is_layout_outdated, is_stranded};
 use crate::event::{Event, ResharingSource, Stall};
 use crate::key::{CertifiedRecord, KeyEntry, Stage, VersionId};
-use crate::keyring::WriteOwner;
 use crate::settle::{SettleMessage, Step};
 use crate::{Context, Instant, KeyId, NodeId, RecordDigest};
 
@@ -39,6 +38,9 @@ pub(super) struct UnsettledKey {
     committed: Option<(VersionId, Instant)>,
     /// Whether the entry has only ever been a prepared creation, and this process has written it.
     is_new_creation: bool,
+    /// V1: whether the key has settled, and no round since `changed_at`, or not the latest, has shown
+    /// 3 shares of a settled version.
+    may_lack_quorum: bool,
 }
 
 impl Task {
@@ -75,6 +77,7 @@ impl Reconciler {
                     // The attempts of an import have one key ID.
                     held.id.number == 1
                         && held.certificate.is_none()
+                        && !context.keys.loaded_prepared_versions.contains(&held.id)
                         && !held.record.descriptor.is_imported()
                 });
         if !entry.is_empty() {
@@ -95,10 +98,28 @@ impl Reconciler {
         let committed = (entry.get_committed().next())
             .filter(|top| top.get_stage() == Stage::Committed)
             .map(|top| previous.filter(|(id, _)| *id == top.id).unwrap_or((top.id, now)));
+        let may_lack_quorum = entry.get_floor().is_some() || self.has_seen_settlement(&key_id);
         self.unsettled.insert(
             key_id,
-            UnsettledKey { changed_at: now, kept_at: now, committed, is_new_creation },
+            UnsettledKey {
+                changed_at: now,
+                kept_at: now,
+                committed,
+                is_new_creation,
+                may_lack_quorum,
+            },
         );
+    }
+
+    /// Remembers what a round has shown, because its task can close.
+    pub(super) fn note_settled_quorum(&mut self, key_id: KeyId, entry: &KeyEntry) {
+        if let Some((key, task)) = self.unsettled.get_mut(&key_id).zip(self.tasks.get(&key_id)) {
+            key.may_lack_quorum = task.lacks_settled_quorum(entry);
+        }
+    }
+
+    pub(super) fn may_lack_settled_quorum(&self, key_id: &KeyId) -> bool {
+        self.unsettled.get(key_id).is_none_or(|key| key.may_lack_quorum)
     }
 
     /// Takes up the keys whose rounds have stalled, for example because their coordinator crashed.
@@ -140,11 +161,7 @@ impl Reconciler {
             let unneeded_at =
                 if !is_needed && has_drained_holder { key.changed_at } else { key.kept_at };
             if now - unneeded_at > PREPARED_TIMEOUT && !context.keys.is_writing(&key_id) {
-                context.write_entry(
-                    key_id,
-                    |entry| entry.drop_prepared_versions(0),
-                    WriteOwner::None,
-                );
+                self.drop_prepared_shares(context, key_id, |_, _| true);
             } else if top.certificate.is_none() && age >= timeout {
                 context.emit_event(Event::VersionStalled(Stall::Prepared(top.record)));
             }
@@ -152,7 +169,8 @@ impl Reconciler {
         }
     }
 
-    /// V3: returns whether a certificate of a prepared share is known, or a silent holder can have one.
+    /// V3: returns whether a certificate of a prepared share is known, or a silent holder or a backup
+    /// can have one.
     /// A creation has no older version to be dealt from again, and after restores a key may have none.
     fn has_needed_prepared_share(&self, context: &Context, key_id: &KeyId) -> bool {
         let task = self.tasks.get(key_id);
@@ -168,6 +186,8 @@ impl Reconciler {
                             && context.links.get_cell_peers().contains(holder)))
             };
             task.is_some_and(|task| task.records.contains_key(&held.id))
+                || (context.keys.loaded_prepared_versions.contains(&held.id)
+                    && self.may_lack_settled_quorum(key_id))
                 || held.record.holders.iter().any(is_awaited)
         })
     }

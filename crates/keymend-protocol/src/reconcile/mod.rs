@@ -8,6 +8,7 @@
 mod abandon;
 mod damage;
 mod decide;
+mod erasure;
 mod follow_up;
 mod input;
 mod invariant;
@@ -109,9 +110,7 @@ pub(crate) struct Reconciler {
     /// The lifted layouts in which peers have listed versions.
     ignored_layouts: BTreeSet<LayoutId>,
     round_count: u64,
-    /// D1: the keys with a damaged record whose move to other holders all 5 of those have confirmed.
-    moved_damaged_keys: BTreeSet<KeyId>,
-    /// D1: for the keys with a damaged record, the held version of which a round has shown 3 shares.
+    /// D1: for the keys with a damaged record, the settled version that permits its erasure (V1).
     damaged_key_quorums: BTreeMap<KeyId, VersionId>,
     /// D1: whether the store retains damage, or has not been examined yet.
     pub(crate) may_have_damage: bool,

@@ -7,7 +7,7 @@ use super::Reconciler;
 use super::task::Task;
 use crate::api::KeyState;
 use crate::deal::{has_competing_creation, is_stranded};
-use crate::key::{HeldVersion, KeyEntry, Stage, VersionId};
+use crate::key::{KeyEntry, VersionId};
 use crate::{Context, KeyId, NodeId, Seed};
 
 /// Whether a holder may erase an abandoned creation to free its seed.
@@ -133,17 +133,6 @@ impl Reconciler {
 }
 
 impl Task {
-    /// V1: returns this node's released share of `key_id`, if a holder has shown that it had settled.
-    pub(super) fn find_settled_release(
-        &self,
-        context: &Context,
-        key_id: &KeyId,
-    ) -> Option<HeldVersion> {
-        let released = context.keys.released.get(key_id)?;
-        let known = self.records.get(&released.id)?;
-        (known.certificate.get_stage() == Stage::Settled).then(|| HeldVersion::clone(released))
-    }
-
     /// L2: returns whether the helpers of this round may have released the creation since they
     /// answered. A repair would then revive it beside the key that has its seed.
     pub(super) fn may_be_released(&self, context: &Context) -> bool {

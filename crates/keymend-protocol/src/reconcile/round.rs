@@ -49,7 +49,7 @@ impl Reconciler {
         if context.can_erase_key(&key_id) {
             return self.finish_task_round(context, key_id, Some(KeyState::Moved), false);
         }
-        let entry = context.keys.get_latest(&key_id).cloned().unwrap_or_default();
+        let entry = context.keys.get_latest_with_released(&key_id);
         let Some(task) = self.tasks.get_mut(&key_id) else { return };
         task.insert_known_entry(&entry);
         let Task { records, views, .. } = task.as_mut();
@@ -68,19 +68,11 @@ impl Reconciler {
                 || entry.find_version(&version.digest).is_some()
                 || entry.get_floor() == Some(*version)
         });
-        if let Some(released) = task.find_settled_release(context, &key_id)
-            && entry.get_floor().is_none()
-            && entry.find_version(&released.id.digest).is_none()
-        {
-            // The next round decides with this share.
+        let released = task.list_needed_releases(&entry);
+        if !released.is_empty() {
+            // The next round decides with these shares.
             task.is_outdated = true;
-            return self.store_round(
-                context,
-                key_id,
-                vec![released],
-                None,
-                RoundKind::Queried(None),
-            );
+            return self.store_round(context, key_id, released, None, RoundKind::Queried(None));
         }
         let decision = task.decide_next_step(context.id, &entry);
         let gains_share = matches!(decision, Decision::Repair(_)) || !task.repairs.is_empty();
@@ -215,7 +207,8 @@ impl Reconciler {
         block_reason: Option<BlockReason>,
     ) {
         let entry = context.keys.get_entry(&key_id).cloned().unwrap_or_default();
-        self.note_damage_evidence(key_id, &entry);
+        self.note_damage_evidence(context, key_id, &entry);
+        self.note_settled_quorum(key_id, &entry);
         let Some(task) = self.tasks.get(&key_id) else { return };
         let lacks_quorum = |(version, known): (&VersionId, &CertifiedRecord)| {
             task.find_silent_holder(known, context.id).is_none()

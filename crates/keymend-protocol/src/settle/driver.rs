@@ -14,7 +14,6 @@ use crate::key::{
     Certificate, CertificateCheck, CertifiedRecord, Claim, Endorsement, KeyEntry, KeyRecord, Stage,
     VersionId,
 };
-use crate::keyring::WriteOwner;
 use crate::lifecycle::{Lifecycle, LifecycleResult};
 use crate::reconcile::ReconcileMessage;
 use crate::reconcile::{Reconciler, Release};
@@ -236,15 +235,12 @@ impl Lifecycle {
                     } else if is_unprepared {
                         // L2: prepared shares do not last, so they justify no final error. Dropping
                         // them is as safe now as after their timeout, and lets a retry deal again.
-                        context.write_entry(
-                            key_id,
-                            |entry| entry.drop_prepared_versions(0),
-                            WriteOwner::None,
-                        );
+                        reconciler.drop_prepared_shares(context, key_id, |_, _| true);
                         code = ErrorCode::Unavailable;
                     }
                 } else if is_unprepared && reconciler.is_recovery_complete(context) {
-                    drop_misplaced_prepared_versions(context, key_id);
+                    // L4: they block a retirement, and this node would refuse to confirm them.
+                    reconciler.drop_prepared_shares(context, key_id, Context::needs_move);
                 }
                 self.finish_settlement(
                     context,
@@ -358,24 +354,5 @@ impl Lifecycle {
             context.send_message(holder, ReconcileMessage::Changed(id.0));
         }
         self.resume_waiting_dealings(context, Some(id.0));
-    }
-}
-
-/// L4: drops the prepared versions of `key_id` whose holders differ from the newest layout's.
-///
-/// They block a retirement, and this node would refuse to confirm them. They cannot have settled
-/// without its commit, so they have erased no other version (V1).
-fn drop_misplaced_prepared_versions(context: &mut Context, key_id: KeyId) {
-    let versions = context.keys.get_latest(&key_id).into_iter().flat_map(|entry| &entry.versions);
-    let dropped_ids: Vec<_> = versions
-        .filter(|held| held.certificate.is_none() && context.needs_move(&held.record))
-        .map(|held| held.id)
-        .collect();
-    if !dropped_ids.is_empty() {
-        context.write_entry(
-            key_id,
-            |entry| entry.versions.retain(|held| !dropped_ids.contains(&held.id)),
-            WriteOwner::None,
-        );
     }
 }

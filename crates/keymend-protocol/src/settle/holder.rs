@@ -151,9 +151,8 @@ impl Lifecycle {
     /// lower version can then be the only one with 3 shares, which only the reconciler can rule out.
     fn may_erase_last_shares(&self, context: &Context, reply_to: ReplyTo) -> bool {
         let ReplyTo { key_id, version, .. } = reply_to;
-        let lowest = context.keys.get_latest(&key_id).and_then(|entry| entry.versions.first());
         let confirmed = self.settlements.confirmed_versions.get(&key_id);
-        lowest.is_some_and(|held| held.id < version)
+        context.keys.get_latest_with_released(&key_id).has_share_erased_by(version)
             && !confirmed.is_some_and(|versions| versions.contains(&version))
     }
 

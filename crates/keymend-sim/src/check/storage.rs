@@ -61,7 +61,7 @@ impl Checker {
             let is_obsolete = highest > Some(version.id) || is_forwarding_record_dropped;
             // V3: a released share stays on the disk, and no disk has ever had its settle certificate.
             let is_abandoned = version.id.number == 1
-                && new.released.as_ref().is_some_and(|released| released.id == version.id)
+                && new.released.iter().any(|released| released.id == version.id)
                 && self.keys[&key_id].confirmed.is_none()
                 && self.get_version_history(version.id, &version.record).settled_by.is_empty();
             let is_prepared = version.get_stage() == Stage::Prepared;
@@ -75,7 +75,9 @@ impl Checker {
             self.coverage.mark_if(RareState::AbandonedCreationErased, !is_obsolete && !is_prepared);
         }
         require!(
-            old.released.is_none() || new.released.is_some() || new.get_floor().is_some(),
+            new.get_floor().is_some()
+                || (old.released.iter())
+                    .all(|held| new.released.iter().any(|kept| kept.id == held.id)),
             "V1",
             "node_id {node_id} erased the released creation of key_id {key_id}"
         );

@@ -88,3 +88,19 @@ fn damage_of_a_key_that_has_moved_away_is_erasable() {
         assert!(poll_damage(&mut cluster), "is_retired {is_retired}");
     }
 }
+
+/// V1: the moved version has lost 3 shares since the forwarding record was stored.
+#[test]
+fn forwarding_record_alone_does_not_make_damage_erasable() {
+    for blank_count in [0, 3] {
+        let (mut cluster, _, key_id, [former, ..]) = start_with_key(7);
+        cluster.change_layout(&[], &[former]);
+        cluster.run_for(20 * SECOND);
+        let holders = &cluster.get_holders(key_id)[..blank_count];
+        holders.iter().for_each(|holder| cluster.crash_node(*holder));
+        holders.iter().for_each(|holder| cluster.corrupt_entry(*holder, key_id));
+        holders.iter().for_each(|holder| cluster.restart_node(*holder));
+        cluster.run_for(5 * SECOND);
+        assert_eq!(query_damage(&mut cluster, former, key_id), blank_count == 0);
+    }
+}

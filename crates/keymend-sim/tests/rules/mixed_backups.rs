@@ -1,11 +1,13 @@
 //! V3, P6: a key with 3 shares of one version converges, whatever the ages of the restored disks.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use keymend_crypto::{Scheme, THRESHOLD};
 use keymend_protocol::api::{Operation, Response};
 use keymend_protocol::key::Stage::{self, Committed, Prepared, Settled};
+use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_protocol::settle::{SettleMessage, Step};
 use keymend_protocol::{KeyId, NodeId};
 use keymend_sim::{Cluster, ClusterOptions, Disk};
@@ -251,6 +253,93 @@ fn former_holders_keep_the_only_version_with_three_shares() {
     restore_disks(&mut cluster, &backups);
     cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
     cluster.sign_with_key(holders[0], &key).unwrap();
+}
+
+/// Creates a key. Returns it with the backups of its first 3 holders: one from the instant at which
+/// it had only prepared its share, and 2 with the settled version.
+fn back_up_during_creation(cluster: &mut Cluster) -> (KeyId, Vec<(NodeId, Disk)>) {
+    let (request, holders) = crate::two_corrupt_dealers::create_request(cluster);
+    cluster.send_request(holders[1], request);
+    let find_key = |cluster: &Cluster| cluster.snapshot_disk(holders[0]).entries.into_keys().next();
+    cluster.wait_until("a share is prepared", |cluster| find_key(cluster).is_some());
+    let key_id = find_key(cluster).unwrap();
+    assert_eq!(list_versions(cluster, holders[0], key_id), [(1, Prepared)]);
+    let mut backups = take_backups(cluster, &holders[..1]);
+    cluster.wait_until("the key has settled", |cluster| has_converged(cluster, key_id));
+    backups.extend(take_backups(cluster, &holders[1..3]));
+    (key_id, backups)
+}
+
+/// Restores the first of `backups`, and the others 200 s later.
+fn restore_in_two_steps(cluster: &mut Cluster, backups: &[(NodeId, Disk)]) {
+    restore_disks(cluster, &backups[..1]);
+    cluster.run_for(200 * SECOND);
+    backups[1..].iter().for_each(|(node_id, backup)| cluster.restore_disk(*node_id, backup));
+}
+
+/// V1: the moved version has 2 shares left.
+#[test]
+fn former_holder_keeps_a_prepared_or_released_third_share() {
+    for is_released in [false, true] {
+        let options = ClusterOptions { node_count: 12, cell_count: 2, ..Default::default() };
+        let mut cluster = Cluster::start(options);
+        let (key_id, mut backups) = back_up_during_creation(&mut cluster);
+        if is_released {
+            let entry = Arc::make_mut(backups[0].1.entries.get_mut(&key_id).unwrap());
+            entry.released = std::mem::take(&mut entry.versions);
+        }
+        swap_cells(&mut cluster);
+        cluster.wait_until("the key has moved", |cluster| has_converged(cluster, key_id));
+        for holder in &cluster.get_holders(key_id)[..3] {
+            cluster.corrupt_entry(*holder, key_id);
+        }
+        restore_disks(&mut cluster, &backups[..1]);
+        cluster.run_for(5 * SECOND);
+        assert!(cluster.inject_message(
+            backups[1].0,
+            backups[0].0,
+            ReconcileMessage::Changed(key_id)
+        ));
+        cluster.run_for(5 * SECOND);
+        backups[0].1 = cluster.snapshot_disk(backups[0].0);
+        restore_in_two_steps(&mut cluster, &backups);
+        cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
+    }
+}
+
+/// V1: until the second restore, nothing shows that the creation has settled.
+#[test]
+fn restored_prepared_creation_outlasts_holders_that_lack_it() {
+    let mut cluster = Cluster::with_node_count(5);
+    let (key_id, backups) = back_up_during_creation(&mut cluster);
+    cluster.list_nodes().into_iter().for_each(|holder| cluster.corrupt_entry(holder, key_id));
+    restore_in_two_steps(&mut cluster, &backups);
+    cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
+}
+
+/// V1: until the second restore, no holder has a certificate of version 2.
+#[test]
+fn unrecoverable_key_keeps_a_prepared_share() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let mut backups = back_up_during_refresh(&mut cluster, key_id, &holders[..1], Prepared);
+    backups.extend(take_backups(&cluster, &holders[1..3]));
+    holders.iter().for_each(|holder| cluster.corrupt_entry(*holder, key_id));
+    restore_in_two_steps(&mut cluster, &backups);
+    cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
+}
+
+/// T8: only version 2 has 3 shares, and one of them is prepared, below a salvaged version 3.
+#[test]
+fn prepared_share_below_a_salvaged_version_completes_a_quorum() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let mut backups = back_up_during_refresh(&mut cluster, key_id, &holders[..1], Prepared);
+    backups.extend(take_backups(&cluster, &holders[1..3]));
+    refresh_and_settle(&mut cluster, key_id);
+    let newer = cluster.get_stored_entry(holders[0], key_id).unwrap().versions.clone();
+    Arc::make_mut(backups[0].1.entries.get_mut(&key_id).unwrap()).merge_salvaged_versions(newer);
+    cluster.corrupt_entry(holders[4], key_id);
+    restore_disks(&mut cluster, &backups);
+    cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
 }
 
 /// Moves a key to another cell, retires its layout, pauses the moves, and restores its 10 holders.
