@@ -16,7 +16,7 @@ archiving lifts it. The events of creations and refreshes name no client, and sh
 the coordinator let a client fill 4 volumes through a fifth node. Now every holder checks it, and its status tells clients to avoid it. The
 quota also applied while archiving worked, and on a very small volume prevented the rotation that would have freed space.
 
-**Cost.** A client is slowed from one day before its own events would fill the volume, 6 days after the alert. A flood still takes 63% of the remaining
-space per day, and half of it again after a restart, so operators have days and not minutes to revoke it. No rule makes a finite volume last.
+**Cost.** A client is slowed from one day before its own events would fill the volume, 6 days after the alert. A flood still took 63% of the remaining
+space per day, until [a later fix](bug-flood-took-the-audit-volume-in-steps.md). No rule makes a finite volume last.
 
 **Tests.** `one_client_cannot_use_the_audit_space_of_another` and `flood_is_refused_before_a_client_that_has_logged_more_over_a_month`.

@@ -10,7 +10,7 @@ only creates the next file. The sync thread then syncs the old file, the new one
 Writes and syncs have separate timeouts, so a stalled sync exposes nothing to a kill. A stopping node also sends the outputs that still wait.
 
 **Wrong guess.** The first version had one timeout. During a stalled sync, signatures then no longer waited for their write.
-A model tester found that the first sync after a start still ran on the writing thread (`stalled_first_sync_delays_no_write`). The sync after a failed write still does.
+A model tester found that the first sync after a start still ran on the writing thread (`stalled_first_sync_delays_no_write`). So did [the sync after a failure](bug-failed-audit-sync-blocked-writes.md).
 
 **Cost.** Up to one `fdatasync` per signature and signer. A crash can leave the new file blank, so readers ignore that case. If the kernel writes the
 new file back before the old one, a power loss leaves a gap, which `audit verify` reports.

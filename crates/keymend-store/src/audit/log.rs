@@ -149,14 +149,19 @@ impl AuditLog {
     pub fn append_checkpoint(&mut self) -> Result<(), StoreError> {
         self.restore_changed_file()?;
         if self.has_unsigned_lines {
-            let time_ms = get_time_ms();
-            let message = self.current_file.head.encode_checkpoint_message(time_ms);
-            let signature = (self.signer.sign_message)(&message);
-            let body = CheckpointBody { time_ms, public_key: self.signer.public_key, signature };
-            self.current_file.append_lines(CHECKPOINT_KIND, [&*encode_body(&body)])?;
+            let body = self.sign_checkpoint();
+            self.current_file.append_lines(CHECKPOINT_KIND, [&*body])?;
             self.has_unsigned_lines = false;
         }
         Ok(())
+    }
+
+    /// Returns the body of a checkpoint for the next line.
+    fn sign_checkpoint(&mut self) -> Vec<u8> {
+        let time_ms = get_time_ms();
+        let message = self.current_file.head.encode_checkpoint_message(time_ms);
+        let signature = (self.signer.sign_message)(&message);
+        encode_body(&CheckpointBody { time_ms, public_key: self.signer.public_key, signature })
     }
 
     /// Appends a checkpoint even if no line is unsigned. With the next sync, that tests the volume.
@@ -265,8 +270,12 @@ impl AuditLog {
         let successor = self.current_file.create_successor(&self.directory)?;
         self.unsynced_files.push(std::mem::replace(&mut self.current_file, successor));
         self.excess_files = excess_files;
-        // The new file verifies by itself, once its predecessors are archived.
-        self.write_probe()
+        // The new file verifies by itself, once its predecessors are archived. Signatures wait for
+        // each write, so this checkpoint shares that of the first events.
+        let body = self.sign_checkpoint();
+        let OpenFile { head, content, .. } = &mut self.current_file;
+        head.append_line(CHECKPOINT_KIND, &body, &mut content.tail);
+        Ok(())
     }
 }
 

@@ -42,17 +42,17 @@ impl OpenFile {
         Self::open(name, Some(stamp), head, content)
     }
 
-    /// Creates the next file without waiting for the volume. Its first sync makes it durable.
+    /// Creates the next file without waiting for the volume. Its first write includes the start line,
+    /// and its first sync makes it durable.
     pub(super) fn create_successor(&self, directory: &Path) -> Result<Self, StoreError> {
         let (name, mut head) = (AuditFile::new(directory, self.head.sequence), self.head);
         let (path, start_line) = (name.plain_path.clone(), encode_start_line(&mut head));
         let created = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path);
         let stamp = created.add_context("create", &path).map(|file| stamp_file(&file).ok())?;
-        let result = Self::open(name, stamp, head, Vec::new()).and_then(|mut file| {
-            file.content.tail = start_line;
-            file.write_pending_bytes().add_context("write", &path).map(|()| file)
-        });
-        result.inspect_err(|_| drop(fs::remove_file(&path)))
+        let mut file = Self::open(name, stamp, head, Vec::new())
+            .inspect_err(|_| drop(fs::remove_file(&path)))?;
+        file.content.tail = start_line;
+        Ok(file)
     }
 
     /// Continues from the last well-formed line. Damaged complete lines stay for the verifier.

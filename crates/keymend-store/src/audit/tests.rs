@@ -501,3 +501,22 @@ fn reading_continues_in_a_file_without_a_start_line() {
     open_log(&directory, u64::MAX).append_events(&["{1}"]).unwrap();
     assert_eq!(list_entries(&directory), ["error", "{1}"]);
 }
+
+#[test]
+fn reading_continues_after_a_bit_flip_at_every_offset_of_a_start_line() {
+    let directory = TempDir::new().unwrap();
+    open_log(&directory, u64::MAX).append_events(&["{1}", "{2}", "{3}"]).unwrap();
+    let path = list_log_files(directory.path()).unwrap()[0].get_path();
+    let content = fs::read(&path).unwrap();
+    for bit_index in 0..8 * content.iter().position(|byte| *byte == b'\n').unwrap() {
+        let mut damaged_content = content.clone();
+        damaged_content[bit_index / 8] ^= 1 << (bit_index % 8);
+        // The hash has the same value in upper case.
+        if damaged_content.eq_ignore_ascii_case(&content) {
+            continue;
+        }
+        fs::write(&path, damaged_content).unwrap();
+        let entries = list_entries(&directory).concat();
+        assert!(entries.starts_with("error") && entries.ends_with("{3}"), "{bit_index}: {entries}");
+    }
+}

@@ -304,6 +304,12 @@ impl<S, F: FnMut(&[u8; 32], &[u8], &[u8; 64]) -> Option<S>, G: FnMut(LogEntry<'_
             return Err(BreakReason::MissingStart);
         }
         let StartBody { format_version, previous_hash } = parse_body(line)?;
+        let mut own_head = ChainHead { sequence: line.sequence, previous_hash };
+        own_head.advance_chain(line.hashed_text.as_bytes());
+        // A line that contradicts its own hash is damage, not a gap or a later format.
+        if self.skips_damage && own_head != line.get_next_head() {
+            return Err(BreakReason::MalformedLine);
+        }
         if format_version != FORMAT_VERSION {
             return Err(BreakReason::UnsupportedFormat(format_version));
         }

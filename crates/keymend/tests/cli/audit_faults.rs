@@ -17,8 +17,10 @@ const SCHEME_NAMES: [&str; 3] = ["ed25519", "bip340", "ecdsa-secp256k1"];
 
 /// A library for `LD_PRELOAD` that delays each write of an audit file by `DELAY_MS`. In `DIRECTORY`, it
 /// counts the calls in the files `write` and `sync`, and blocks them once `NAME-stalls` exists.
+/// While `sync-fails` exists, each sync fails; during a stall, only the first of each process.
 /// `FILE.synced` gets the synced length of each audit file.
 const VOLUME_LIBRARY_SOURCE: &str = r#"
+#include <errno.h>
 #include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -30,8 +32,12 @@ static int observe_call(int file, const char *name, char *target) {
     char path[4096];
     sprintf(path, "/proc/self/fd/%d", file);
     if (readlink(path, target, 4000) < 0 || !strstr(target, "/audit-0")) return 0;
+    static int failure_count;
+    sprintf(path, "%s/%s-fails", getenv("DIRECTORY"), name);
+    int is_failing = access(path, F_OK) == 0;
     sprintf(path, "%s/%s-stalls", getenv("DIRECTORY"), name);
     int is_stalled = access(path, F_OK) == 0;
+    if (is_failing && !(is_stalled && failure_count++)) return errno = EIO, -1;
     if (!is_stalled) *strrchr(path, '-') = 0;
     int counter = open(path, O_WRONLY | O_APPEND | O_CREAT, 0600);
     if (write(counter, ".", 1) != 1) _exit(1);
@@ -47,7 +53,8 @@ ssize_t pwrite64(int file, const void *bytes, size_t length, off_t offset) {
 int fdatasync(int file) {
     char target[4096] = {0};
     struct stat status;
-    if (!observe_call(file, "sync", target)) return syscall(SYS_fdatasync, file);
+    int result = observe_call(file, "sync", target);
+    if (result <= 0) return result ? result : syscall(SYS_fdatasync, file);
     fstat(file, &status);
     usleep(10000);
     int marker = open(strcat(target, ".synced"), O_WRONLY | O_CREAT, 0600);
@@ -62,13 +69,11 @@ async fn start_slow_cluster(workspace: &Workspace, audit_settings: &str) -> (Loc
     let directory = workspace.get_directory().display().to_string();
     let mut options = ClusterOptions::new(BINARY, &directory, 5);
     options.node_settings = format!("[audit]\n{audit_settings}").parse().unwrap();
-    // A rotation makes 4 writes before its event, and together they must not exceed the timeout.
-    let delay_ms = if audit_settings == ROTATION_SETTINGS { 30 / 4 } else { 30 };
     options.environment = Some(Arc::new(move |node_id| {
         vec![
             ("LD_PRELOAD".into(), build_workspace.get_path(library).display().to_string()),
             ("DIRECTORY".into(), directory.clone()),
-            ("DELAY_MS".into(), (node_id.0 % 2 * delay_ms).to_string()),
+            ("DELAY_MS".into(), (node_id.0 % 2 * 30).to_string()),
         ]
     }));
     let cluster = LocalCluster::start(options).await.unwrap();
@@ -190,6 +195,41 @@ async fn signature_is_synced_in_three_logs_before_the_client_has_it() {
     let (_cluster, client) = start_slow_cluster(&workspace, "").await;
     let keys = SCHEME_NAMES.map(|name| create_key(&workspace, name));
     check_logs_of_signatures(&workspace, &client, &keys, Crash::PowerLoss).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stalled_sync_after_a_failed_one_delays_no_write() {
+    let workspace = Workspace::new();
+    let (_cluster, client) = start_slow_cluster(&workspace, "").await;
+    let keys = [create_key(&workspace, "ed25519")];
+    fail_syncs(&workspace);
+    workspace.write_file("sync-stalls", "");
+    wait_until("5 syncs are stalled", || workspace.read_file("sync-stalls").len() >= 5);
+    check_logs_of_signatures(&workspace, &client, &keys, Crash::Kill).await;
+}
+
+fn fail_syncs(workspace: &Workspace) {
+    workspace.write_file("sync-fails", "");
+    workspace.run_command(&format!("layout set-rate 7 {APPROVAL}"));
+    wait_for_message(workspace, "the audit log failed");
+}
+
+fn wait_for_message(workspace: &Workspace, message: &str) {
+    let read_log = |node_id| workspace.read_file(&format!("logs/node-{node_id}.log"));
+    wait_until(message, || (1..=5).map(read_log).all(|log| log.contains(message)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn signatures_are_logged_while_syncs_fail_and_synced_afterwards() {
+    let workspace = Workspace::new();
+    let (_cluster, client) = start_slow_cluster(&workspace, "").await;
+    let keys = [create_key(&workspace, "ed25519")];
+    fail_syncs(&workspace);
+    check_logs_of_signatures(&workspace, &client, &keys, Crash::Kill).await;
+    fs::remove_file(workspace.get_path("sync-fails")).unwrap();
+    wait_for_message(&workspace, "the audit log works again");
+    check_logs_of_signatures(&workspace, &client, &keys, Crash::PowerLoss).await;
+    workspace.run_command("audit query --logs .");
 }
 
 /// The reserve forbids a rotation, so each volume has space for one file. A quota admits a whole

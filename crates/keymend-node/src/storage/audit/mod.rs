@@ -157,26 +157,15 @@ impl AuditWriter {
         )?;
         let (sender, receiver) = mpsc::channel();
         let sync_sender = start_sync_thread(Arc::clone(&health), events.clone(), sender.clone())?;
-        let thread = AuditThread {
-            directory: config.get_audit_directory(),
-            options: config.audit.get_options(),
+        let thread = AuditThread::new(
+            config.get_audit_directory(),
+            config.audit.get_options(),
             key,
-            log: None,
-            health: Arc::clone(&health),
+            Arc::clone(&health),
             events,
             metrics,
-            unwritten_lines: Vec::new(),
-            unsynced_lines: Vec::new(),
-            needs_sync: false,
-            pending_sync: None,
             sync_sender,
-            // The first checkpoint is due at once.
-            unsigned_byte_count: CHECKPOINT_BYTES,
-            last_checkpoint: Instant::now(),
-            growth_rate: GrowthRate::default(),
-            usage: AccountUsage::new(Instant::now()),
-            exhausted_accounts: BTreeSet::new(),
-        };
+        );
         let _thread = JoinGuard::spawn_thread("audit", move || thread.run_loop(&receiver))?;
         Ok(Self {
             unsubmitted_events: Vec::new(),
@@ -262,18 +251,51 @@ impl Drop for HealthGuard {
 }
 
 impl AuditThread {
+    fn new(
+        directory: PathBuf,
+        options: AuditOptions,
+        key: SigningKey,
+        health: Arc<Health>,
+        events: EventSender,
+        metrics: Arc<Metrics>,
+        sync_sender: Sender<SyncRequest>,
+    ) -> Self {
+        Self {
+            directory,
+            options,
+            key,
+            log: None,
+            health,
+            events,
+            metrics,
+            unwritten_lines: Vec::new(),
+            unsynced_lines: Vec::new(),
+            needs_sync: false,
+            pending_sync: None,
+            sync_sender,
+            // The first checkpoint is due at once.
+            unsigned_byte_count: CHECKPOINT_BYTES,
+            last_checkpoint: Instant::now(),
+            growth_rate: GrowthRate::default(),
+            usage: AccountUsage::new(Instant::now()),
+            exhausted_accounts: BTreeSet::new(),
+        }
+    }
+
     fn run_loop(mut self, receiver: &Receiver<Input>) {
         let (mut timeout, mut has_failed, mut is_stopping) = (Duration::ZERO, false, false);
+        let mut has_write_failed = false;
+        // The log is failing until a later sync succeeds.
+        let mut sync_result = Ok(());
         loop {
             let first_input = receiver.recv_timeout(timeout).ok();
             self.set_pending_since(Some(match &first_input {
                 Some(Input::Events(batch)) => batch[0].queued_at,
                 _ => Instant::now(),
             }));
-            if has_failed && first_input.is_some() {
+            if has_write_failed && first_input.is_some() {
                 thread::sleep(RETRY_DELAY);
             }
-            let mut sync_result = Ok(());
             for input in first_input.into_iter().chain(receiver.try_iter()) {
                 match input {
                     Input::Events(batch) => {
@@ -293,9 +315,10 @@ impl AuditThread {
             }
             let is_final = is_stopping && self.pending_sync.is_none();
             let needs_checkpoint = is_final || has_failed || sync_result.is_err();
-            let write_result = self.write_lines(needs_checkpoint);
+            let write_result = self.write_lines(needs_checkpoint, is_final);
             // After a failed write, the sync still finishes a rotation, whose retention frees space.
-            let result = sync_result.and(write_result).and(self.start_sync());
+            let write_result = write_result.and(self.start_sync());
+            let result = write_result.as_ref().and(sync_result.as_ref());
             match (&result, has_failed) {
                 (Err(error), false) => {
                     tracing::error!(%error, "the audit log failed")
@@ -303,13 +326,13 @@ impl AuditThread {
                 (Ok(()), true) => tracing::info!("the audit log works again"),
                 _ => {}
             }
-            has_failed = result.is_err();
+            (has_failed, has_write_failed) = (result.is_err(), write_result.is_err());
             if let Some(path) = self.log.as_mut().and_then(AuditLog::take_changed_path) {
                 self.events.send_event(Event::FileChanged(path));
             }
             self.update_capacity(has_failed);
             let lacks_space =
-                result.is_err_and(|error| self.log.is_none() || is_volume_full(&error));
+                result.is_err_and(|error| self.log.is_none() || is_volume_full(error));
             self.health.lacks_space.store(lacks_space, Relaxed);
             self.health.is_failing.store(has_failed, Relaxed);
             self.set_pending_since(None);
@@ -369,7 +392,7 @@ impl AuditThread {
     }
 
     /// After an error, the lines stay queued for the next call.
-    fn write_lines(&mut self, needs_checkpoint: bool) -> Result<(), StoreError> {
+    fn write_lines(&mut self, needs_checkpoint: bool, is_final: bool) -> Result<(), StoreError> {
         let log = match &mut self.log {
             Some(log) => log,
             None => {
@@ -419,7 +442,7 @@ impl AuditThread {
             (self.unsigned_byte_count, self.last_checkpoint) = (0, Instant::now());
             self.needs_sync = true;
         }
-        if needs_checkpoint && self.pending_sync.is_none() {
+        if is_final {
             self.needs_sync = false;
             log.write_checkpoint()?;
             let release_count = self.health.written_release_count.load(Relaxed);
@@ -461,4 +484,32 @@ fn encode_event(event: &TimedEvent) -> Vec<u8> {
     let mut line = Vec::with_capacity(LINE_CAPACITY);
     serde_json::to_writer(&mut line, event).expect("audit events are valid JSON");
     line
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Only a rotation lets the command archive the open file, and a refusal would prevent it.
+    #[test]
+    fn quota_applies_only_while_no_archive_command_keeps_up() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut thread = AuditThread::new(
+            directory.path().to_owned(),
+            AuditOptions { min_free_bytes: 0, ..AuditOptions::default() },
+            SigningKey::from_seed(&[1; 32]),
+            Arc::default(),
+            EventSender::create_channel().0,
+            Arc::new(Metrics::new()),
+            mpsc::channel().0,
+        );
+        thread.write_lines(false, false).unwrap();
+        thread.usage.add_event(AuditAccount::Dealings, usize::MAX / 2);
+        thread.health.log_bytes.store(u64::MAX / 2, Relaxed);
+        for is_archiving in [false, true] {
+            thread.health.is_archiving.store(is_archiving, Relaxed);
+            thread.update_capacity(false);
+            assert_eq!(thread.exhausted_accounts.is_empty(), is_archiving);
+        }
+    }
 }

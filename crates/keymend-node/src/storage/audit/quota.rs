@@ -10,14 +10,17 @@ use super::capacity::{DAY, estimate_stored_bytes};
 const DECAY_INTERVAL: Duration = Duration::from_secs(60);
 
 /// The compressed bytes that each account has logged, decaying with a time constant of one day.
+///
+/// The count of an exhausted account does not decay, or a flood would take the rest in steps.
 pub(super) struct AccountUsage {
     byte_counts: BTreeMap<AuditAccount, f64>,
     decayed_at: Instant,
+    exhausted_accounts: BTreeSet<AuditAccount>,
 }
 
 impl AccountUsage {
     pub fn new(now: Instant) -> Self {
-        Self { byte_counts: BTreeMap::new(), decayed_at: now }
+        Self { byte_counts: BTreeMap::new(), decayed_at: now, exhausted_accounts: BTreeSet::new() }
     }
 
     /// Adds an event whose body has `byte_count` bytes.
@@ -35,16 +38,16 @@ impl AccountUsage {
     ) -> BTreeSet<AuditAccount> {
         if now >= self.decayed_at + DECAY_INTERVAL {
             let weight = (-(now - self.decayed_at).div_duration_f64(DAY)).exp();
-            self.byte_counts.values_mut().for_each(|byte_count| *byte_count *= weight);
+            (self.byte_counts.iter_mut())
+                .filter(|(account, _)| !self.exhausted_accounts.contains(account))
+                .for_each(|(_, byte_count)| *byte_count *= weight);
             self.byte_counts.retain(|_, byte_count| *byte_count >= 1.0);
             self.decayed_at = now;
         }
-        if log_bytes <= remaining_bytes {
-            return BTreeSet::new();
-        }
-        let exhausted =
-            self.byte_counts.iter().filter(|(_, count)| **count > remaining_bytes as f64);
-        exhausted.map(|(account, _)| *account).collect()
+        let exhausted = (self.byte_counts.iter())
+            .filter(|(_, count)| count.min(log_bytes as f64) > remaining_bytes as f64);
+        self.exhausted_accounts = exhausted.map(|(account, _)| *account).collect();
+        self.exhausted_accounts.clone()
     }
 }
 
@@ -68,5 +71,41 @@ mod tests {
         assert_eq!(usage.list_exhausted_accounts(u64::MAX, 4_000_000, now), [flooding].into());
         assert_eq!(usage.list_exhausted_accounts(1_000_000, 4_000_000, now), [].into());
         assert_eq!(usage.list_exhausted_accounts(u64::MAX, 4_000_000, now + DAY), [].into());
+    }
+
+    /// Returns what a month leaves of 1 GB. Each minute in which the client is not refused, it logs
+    /// `count_bytes(remaining_bytes)` compressed bytes.
+    fn simulate_month(count_bytes: impl Fn(u64) -> u64) -> u64 {
+        let (mut now, mut remaining_bytes) = (Instant::now(), 1_000_000_000);
+        let mut usage = AccountUsage::new(now);
+        for _ in 0..30 * 24 * 60 {
+            now += DECAY_INTERVAL;
+            let log_bytes = 1_000_000_000 - remaining_bytes;
+            if usage.list_exhausted_accounts(log_bytes, remaining_bytes, now).is_empty() {
+                let byte_count = count_bytes(remaining_bytes).min(remaining_bytes);
+                usage.add_event(AuditAccount::Client(PublicKey([1; 32])), 3 * byte_count as usize);
+                remaining_bytes -= byte_count;
+            }
+        }
+        remaining_bytes
+    }
+
+    #[test]
+    fn flood_of_a_month_leaves_the_space_of_its_first_refusal() {
+        let remaining_bytes = simulate_month(|_| 10_000_000);
+        assert!(remaining_bytes >= 480_000_000, "{remaining_bytes}");
+    }
+
+    mod known_issues {
+        use super::*;
+
+        #[test]
+        #[should_panic(expected = "known issue: a client below its quota fills the audit volume")]
+        fn client_that_stays_below_its_quota_leaves_space() {
+            assert!(
+                simulate_month(|remaining_bytes| (remaining_bytes / 6000).max(1)) >= 10_000_000,
+                "known issue: a client below its quota fills the audit volume"
+            );
+        }
     }
 }

@@ -7,7 +7,7 @@ use std::thread;
 
 use keymend_store::audit::SyncJob;
 
-use super::{Health, Input};
+use super::{Health, Input, RETRY_DELAY};
 use crate::NodeError;
 use crate::driver::{Event, EventSender};
 
@@ -24,10 +24,14 @@ pub(super) fn start_sync_thread(
     let run_jobs = move || {
         for (job, release_count) in receiver {
             let result = job.run();
-            if result.is_ok() {
+            let has_succeeded = result.is_ok();
+            if has_succeeded {
                 report_durable_releases(&health, &events, release_count);
             }
             drop(inputs.send(Input::SyncFinished(result)));
+            if !has_succeeded {
+                thread::sleep(RETRY_DELAY);
+            }
         }
     };
     match thread::Builder::new().name("audit-sync".into()).spawn(run_jobs) {
