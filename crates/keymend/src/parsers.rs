@@ -1,11 +1,13 @@
 //! Parsers of argument and column values.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::encoding::parse_hex_array;
 use keymend_protocol::{NodeId, RequestId};
+use time::OffsetDateTime;
+use time::format_description::well_known::Rfc3339;
 
 const MAX_DURATION: Duration = Duration::from_secs(3650 * 24 * 3600);
 const MAX_LABEL_LENGTH: usize = 64;
@@ -45,12 +47,13 @@ pub fn parse_period(text: &str) -> Result<Duration> {
     parse_duration(text)
 }
 
-/// Parses a date or an RFC 3339 time in UTC, and returns its Unix time in milliseconds.
+/// Parses a date or an RFC 3339 time, by default in UTC, and returns its Unix time in milliseconds.
 pub fn parse_time(text: &str) -> Result<u64> {
-    let time = humantime::parse_rfc3339_weak(text)
-        .or_else(|_| humantime::parse_rfc3339(&format!("{text}T00:00:00Z")))
-        .map_err(|_| anyhow!("expected UTC, as in 2027-01-31 or 2027-01-31T12:00:00Z"))?;
-    Ok(time.duration_since(UNIX_EPOCH)?.as_millis() as u64)
+    let parse_with = |suffix| OffsetDateTime::parse(&format!("{text}{suffix}"), &Rfc3339).ok();
+    let time = ["", "Z", "T00:00:00Z"].into_iter().find_map(parse_with);
+    time.and_then(|time| u64::try_from(time.unix_timestamp_nanos() / 1_000_000).ok()).ok_or_else(
+        || anyhow!("expected UTC, as in 2027-01-31 or 2027-01-31T12:00:00Z, or an offset such as +02:00"),
+    )
 }
 
 /// Parses 32 hex digits, which may have the hyphens of a UUID.
@@ -131,6 +134,22 @@ mod tests {
         assert_eq!(parse_duration("1.5").unwrap(), parse_duration("1500ms").unwrap());
         for text in ["0", "-1", "NaN", "1e30", "4000d", "soon"] {
             assert!(parse_duration(text).is_err() && parse_rate(text).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn time_applies_its_offset_and_refuses_any_other_suffix() {
+        for (text, expected_ms) in [
+            ("1970-01-02", Some(86_400_000)),
+            ("1970-01-02 00:00:01", Some(86_401_000)),
+            ("1970-01-02T00:00:00.551Z", Some(86_400_551)),
+            ("1970-01-02T02:00:00.551234+02:00", Some(86_400_551)),
+            ("1970-01-01T19:00:00-05:00", Some(86_400_000)),
+            ("1970-01-02T02:00:00.551+0200", None),
+            ("1970-01-02T02:00:00.5+", None),
+            ("1969-12-31", None),
+        ] {
+            assert_eq!(parse_time(text).ok(), expected_ms, "{text}");
         }
     }
 }
