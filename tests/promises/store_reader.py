@@ -16,6 +16,7 @@ BLOCK_SIZE = 512
 PAGE_BLOCK_COUNT = 8
 FREE_BLOCK = b"F" * BLOCK_SIZE
 TOMBSTONE_LENGTH = 0xFFFFFFFF
+KIND_WITH_ATTRIBUTES = 3
 
 
 class EntryDecoder(io.BytesIO):
@@ -31,11 +32,19 @@ class EntryDecoder(io.BytesIO):
     def read_layout(self) -> Json:
         return {"number": self.read_integer(), "digest": self.read_hex()}
 
+    def read_scheme(self) -> int:
+        """Skip the attributes that follow the scheme of a named or imported key."""
+        if (scheme := self.read_integer()) == KIND_WITH_ATTRIBUTES:
+            scheme = self.read_integer()
+            _name = self.read_hex() if self.read_integer() else None
+            _is_imported, _xpub_position = self.read_integer(), self.read_hex()
+        return scheme
+
     def read_record(self) -> Json:
         return {
             "key_id": self.read_hex(),
             "namespace": self.read_hex(),
-            "scheme": self.read_integer(),
+            "scheme": self.read_scheme(),
             "creation_layout": self.read_layout(),
             "group_public_key": self.read_hex(),
             "chain_code": self.read_hex(),
