@@ -300,6 +300,11 @@ impl Node {
         self.context.has_complete_inventory = true;
     }
 
+    /// R8: returns whether this replacement has learned all of its keys. The driver stores that.
+    pub fn has_complete_inventory(&self) -> bool {
+        self.context.has_complete_inventory
+    }
+
     /// R8: notes that this incarnation has once lost its share file. The driver stores that too.
     pub fn mark_store_lost(&mut self) {
         self.context.has_lost_store = true;

@@ -21,6 +21,8 @@ pub struct Disk {
     pub changes: Vec<SignedChange>,
     /// The key entries.
     pub entries: BTreeMap<KeyId, Arc<KeyEntry>>,
+    /// R8: whether the directory has the marker `inventory-complete`.
+    pub has_complete_inventory: bool,
 }
 
 impl Disk {

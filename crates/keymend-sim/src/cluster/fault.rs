@@ -96,7 +96,8 @@ impl Cluster {
 
     /// Makes the stored entry of `key_id` unreadable. A running process keeps its copy in memory.
     pub fn corrupt_entry(&mut self, node_id: NodeId, key_id: KeyId) {
-        self.get_machine_mut(node_id).disk.entries.remove(&key_id);
+        let disk = &mut self.get_machine_mut(node_id).disk;
+        disk.has_complete_inventory &= disk.entries.remove(&key_id).is_none();
     }
 
     /// While the disk is full, every write fails.

@@ -113,7 +113,7 @@ impl Cluster {
         let machine = &mut self.machines[machine_id.0];
         assert!(!machine.is_destroyed, "the disk of node_id {} is destroyed", machine.node_id);
         (machine.process_id, machine.has_power) = (Some(process_id), true);
-        let node = Node::new(
+        let mut node = Node::new(
             NodeConfig {
                 node_id: machine.node_id,
                 max_repair_rate: self.options.max_repair_rate,
@@ -132,6 +132,9 @@ impl Cluster {
                 unix_ms: unix_ms.saturating_add_signed(machine.clock_skew_ms),
             },
         );
+        if machine.disk.has_complete_inventory {
+            node.mark_inventory_complete();
+        }
         self.processes.push(Some(Box::new(Process {
             machine_id,
             node,
@@ -208,6 +211,7 @@ impl Cluster {
         let skew_ms = self.machines[machine_id.0].clock_skew_ms;
         let unix_ms = self.get_unix_ms().saturating_add_signed(skew_ms);
         process.node.set_time(Time { monotonic, unix_ms });
+        let had_complete_inventory = process.node.has_complete_inventory();
         let output = operation(&mut process.node);
         let mut has_exited = false;
         while let Some(action) = process.node.poll_action() {
@@ -240,6 +244,8 @@ impl Cluster {
                 Action::Exit => has_exited = true,
             }
         }
+        self.machines[machine_id.0].disk.has_complete_inventory |=
+            process.node.has_complete_inventory() && !had_complete_inventory;
         self.record_observation(machine_id, Observation::InputHandled);
         self.schedule_work(process_id, &mut process, monotonic);
         if has_exited {

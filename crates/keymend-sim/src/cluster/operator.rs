@@ -139,7 +139,12 @@ impl Cluster {
 
     pub(super) fn create_blank_disk(&mut self) -> Disk {
         let identity = SigningKey::generate(&mut self.rng);
-        Disk { identity, changes: self.list_changes(), entries: Default::default() }
+        Disk {
+            identity,
+            changes: self.list_changes(),
+            entries: Default::default(),
+            has_complete_inventory: false,
+        }
     }
 
     /// Generates the incarnation keys, signs one change for everything and starts the nodes.

@@ -143,6 +143,7 @@ impl Simulation {
         let mut replaced: NodeSet =
             self.dead_nodes.iter().filter(|node_id| !nodes[node_id].removed).collect();
         if replaced.len() == 1 {
+            let dead_nodes = replaced;
             let list_named =
                 |node_id| self.cluster.get_node(node_id).get_status().keys.deciding_holders;
             let named: NodeSet = self.list_running_nodes().iter().flat_map(list_named).collect();
@@ -150,6 +151,7 @@ impl Simulation {
             self.checker
                 .coverage
                 .mark_if(RareState::UndecidedCreationResolved, !replaced.is_empty());
+            (dead_nodes - replaced).iter().for_each(|node_id| self.accept_unknown_keys(node_id));
             self.schedule(RESUMPTION_TIMEOUT, Self::replace_dead_nodes);
         }
         note!(self, "replace the dead nodes {replaced:?}");

@@ -1,11 +1,12 @@
 //! L4: the operators retire old layouts as early as the nodes' statuses allow.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use keymend_crypto::HOLDER_COUNT;
 use keymend_protocol::NodeId;
 use keymend_protocol::api::{NodeState, NodeStatus};
-use keymend_protocol::cluster::NodeRecord;
+use keymend_protocol::cluster::{Member, NodeRecord, count_placeable};
 
 use super::{Simulation, note};
 use crate::RareState;
@@ -27,6 +28,30 @@ impl Simulation {
 
     /// Retires the old layouts and removes the drained nodes, if the nodes' statuses allow it.
     pub(super) fn retire_layouts(&mut self) {
+        self.retire_layouts_without(&BTreeSet::new());
+    }
+
+    /// T8: gives up the disk of `dead_node`, but only if the 4 other holders of a possible key have
+    /// been replaced, and none of their disks has a complete inventory. No other disk can know that key.
+    pub(super) fn accept_unknown_keys(&mut self, dead_node: NodeId) {
+        let state = self.cluster.get_cluster_state();
+        let has_lost_inventory = |member: &&Member| {
+            let incarnation = state.get_current_incarnation(member.node_id);
+            member.node_id == dead_node
+                || (incarnation.is_some_and(|(incarnation, _)| incarnation.number > 1)
+                    && !self.cluster.get_disk(member.node_id).has_complete_inventory)
+        };
+        let may_have_unknown_keys = (state.get_active_layouts().skip(1))
+            .filter_map(|layout| layout.find_cell(dead_node))
+            .map(|cell| cell.members.iter().filter(has_lost_inventory))
+            .any(|lost| count_placeable(lost.map(|member| member.zone.as_str())) >= HOLDER_COUNT);
+        if may_have_unknown_keys {
+            note!(self, "accept the loss of the keys that only node {dead_node} can know");
+            self.retire_layouts_without(&[dead_node].into());
+        }
+    }
+
+    fn retire_layouts_without(&mut self, lost_nodes: &BTreeSet<NodeId>) {
         if self.cluster.get_cluster_state().get_active_layouts().count() < 2 {
             return;
         }
@@ -34,8 +59,9 @@ impl Simulation {
         let state = self.cluster.get_cluster_state();
         let old_layouts: Vec<_> =
             state.get_active_layouts().skip(1).map(|placement| placement.get_id()).collect();
-        let is_empty =
-            |layout_id: &_| state.list_retirement_blockers(*layout_id, &statuses).is_empty();
+        let is_empty = |layout_id: &_| {
+            state.list_retirement_blockers_without(*layout_id, &statuses, lost_nodes).is_empty()
+        };
         let Some(newest) = state.get_newest_layout().filter(|_| old_layouts.iter().all(is_empty))
         else {
             return;

@@ -20,7 +20,12 @@ fn approve_spare_host(
     let identity = SigningKey::generate(cluster.get_rng());
     let state = cluster.get_cluster_state();
     let record = state.propose_incarnation(node_id, identity.get_public_key(), unix_ms);
-    let disk = Disk { identity, changes: cluster.list_changes(), entries: Default::default() };
+    let disk = Disk {
+        identity,
+        changes: cluster.list_changes(),
+        entries: Default::default(),
+        has_complete_inventory: false,
+    };
     (disk, cluster.approve_records(vec![record]))
 }
 

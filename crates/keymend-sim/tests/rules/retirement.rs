@@ -40,6 +40,38 @@ pub fn publish_layout(cluster: &mut Cluster, number: u32, node_ids: &[NodeId]) {
     cluster.publish_records(vec![Record::Layout(Layout { number, cells })]);
 }
 
+/// R8: the marker `inventory-complete` outlasts a restart.
+#[test]
+fn successive_replacements_permit_the_retirement_of_a_dead_fifth_holder() {
+    let (mut cluster, _, _, holders @ [.., dead]) = start_with_key(5);
+    for holder in &holders[..4] {
+        cluster.replace_node(*holder);
+        cluster.run_for(5 * SECOND);
+    }
+    cluster.destroy_node(dead);
+    holders[..4].iter().for_each(|holder| cluster.restart_node(*holder));
+    let added = cluster.add_node();
+    cluster.change_layout(&[added], &[dead]);
+    cluster.wait_until("nothing blocks the retirement", can_retire);
+}
+
+/// T8: every key that a running node knows has moved, whether or not the silent node has another.
+#[test]
+fn moved_keys_do_not_show_that_a_silent_holder_has_no_other_key() {
+    let (mut cluster, _, hidden_id, holders @ [.., silent]) = start_with_key(12);
+    cluster.crash_node(silent);
+    holders[..4].iter().for_each(|holder| cluster.replace_node(*holder));
+    cluster.change_layout(&[], &[silent]);
+    cluster.run_for(30 * SECOND);
+    for node_id in cluster.list_running_nodes() {
+        assert_eq!(cluster.get_node(node_id).get_status().keys.awaiting_move, Some(0));
+        assert_eq!(get_recovery(&cluster, node_id).unrecoverable, 0);
+    }
+    assert_eq!(list_shares(&cluster, silent, hidden_id).len(), 1);
+    assert!(!can_retire(&cluster));
+    assert_eq!(list_blockers_without(&cluster, &[silent]), [""; 0]);
+}
+
 /// Retires the old layouts and removes `drained` at the first instant at which that is permitted.
 fn retire_when_permitted(cluster: &mut Cluster, drained: &[NodeId]) {
     cluster.wait_until("nothing blocks the retirement", can_retire);
