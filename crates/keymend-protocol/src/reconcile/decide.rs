@@ -169,7 +169,7 @@ pub(super) struct RoundEvidence {
     pub(super) is_abandoned: bool,
     /// Why this node still lacks a version.
     pub(super) block_reason: Option<BlockReason>,
-    /// Whether all holders of each version have answered in this cluster state, and under 3 have it.
+    /// Whether the answers in this cluster state leave each version fewer than 3 shares.
     pub(super) has_no_quorum: bool,
     /// Whether a version became known after the query was sent.
     pub(super) has_new_record: bool,

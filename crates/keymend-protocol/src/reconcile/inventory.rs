@@ -240,7 +240,10 @@ impl Reconciler {
 
     /// R8: returns whether this node may have lost a key whose last shares are on unheard peers.
     pub(crate) fn may_overlook_keys(&self, context: &Context) -> bool {
-        !has_learned_all_keys(context) && self.list_unheard_peers(context).next().is_some()
+        let unheard_count = self.list_unheard_peers(context).count();
+        // An outdated store, like a denial (S7), needs the inventories of 3 other holders of each key.
+        let is_outdated = self.has_lacked_share() && !context.has_complete_inventory;
+        (!has_learned_all_keys(context) && unheard_count > 0) || (is_outdated && unheard_count > 1)
     }
 
     /// Like [`Self::may_overlook_keys`], for one key. Any holder with a complete inventory rules it out.

@@ -3,9 +3,36 @@
 use std::ops::Bound::{self, Unbounded};
 
 use super::Reconciler;
+use super::task::Task;
 use crate::api::KeyState;
-use crate::key::{CertifiedRecord, Stage};
-use crate::{Context, KeyId, Seed};
+use crate::cluster::has_quorum;
+use crate::conclusion::Conclusion;
+use crate::key::{CertifiedRecord, KeyEntry, Stage};
+use crate::{Context, KeyId, NodeId, Seed};
+
+impl Task {
+    /// R6: returns whether this round shows 3 holders without any share of this settled key, in each
+    /// known version and each active layout. No answer of a silent holder can then complete a quorum.
+    pub(super) fn has_three_empty_holders(
+        &self,
+        context: &Context,
+        key_id: &KeyId,
+        entry: &KeyEntry,
+    ) -> bool {
+        let is_empty = |holder: &NodeId| match *holder == context.id {
+            true => entry.versions.is_empty(),
+            false => {
+                self.views.get(holder).is_some_and(|view| view.is_fresh && view.versions.is_empty())
+            }
+        };
+        let layouts = context.cluster.get_active_layouts();
+        self.has_settled_record()
+            && context.can_conclude(Conclusion::NoOtherVersion)
+            && (layouts.map(|layout| layout.select_holders(key_id.get_seed())))
+                .chain(self.records.values().map(|known| known.record.holders))
+                .all(|holders| has_quorum(&holders, is_empty))
+    }
+}
 
 impl Reconciler {
     /// Returns the keys from `start` that have an entry or a task, in ascending order.

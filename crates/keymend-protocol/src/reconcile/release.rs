@@ -51,10 +51,13 @@ impl Reconciler {
 
     /// Returns whether nothing shows that this node's disk has lost a share.
     fn is_store_intact(&self, context: &Context) -> bool {
-        self.repaired_keys.is_empty()
-            && !self.may_have_damage
-            && self.get_task_counts().all(|(state, ..)| state != KeyState::Unrecoverable)
-            && self.is_recovery_complete(context)
+        !self.has_lacked_share() && !self.may_have_damage && self.is_recovery_complete(context)
+    }
+
+    /// Returns whether this process has repaired a share, or lacks one that it cannot repair.
+    pub(super) fn has_lacked_share(&self) -> bool {
+        !self.repaired_keys.is_empty()
+            || self.get_task_counts().any(|(state, ..)| state == KeyState::Unrecoverable)
     }
 
     /// A version settles only after all 5 holders have committed it, and one of any 3 is correct.

@@ -217,7 +217,10 @@ impl Reconciler {
         // R6: a removal counts as an empty answer, so the others must not predate it.
         let is_conclusive =
             !task.records.is_empty() && task.queried_state_tag == context.gossip.get_tag();
-        let has_no_quorum = is_conclusive && task.records.iter().all(lacks_quorum);
+        let is_still_lost = task.state == KeyState::Unrecoverable
+            && task.has_three_empty_holders(context, &key_id, &entry);
+        let has_no_quorum =
+            is_conclusive && (is_still_lost || task.records.iter().all(lacks_quorum));
         let is_abandoned = is_conclusive
             && !task.has_settled_record()
             && task

@@ -1,7 +1,7 @@
 //! V2, S7: a read or a listing returns a key only with a status on which 3 holders agree now.
 
 use keymend_crypto::Scheme;
-use keymend_protocol::api::{ErrorCode, InspectFilter, KeyPresence, Operation, Response};
+use keymend_protocol::api::{ErrorCode, InspectFilter, KeyPresence, KeyState, Operation, Response};
 use keymend_protocol::cluster::KeyStatus;
 use keymend_protocol::key::EffectiveStatus::{self, Enabled, Unrecoverable};
 use keymend_protocol::key::Stage;
@@ -227,7 +227,6 @@ fn replacements_that_once_had_all_their_keys_list_them_while_a_node_is_down() {
     cluster.crash_node(silent);
     holders[..4].iter().for_each(|holder| cluster.restart_node(*holder));
     cluster.run_for(10 * SECOND);
-    cluster.with_node(holders[1], |node| node.mark_inventory_complete());
     assert_eq!(read_statuses(&mut cluster, holders[0], build_listing()), Ok(vec![Enabled]));
 }
 
@@ -426,8 +425,121 @@ fn replacement_becomes_ready_while_a_key_status_is_omitted() {
     }
 }
 
+/// R6: three holders have no share, so no answer of the other 2 can change the status.
+#[test]
+fn lost_key_is_unrecoverable_while_its_survivors_are_down() {
+    for offsets in [4..5, 3..5] {
+        let (mut cluster, key_id, holders) = start_with_lost_key();
+        holders[offsets].iter().for_each(|holder| cluster.crash_node(*holder));
+        cluster.run_for(60 * SECOND);
+        assert_statuses(&mut cluster, key_id, &[Ok(vec![Unrecoverable])]);
+    }
+}
+
+/// R6: a restore can have dealt the key to its holders in the newest layout.
+#[test]
+fn lost_key_is_undecided_once_it_may_have_moved_to_silent_holders() {
+    let (mut cluster, key_id, holders) = start_with_lost_key();
+    let added = [(); 5].map(|()| cluster.add_node());
+    cluster.change_layout(&added, &holders);
+    added.iter().chain(&holders[4..]).for_each(|node_id| cluster.crash_node(*node_id));
+    cluster.run_for(60 * SECOND);
+    for holder in &holders[..3] {
+        let state = get_key_state(&cluster, *holder, key_id);
+        assert!(matches!(state, KeyState::Blocked(_)), "node_id {holder}: {state:?}");
+    }
+}
+
+/// R8: every holder prepares each of its keys, so a missing share shows that the disk is outdated.
+#[test]
+fn restored_holders_that_lacked_a_share_omit_no_key_of_two_silent_ones() {
+    for is_repairable in [false, true] {
+        let (mut cluster, _, hidden_id, holders) = start_with_key(9);
+        let (restored, silent) = holders.split_at(3);
+        let keys = [(); 90].map(|()| cluster.create_key(Scheme::Ed25519).record);
+        holders.iter().for_each(|holder| cluster.crash_node(*holder));
+        for node_id in restored {
+            let missing = keys.iter().find(|key| {
+                let count =
+                    |ids: &[NodeId]| ids.iter().filter(|id| key.holders.contains(id)).count();
+                let expected = if is_repairable { (1, 1) } else { (3, 0) };
+                key.holders.contains(node_id) && (count(restored), count(silent)) == expected
+            });
+            let mut backup = cluster.snapshot_disk(*node_id);
+            backup.entries.retain(|id, _| ![hidden_id, missing.unwrap().key_id].contains(id));
+            cluster.restore_disk(*node_id, &backup);
+        }
+        let count_keys = |cluster: &mut Cluster| {
+            cluster.run_for(30 * SECOND);
+            read_statuses(cluster, restored[0], build_listing()).map(|statuses| statuses.len())
+        };
+        assert_eq!(count_keys(&mut cluster), Err(ErrorCode::Unavailable), "{is_repairable}");
+        silent.iter().for_each(|holder| cluster.restart_node(*holder));
+        assert_eq!(count_keys(&mut cluster), Ok(91), "is_repairable {is_repairable}");
+    }
+}
+
+/// Returns a cluster with a valid key, and the ID of one that was created in a lifted layout.
+fn start_with_lifted_key() -> (Cluster, KeyId) {
+    let (mut cluster, ..) = start_with_key(5);
+    cluster.publish_records(vec![cluster.get_cluster_state().propose_move_rate(0)]);
+    let added = cluster.add_node();
+    let rotation = cluster.propose_rotation();
+    cluster.change_layout(&[added], &[]);
+    cluster.run_for(5 * SECOND);
+    let key_id = cluster.create_key(Scheme::Ed25519).record.key_id;
+    cluster.publish_rotation(rotation);
+    cluster.run_for(2 * SECOND);
+    cluster.lift_omitted_changes();
+    cluster.run_for(10 * SECOND);
+    (cluster, key_id)
+}
+
+/// T6: an adoption can still restore the key, so only its destruction lets a listing omit it.
+#[test]
+fn listing_omits_a_key_of_a_lifted_layout_only_after_its_destruction() {
+    let (mut cluster, key_id) = start_with_lifted_key();
+    assert_ne!(read_statuses(&mut cluster, NodeId(1), build_listing()), Ok(vec![Enabled]));
+    cluster.schedule_destruction(key_id);
+    cluster.set_key_status(key_id, KeyStatus::Destroyed);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(read_statuses(&mut cluster, NodeId(1), build_listing()), Ok(vec![Enabled]));
+}
+
 mod known_issues {
     use super::*;
+
+    /// Neither a node nor a client can verify the key's record.
+    #[test]
+    #[should_panic(expected = "known issue: a key of a lifted layout fails the listing")]
+    fn listing_succeeds_beside_a_key_of_a_lifted_layout() {
+        let (mut cluster, _) = start_with_lifted_key();
+        let statuses = read_statuses(&mut cluster, NodeId(1), build_listing());
+        assert!(statuses.is_ok(), "known issue: a key of a lifted layout fails the listing");
+    }
+
+    /// The silent replacement may have salvaged the third share.
+    #[test]
+    #[should_panic(expected = "known issue: a key with an undecided status fails the listing")]
+    fn listing_succeeds_while_a_replacement_of_a_lost_key_is_down() {
+        let (mut cluster, _, holders) = start_with_lost_key();
+        cluster.crash_node(holders[0]);
+        cluster.run_for(60 * SECOND);
+        let statuses = read_statuses(&mut cluster, holders[4], build_listing());
+        assert!(statuses.is_ok(), "known issue: a key with an undecided status fails the listing");
+    }
+
+    /// R6: the first verdict needs the answers of all holders.
+    #[test]
+    #[should_panic(expected = "known issue: a key with an undecided status fails the listing")]
+    fn listing_succeeds_if_a_survivor_was_down_before_the_loss() {
+        let (mut cluster, _, _, holders) = start_with_key(5);
+        cluster.crash_node(holders[4]);
+        replace_nodes(&mut cluster, &holders[..3]);
+        cluster.run_for(60 * SECOND);
+        let statuses = read_statuses(&mut cluster, holders[3], build_listing());
+        assert!(statuses.is_ok(), "known issue: a key with an undecided status fails the listing");
+    }
 
     /// No node can tell that its disk is an old backup.
     #[test]
