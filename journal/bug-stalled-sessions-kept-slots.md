@@ -9,8 +9,6 @@ behind the first window were refused as `overloaded`.
 
 **Wrong guess.** The first fix also released the slot of a request that only lacked a token for its hedge. That hedge then waited behind the queue: a model
 tester saw 1,177 of 30,000 batch items fail during a cut between two other zones, and 38 before that fix. By reading, the timeouts of stalled sessions also counted as a lack
-of CPU, and a busy pair was never ranked lower. Now the first needs congestion, and any pair that a hedge overtakes ranks lower.
+of CPU, and a busy pair was never ranked lower. Any pair that a hedge overtakes now ranks lower. Counting those timeouts only under congestion [was wrong](bug-slow-signers-signed-nothing.md).
 
 **Test.** `overload::stalled_sessions_release_their_slots`, `overload::stalled_batch_item_hedges_ahead_of_the_queue`.
-
-**Still open.** The tester's script then lost 1 and 2 of 3,000 items, probably for lack of hedge tokens: `overload::known_issues::every_stalled_batch_item_reaches_a_working_pair`.

@@ -13,5 +13,6 @@ mod overload;
 mod policy;
 mod renewal;
 mod requests;
+mod saturation;
 mod signer;
 mod vole_pool;

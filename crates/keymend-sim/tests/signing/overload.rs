@@ -333,7 +333,10 @@ fn session_that_times_out_for_lack_of_cpu_is_overloaded() {
     }
 }
 
-fn start_batch(fixture: &mut Fixture, item_count: usize) -> Vec<keymend_protocol::RequestHandle> {
+pub fn start_batch(
+    fixture: &mut Fixture,
+    item_count: usize,
+) -> Vec<keymend_protocol::RequestHandle> {
     let arguments = (0..item_count).map(|_| fixture.create_arguments()).collect();
     let requests = fixture.authorize_batch(arguments);
     requests.into_iter().map(|request| fixture.start_request(request)).collect()
@@ -372,52 +375,9 @@ fn long_batch_survives_a_cut_between_two_other_zones() {
     }
 }
 
-mod known_issues {
-    #[test]
-    #[should_panic(expected = "known issue: slow signers sign nothing")]
-    fn keeps_signing_when_only_the_signers_lack_cpu() {
-        use super::{Duration, Fixture, Scheme};
-        let (mut fixture, interval) =
-            (Fixture::new(Scheme::EcdsaSecp256k1), Duration::from_millis(40));
-        fixture.keep_three_holders();
-        let Fixture { cluster, key, coordinator, peers, .. } = &mut fixture;
-        peers[..2].iter().for_each(|peer| cluster.set_job_time(*peer, interval));
-        let mut handles = Vec::new();
-        for _ in 0..750 {
-            handles.push(cluster.send_sign_request(*coordinator, key));
-            cluster.run_for(interval);
-        }
-        let mut results =
-            handles.into_iter().skip(250).map(|handle| cluster.wait_for_reply(handle).result);
-        assert!(results.any(|result| result.is_ok()), "known issue: slow signers sign nothing");
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: a requeued batch starves a single request")]
-    fn single_request_survives_a_short_pause_beside_a_long_batch() {
-        use super::{Duration, Fixture, Scheme, start_batch};
-        let mut fixture = Fixture::new(Scheme::Ed25519);
-        fixture.keep_three_holders();
-        start_batch(&mut fixture, 2048);
-        fixture.cluster.set_job_time(fixture.peers[1], Duration::from_millis(2));
-        fixture.cluster.pause_node(fixture.peers[0]);
-        fixture.cluster.run_for(Duration::from_millis(200));
-        let handle = start_batch(&mut fixture, 1).remove(0);
-        fixture.cluster.run_for(Duration::from_millis(600));
-        fixture.cluster.resume_node(fixture.peers[0]);
-        let result = fixture.wait_for_result(handle).0;
-        assert!(
-            result.is_ok(),
-            "known issue: a requeued batch starves a single request: {result:?}"
-        );
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: stalled requests exhaust the hedge budget")]
-    fn every_stalled_batch_item_reaches_a_working_pair() {
-        let count = super::count_failures_after_stalls(5);
-        assert_eq!(count, 0, "known issue: stalled requests exhaust the hedge budget");
-    }
+#[test]
+fn every_stalled_batch_item_reaches_a_working_pair() {
+    assert_eq!(count_failures_after_stalls(5), 0);
 }
 
 /// Signs a batch whose first 64 items stall in their first `stall_count` attempts.
@@ -437,4 +397,18 @@ fn count_failures_after_stalls(stall_count: u32) -> usize {
     });
     let handles = start_batch(&mut fixture, 500);
     handles.into_iter().filter(|handle| fixture.wait_for_result(*handle).0.is_err()).count()
+}
+
+#[test]
+fn single_request_survives_a_short_pause_beside_a_long_batch() {
+    let mut fixture = Fixture::new(Scheme::Ed25519);
+    fixture.keep_three_holders();
+    start_batch(&mut fixture, 2048);
+    fixture.cluster.set_job_time(fixture.peers[1], Duration::from_millis(2));
+    fixture.cluster.pause_node(fixture.peers[0]);
+    fixture.cluster.run_for(Duration::from_millis(200));
+    let handle = start_batch(&mut fixture, 1).remove(0);
+    fixture.cluster.run_for(Duration::from_millis(600));
+    fixture.cluster.resume_node(fixture.peers[0]);
+    fixture.wait_for_signature(handle);
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::Planner;
 use super::coordinator::SigningCoordination;
+use super::queue::count_slots;
 use super::selection::Choice;
 use crate::attempts::{Cause, Token};
 use crate::key::KeyRecord;
@@ -26,6 +27,7 @@ pub(super) struct Attempt {
     pub(super) peers: Vec<NodeId>,
     /// Those of `peers` that have sent nothing for this attempt.
     unresponsive_peers: Vec<NodeId>,
+    pub(super) slot_count: usize,
     pub(super) created_at: Instant,
     pub(super) phase: Phase,
     /// Whether `phase` has exceeded its timeout.
@@ -153,22 +155,26 @@ impl Planner {
             spares.for_each(|spare| context.probe_peer(spare));
         }
         peers.iter().for_each(|peer| context.get_health(*peer).open_attempt_count += 1);
-        coordination.attempts.push(Attempt {
+        let attempt = Attempt {
             id,
             method,
             record,
             unresponsive_peers: peers.clone(),
             peers,
+            slot_count: count_slots(&coordination.request),
             created_at: now,
             phase,
             is_overdue: false,
             refill_time: None,
             token: self.budget.record_attempt(cause, index),
-        });
+        };
+        self.quorum_loads.add_attempt(&attempt);
+        coordination.attempts.push(attempt);
     }
 
     pub(super) fn close_attempt(&mut self, context: &mut Context, attempt: &Attempt) {
         attempt.peers.iter().for_each(|peer| context.get_health(*peer).open_attempt_count -= 1);
+        self.quorum_loads.remove_attempt(attempt);
         self.schemes.close_attempt(context, attempt.method, attempt.id);
     }
 

@@ -10,7 +10,7 @@ use super::attempt::{Attempt, Phase};
 use super::history::History;
 use super::queue::{QueuedRequest, count_slots};
 use super::selection::{Choice, Selection};
-use super::window::{STARVATION_DELAY, Window};
+use super::window::Window;
 use super::{Planner, Protocol};
 use crate::api::{
     ErrorCode, Request, RequestError, Response, SignatureOutput, WaitList, WaitReason,
@@ -19,6 +19,7 @@ use crate::attempts::{Cause, Situation, plan_attempts};
 use crate::event::Event;
 use crate::route::Requester;
 use crate::schedule::TimerId;
+use crate::sign::Method;
 use crate::sign::input::SigningTimer;
 use crate::sign::interface::SIGNING_TIMEOUT;
 use crate::sign::signer::get_arguments;
@@ -66,7 +67,7 @@ pub(super) enum Outcome {
     Failed(RequestError),
     /// The key may have a version that this node lacks.
     Stale,
-    /// A batch item has waited for silent holders, and finds no slot at their return.
+    /// A request has waited for silent holders, and finds no slot at their return.
     Requeued,
 }
 
@@ -81,6 +82,17 @@ impl SigningCoordination {
                 .into_iter()
                 .for_each(|(_, timer)| context.cancel_timer(timer));
         }
+    }
+
+    /// Returns whether the request returns to the queue if it finds no slot. A whole batch leaves the
+    /// queue during a silence, and a request that stayed outside would wait behind all of it.
+    fn can_requeue(&self, now: Instant) -> bool {
+        let call = &self.requester.call;
+        // P6: only a batch item without any attempt gets further timeouts.
+        self.attempts.is_empty()
+            && !call.hint.is_speculative
+            && (now - call.received_at < SIGNING_TIMEOUT
+                || (self.attempt_count == 0 && call.is_batch(&self.request)))
     }
 
     /// Returns why the request needs another attempt, given that no open one is on time.
@@ -217,10 +229,14 @@ impl Planner {
         let now = context.get_now();
         if now >= coordination.deadline {
             context.add_count(Counter::DroppedRequests(DropCause::Deadline), 1);
-            self.record_session(context, coordination, now - coordination.admitted_at);
+            if coordination.has_slot || !coordination.attempts.is_empty() {
+                self.record_session(context, coordination, now - coordination.admitted_at);
+            }
             // S6: after `unavailable`, a client would repeat the request at once.
             coordination.is_overloaded |= coordination.has_slot
                 && (coordination.own_delay > context.limits.latency_target
+                    || self.get_window(coordination).estimate_delay(now)
+                        > context.limits.latency_target
                     || !self.common_delay.get_grace_period(now).is_zero());
             return Err(Outcome::Failed(self.describe_failure(context, coordination)));
         }
@@ -230,12 +246,15 @@ impl Planner {
             self.start_planned_attempts(context, coordination)?;
             // Signers that await each other over a cut link add no load, and must block no other key.
             let is_stalled = |attempt: &Attempt| {
-                attempt.find_pair().is_some() && attempt.has_silent_link(context)
+                attempt.find_pair().is_some()
+                    && attempt.has_silent_link(context)
+                    && !self.schemes.has_refill_backlog(context, &attempt.peers)
             };
             // A request with an untried pair keeps its slot, or its hedge would wait behind the queue.
             if coordination.has_slot
                 && !coordination.attempts.is_empty()
                 && coordination.attempts.iter().all(is_stalled)
+                && now - coordination.admitted_at >= self.bound_load_delay(now, coordination)
                 && self.can_release_slot(context)
                 && !matches!(self.select_signers(context, coordination, true), Selection::Chosen(_))
             {
@@ -266,28 +285,19 @@ impl Planner {
         let Some(best) = self.find_best_signers(context, coordination)? else { return Ok(()) };
         let grace_period = self.common_delay.get_grace_period(context.get_now());
         let cause = coordination.find_cause(context, &best, grace_period);
-        // S6: nodes that lack CPU look silent, and each hedge takes it from the open attempts.
-        let is_recent =
-            |attempt: &Attempt| context.get_now() - attempt.created_at < STARVATION_DELAY;
-        if self.get_window(coordination).is_starved()
-            && !grace_period.is_zero()
-            && coordination.attempts.last().is_some_and(is_recent)
-        {
+        if self.is_hedge_futile(context, coordination, &best) {
             return Ok(());
         }
         let count =
-            plan_attempts(&coordination.describe_situation(context, cause, &best), &self.budget);
+            plan_attempts(&coordination.describe_situation(context, cause, &best), &self.budget)
+                .max(self.needs_other_pair(context, coordination, &best).into());
         let mut best = Some(Selection::Chosen(best));
         for index in 0..count {
             let selection =
                 best.take().unwrap_or_else(|| self.select_signers(context, coordination, true));
             let Selection::Chosen(choice) = selection else { break };
             let has_slot = self.acquire_slot(context, coordination);
-            // A whole batch leaves the queue during a silence, and needs more than one timeout.
-            if !has_slot
-                && coordination.attempt_count == 0
-                && coordination.requester.call.is_batch(&coordination.request)
-            {
+            if !has_slot && coordination.can_requeue(context.get_now()) {
                 return Err(Outcome::Requeued);
             }
             if !has_slot || !self.prepare_signers(context, coordination, &choice) {
@@ -299,6 +309,44 @@ impl Planner {
             self.start_attempt(context, coordination, choice, cause, index);
         }
         Ok(())
+    }
+
+    /// Returns the longest delay of a session that the current load explains.
+    fn bound_load_delay(&mut self, now: Instant, coordination: &SigningCoordination) -> Duration {
+        let session_delay = self.get_window(coordination).estimate_delay(now);
+        2 * self.common_delay.get_grace_period(now).max(session_delay)
+    }
+
+    /// S6: returns whether a hedge with `best` would only take CPU or bandwidth from the open attempts.
+    fn is_hedge_futile(
+        &mut self,
+        context: &Context,
+        coordination: &SigningCoordination,
+        best: &Choice,
+    ) -> bool {
+        let Some(latest) = coordination.attempts.last() else { return false };
+        let (now, window) = (context.get_now(), self.get_window(coordination));
+        let delay = window.estimate_delay(now);
+        let is_backlogged = delay > context.limits.latency_target / 2 && !window.has_free_slot();
+        (is_backlogged && now - latest.created_at < 2 * delay)
+            || (best.method == Method::EcdsaThree
+                && self.schemes.has_refill_backlog(context, &best.peers))
+    }
+
+    /// P4: returns whether an ECDSA request hedges with the untried pair `best` even without a token.
+    /// Only an attempt shows whether two other signers reach each other.
+    fn needs_other_pair(
+        &mut self,
+        context: &Context,
+        coordination: &SigningCoordination,
+        best: &Choice,
+    ) -> bool {
+        let Some(latest) = coordination.attempts.last() else { return false };
+        let now = context.get_now();
+        let delay = (now - latest.created_at).saturating_sub(latest.bound_network_time(context));
+        best.method == Method::EcdsaThree
+            && coordination.history.find_quorum(&best.peers).is_none()
+            && delay >= context.limits.latency_target / 3 + self.bound_load_delay(now, coordination)
     }
 
     /// Returns `None` if the request has to wait for signers.
@@ -320,7 +368,7 @@ impl Planner {
                     // Requests for a key without a quorum must not block the other keys. But while
                     // all signers are slow, silence is a sign of load, and a free slot would add to it.
                     let now = context.get_now();
-                    if now - coordination.admitted_at >= 2 * self.common_delay.get_grace_period(now)
+                    if now - coordination.admitted_at >= self.bound_load_delay(now, coordination)
                         && coordination.has_slot
                     {
                         if !self.can_release_slot(context) {
@@ -432,22 +480,17 @@ impl Planner {
         coordination: &SigningCoordination,
         delay: Duration,
     ) {
+        let target = get_delay_target(context.limits.latency_target, coordination);
+        let window = self.get_window(coordination);
         if coordination.has_slot {
-            let target = get_delay_target(context.limits.latency_target, coordination);
-            // A cut link delays a session too, but not its first job or its first response.
-            let threshold = context.limits.latency_target / 3;
-            let is_congested = coordination.own_delay >= threshold
-                || self.common_delay.get_grace_period(context.get_now()) >= threshold;
-            let window = self.get_window(coordination);
             window.record_delay(delay, target, count_slots(&coordination.request));
-            if is_congested || delay <= STARVATION_DELAY {
-                window.update_starvation_limit(context.get_now(), delay, target);
-            }
         }
+        window.update_starvation_limit(context.get_now(), delay, target);
     }
 
     /// S6: when silent holders return, their requests resume within the window, not all at once.
-    /// A late one goes behind the queue, and none starts a session that its deadline would cancel.
+    /// A late one goes behind the queue unless it has an open attempt, and starts no session that its
+    /// deadline would cancel.
     fn acquire_slot(&mut self, context: &Context, coordination: &mut SigningCoordination) -> bool {
         let now = context.get_now();
         let AdmissionQueue { queue, window } =
@@ -456,9 +499,11 @@ impl Planner {
             match coordination.requester.call.get_age(now) < context.limits.latency_target {
                 true => window.can_resume_request(),
                 false => {
-                    window.has_free_slot()
-                        && queue.get_slot_count() == 0
-                        && now + window.session_time < coordination.deadline
+                    let has_turn = match coordination.attempts.is_empty() {
+                        true => window.has_free_slot() && queue.get_slot_count() == 0,
+                        false => window.can_resume_request(),
+                    };
+                    has_turn && now + window.session_time < coordination.deadline
                 }
             };
         if !coordination.has_slot && has_room {

@@ -1,6 +1,7 @@
 //! The invariants of the signing state.
 
 use super::queue::count_slots;
+use super::quorum_loads::QuorumLoads;
 use super::{Planner, Protocol};
 use crate::Context;
 use crate::invariant::{InvariantResult, require_at_most, require_equal};
@@ -25,6 +26,11 @@ impl Planner {
         let waiting = self.coordinations.values().filter(|coordination| !coordination.has_slot);
         let slot_count = waiting.map(|coordination| count_slots(&coordination.request)).sum();
         require_equal("released_slot_count", self.released_slot_count, slot_count)?;
+        let mut quorum_loads = QuorumLoads::default();
+        let attempts = self.coordinations.values().flat_map(|request| &request.attempts);
+        attempts.for_each(|attempt| quorum_loads.add_attempt(attempt));
+        let mismatch_count = usize::from(quorum_loads != self.quorum_loads);
+        require_equal("the mismatches of quorum_loads", mismatch_count, 0)?;
         for (peer_id, health) in &context.peer_health {
             let attempts = self.coordinations.values().flat_map(|request| &request.attempts);
             require_equal(

@@ -10,6 +10,7 @@ mod history;
 mod invariant;
 mod lost_keys;
 mod queue;
+mod quorum_loads;
 mod result;
 mod selection;
 mod turns;
@@ -24,6 +25,7 @@ use self::admission::AdmissionQueue;
 pub(super) use self::admission::VerifiedRequest;
 use self::coordinator::SigningCoordination;
 use self::lost_keys::LostKeys;
+use self::quorum_loads::QuorumLoads;
 use super::SignMessage;
 use super::input::{SigningResult, SigningTimer};
 use super::interface::Report;
@@ -48,6 +50,7 @@ pub(crate) struct Planner {
     coordinations: BTreeMap<u64, Box<SigningCoordination>>,
     /// The slots that `coordinations` have released, because they wait for silent holders.
     released_slot_count: usize,
+    quorum_loads: QuorumLoads,
     has_queue_timer: bool,
     budget: AttemptBudget,
     /// The delay of each attempt's first response, which one slow peer cannot raise.
@@ -78,6 +81,7 @@ impl Default for Planner {
             admission_queues: Protocol::ALL.map(AdmissionQueue::new),
             coordinations: BTreeMap::new(),
             released_slot_count: 0,
+            quorum_loads: QuorumLoads::default(),
             has_queue_timer: false,
             budget: AttemptBudget::default(),
             common_delay: DelayEstimate::default(),
@@ -208,7 +212,14 @@ impl Planner {
             .collect();
         round_trips.sort_unstable();
         let median = round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
-        self.admission_queues.iter_mut().for_each(|admission| admission.window.round_trip = median);
+        for AdmissionQueue { window, .. } in &mut self.admission_queues {
+            // S6: a saturated link lengthens the round trips, which must not enlarge the window.
+            let is_late = window.session_time > context.limits.latency_target;
+            window.round_trip = if is_late { median.min(window.round_trip) } else { median };
+            if self.coordinations.is_empty() {
+                window.expire_starvation(context.get_now());
+            }
+        }
         self.budget.record_time(HEARTBEAT_INTERVAL);
         self.unlinked_pairs.remove_expired_entries(context.get_now());
         self.late_holders.remove_expired_entries(context.get_now());

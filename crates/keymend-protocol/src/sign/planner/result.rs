@@ -195,11 +195,9 @@ impl Planner {
             }
         }
         let duration = coordination.own_delay + (now - winner.created_at);
-        self.record_session(
-            context,
-            coordination,
-            duration.saturating_sub(winner.bound_network_time(context)),
-        );
+        let delay = duration.saturating_sub(winner.bound_network_time(context));
+        self.record_session(context, coordination, delay);
+        self.get_window(coordination).record_success_delay(now, delay);
         self.get_window(coordination).record_session_time(duration);
     }
 }

@@ -34,7 +34,7 @@ pub(super) enum Selection {
     Chosen(Choice),
     /// Every usable pair was tried a moment ago.
     Delayed,
-    /// There are enough holders only if silent ones answer.
+    /// There are enough holders only if silent ones answer, or if a pair ends its open attempts.
     Silent,
     /// Fewer than 2 other holders can sign with any version of this node.
     Impossible,
@@ -115,12 +115,26 @@ impl Planner {
             let pairs = (candidates.iter().enumerate()).flat_map(|(offset, first)| {
                 candidates[offset + 1..].iter().map(|second| [*first, *second])
             });
+            let protocol = Protocol::from(coordination.target.get_scheme());
+            let window = &self.admission_queues[protocol as usize].window;
             let ranked_pairs = pairs.filter_map(|pair @ [first, second]| {
                 let quorum = history.find_quorum(&[first.node_id, second.node_id]);
                 if quorum.is_some_and(|quorum| quorum.is_unlinked) {
                     return None;
                 }
+                // S6: slots that were released for other keys must not add to the load of this pair.
+                let load =
+                    self.quorum_loads.get_slot_count(method, [first.node_id, second.node_id]);
+                if coordination.attempts.is_empty() && !window.is_below_resume_limit(load) {
+                    if matches!(fallback, Selection::Impossible) {
+                        fallback = Selection::Silent;
+                    }
+                    return None;
+                }
                 fallback = Selection::Delayed;
+                if quorum.is_some() && !window.is_below_resume_limit(load) {
+                    return None;
+                }
                 // A retry prefers a signer of the failed attempt to such a pair.
                 let pair_penalty = match method == Method::EcdsaThree
                     && self

@@ -10,7 +10,7 @@ use crate::sign::interface::SIGNING_TIMEOUT;
 const MAX_TARGET_FACTOR: u32 = 4;
 
 /// Sessions with a longer delay are close to their timeout, which would waste their work.
-pub(super) const STARVATION_DELAY: Duration = SIGNING_TIMEOUT.checked_div(2).unwrap();
+const STARVATION_DELAY: Duration = SIGNING_TIMEOUT.checked_div(2).unwrap();
 
 /// A window that keeps the delay of sessions near a target, so that an overload waits in the
 /// coordinator's queue, where it can be ordered and refused, and not at the signers.
@@ -23,12 +23,15 @@ pub(super) struct Window {
     pub(super) used_slot_count: usize,
     /// The smoothed duration of recent sessions.
     pub(super) session_time: Duration,
+    /// The smoothed delay of the sessions that succeeded, and when the latest one did.
+    success_delay: (Duration, Instant),
     /// The delay that even the smallest window has. Follows shorter delays at once.
     delay_floor: Duration,
     /// The end of the first of the consecutive sessions that exceeded [`STARVATION_DELAY`].
     starved_since: Option<Instant>,
-    /// Overrides the minimum size while the nodes have far too little CPU.
+    /// Overrides the minimum size while the signers have far too little CPU or bandwidth.
     starvation_limit: Option<f32>,
+    last_session_at: Instant,
 }
 
 impl Window {
@@ -39,9 +42,11 @@ impl Window {
             round_trip: Duration::ZERO,
             used_slot_count: 0,
             session_time: Duration::ZERO,
+            success_delay: Default::default(),
             delay_floor: Duration::ZERO,
             starved_since: None,
             starvation_limit: None,
+            last_session_at: Instant::default(),
         }
     }
 
@@ -52,7 +57,11 @@ impl Window {
     /// A request that has released its slots can exceed the window by half, or the queue would take
     /// every slot before it.
     pub(super) fn can_resume_request(&self) -> bool {
-        (self.used_slot_count as f32) < 1.5 * self.starvation_limit.unwrap_or(self.get_size())
+        self.is_below_resume_limit(self.used_slot_count)
+    }
+
+    pub(super) fn is_below_resume_limit(&self, slot_count: usize) -> bool {
+        (slot_count as f32) < 1.5 * self.starvation_limit.unwrap_or(self.get_size())
     }
 
     /// Adapts to a session that still has its `slot_count` slots, and took `delay` longer than its
@@ -85,6 +94,7 @@ impl Window {
         target: Duration,
     ) {
         let min_size = self.get_min_size();
+        self.last_session_at = now;
         if delay > STARVATION_DELAY {
             // One pause delays only the sessions that were open during it.
             if now - *self.starved_since.get_or_insert(now) >= delay {
@@ -99,12 +109,31 @@ impl Window {
         }
     }
 
-    pub(super) fn is_starved(&self) -> bool {
-        self.starvation_limit.is_some()
+    /// Forgets a starvation that no recent session has confirmed.
+    pub(super) fn expire_starvation(&mut self, now: Instant) {
+        if now - self.last_session_at > 2 * SIGNING_TIMEOUT {
+            (self.starved_since, self.starvation_limit) = (None, None);
+        }
     }
 
     pub(super) fn record_session_time(&mut self, duration: Duration) {
         self.session_time = (7 * self.session_time + duration) / 8;
+    }
+
+    pub(super) fn record_success_delay(&mut self, now: Instant, delay: Duration) {
+        self.success_delay = ((7 * self.get_success_delay(now) + delay) / 8, now);
+    }
+
+    /// Returns by how much a session is expected to exceed its round trips.
+    pub(super) fn estimate_delay(&self, now: Instant) -> Duration {
+        let min_delay = self.starvation_limit.map_or(Duration::ZERO, |_| STARVATION_DELAY / 2);
+        self.get_success_delay(now).max(min_delay)
+    }
+
+    /// Returns by how much the recent successful sessions exceeded their round trips.
+    fn get_success_delay(&self, now: Instant) -> Duration {
+        let (delay, updated_at) = self.success_delay;
+        if now - updated_at < SIGNING_TIMEOUT { delay } else { Duration::ZERO }
     }
 
     fn get_size(&self) -> f32 {
