@@ -19,11 +19,7 @@
 
 A model review refuted the first version of this argument; see [the cancelled proposal](bug-retired-key-completed-a-proposal.md) and
 [the blocked start](bug-omitted-change-blocked-a-start.md). Two of its points remain. An omitted key status does more than a freeze: it stops erasures and reserves a seed.
-A returning cell also serves for about 1 s before it has heard 3 witnesses in another cell.
-
-**What stays open.** Suppose that at most 2 nodes have a revocation, and its submitter is retired. The other nodes receive the same bytes as when retired keys
-give a new revocation to 2 honest nodes that missed the rotation, and T6 demands that they ignore that one. Taking it from one node would let retired keys stop the
-cluster through any node that was down. `cluster status` names the change, and `operator adopt` spreads it.
+[A later fix](bug-start-ignored-an-omitted-restriction.md) covers fewer witnesses, and the first second of a returning cell.
 
 **Cost.** One byte per heartbeat. A start takes 1 s more for each 64 omitted changes. A node that lacks witnesses keeps links to one more cell until the decision.
 

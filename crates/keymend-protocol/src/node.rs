@@ -132,7 +132,7 @@ impl Node {
                 Timer::HolderCounts => self.health.start_count(context, reconciler),
                 Timer::SigningSetup => self.maintain_signing(),
             }
-            self.dispatch_events();
+            self.dispatch_events_and_messages();
         }
     }
 

@@ -9,7 +9,7 @@ use super::connection::{broadcast_heartbeat, review_link};
 use super::dial::{dial_permanent_peers, select_permanent_peers};
 use super::erasure::ErasureAnswer;
 use super::input::LinkTimer;
-use super::omissions::{PeerOmissions, is_omission_missing};
+use super::omissions::{PeerOmissions, is_change_expected, is_omission_missing};
 use super::pull::Transfer;
 use super::pull::request_changes;
 use super::staging::Staging;
@@ -40,6 +40,11 @@ const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Gossip {
     pub(super) unconfirmed_omissions: super::omissions::UnconfirmedOmissions,
+    /// The length of the operator chain when this process started.
+    pub(super) initial_chain_length: usize,
+    /// When this process first had the majorities of T3.
+    majority_at: Option<Instant>,
+    is_start_timer_running: bool,
     tag: u64,
     /// The tags of the states that this node has had, or would have had with its recent changes in
     /// another order. A peer with one of them knows nothing new.
@@ -61,6 +66,9 @@ pub(crate) struct Gossip {
 impl Gossip {
     pub(crate) fn new(stored: &ClusterState) -> Self {
         Self {
+            initial_chain_length: stored.get_operator_chain().len(),
+            majority_at: None,
+            is_start_timer_running: false,
             tag: 0,
             past_tags: BTreeSet::new(),
             recent_changes: VecDeque::new(),
@@ -366,24 +374,62 @@ pub(super) fn repeat_sync_request(context: &mut Context, link_id: LinkId, interv
 
 /// Returns what the node waits for, while it is merging.
 pub(crate) fn get_startup_status(context: &Context) -> Option<StartupStatus> {
-    (context.state == NodeState::Merging)
-        .then(|| StartupStatus { boot_id: context.boot_id, cells: count_merges(context) })
+    (context.state == NodeState::Merging).then(|| StartupStatus {
+        boot_id: context.boot_id,
+        cells: count_merges(context, PeerOmissions::are_merged),
+    })
 }
 
 /// T3: only an authenticated link counts, and only once all of its state is merged.
-fn count_merges(context: &Context) -> Vec<CellMerge> {
+fn count_merges(
+    context: &Context,
+    is_merged: fn(&PeerOmissions, &Context) -> bool,
+) -> Vec<CellMerge> {
     let links = context.links.links.values().filter(|Link { sync, .. }| {
-        sync.is_current(&context.gossip) && sync.omissions.are_merged(context)
+        sync.is_current(&context.gossip) && is_merged(&sync.omissions, context)
     });
     let merged_peers = links.filter_map(Link::get_sender).collect();
     startup::count_merges(&context.cluster, context.id, &merged_peers)
+}
+
+/// T3: returns the peers of the cells whose majority lacks only the omitted restrictions of its members.
+pub(super) fn list_needed_peers(context: &Context) -> BTreeSet<NodeId> {
+    if context.state != NodeState::Merging
+        || !startup::has_majorities(&count_merges(context, PeerOmissions::are_fetched))
+    {
+        return BTreeSet::new();
+    }
+    let cells = count_merges(context, PeerOmissions::are_merged).into_iter();
+    cells.filter(|cell| cell.missing_count > 0).flat_map(|cell| cell.unmerged_nodes).collect()
+}
+
+/// T3: a whole cell can have missed a change, so a node with a majority still waits for the changes
+/// of its other peers, up to a timeout. Returns whether it waits.
+fn delay_start(context: &mut Context) -> bool {
+    let now = context.get_now();
+    let majority_at = *context.gossip.majority_at.get_or_insert(now);
+    let is_delayed =
+        now - majority_at < super::UNRESPONSIVE_AFTER && is_change_expected(context, majority_at);
+    if is_delayed && !std::mem::replace(&mut context.gossip.is_start_timer_running, true) {
+        context.start_timer(SYNC_INTERVAL, LinkTimer::RetryStart);
+    }
+    is_delayed
+}
+
+pub(super) fn retry_start(context: &mut Context) {
+    context.gossip.is_start_timer_running = false;
+    if try_start_serving(context) {
+        release_all_links(context);
+    }
 }
 
 /// T3: starts to serve once a majority or the operators vouch for the node's state.
 fn try_start_serving(context: &mut Context) -> bool {
     let can_start = context.state == NodeState::Merging
         && (!context.gossip.confirmed_tags.is_disjoint(&context.gossip.past_tags)
-            || (startup::has_majorities(&count_merges(context)) && !is_omission_missing(context)));
+            || (startup::has_majorities(&count_merges(context, PeerOmissions::are_merged))
+                && !is_omission_missing(context)
+                && !delay_start(context)));
     if can_start {
         context.state = NodeState::Serving;
         select_permanent_peers(context);

@@ -15,6 +15,8 @@ pub(crate) enum LinkTimer {
     RepeatSync(LinkId, Duration),
     /// A write of the cluster state has failed.
     RepeatWrite,
+    /// The node has its majority, and has delayed its start for other peers.
+    RetryStart,
 }
 
 impl From<LinkTimer> for Timer {
@@ -37,6 +39,7 @@ pub(crate) fn handle_timer(context: &mut Context, timer: LinkTimer) {
         LinkTimer::RepeatSync(link_id, interval) => {
             gossip::repeat_sync_request(context, link_id, interval)
         }
+        LinkTimer::RetryStart => gossip::retry_start(context),
         LinkTimer::RepeatWrite => gossip::persist_cluster_state(context),
     }
 }

@@ -1,52 +1,88 @@
 //! T6: the spread of omitted changes to nodes that were down, restored or replaced.
 //!
 //! Retired keys can sign an omitted change at any time, so its signatures do not suffice. A node takes
-//! one only when its [`Witnesses`] announce it.
+//! one only when its [`Witnesses`] announce it. For a restriction of signing, one peer suffices if the
+//! node still trusted those keys, or cannot start without that peer.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use keymend_crypto::THRESHOLD;
 
 use super::dial::keep_on_demand_link;
-use super::gossip::{apply_cluster_state, persist_cluster_state};
+use super::gossip::{apply_cluster_state, list_needed_peers, persist_cluster_state};
 use super::{HEARTBEAT_INTERVAL, Heartbeat, Link, LinkMessage, UNRESPONSIVE_AFTER};
+use crate::api::NodeState;
 use crate::cluster::{Change, Record, SignedChange, Witnesses, count_placeable};
 use crate::message::Message;
-use crate::{AuditEvent, ChangeDigest, Context, Instant, LinkId};
+use crate::{AuditEvent, ChangeDigest, Context, Instant, LinkId, NodeId};
 
 /// The most digests in one heartbeat or request. Further ones follow in the next heartbeats.
 const MAX_DIGEST_COUNT: usize = 64;
 /// S6: the most announced and unknown digests that one link remembers.
 const MAX_ANNOUNCED_COUNT: usize = 4096;
+/// A corrupt peer must not announce a change before a rotation, and deliver it long afterwards.
+const MAX_ANNOUNCEMENT_AGE: Duration = Duration::from_secs(10);
+/// How long a start waits for a peer that it does not need to dial or answer.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// An omitted change that a peer has, and this node lacked.
+struct Announcement {
+    received_at: Instant,
+    /// The length of this node's operator chain at that time, or at its start if it did not serve yet.
+    chain_length: usize,
+    /// Present once the peer's copy has arrived.
+    requirement: Option<Requirement>,
+}
+
+#[derive(Clone, Copy)]
+struct Requirement {
+    witnesses: Witnesses,
+    is_signing_restriction: bool,
+}
 
 /// The omitted changes of the other end of a link.
 #[derive(Default)]
 pub(super) struct PeerOmissions {
-    /// Those that this node lacked, with the witnesses that the peer's copy needs once it has arrived.
-    missing: BTreeMap<ChangeDigest, Option<Witnesses>>,
+    missing: BTreeMap<ChangeDigest, Announcement>,
     /// Those of the latest heartbeat, until they are requested.
     unrequested: Vec<ChangeDigest>,
     total_count: usize,
     /// The digests that have arrived since `total_count` changed or `missing` was cleared.
     received_count: usize,
+    /// When the first of `missing` was requested.
+    requested_at: Option<Instant>,
     /// When the latest of `missing` arrived for the first time.
     fetched_at: Option<Instant>,
 }
 
 impl PeerOmissions {
     /// T3: returns whether this node has every omitted change of the peer, except those whose
-    /// witnesses have not appeared in time. Only the operators can end that state.
-    pub(super) fn are_merged(&self, context: &Context) -> bool {
+    /// witnesses have not appeared in time.
+    pub(super) fn are_fetched(&self, context: &Context) -> bool {
         let is_overdue =
             self.fetched_at.is_some_and(|time| context.get_now() - time >= UNRESPONSIVE_AFTER);
         self.received_count >= self.total_count
-            && self.missing.iter().all(|(digest, witnesses)| {
-                context.cluster.is_omission_known(digest) || (is_overdue && witnesses.is_some())
-            })
+            && self
+                .list_requirements(context)
+                .all(|requirement| is_overdue && requirement.is_some())
+    }
+
+    /// T3: returns whether none of those exceptions restricts signing.
+    pub(super) fn are_merged(&self, context: &Context) -> bool {
+        let mut requirements = self.list_requirements(context).flatten();
+        self.are_fetched(context)
+            && !requirements.any(|requirement| requirement.is_signing_restriction)
+    }
+
+    /// Returns one item for each change that this node still lacks.
+    fn list_requirements(&self, context: &Context) -> impl Iterator<Item = Option<Requirement>> {
+        (self.missing.iter().filter(|(digest, _)| !context.cluster.is_omission_known(digest)))
+            .map(|(_, announcement)| announcement.requirement)
     }
 
     fn has_missing_change(&self, context: &Context) -> bool {
-        self.missing.keys().any(|digest| !context.cluster.is_omission_known(digest))
+        self.list_requirements(context).next().is_some()
     }
 }
 
@@ -125,8 +161,14 @@ pub(super) fn handle_announcement(context: &mut Context, link_id: LinkId, heartb
     }
     peer.received_count += digests.len();
     peer.unrequested = digests.copied().filter(is_missing).collect();
+    let chain_length = match context.state {
+        NodeState::Serving => context.cluster.get_operator_chain().len(),
+        _ => context.gossip.initial_chain_length,
+    };
+    let received_at = context.time.monotonic;
     for digest in &peer.unrequested {
-        peer.missing.entry(*digest).or_default();
+        let announcement = Announcement { received_at, chain_length, requirement: None };
+        peer.missing.entry(*digest).or_insert(announcement);
     }
 }
 
@@ -140,11 +182,17 @@ pub(super) fn request_announced_changes(context: &mut Context, link_id: LinkId) 
         return;
     };
     let mut digests = std::mem::take(&mut link.sync.omissions.unrequested);
+    if digests.is_empty() {
+        return;
+    }
+    link.sync.omissions.requested_at.get_or_insert(context.time.monotonic);
     let missing = &context.links.links[&link_id].sync.omissions.missing;
+    let needed_peers = list_needed_peers(context);
     digests.retain(|digest| {
         !context.cluster.is_omission_known(digest)
-            && (missing[digest].is_none_or(|witnesses| is_confirmed(context, digest, witnesses))
-                || !context.gossip.unconfirmed_omissions.checked.contains_key(digest))
+            && ((missing[digest].requirement).is_none_or(|requirement| {
+                is_confirmed(context, digest, requirement, &needed_peers)
+            }) || !context.gossip.unconfirmed_omissions.checked.contains_key(digest))
     });
     if !digests.is_empty() {
         context.send_on_link(link_id, Message::Link(LinkMessage::OmissionRequest(digests)));
@@ -193,18 +241,33 @@ pub(super) fn handle_changes(
         return;
     }
     changes.truncate(MAX_DIGEST_COUNT);
+    let (needed_peers, mut has_new_change) = (list_needed_peers(context), false);
     let (changes, unconfirmed): (Vec<_>, Vec<_>) = changes.into_iter().partition(|change| {
-        let digest = change.compute_digest();
-        let now = context.get_now();
+        let (digest, now, cluster) = (change.compute_digest(), context.get_now(), &context.cluster);
         let Some(link) = context.links.links.get_mut(&link_id) else { return false };
         let PeerOmissions { missing, fetched_at, .. } = &mut link.sync.omissions;
-        let Some(entry) = missing.get_mut(&digest) else { return false };
-        if entry.is_none() {
-            *fetched_at = Some(now);
+        let Some(announcement) = missing.get_mut(&digest) else { return false };
+        if announcement.requirement.is_none() {
+            (*fetched_at, has_new_change) = (Some(now), true);
         }
-        let witnesses = *entry.insert(context.cluster.select_witnesses(change));
-        is_confirmed(context, &digest, witnesses)
+        // The peer could have submitted the change instead, and this node would have applied it.
+        let trusted_links = cluster.get_operator_chain().iter().skip(announcement.chain_length - 1);
+        let operator_link =
+            change.parse_header().ok().flatten().and_then(|header| header.operator_link);
+        let was_valid = now - announcement.received_at < MAX_ANNOUNCEMENT_AGE
+            && trusted_links.copied().any(|trusted| Some(trusted) == operator_link);
+        let is_signing_restriction = cluster.is_signing_restriction(change);
+        let witnesses = match is_signing_restriction && was_valid {
+            true => Witnesses::OneNode,
+            false => cluster.select_witnesses(change),
+        };
+        let requirement = Requirement { witnesses, is_signing_restriction };
+        announcement.requirement = Some(requirement);
+        is_confirmed(context, &digest, requirement, &needed_peers)
     });
+    if has_new_change && !unconfirmed.is_empty() {
+        dial_witnesses(context);
+    }
     check_unconfirmed_changes(context, unconfirmed);
     let mut new_digests: BTreeSet<_> = changes.iter().map(SignedChange::compute_digest).collect();
     new_digests.retain(|digest| context.cluster.get_omitted_change(digest).is_none());
@@ -223,24 +286,55 @@ pub(super) fn is_omission_missing(context: &Context) -> bool {
     let announced =
         context.links.links.values().flat_map(|link| link.sync.omissions.missing.keys());
     let mut digests = announced.collect::<BTreeSet<_>>().into_iter();
-    digests.any(|digest| is_confirmed(context, digest, Witnesses::ThreeHolders))
+    let requirement =
+        Requirement { witnesses: Witnesses::ThreeHolders, is_signing_restriction: false };
+    digests.any(|digest| is_confirmed(context, digest, requirement, &BTreeSet::new()))
 }
 
-/// Returns whether this node lacks the omission `digest`, and its `witnesses` announce it.
-fn is_confirmed(context: &Context, digest: &ChangeDigest, witnesses: Witnesses) -> bool {
+/// T3: returns whether a peer outside the majority, as in another cell, may be about to supply a change.
+pub(super) fn is_change_expected(context: &Context, majority_at: Instant) -> bool {
+    let is_recent = |time: Instant| context.get_now() - time < ANSWER_TIMEOUT;
+    let mut links = context.links.links.values().filter(|link| link.is_authenticated);
+    let is_serving = |peer: &NodeId| {
+        context.links.find_link(*peer).is_some_and(|link| link.report.condition.is_serving)
+    };
+    let (cell_peers, gossip_peers) = (&context.links.cell_peers, &context.links.gossip_peers);
+    let has_other_cell = !cell_peers.is_empty() && !gossip_peers.is_subset(cell_peers);
+    (has_other_cell && is_recent(majority_at) && !cell_peers.iter().any(is_serving))
+        || links.any(|Link { sync, .. }| {
+            let is_request_open = sync.omissions.requested_at.is_none_or(is_recent);
+            !sync.is_current(&context.gossip)
+                || (sync.omissions.list_requirements(context))
+                    .any(|requirement| requirement.is_some() || is_request_open)
+        })
+}
+
+/// Returns whether this node lacks the omission `digest`, and its announcers meet `requirement`.
+///
+/// T3: a majority can have stored a restriction of which only `needed_peers` can tell this node.
+fn is_confirmed(
+    context: &Context,
+    digest: &ChangeDigest,
+    requirement: Requirement,
+    needed_peers: &BTreeSet<NodeId>,
+) -> bool {
     let links = context.links.links.values();
     let announcers = links.filter(|link| link.sync.omissions.missing.contains_key(digest));
     let peers: BTreeSet<_> = announcers.filter_map(Link::get_sender).collect();
     let layouts = context.cluster.get_active_layouts();
     let mut cells = layouts.flat_map(|placement| &placement.get_layout().cells);
     !context.cluster.is_omission_known(digest)
-        && match witnesses {
+        && match requirement.witnesses {
+            _ if requirement.is_signing_restriction && !peers.is_disjoint(needed_peers) => true,
             Witnesses::OneNode => !peers.is_empty(),
             _ if peers.len() < THRESHOLD => false,
-            Witnesses::ThreeNodes => true,
-            Witnesses::ThreeHolders => cells.any(|cell| {
+            witnesses => cells.any(|cell| {
                 let members = cell.members.iter().filter(|member| peers.contains(&member.node_id));
-                count_placeable(members.map(|member| member.zone.as_str())) >= THRESHOLD
+                let witness_count = match witnesses {
+                    Witnesses::ThreeNodes => members.count(),
+                    _ => count_placeable(members.map(|member| member.zone.as_str())),
+                };
+                witness_count >= THRESHOLD
             }),
         }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use keymend_crypto::{Scheme, THRESHOLD};
 use keymend_protocol::api::{Operation, Response};
 use keymend_protocol::key::Stage::{self, Committed, Prepared, Settled};
+use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_protocol::settle::{SettleMessage, Step};
 use keymend_protocol::{KeyId, NodeId};
@@ -392,6 +393,10 @@ mod known_issues {
     #[should_panic(expected = "known issue: a listing just after a restore omits a key")]
     fn first_listing_has_a_key_that_was_restored_to_a_retired_layout() {
         let (mut cluster, key_id) = restore_key_to_retired_layout();
+        // Decides the race between the starts of the two cells.
+        drop_messages(&mut cluster, |sender, recipient, message| {
+            (sender.0 <= 6) != (recipient.0 <= 6) && matches!(message, Message::Reconcile(_))
+        });
         let key_ids = (0..1000).find_map(|_| {
             cluster.run_for(SECOND / 100);
             list_key_ids(&mut cluster)

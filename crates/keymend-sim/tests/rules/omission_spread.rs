@@ -30,6 +30,30 @@ fn omit_changes(
     stopped
 }
 
+/// Gives the `stopped` nodes the rotation without the omitted changes, as a current cluster file does.
+fn install_rotation(cluster: &mut Cluster, stopped: &[NodeId]) {
+    cluster.partition_nodes(stopped);
+    for node_id in stopped {
+        cluster.restart_node(*node_id);
+        cluster.submit_changes(*node_id, &cluster.list_changes());
+    }
+    cluster.run_for(SECOND);
+    stopped.iter().for_each(|node_id| cluster.crash_node(*node_id));
+    cluster.heal_partitions();
+    cluster.run_for(SECOND);
+}
+
+/// Starts `node_ids`, and checks that each has an omitted change by the time that it serves.
+fn assert_informed_start(cluster: &mut Cluster, node_ids: &[NodeId]) {
+    node_ids.iter().for_each(|node_id| cluster.restart_node(*node_id));
+    cluster.wait_until("the nodes serve", |cluster| {
+        let statuses = node_ids.iter().map(|node_id| cluster.get_node(*node_id).get_status());
+        let serving = statuses.filter(|status| status.state == NodeState::Serving);
+        serving.inspect(|status| assert_eq!(status.omitted_changes.len(), 1)).count()
+            == node_ids.len()
+    });
+}
+
 /// Returns the nodes that lack an omitted revocation some time after they have returned.
 fn list_uninformed_nodes(
     options: ClusterOptions,
@@ -86,6 +110,7 @@ fn proposal_that_a_retired_operator_submits_does_not_spread_from_one_node() {
         change.add_submission(&cluster.get_operator_keys()[1], cluster.get_unix_ms());
         vec![change]
     });
+    install_rotation(&mut cluster, &stopped);
     stopped.iter().for_each(|node_id| cluster.restart_node(*node_id));
     cluster.run_for(5 * SECOND);
     for node_id in cluster.list_nodes() {
@@ -111,6 +136,7 @@ fn only_the_freeze_of_a_current_operator_spreads_from_one_zone() {
     let stopped = omit_changes(&mut cluster, &[1, 4, 7], 1, |cluster| {
         [sign_freezes(cluster, 0, 1), sign_freezes(cluster, 1, 1)].concat()
     });
+    install_rotation(&mut cluster, &stopped);
     stopped.iter().for_each(|node_id| cluster.restart_node(*node_id));
     cluster.run_for(5 * SECOND);
     for node_id in stopped {
@@ -151,34 +177,87 @@ fn corrupt_peers_that_withhold_announced_changes_delay_no_start() {
     assert_eq!(cluster.get_node(NodeId(5)).get_status().state, NodeState::Serving);
 }
 
+#[test]
+fn returning_cell_serves_only_with_the_omitted_revocation() {
+    let options = ClusterOptions { node_count: 15, cell_count: 3, ..Default::default() };
+    let mut cluster = Cluster::start(options);
+    let stopped =
+        omit_changes(&mut cluster, &[1, 2, 3, 4, 5], 0, |cluster| vec![revoke_client(cluster)]);
+    stopped.iter().for_each(|node_id| cluster.restart_node(*node_id));
+    let get_status = |cluster: &Cluster| cluster.get_node(stopped[0]).get_status();
+    cluster
+        .wait_until("the node serves", |cluster| get_status(cluster).state == NodeState::Serving);
+    assert!(
+        !get_status(&cluster).omitted_changes.is_empty(),
+        "a returning cell serves before it has a revocation"
+    );
+}
+
+#[test]
+fn omitted_revocation_of_retired_operators_spreads_from_two_nodes() {
+    let uninformed = list_uninformed_nodes(ClusterOptions::default(), &[1, 2], 0);
+    assert_eq!(uninformed, [], "a revocation by retired operators stays on 2 nodes");
+}
+
+/// T3: a majority has stored the change, and only 2 of those nodes run.
+#[test]
+fn starting_node_takes_the_omitted_restrictions_of_the_peers_that_it_needs() {
+    for is_freeze in [false, true] {
+        let mut cluster = Cluster::with_node_count(7);
+        let stopped = omit_changes(&mut cluster, &[1, 2, 3, 4], 0, |cluster| match is_freeze {
+            true => sign_freezes(cluster, 0, 1),
+            false => vec![revoke_client(cluster)],
+        });
+        install_rotation(&mut cluster, &stopped);
+        [3, 4].into_iter().for_each(|id| cluster.crash_node(NodeId(id)));
+        assert_informed_start(&mut cluster, &stopped);
+    }
+}
+
+#[test]
+fn returning_cell_that_has_the_rotation_waits_for_the_witnesses() {
+    let options = ClusterOptions { node_count: 15, cell_count: 3, ..Default::default() };
+    let mut cluster = Cluster::start(options);
+    let stopped =
+        omit_changes(&mut cluster, &[1, 2, 3, 4, 5], 0, |cluster| vec![revoke_client(cluster)]);
+    install_rotation(&mut cluster, &stopped);
+    assert_informed_start(&mut cluster, &stopped);
+}
+
+#[test]
+fn witnesses_depend_on_the_submitter_and_are_of_one_cell() {
+    let cases: [(&[u32], _, _); 3] = [(&[1], 1, 1), (&[1, 4, 7], 0, 1), (&[1, 2, 10], 0, 0)];
+    for (informed, kept_count, expected) in cases {
+        let options = ClusterOptions { node_count: 18, cell_count: 2, ..Default::default() };
+        let mut cluster = Cluster::start(options);
+        let stopped = omit_changes(&mut cluster, informed, kept_count, |cluster| {
+            vec![revoke_client(cluster)]
+        });
+        install_rotation(&mut cluster, &stopped);
+        stopped.iter().for_each(|node_id| cluster.restart_node(*node_id));
+        cluster.run_for(10 * SECOND);
+        for node_id in cluster.list_nodes() {
+            let omission_count = cluster.get_node(node_id).get_status().omitted_changes.len();
+            assert_eq!(omission_count, if stopped.contains(&node_id) { expected } else { 1 });
+        }
+    }
+}
+
 mod known_issues {
     use super::*;
 
-    #[test]
-    #[should_panic(expected = "known issue: a returning cell serves before it has a revocation")]
-    fn returning_cell_serves_only_with_the_omitted_revocation() {
-        let options = ClusterOptions { node_count: 15, cell_count: 3, ..Default::default() };
-        let mut cluster = Cluster::start(options);
-        let stopped =
-            omit_changes(&mut cluster, &[1, 2, 3, 4, 5], 0, |cluster| vec![revoke_client(cluster)]);
-        stopped.iter().for_each(|node_id| cluster.restart_node(*node_id));
-        let get_status = |cluster: &Cluster| cluster.get_node(stopped[0]).get_status();
-        cluster.wait_until("the node serves", |cluster| {
-            get_status(cluster).state == NodeState::Serving
-        });
-        assert!(
-            !get_status(&cluster).omitted_changes.is_empty(),
-            "known issue: a returning cell serves before it has a revocation"
-        );
-    }
-
+    /// The other 3 nodes see the same as in `two_corrupt_nodes_spread_no_change_that_retired_keys_signed`.
     #[test]
     #[should_panic(expected = "known issue: a revocation by retired operators stays on 2 nodes")]
-    fn omitted_revocation_of_retired_operators_spreads_from_two_nodes() {
-        let uninformed = list_uninformed_nodes(ClusterOptions::default(), &[1, 2], 0);
-        assert_eq!(
-            uninformed,
-            [],
+    fn omitted_revocation_of_a_minority_reaches_a_majority_that_has_the_rotation() {
+        let mut cluster = Cluster::with_node_count(5);
+        let stopped =
+            omit_changes(&mut cluster, &[1, 2], 0, |cluster| vec![revoke_client(cluster)]);
+        install_rotation(&mut cluster, &stopped);
+        stopped.iter().for_each(|node_id| cluster.restart_node(*node_id));
+        cluster.run_for(10 * SECOND);
+        assert!(
+            !cluster.get_node(stopped[0]).get_status().omitted_changes.is_empty(),
             "known issue: a revocation by retired operators stays on 2 nodes"
         );
     }
