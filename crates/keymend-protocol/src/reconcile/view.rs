@@ -47,7 +47,7 @@ pub struct KeyView {
 pub(super) struct View {
     pub(super) versions: VersionList,
     pub(super) successor: Option<VersionId>,
-    pub(super) denied: Vec<VersionId>,
+    pub(super) denied: BTreeSet<VersionId>,
     pub(super) absence: Absence,
     /// Whether this is an answer to the current round.
     pub(super) is_fresh: bool,
@@ -222,7 +222,7 @@ impl Reconciler {
 
     pub(super) fn handle_view(&mut self, context: &mut Context, holder: NodeId, mut view: KeyView) {
         let key_id = view.key_id;
-        let longest = view.versions.len().max(view.records.len()).max(view.denied.len());
+        let longest = view.versions.len().max(view.records.len());
         let is_awaited =
             |query: &Query| query.round == view.round && query.awaited.contains(&holder);
         let query = self.find_query(&key_id).filter(|query| is_awaited(query));
@@ -283,6 +283,8 @@ impl Reconciler {
         };
         versions.retain(|(version, stage)| *stage == Stage::Prepared || is_proved(version, *stage));
         let successor = successor.filter(|version| is_proved(version, Stage::Settled));
+        // S6: the known versions are those of all holders together, so no constant bounds them.
+        let denied = denied.into_iter().filter(|id| task.records.contains_key(id)).collect();
         let view = View { versions, successor, denied, absence, is_fresh: true };
         task.views.insert(holder, view);
         let fresh_count = task.views.values().filter(|view| view.is_fresh).count();

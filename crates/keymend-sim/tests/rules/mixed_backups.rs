@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keymend_crypto::{Scheme, THRESHOLD};
-use keymend_protocol::api::{Operation, Response};
+use keymend_protocol::api::{KeyState, Operation, Response};
 use keymend_protocol::key::Stage::{self, Committed, Prepared, Settled};
 use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
@@ -340,6 +340,37 @@ fn prepared_share_below_a_salvaged_version_completes_a_quorum() {
     Arc::make_mut(backups[0].1.entries.get_mut(&key_id).unwrap()).merge_salvaged_versions(newer);
     cluster.corrupt_entry(holders[4], key_id);
     restore_disks(&mut cluster, &backups);
+    cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
+}
+
+/// R6: the holders have salvaged more versions together than one node can have.
+#[test]
+fn key_converges_after_salvages_of_many_distinct_versions() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let mut backups = take_backups(&cluster, &holders[..4]);
+    let salvage_version = |(_, disk): &mut (NodeId, Disk), source: &Disk| {
+        let entry = Arc::make_mut(disk.entries.get_mut(&key_id).unwrap());
+        entry.merge_salvaged_versions(source.entries[&key_id].versions.clone());
+    };
+    for index in 0..96 {
+        refresh_and_settle(&mut cluster, key_id);
+        let source = cluster.snapshot_disk(holders[index % 4]);
+        match index < 4 {
+            true => backups[index].1 = source,
+            false => salvage_version(&mut backups[index % 4], &source),
+        }
+    }
+    refresh_and_settle(&mut cluster, key_id);
+    let latest = take_backups(&cluster, &holders[..2]);
+    holders[..4].iter().for_each(|holder| cluster.crash_node(*holder));
+    backups.iter().for_each(|(node_id, backup)| cluster.restore_disk(*node_id, backup));
+    cluster.wait_until("the key is unrecoverable", |cluster| {
+        holders[..4].iter().all(|id| get_key_state(cluster, *id, key_id) == KeyState::Unrecoverable)
+    });
+    for (backup, (node_id, source)) in backups.iter_mut().zip(&latest) {
+        salvage_version(backup, source);
+        cluster.restore_disk(*node_id, &backup.1);
+    }
     cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
 }
 

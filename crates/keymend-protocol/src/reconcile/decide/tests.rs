@@ -36,7 +36,7 @@ fn create_task(stage: Stage, answers: [Answer; 4]) -> Task {
         match answer {
             Holds(stage) => view.versions = [(version.id, stage)].into_iter().collect(),
             Lacks => {}
-            Denies => view.denied.push(version.id),
+            Denies => view.denied = [version.id].into(),
             Silent => continue,
         }
         task.views.insert(holder, view);
