@@ -373,8 +373,8 @@ impl Node {
             Event::PeerDisconnected(peer) => self.handle_peer_disconnected(peer),
             Event::PeerConditionChanged => self.health.review_holder_counts(context),
             Event::ClusterChanged { has_new_cell_peer, have_omissions_changed } => {
+                reconciler.reopen_recovery(context, has_new_cell_peer);
                 if has_new_cell_peer {
-                    reconciler.reopen_recovery(context);
                     self.health.review_holder_counts(context);
                 }
                 reconciler.void_unreadable_inventories(context, have_omissions_changed);

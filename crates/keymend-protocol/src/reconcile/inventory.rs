@@ -13,7 +13,7 @@ use keymend_crypto::THRESHOLD;
 use super::RecoveryTimer;
 use super::pull::Pull;
 use super::ranges::RangePass;
-use super::{ReconcileMessage, Reconciler};
+use super::{ReconcileMessage, Reconciler, compute_layout_tag};
 use crate::api::KeyState;
 use crate::cluster::Holders;
 use crate::key::{KeyEntry, Stage, VersionId};
@@ -101,6 +101,23 @@ impl PeerInventory {
     /// R8: a claim says nothing about an earlier inventory, which lacks what the peer has repaired since.
     pub(super) fn get_usable_claims(&self) -> PeerClaims {
         self.get_latest_claims().combine_claims(self.compared_claims, bool::min)
+    }
+
+    /// R8: a peer that lacks one of this node's layouts cannot have completed in it.
+    pub(super) fn update_completion(
+        &mut self,
+        context: &Context,
+        has_completed: bool,
+        layout_tag: [u8; 8],
+    ) {
+        self.has_completed =
+            has_completed && (self.has_completed || layout_tag == compute_layout_tag(context));
+    }
+
+    /// R8: the peer's completion counts again after a new claim and a comparison.
+    pub(super) fn void_completion(&mut self) {
+        (self.has_completed, self.compared_claims.has_completed) = (false, false);
+        self.pull.iter_mut().for_each(|pull| pull.claims.has_completed = false);
     }
 
     pub(super) fn record_comparison(&mut self, claims: PeerClaims) {
@@ -199,7 +216,8 @@ impl Reconciler {
         self.review_task_order(context);
         context.links.range_senders =
             self.range_pass.iter().flat_map(RangePass::list_awaited_helpers).collect();
-        let may_lack_keys = self.may_lack_keys(context);
+        let (may_lack_keys, layout_tag) =
+            (self.may_lack_keys(context), compute_layout_tag(context));
         context.has_complete_inventory =
             context.has_complete_inventory || self.has_inherited_inventory(context);
         let has_complete_inventory = self.can_claim_complete_inventory(context);
@@ -222,6 +240,7 @@ impl Reconciler {
                 digest,
                 may_lack_keys,
                 has_completed,
+                layout_tag,
                 has_complete_inventory,
             };
             context.send_message(peer, summary);

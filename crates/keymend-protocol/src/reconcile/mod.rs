@@ -42,6 +42,7 @@ pub use view::KeyView;
 
 use crate::api::KeyState;
 use crate::cluster::{LayoutId, Record, SignedChange};
+use crate::encoding::hash_value;
 use crate::key::{CertifiedRecord, Stage, VersionId};
 use crate::repair::Repairs;
 use crate::{Context, IncarnationDigest, Instant, KeyId, NodeId, Priority};
@@ -63,6 +64,8 @@ pub enum ReconcileMessage {
         may_lack_keys: bool,
         /// Whether the sender has completed a recovery since it started (R8).
         has_completed: bool,
+        /// A hash of the sender's active layouts (R8).
+        layout_tag: [u8; 8],
         /// Whether the sender has a share of each of its keys of which any node has one (R8).
         has_complete_inventory: bool,
     },
@@ -126,6 +129,8 @@ pub(crate) struct Reconciler {
     has_completed: bool,
     /// The result of [`count_earlier_changes`] at that completion.
     earlier_change_count: usize,
+    /// The active layouts at that completion, or at the latest change of the cluster state.
+    completed_layouts: BTreeSet<LayoutId>,
     /// Whether the node has recovered all its keys since it started.
     has_recovered: bool,
     /// The value of `round_count` when a new process of a peer last connected.
@@ -141,14 +146,16 @@ impl Reconciler {
         Self { max_repair_rate, is_blank: true, ..Self::default() }
     }
 
-    /// R6: a node that starts from an old backup may hold keys with peers that it learns of later.
-    pub(crate) fn reopen_recovery(&mut self, context: &Context) {
-        self.has_recovered = false;
+    /// R6: a node that starts from an old backup may hold keys in layouts that it learns of later.
+    pub(crate) fn reopen_recovery(&mut self, context: &Context, has_new_cell_peer: bool) {
+        self.has_recovered &= !has_new_cell_peer;
+        let layouts = list_active_layouts(context);
+        let has_new_layout = !layouts.is_subset(&self.completed_layouts);
+        self.completed_layouts = layouts;
         // R8: a layout from after the start has no key that the backup lacks.
-        if count_earlier_changes(context) != self.earlier_change_count {
-            self.has_completed = false;
-            // The peers' claims are as outdated, until their next summaries.
-            self.inventories.values_mut().for_each(|inventory| inventory.has_completed = false);
+        if has_new_layout && count_earlier_changes(context) != self.earlier_change_count {
+            (self.has_completed, self.has_recovered) = (false, false);
+            self.inventories.values_mut().for_each(inventory::PeerInventory::void_completion);
         }
     }
 
@@ -220,10 +227,11 @@ impl Reconciler {
                 digest,
                 may_lack_keys,
                 has_completed,
+                layout_tag,
                 has_complete_inventory,
             } => {
                 let inventory = self.inventories.entry(sender).or_default();
-                inventory.has_completed = has_completed;
+                inventory.update_completion(context, has_completed, layout_tag);
                 inventory.has_complete_inventory = has_complete_inventory;
                 self.handle_summary(context, sender, digest, may_lack_keys)
             }
@@ -285,6 +293,7 @@ impl Reconciler {
         if !self.has_completed && self.is_recovery_complete(context) {
             (self.has_completed, self.earlier_change_count) =
                 (true, count_earlier_changes(context));
+            self.completed_layouts = list_active_layouts(context);
         }
         self.is_blank &= !self.has_completed;
         self.has_completed
@@ -323,6 +332,15 @@ impl Reconciler {
                 && task.concluded_state_tag == context.gossip.get_tag()
         })
     }
+}
+
+fn list_active_layouts(context: &Context) -> BTreeSet<LayoutId> {
+    context.cluster.get_active_layouts().map(|placement| placement.get_id()).collect()
+}
+
+/// R8: returns a hash of the active layouts, to which a claim of completion refers.
+fn compute_layout_tag(context: &Context) -> [u8; 8] {
+    hash_value("keymend/5/active-layouts", &list_active_layouts(context))
 }
 
 /// Counts the changes in the cluster state that were submitted before this process started, and

@@ -46,6 +46,8 @@ pub struct InventoryPage {
     /// As in [`ReconcileMessage::Summary`].
     pub has_completed: bool,
     /// As in [`ReconcileMessage::Summary`].
+    pub layout_tag: [u8; 8],
+    /// As in [`ReconcileMessage::Summary`].
     pub has_complete_inventory: bool,
     /// Whether the sender has recovered all its keys since it started. If not, the page is provisional.
     pub has_recovered: bool,
@@ -147,6 +149,7 @@ impl Reconciler {
             keys: Vec::new(),
             may_lack_keys: self.may_lack_keys(context),
             has_completed: self.update_has_completed(context),
+            layout_tag: super::compute_layout_tag(context),
             has_complete_inventory: self.can_claim_complete_inventory(context),
             has_recovered: self.update_has_recovered(context),
         };

@@ -25,7 +25,7 @@ pub(super) struct Pull {
     phase: PullPhase,
     started_at: Instant,
     /// What all pages so far have claimed.
-    claims: PeerClaims,
+    pub(super) claims: PeerClaims,
 }
 
 enum PullPhase {
@@ -175,7 +175,8 @@ impl Reconciler {
             }
         }
         let inventory = self.inventories.entry(peer).or_default();
-        (inventory.may_lack_keys, inventory.has_completed) = (may_lack_keys, page.has_completed);
+        inventory.may_lack_keys = may_lack_keys;
+        inventory.update_completion(context, page.has_completed, page.layout_tag);
         inventory.has_complete_inventory = page.has_complete_inventory;
         let known = &inventory.missing_keys;
         let find_index = |bound: KeyId| known.partition_point(|key_id| *key_id < bound);

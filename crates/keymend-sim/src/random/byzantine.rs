@@ -263,6 +263,7 @@ impl ByzantineNodes {
                 may_lack_keys,
                 has_completed,
                 has_complete_inventory,
+                ..
             } => {
                 *has_completed = self.rng.random();
                 *has_complete_inventory = *has_completed;

@@ -281,3 +281,38 @@ fn completion_before_the_adoption_of_a_layout_does_not_count() {
     cluster
         .wait_until("node 1 is complete", |cluster| get_recovery(cluster, NodeId(1)).is_complete);
 }
+
+/// The adopted drain adds no peer. With a delay, node 2 repeats its claim before it has the adoption.
+#[test]
+fn completion_before_the_adoption_of_a_drain_does_not_count() {
+    for delay in [std::time::Duration::ZERO, SECOND * 3 / 2] {
+        let mut cluster = Cluster::with_node_count(10);
+        let silent = [3, 4, 5].map(NodeId);
+        let rotation = cluster.propose_rotation();
+        cluster.change_layout(&[], &[NodeId(10)]);
+        cluster.run_for(SECOND);
+        silent.into_iter().for_each(|node_id| cluster.crash_node(node_id));
+        cluster.publish_rotation(rotation);
+        let (_, layout) = cluster.get_cluster_state().list_omitted_changes().next().unwrap();
+        let adoption = layout.propose_adoption().unwrap();
+        cluster.lift_omitted_changes();
+        cluster.run_for(SECOND);
+        for node_id in [NodeId(1), NodeId(2)] {
+            cluster.restart_node(node_id);
+            cluster.run_for(10 * SECOND);
+            assert!(get_recovery(&cluster, node_id).is_complete);
+        }
+        drop_messages(&mut cluster, |_, recipient, message| {
+            recipient == NodeId(2) && matches!(message, Message::Link(_))
+        });
+        let change = cluster.sign_records(adoption);
+        cluster.submit_changes(NodeId(1), &[change]);
+        cluster.run_for(delay);
+        cluster.clear_frame_hook();
+        cluster.run_for(10 * SECOND);
+        let is_complete = |cluster: &Cluster| get_recovery(cluster, NodeId(1)).is_complete;
+        assert!(!is_complete(&cluster), "delay {delay:?}");
+        silent.into_iter().for_each(|node_id| cluster.restart_node(node_id));
+        cluster.wait_until("node 1 is complete", is_complete);
+    }
+}
