@@ -75,9 +75,8 @@ class EntryDecoder(io.BytesIO):
         if self.read_integer():
             versions.append({**self.read_record(), "stage": "settled", "share": b""})
         if format_version == 2:
-            _has_confirmed_creation, _has_repaired_rival, has_released_creation = self.read(3)
-            if has_released_creation:
-                versions.append(self.read_held_version())
+            _has_confirmed_creation, _has_repaired_rival, released_count = self.read(3)
+            versions.extend(self.read_held_version() for _ in range(released_count))
         return versions
 
 

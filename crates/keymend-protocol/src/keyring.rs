@@ -159,7 +159,12 @@ impl Context {
         if is_destroyed {
             entry = KeyEntry::default();
         } else {
+            let floor = entry.get_floor();
             change(&mut entry);
+            if entry.get_floor() != floor {
+                let is_resharing = entry.get_settled().is_some_and(|held| held.id.number > 1);
+                entry.settled_at_ms = if is_resharing { self.time.unix_ms } else { 0 };
+            }
         }
         let entry = Arc::new(entry);
         let written = EntryWrite { key_id, entry: entry.clone(), is_destroyed };

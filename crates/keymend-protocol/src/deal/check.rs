@@ -164,6 +164,7 @@ impl Lifecycle {
     pub(super) fn check_resharing(
         &mut self,
         context: &mut Context,
+        coordinator: NodeId,
         plan: &Plan,
         resharing: &Resharing,
         recipients: &Holders,
@@ -204,7 +205,7 @@ impl Lifecycle {
             let message = format!("node_id {} cannot write to its audit log", context.id);
             return Err(RequestError::new(ErrorCode::Unavailable, message));
         }
-        // T4: a dealer needs a client's request, a version that has not settled, or a newer layout.
+        // T4: a dealer needs a client's request, an unsettled or restored version, or a newer layout.
         let is_authorized = match &resharing.reason {
             Reason::Refresh(request) => {
                 let check =
@@ -214,7 +215,14 @@ impl Lifecycle {
                 request.item.operation == Operation::RefreshKey(parent.key_id)
                     && !self.has_refreshed(settled, request.derive_seed())
             }
-            Reason::Supersede => entry.can_supersede(resharing.get_highest().compute_version_id()),
+            Reason::Supersede => {
+                entry.can_supersede(resharing.get_highest().compute_version_id())
+                    // V7: the coordinator can have a later refresh.
+                    || (entry.get_floor() == Some(held.id)
+                        && resharing.parent.certificate.get_stage() == Stage::Settled
+                        && parent.holders.contains(&coordinator)
+                        && context.can_replace_settled(&entry))
+            }
             Reason::Renewal => {
                 entry.get_committed().all(|held| context.needs_renewal(&held.record))
             }

@@ -167,7 +167,7 @@ impl Dealings {
         })
     }
 
-    /// V7: returns whether the unsettled `version` may have been dealt before this node's settled one.
+    /// V7: returns whether `version` may have been dealt before a resharing below it.
     ///
     /// Restored backups can bring back a rival that this node has dropped.
     pub(crate) fn may_predate_floor(
@@ -176,9 +176,9 @@ impl Dealings {
         key_id: KeyId,
         version: VersionId,
     ) -> bool {
-        (context.keys.get_latest(&key_id))
-            .is_some_and(|entry| entry.has_repaired_rival && Some(version) > entry.get_floor())
-            && !self.lineages.contains_key(&(key_id, version))
+        (context.keys.get_latest(&key_id)).is_some_and(|entry| {
+            entry.has_rollback() || (entry.has_repaired_rival && Some(version) > entry.get_floor())
+        }) && !self.lineages.contains_key(&(key_id, version))
     }
 
     /// Notes that this node drops `versions`, which it has admitted.

@@ -54,7 +54,7 @@ pub struct Resharing {
 pub enum Reason {
     /// A client's request.
     Refresh(Box<Request>),
-    /// A certified version that cannot settle (V3).
+    /// A certified version that cannot settle (V3), or that may have undone a refresh (V7).
     Supersede,
     /// A newer layout with other holders.
     Move,

@@ -25,8 +25,11 @@ pub struct KeyEntry {
     pub successor: Option<CertifiedRecord>,
     /// V3: whether this node may have signed the settle claim of a creation that is unsettled here.
     pub has_confirmed_creation: bool,
-    /// V7: whether a repair has left an unsettled version above a resharing, which it may predate.
+    /// V7: whether a repair or a salvage has left a version above a resharing, which it may predate.
     pub has_repaired_rival: bool,
+    /// V7: the Unix time at which this node stored its settled version. It is 0 for a creation, a
+    /// salvaged version and the entries of earlier releases.
+    pub settled_at_ms: u64,
     /// V3: unsettled versions that no longer reserve the seed. Only the store's copy of an entry has them.
     pub released: Vec<HeldVersion>,
 }
@@ -139,7 +142,7 @@ impl KeyEntry {
             || (Some(version) == self.get_floor() && self.has_versions_below_floor())
     }
 
-    /// V1: returns whether a salvage has left versions below the settled one.
+    /// V1: returns whether a salvage or a rollback has left versions below the settled one.
     pub(crate) fn has_versions_below_floor(&self) -> bool {
         self.versions.len() > 1 && Some(self.versions[0].id) < self.get_floor()
     }
@@ -148,6 +151,21 @@ impl KeyEntry {
     pub(crate) fn insert_recovered_version(&mut self, version: HeldVersion) {
         self.note_rival(&version);
         self.insert_version(version);
+    }
+
+    /// V7: adds the settled `version`, and keeps the later resharing below it until a new dealing.
+    pub(crate) fn insert_rollback(&mut self, version: HeldVersion) {
+        self.has_repaired_rival = true;
+        self.insert_without_erasure(version);
+    }
+
+    /// V7: returns whether the settled version may predate a resharing below it.
+    pub(crate) fn has_rollback(&self) -> bool {
+        self.has_repaired_rival && self.get_floor().is_some_and(|id| self.has_resharing_below(id))
+    }
+
+    pub(crate) fn has_resharing_below(&self, version: VersionId) -> bool {
+        self.get_committed().any(|held| held.id.number > 1 && held.id < version)
     }
 
     fn note_rival(&mut self, version: &HeldVersion) {
@@ -186,6 +204,11 @@ impl KeyEntry {
                 && (accepts_prepared || version.certificate.is_some())
             {
                 self.note_rival(&version);
+                if version.get_stage() == Stage::Settled {
+                    self.has_repaired_rival |=
+                        held_stage.is_none() && self.has_resharing_below(version.id);
+                    self.settled_at_ms = 0;
+                }
                 self.insert_without_erasure(version);
                 has_changed = true;
             }
@@ -222,7 +245,8 @@ impl KeyEntry {
 
     fn clear_obsolete_fields(&mut self) {
         let floor = self.get_floor();
-        self.has_repaired_rival &= self.versions.last().map(|version| version.id) > floor;
+        self.has_repaired_rival &= self.versions.last().map(|version| version.id) > floor
+            || self.has_versions_below_floor();
         if floor.is_some() {
             (self.has_confirmed_creation, self.released) = (false, Vec::new());
         }
@@ -256,13 +280,16 @@ impl KeyEntry {
             versions: self.versions.iter().map(store_version).collect(),
             successor: self.successor.clone(),
         };
-        let is_extended =
-            self.has_confirmed_creation || self.has_repaired_rival || !self.released.is_empty();
+        let is_extended = self.has_confirmed_creation
+            || self.has_repaired_rival
+            || !self.released.is_empty()
+            || self.settled_at_ms > 0;
         let encoded = if is_extended {
             let extension = StoredExtension {
                 has_confirmed_creation: self.has_confirmed_creation,
                 has_repaired_rival: self.has_repaired_rival,
                 released: self.released.iter().map(store_version).collect(),
+                settled_at_ms: self.settled_at_ms,
             };
             postcard::to_slice(&(EXTENDED_FORMAT_VERSION, &stored, &extension), buffer)
         } else {
@@ -283,6 +310,7 @@ impl KeyEntry {
             successor: stored.successor,
             has_confirmed_creation: extension.has_confirmed_creation,
             has_repaired_rival: extension.has_repaired_rival,
+            settled_at_ms: extension.settled_at_ms,
             released: (extension.released.into_iter().map(StoredVersion::verify_share))
                 .collect::<Result<_, _>>()?,
         })
@@ -320,12 +348,13 @@ impl StoredVersion {
     }
 }
 
-/// The fields of a [`KeyEntry`] that are unset once all its versions have settled.
+/// The fields of a [`KeyEntry`] that are unset for a settled creation.
 #[derive(Default, Serialize, Deserialize)]
 struct StoredExtension {
     has_confirmed_creation: bool,
     has_repaired_rival: bool,
     released: Vec<StoredVersion>,
+    settled_at_ms: u64,
 }
 
 impl StoredEntry {

@@ -283,6 +283,9 @@ impl Reconciler {
             let mut dealers = task.list_helpers(*version, certified);
             dealers.extend(held.map(|_| context.id));
             dealers.retain(|dealer| context.is_reachable(*dealer));
+            if entry.has_rollback() {
+                dealers = &dealers - &task.list_refusing_dealers(top_id).collect();
+            }
             (dealers.len() >= THRESHOLD).then(|| (certified.clone(), dealers, index))
         });
         let age = context.get_now() - task.opened_at;

@@ -205,7 +205,9 @@ impl Reconciler {
         let version = task.find_unanimous_version()?;
         let entry = context.keys.get_latest(key_id);
         if entry.is_some_and(|entry| {
-            entry.get_floor() >= Some(version)
+            // V7: only a query shows whether the version predates a resharing here.
+            entry.settled_at_ms > 0
+                || entry.get_floor() >= Some(version)
                 || entry.versions.iter().any(|held| held.id >= version)
         }) {
             return None;

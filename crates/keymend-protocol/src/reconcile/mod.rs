@@ -21,6 +21,7 @@ mod queue;
 mod ranges;
 mod release;
 mod retired;
+mod rollback;
 mod round;
 mod settled_shares;
 mod task;
@@ -346,8 +347,7 @@ fn compute_layout_tag(context: &Context) -> [u8; 8] {
 /// Counts the changes in the cluster state that were submitted before this process started, and
 /// the adoptions, whose records can be as old.
 fn count_earlier_changes(context: &Context) -> usize {
-    let uptime = context.get_now() - context.started_at;
-    let started_at_ms = context.time.unix_ms.saturating_sub(uptime.as_millis() as u64);
+    let started_at_ms = compute_start_time_ms(context);
     let is_earlier = |change: &&SignedChange| {
         change.submission.is_none_or(|submission| submission.submitted_at_ms < started_at_ms)
             || change.parse_body().is_ok_and(|body| {
@@ -355,4 +355,10 @@ fn count_earlier_changes(context: &Context) -> usize {
             })
     };
     context.cluster.get_changes().values().filter(is_earlier).count()
+}
+
+/// Returns the Unix time at which this process started.
+fn compute_start_time_ms(context: &Context) -> u64 {
+    let uptime = context.get_now() - context.started_at;
+    context.time.unix_ms.saturating_sub(uptime.as_millis() as u64)
 }

@@ -74,7 +74,13 @@ impl Reconciler {
             task.is_outdated = true;
             return self.store_round(context, key_id, released, None, RoundKind::Queried(None));
         }
-        let decision = task.decide_next_step(context.id, &entry);
+        let mut decision = task.decide_next_step(context.id, &entry);
+        if let Decision::Finish(Outcome { updates, .. }) = &mut decision {
+            // V7: storing a rollback again would change nothing.
+            updates.retain(|held| {
+                Some(held.id) != entry.get_floor() || !task.is_rollback(&entry, held)
+            });
+        }
         let gains_share = matches!(decision, Decision::Repair(_)) || !task.repairs.is_empty();
         let is_barred = gains_share && task.may_be_released(context);
         self.update_task(key_id, |task| task.is_settled |= task.has_settled_record());
@@ -144,15 +150,21 @@ impl Reconciler {
         successor: Option<CertifiedRecord>,
         kind: RoundKind,
     ) {
-        let change = |entry: &mut KeyEntry| {
-            updates.into_iter().for_each(|version| entry.insert_recovered_version(version));
-            successor.into_iter().for_each(|successor| entry.set_successor(successor));
-        };
         let listed = self.tasks.get(&key_id).and_then(|task| match task.phase {
             Phase::RepairingListed(version) => Some(version),
             _ => None,
         });
         self.set_task_phase(context, key_id, Phase::Writing(listed));
+        let task = self.tasks.get(&key_id);
+        let change = |entry: &mut KeyEntry| {
+            for version in updates {
+                match task.is_some_and(|task| task.is_rollback(entry, &version)) {
+                    true => entry.insert_rollback(version),
+                    false => entry.insert_recovered_version(version),
+                }
+            }
+            successor.into_iter().for_each(|successor| entry.set_successor(successor));
+        };
         context.write_entry(key_id, change, RecoveryWrite::Round(key_id, kind));
     }
 

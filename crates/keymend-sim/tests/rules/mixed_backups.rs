@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use keymend_crypto::{Scheme, THRESHOLD};
 use keymend_protocol::api::{KeyState, Operation, Response};
+use keymend_protocol::key::CertifiedRecord;
 use keymend_protocol::key::Stage::{self, Committed, Prepared, Settled};
 use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
@@ -372,6 +373,82 @@ fn key_converges_after_salvages_of_many_distinct_versions() {
         cluster.restore_disk(*node_id, &backup.1);
     }
     cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
+}
+
+/// Returns the backups of version 3, and its record, after a restore of version 1 and a new refresh.
+fn refresh_after_rollback(
+    cluster: &mut Cluster,
+    key_id: KeyId,
+) -> (Vec<(NodeId, Disk)>, CertifiedRecord) {
+    let holders = cluster.get_holders(key_id);
+    cluster.wait_until("the key has settled", |cluster| has_converged(cluster, key_id));
+    let older = take_backups(cluster, &holders);
+    refresh_and_settle(cluster, key_id);
+    let outdated = refresh_and_settle(cluster, key_id);
+    let newer = take_backups(cluster, &holders);
+    restore_disks(cluster, &older);
+    cluster.wait_until_ready();
+    assert_eq!(refresh_and_settle(cluster, key_id).record.number, 2);
+    (newer, outdated)
+}
+
+/// Waits until the key has converged, and returns whether it has another version than `outdated`.
+fn is_replaced(cluster: &mut Cluster, outdated: &CertifiedRecord) -> bool {
+    let (key_id, holder) = (outdated.record.key_id, outdated.record.holders[0]);
+    cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
+    cluster.get_key(holder, key_id).unwrap().record != outdated.record
+}
+
+/// V7: one holder is down at first, and the others restart after they have repaired version 3.
+#[test]
+fn settled_version_from_backups_does_not_undo_a_refresh() {
+    for restored_count in [3, 4] {
+        let (mut cluster, _, key_id, holders) = start_with_key(5);
+        let (backups, outdated) = refresh_after_rollback(&mut cluster, key_id);
+        holders[..4].iter().for_each(|holder| cluster.crash_node(*holder));
+        backups[..3].iter().for_each(|(node_id, backup)| cluster.restore_disk(*node_id, backup));
+        cluster.run_for(100 * SECOND);
+        restore_disks(&mut cluster, &backups[..restored_count]);
+        assert!(is_replaced(&mut cluster, &outdated), "restored_count {restored_count}");
+    }
+}
+
+/// V7, T8
+#[test]
+fn salvaged_settled_version_does_not_undo_a_refresh() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let (sources, outdated) = refresh_after_rollback(&mut cluster, key_id);
+    let mut disks = take_backups(&cluster, &holders[..3]);
+    for ((_, disk), (_, source)) in disks.iter_mut().zip(&sources) {
+        let entry = Arc::make_mut(disk.entries.get_mut(&key_id).unwrap());
+        entry.merge_salvaged_versions(source.entries[&key_id].versions.clone());
+    }
+    restore_disks(&mut cluster, &disks);
+    assert!(is_replaced(&mut cluster, &outdated));
+}
+
+/// P5: the higher version is the later one.
+#[test]
+fn restore_of_an_earlier_refresh_causes_no_dealing() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    refresh_and_settle(&mut cluster, key_id);
+    let backups = take_backups(&cluster, &holders[..2]);
+    let current = refresh_and_settle(&mut cluster, key_id);
+    restore_disks(&mut cluster, &backups);
+    assert!(!is_replaced(&mut cluster, &current));
+}
+
+/// P5: the other holders have run since they confirmed the salvaged version.
+#[test]
+fn salvage_of_the_current_version_causes_no_dealing() {
+    let (mut cluster, _, key_id, [holder, ..]) = start_with_key(5);
+    refresh_and_settle(&mut cluster, key_id);
+    let mut disk = cluster.snapshot_disk(holder);
+    let current = refresh_and_settle(&mut cluster, key_id);
+    let source = cluster.get_stored_entry(holder, key_id).unwrap().versions.clone();
+    Arc::make_mut(disk.entries.get_mut(&key_id).unwrap()).merge_salvaged_versions(source);
+    cluster.restore_disk(holder, &disk);
+    assert!(!is_replaced(&mut cluster, &current));
 }
 
 /// Moves a key to another cell, retires its layout, pauses the moves, and restores its 10 holders.

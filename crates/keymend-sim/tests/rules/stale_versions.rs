@@ -464,34 +464,29 @@ fn dealer_logs_its_dealings_and_bounds_their_repetition() {
     assert!(honest.iter().filter(has_logged).count() >= 3);
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "known issue: backups with a higher version undo a refresh")]
-    fn settled_version_from_backups_does_not_replace_a_later_refresh() {
-        let (mut cluster, _, key_id, holders) = start_with_key(5);
-        cluster.run_for(5 * SECOND);
-        let first_backups = holders.map(|holder| cluster.snapshot_disk(holder));
-        for _ in 0..2 {
-            cluster.refresh_key(holders[0], key_id).unwrap();
-            cluster.run_for(5 * SECOND);
-        }
-        let later_backups = holders.map(|holder| cluster.snapshot_disk(holder));
-        let old_shares = list_shares(&cluster, holders[0], key_id);
-        for (holder, backup) in holders.iter().zip(&first_backups) {
-            cluster.restore_disk(*holder, backup);
-        }
-        cluster.run_for(10 * SECOND);
+#[test]
+fn settled_version_from_backups_does_not_replace_a_later_refresh() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    cluster.run_for(5 * SECOND);
+    let first_backups = holders.map(|holder| cluster.snapshot_disk(holder));
+    for _ in 0..2 {
         cluster.refresh_key(holders[0], key_id).unwrap();
         cluster.run_for(5 * SECOND);
-        for (holder, backup) in holders.iter().zip(&later_backups).take(3) {
-            cluster.restore_disk(*holder, backup);
-        }
-        cluster.run_for(120 * SECOND);
-        assert!(
-            list_shares(&cluster, holders[0], key_id) != old_shares,
-            "known issue: backups with a higher version undo a refresh"
-        );
     }
+    let later_backups = holders.map(|holder| cluster.snapshot_disk(holder));
+    let old_shares = list_shares(&cluster, holders[0], key_id);
+    for (holder, backup) in holders.iter().zip(&first_backups) {
+        cluster.restore_disk(*holder, backup);
+    }
+    cluster.run_for(10 * SECOND);
+    cluster.refresh_key(holders[0], key_id).unwrap();
+    cluster.run_for(5 * SECOND);
+    for (holder, backup) in holders.iter().zip(&later_backups).take(3) {
+        cluster.restore_disk(*holder, backup);
+    }
+    cluster.run_for(120 * SECOND);
+    assert!(
+        list_shares(&cluster, holders[0], key_id) != old_shares,
+        "backups with a higher version undo a refresh"
+    );
 }

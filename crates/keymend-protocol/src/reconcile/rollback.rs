@@ -1,0 +1,47 @@
+//! V7: after a restore of all holders, a refresh can rank below a settled version in later backups.
+//! If those return, the holders that still have the refresh keep it, and have that version dealt again.
+
+use keymend_crypto::THRESHOLD;
+
+use super::task::Task;
+use super::view::View;
+use crate::key::{HeldVersion, KeyEntry, Stage, VersionId};
+use crate::{Context, NodeId};
+
+impl Context {
+    /// T4: returns whether this node deals from its settled version at another holder's word. Only
+    /// a resharing that was stored before the start can come from a backup.
+    pub(crate) fn can_replace_settled(&self, entry: &KeyEntry) -> bool {
+        entry.has_versions_below_floor()
+            || (entry.get_settled().is_some_and(|held| held.id.number > 1)
+                && entry.settled_at_ms < super::compute_start_time_ms(self))
+    }
+}
+
+impl Task {
+    /// Returns this round's answers whose settled version is `version`.
+    fn list_settled_views(&self, version: VersionId) -> impl Iterator<Item = (&NodeId, &View)> {
+        self.views.iter().filter(move |(_, view)| {
+            view.is_fresh && view.successor.is_none() && view.get_floor() == Some(version)
+        })
+    }
+
+    /// Returns the holders that would not deal a replacement of the settled `version`.
+    pub(super) fn list_refusing_dealers(&self, version: VersionId) -> impl Iterator<Item = NodeId> {
+        let views = self.list_settled_views(version);
+        views.filter(|(_, view)| !view.can_replace_settled).map(|(holder, _)| *holder)
+    }
+
+    /// Returns whether `update` is settled, may predate a resharing that it would erase from `entry`,
+    /// and can be replaced.
+    pub(super) fn is_rollback(&self, entry: &KeyEntry, update: &HeldVersion) -> bool {
+        let is_earlier = |(_, view): (_, &View)| view.settled_at_ms < entry.settled_at_ms;
+        update.get_stage() == Stage::Settled
+            && Some(update.id) >= entry.get_floor()
+            && entry.has_resharing_below(update.id)
+            && (entry.has_repaired_rival
+                || (entry.find_version(&update.id.digest).is_none()
+                    && self.list_settled_views(update.id).any(is_earlier)))
+            && self.list_refusing_dealers(update.id).count() < THRESHOLD
+    }
+}
