@@ -206,6 +206,12 @@ impl Context {
             ));
         }
         self.check_key_status(operation)?;
+        // V7: the key's own seed is the origin of each move, which would count as this refresh.
+        if matches!(operation, Operation::RefreshKey(key_id) if key_id.get_seed() == request.derive_seed())
+        {
+            let message = "this request_id has created the key; a refresh needs a new one";
+            return Err(RequestError::new(ErrorCode::InvalidRequest, message));
+        }
         if let (Operation::Sign(arguments), Some(namespace)) = (operation, namespace) {
             check_key_policies(&self.cluster, request, arguments.key_id, namespace)?;
             for Cosignature { cosigner, .. } in &request.cosignatures {

@@ -1,7 +1,7 @@
 //! L2 and V1 to V4: the rounds of a new version.
 
 use keymend_crypto::Scheme;
-use keymend_protocol::api::{ErrorCode, KeyState, Operation};
+use keymend_protocol::api::{ErrorCode, KeyState, Operation, Request, sign_batch};
 use keymend_protocol::deal::DealMessage;
 use keymend_protocol::key::Stage::{self, Committed, Prepared, Settled};
 use keymend_protocol::message::Message;
@@ -341,4 +341,25 @@ fn retried_creation_makes_no_second_key_after_a_destruction() {
     });
     let result = cluster.execute_request(NodeId(1), request);
     assert_eq!(get_error_code(result), Some(ErrorCode::KeyDisabled));
+}
+
+/// V7: the moved version has the origin that this refresh would have.
+#[test]
+fn refresh_with_the_request_id_of_the_creation_is_refused() {
+    let mut cluster = Cluster::with_node_count(7);
+    let creation = cluster.create_key_request(Scheme::Ed25519);
+    let key = cluster.execute_key_request(NodeId(1), creation.clone()).unwrap().record;
+    cluster.change_layout(&[], &key.holders[..1]);
+    wait_for_one_settled_version(&mut cluster, key.key_id, 2);
+    let mut item = creation.item;
+    item.operation = Operation::RefreshKey(key.key_id);
+    let cluster_id = cluster.get_cluster_state().get_cluster_id();
+    let expires_at_ms = creation.authorization.expires_at_ms;
+    let items = vec![item];
+    let authorization = sign_batch(cluster.get_client_key(), cluster_id, expires_at_ms, &items);
+    let request = Request::split_batch(authorization, items).remove(0);
+    for node_id in cluster.list_nodes() {
+        let result = cluster.execute_key_request(node_id, request.clone());
+        assert_eq!(get_error_code(result), Some(ErrorCode::InvalidRequest));
+    }
 }
