@@ -16,9 +16,6 @@ its settled one, and would have signed and dealt with it for the same requests. 
 no reason to supersede their own settled version. One more counted a prepared share that could never get its certificate, so those are set aside instead.
 In one of 2,000 seeds a former holder erased the third share, because all new holders showed a higher version, so a holder with lower ones no longer confirms a move.
 
-**Open.** Of the same 2,000 seeds on the final code, only 1043 fails. Its 5 holders recover the key, but a restored former holder keeps the only share of a higher version.
-That needs no salvage: `mixed_backups::known_issues` shows it with plain restores.
-
 **Limit.** The oldest source must come first. A stopped node cannot tell a needed older share from one that a refresh has made obsolete, which V5 forbids it
 to store again. The command names those keys, and `--replace` overrides it.
 

@@ -124,16 +124,28 @@ fn has_quorum(backups: &[(NodeId, Disk)], key_id: KeyId) -> bool {
 
 #[test]
 fn key_with_three_shares_converges_from_backups_of_random_ages() {
-    check_random_ages(0..90, |history, index, cluster| {
-        history.choose(cluster.get_rng()).unwrap()[index].clone()
-    });
+    check_random_ages(0..90, Duration::ZERO, draw_backup);
+}
+
+/// V1: no node erases a share while the others that make it one of 3 are down.
+#[test]
+fn key_with_three_shares_converges_if_its_restored_holders_start_in_turn() {
+    check_random_ages(0..30, 70 * SECOND, draw_backup);
+}
+
+fn draw_backup(
+    history: &[Vec<(NodeId, Disk)>],
+    index: usize,
+    cluster: &mut Cluster,
+) -> (NodeId, Disk) {
+    history.choose(cluster.get_rng()).unwrap()[index].clone()
 }
 
 /// T8
 #[test]
 fn key_with_three_shares_converges_from_salvages_of_random_ages() {
-    // In seed 542, a former holder has the third share.
-    check_random_ages((0..90).chain([542]), |history, index, cluster| {
+    // In seed 542, a former holder has the third share, and in 1043 the only one of a higher version.
+    check_random_ages((0..90).chain([542, 1043]), Duration::ZERO, |history, index, cluster| {
         let mut ages = [(); 2].map(|()| cluster.get_rng().random_range(0..history.len()));
         ages.sort();
         let [(_, older), (node_id, mut newer)] = ages.map(|age| history[age][index].clone());
@@ -148,6 +160,7 @@ fn key_with_three_shares_converges_from_salvages_of_random_ages() {
 
 fn check_random_ages(
     seeds: impl Iterator<Item = u64>,
+    start_interval: Duration,
     draw_disk: impl Fn(&[Vec<(NodeId, Disk)>], usize, &mut Cluster) -> (NodeId, Disk),
 ) {
     for seed in seeds {
@@ -164,6 +177,14 @@ fn check_random_ages(
         };
         restore_disks(&mut cluster, &backups);
         cluster.submit_changes(NodeId(1), &cluster.list_changes());
+        if !start_interval.is_zero() {
+            let late = [5, 6, 7].map(NodeId);
+            late.into_iter().for_each(|node_id| cluster.crash_node(node_id));
+            for node_id in late {
+                cluster.run_for(start_interval);
+                cluster.restart_node(node_id);
+            }
+        }
         cluster.wait_until(&format!("seed {seed} has converged"), |cluster| {
             has_converged(cluster, key_id)
         });
@@ -396,7 +417,7 @@ fn refresh_after_rollback(
 fn is_replaced(cluster: &mut Cluster, outdated: &CertifiedRecord) -> bool {
     let (key_id, holder) = (outdated.record.key_id, outdated.record.holders[0]);
     cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
-    cluster.get_key(holder, key_id).unwrap().record != outdated.record
+    cluster.get_stored_entry(holder, key_id).unwrap().versions[0].record != outdated.record
 }
 
 /// V7: one holder is down at first, and the others restart after they have repaired version 3.
@@ -493,6 +514,26 @@ fn listing_has_a_key_that_was_restored_to_a_retired_layout() {
     cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
 }
 
+/// The key moves away and back. Its 5 holders are then restored to the time before the moves.
+#[test]
+fn restored_former_holder_erases_the_only_share_of_a_higher_version() {
+    let (mut cluster, _, key_id, holders) = start_with_key(7);
+    let mut backups = take_backups(&cluster, &holders);
+    cluster.change_layout(&[], &holders[..1]);
+    cluster.run_for(20 * SECOND);
+    let mut added = cluster.get_holders(key_id).to_vec();
+    added.retain(|holder| !holders.contains(holder));
+    backups.extend(take_backups(&cluster, &added));
+    cluster.change_layout(&holders[..1], &[]);
+    cluster.run_for(20 * SECOND);
+    assert!(cluster.get_holders(key_id) == holders && has_converged(&cluster, key_id));
+    cluster.retire_old_layouts();
+    restore_disks(&mut cluster, &backups);
+    cluster.submit_changes(NodeId(1), &cluster.list_changes());
+    cluster.run_for(120 * SECOND);
+    assert!(has_converged(&cluster, key_id), "a former holder keeps a share");
+}
+
 mod known_issues {
     use super::*;
 
@@ -514,26 +555,5 @@ mod known_issues {
             [key_id],
             "known issue: a listing just after a restore omits a key"
         );
-    }
-
-    /// The key moves away and back. Its 5 holders are then restored to the time before the moves.
-    #[test]
-    #[should_panic(expected = "known issue: a former holder keeps a share")]
-    fn restored_former_holder_erases_the_only_share_of_a_higher_version() {
-        let (mut cluster, _, key_id, holders) = start_with_key(7);
-        let mut backups = take_backups(&cluster, &holders);
-        cluster.change_layout(&[], &holders[..1]);
-        cluster.run_for(20 * SECOND);
-        let mut added = cluster.get_holders(key_id).to_vec();
-        added.retain(|holder| !holders.contains(holder));
-        backups.extend(take_backups(&cluster, &added));
-        cluster.change_layout(&holders[..1], &[]);
-        cluster.run_for(20 * SECOND);
-        assert!(cluster.get_holders(key_id) == holders && has_converged(&cluster, key_id));
-        cluster.retire_old_layouts();
-        restore_disks(&mut cluster, &backups);
-        cluster.submit_changes(NodeId(1), &cluster.list_changes());
-        cluster.run_for(120 * SECOND);
-        assert!(has_converged(&cluster, key_id), "known issue: a former holder keeps a share");
     }
 }
