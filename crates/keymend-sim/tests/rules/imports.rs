@@ -453,3 +453,81 @@ fn former_holder_votes_for_a_disabled_key_unless_it_has_that_key() {
     assert!(import_key(&mut cluster, &arguments).is_err());
     assert!(list_digests(&cluster, key_id).is_empty());
 }
+
+mod known_issues {
+    use keymend_protocol::key::{Certificate, Endorsement, KeyEntry, KeyRecord};
+    use keymend_protocol::transfer::TransferOutput;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: a restart ends a reservation")]
+    fn reservation_of_a_public_key_survives_a_restart() {
+        let (mut cluster, first) = start_with_source(Scheme::Ed25519);
+        let second = cluster.create_key_source(Scheme::Ed25519, None);
+        cluster.approve_import(&second);
+        let reserve_key = |cluster: &mut Cluster, source: &KeySource| {
+            let keys = vec![(first.entry.descriptor.hash_public_key(), source.entry.key_id)];
+            let step = TransferStep::ReserveKeys(source.import.compute_id(), keys);
+            cluster.execute_transfer_step(NodeId(1), step).unwrap()
+        };
+        reserve_key(&mut cluster, &first);
+        let expected = TransferOutput::Reservations(vec![Some(first.import.compute_id())]);
+        assert_eq!(reserve_key(&mut cluster, &second), expected);
+        cluster.restart_node(NodeId(1));
+        cluster.wait_until_ready();
+        assert_eq!(
+            reserve_key(&mut cluster, &second),
+            expected,
+            "known issue: a restart ends a reservation"
+        );
+    }
+
+    /// The adversary has 3 of a name's holders in a retired layout, and the incarnation keys of all 5.
+    #[test]
+    #[should_panic(expected = "known issue: former holders attach a foreign key to a name")]
+    fn former_holders_attach_no_foreign_key_to_a_name() {
+        let options = ClusterOptions { node_count: 10, cell_count: 2, ..Default::default() };
+        let mut cluster = Cluster::start(options);
+        let foreign = cluster.create_key(Scheme::Ed25519);
+        cluster.wait_until_settled(&foreign);
+        let state = cluster.get_cluster_state().clone();
+        let mut record = KeyRecord::clone(&foreign.record);
+        record.descriptor.attributes =
+            Some(KeyAttributes::from_name("name".parse().unwrap()).into());
+        record.origin = record.descriptor.derive_seed().unwrap();
+        record.key_id = record.descriptor.compute_key_id(state.get_cluster_id(), record.origin);
+        record.holders = cluster.get_holders(record.key_id);
+        let (id, claim) = (record.compute_version_id(), foreign.certificate.claim);
+        let endorsements = record.holders.map(|holder| Endorsement {
+            incarnation: state.get_current_incarnation(holder).unwrap().1,
+            signature: cluster
+                .snapshot_disk(holder)
+                .identity
+                .sign_message(&claim.get_signed_message(&id.digest)),
+        });
+        for holder in &record.holders[3..] {
+            cluster.replace_node(*holder);
+            cluster.wait_until_ready();
+        }
+        let sources = foreign.record.holders.map(|holder| cluster.snapshot_disk(holder));
+        crate::regressions::swap_cells(&mut cluster);
+        cluster.run_for(10 * SECOND);
+        cluster.retire_old_layouts();
+        for (holder, source) in record.holders.iter().zip(sources).take(3) {
+            let mut entry = KeyEntry::clone(&source.entries[&foreign.record.key_id]);
+            let held = &mut entry.versions[0];
+            (held.id, held.record) = (id, record.clone().into());
+            held.certificate = Some(Certificate { claim, endorsements }.into());
+            let mut disk = cluster.snapshot_disk(*holder);
+            disk.entries.insert(record.key_id, entry.into());
+            cluster.restore_disk(*holder, &disk);
+        }
+        cluster.run_for(30 * SECOND);
+        let holder = cluster.get_holders(record.key_id)[0];
+        assert!(
+            list_shares(&cluster, holder, record.key_id).is_empty(),
+            "known issue: former holders attach a foreign key to a name"
+        );
+    }
+}

@@ -52,6 +52,25 @@ async fn keys_keep_their_ids_if_their_first_import_added_a_layout() {
 
 mod known_issues {
     use super::*;
+    use crate::import::{ECDSA, compute_point};
+
+    /// The cluster state has only the key's ID, which shows its name instead of its public key.
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: an import does not mention a destruction")]
+    async fn import_under_another_name_mentions_the_destruction_of_its_public_key() {
+        let workspace = Workspace::new();
+        let _cluster = workspace.start_cluster(5).await;
+        workspace.import_secrets(0, &[1], |_| "first".into());
+        let key_id = workspace.list_field("key_id").remove(0);
+        workspace.destroy_keys(&key_id);
+        let manifest = format!("scheme,public_key,name\n{ECDSA},{},second", compute_point(1));
+        let proposal = format!("{} {APPROVAL}", workspace.prepare_proposal(&manifest));
+        let output = workspace.build_command(&proposal).output().unwrap();
+        assert!(
+            String::from_utf8_lossy(&output.stderr).contains("destroyed"),
+            "known issue: an import does not mention a destruction"
+        );
+    }
 
     #[tokio::test(flavor = "multi_thread")]
     #[should_panic(expected = "known issue: a shorter manifest changes the key ID")]
