@@ -71,7 +71,8 @@ pub fn read_prepared_batch(path: &Path) -> Result<PreparedBatch> {
     ensure!(
         batch.expires_at_ms <= get_unix_time_ms() + MAX_EXPIRY_MS,
         Failure::Refused(format!(
-            "{path:?} expires at {}, which is more than {MAX_EXPIRY_MS} ms ahead",
+            "{path:?} expires at {}, which is more than {MAX_EXPIRY_MS} ms ahead; check the \
+             clocks of this machine and the client",
             format_timestamp(batch.expires_at_ms)
         ))
     );

@@ -433,3 +433,47 @@ async fn restore_needs_only_the_holders_while_every_listing_fails() {
     }
     workspace.expect_error(4, &proposal, "depends on the silent nodes");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_fails_for_an_archive_without_the_policy_of_a_namespace() {
+    let (workspace, _cluster) = Workspace::start_with_backup(5).await;
+    workspace.create_keys("");
+    workspace.export_keys();
+    let cosigner = workspace.run_command("cosigner keygen cosigner.key");
+    workspace
+        .run_command(&format!("policy set --namespace default --cosigner {cosigner} {APPROVAL}"));
+    workspace.expect_error(1, "backup status --archive archive", "is outdated");
+    workspace.export_keys();
+    workspace.run_command("backup status --archive archive");
+}
+
+/// X3: the silent nodes also fail the delivery of the change, and the run.
+#[tokio::test(flavor = "multi_thread")]
+async fn other_errors_do_not_hide_the_keys_that_a_plan_omits() {
+    let new = Workspace::new();
+    let ((old, _old_cluster), cluster) =
+        tokio::join!(Workspace::start_with_backup(5), new.start_cluster(5));
+    let omitted_id = old.create_keys("").remove(0);
+    old.export_keys();
+    let segment = fs::read_dir(old.get_path("archive/keys")).unwrap().next().unwrap().unwrap();
+    old.create_keys("");
+    old.export_keys();
+    fs::remove_file(segment.path()).unwrap();
+    cluster.kill_node(NodeId(5)).await.unwrap();
+    new.expect_error(4, &new.prepare_restore(old.get_directory()), &omitted_id);
+    new.expect_error(4, "backup restore run --plan plan", &omitted_id);
+}
+
+/// L2
+#[tokio::test(flavor = "multi_thread")]
+async fn layout_of_a_restore_repeats_the_retirement_targets() {
+    let (workspace, cluster) = Workspace::start_with_backup(5).await;
+    workspace.create_keys("");
+    workspace.export_keys();
+    workspace.add_node(&cluster).await;
+    workspace.run_command(&format!("layout retire {APPROVAL}"));
+    workspace.lose_disks(&cluster, 1..=4).await;
+    workspace.restore_archive(&workspace);
+    let history = workspace.run_command("cluster history");
+    assert_eq!(history.matches("have reached layout 2").count(), 2, "{history}");
+}

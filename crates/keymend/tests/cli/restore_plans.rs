@@ -405,6 +405,24 @@ async fn archived_freeze_of_over_1000_arrived_keys_needs_the_same_freeze() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn lost_key_gets_the_restrictions_of_its_later_import_under_another_name() {
+    let (old, old_cluster, new, _cluster) = start_clusters(5).await;
+    old.import_secrets(0, &[1, 2, 3, 4], |secret| format!("first-{secret}"));
+    old.export_keys();
+    old.lose_disks(&old_cluster, 1..=5).await;
+    old.import_secrets(0, &[1, 2, 3], |secret| format!("second-{secret}"));
+    old.export_keys();
+    old.destroy_keys(&get_key_id(&old, "second-1"));
+    old.run_command(&format!("key disable {} {APPROVAL}", get_key_id(&old, "second-2")));
+    set_policy(&old, &get_key_id(&old, "second-3"), "cosigner.key");
+    old.export_keys();
+    for workspace in [&new, &old] {
+        assert_eq!(workspace.restore_archive(&old).1["signed_count"], 1);
+        workspace.expect_error(1, "sign default/first-3 --message 00", "co-signer");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn approvers_see_no_removal_of_a_policy_in_a_restore() {
     let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
     let key_id = old.create_keys("").remove(0);

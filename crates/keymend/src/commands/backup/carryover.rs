@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use keymend_types::cluster::{
     ClusterState, CosignerSet, FreezeTarget, KeyStatus, PolicyRecord, PolicyScope, Record,
 };
+use keymend_types::key::CertifiedRecord;
 use keymend_types::transfer::CarriedRestriction;
 use keymend_types::{ChangeDigest, KeyId, Namespace};
 
@@ -37,6 +38,24 @@ impl Restriction {
 
     pub fn is_destruction(&self) -> bool {
         self.effect == Effect::Destruction
+    }
+
+    /// Returns whether this restriction of `state` is provably younger than `key`, because a signer of
+    /// that key's certificate had been replaced by then.
+    pub fn follows_key(&self, state: &ClusterState, key: &CertifiedRecord) -> bool {
+        let submission =
+            state.get_changes().get(&self.change).and_then(|signed| signed.submission.as_ref());
+        let submitted_at_ms = submission.map_or(u64::MAX, |submission| submission.submitted_at_ms);
+        let incarnations = state.get_incarnations();
+        let mut signers = (key.certificate.endorsements.iter())
+            .filter_map(|endorsement| incarnations.get(&endorsement.incarnation));
+        signers.any(|signer| {
+            incarnations.values().any(|other| {
+                other.node_id == signer.node_id
+                    && other.number > signer.number
+                    && other.proposed_at_ms < submitted_at_ms
+            })
+        })
     }
 
     /// Returns whether a change of `state` has applied this restriction to `key_id`.

@@ -157,13 +157,14 @@ impl ProposeArguments {
         let is_selected = |key: &&CertifiedRecord| {
             self.namespace.is_empty() || self.namespace.contains(&key.record.descriptor.namespace)
         };
-        let keys: Vec<_> = keys.into_iter().filter(is_selected).collect();
+        let (all_keys, keys) = (&keys, Vec::from_iter(keys.iter().copied().filter(is_selected)));
         let seeds =
             keys.iter().flat_map(|key| list_target_seeds(&key.record, archived_id == cluster_id));
         let seeds = seeds.chain(coverage.unusable_keys.keys().map(|key_id| key_id.get_seed()));
         let inventory =
             Inventory::collect_keys(context, &context.create_client()?, seeds, true).await?;
-        let mut selection = Selection::select_keys(&keys, (&old_state, state), &inventory)?;
+        let mut selection =
+            Selection::select_keys((&keys, all_keys), (&old_state, state), &inventory)?;
         (coverage.unusable_keys)
             .retain(|key_id, _| inventory.get_condition(state, key_id) != Condition::Intact);
         selection.remarks.omissions.extend(coverage.list_gaps());

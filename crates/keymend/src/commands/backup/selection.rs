@@ -12,7 +12,9 @@ use keymend_types::{KeyId, Namespace};
 use super::carryover::{Carryover, Restriction, RestrictionIndex};
 use super::target::{Target, TargetFinder};
 use crate::approval::{describe_scope, describe_target};
-use crate::commands::import::identity::{list_equivalent_entries, list_recorded_key_ids};
+use crate::commands::import::identity::{
+    list_equivalent_entries, list_recorded_key_ids, select_by_seed,
+};
 use crate::commands::import::inventory::{Condition, Inventory};
 use crate::commands::import::plan::{EntryDetails, Remarks, describe_entry};
 use crate::failure::Failure;
@@ -48,9 +50,10 @@ struct SelectedKey {
 type KeyRestrictions = BTreeMap<(KeyId, Namespace), Vec<Restriction>>;
 
 impl Selection {
-    /// Decides on each of `keys`. `old_state` is that of their cluster, and `state` that of the restoring one.
+    /// Decides on `keys`, a subset of the archive's `all_keys`. `old_state` is that of their cluster, and
+    /// `state` that of the restoring one.
     pub fn select_keys(
-        keys: &[&CertifiedRecord],
+        (keys, all_keys): (&[&CertifiedRecord], &[&CertifiedRecord]),
         (old_state, state): (&ClusterState, &ClusterState),
         inventory: &Inventory,
     ) -> Result<Self> {
@@ -63,7 +66,13 @@ impl Selection {
         let hidden_key_id = finder.find_hidden_restriction(&holds);
         let Remarks { omissions, warnings, duplicate_ids } = &mut selection.remarks;
         let (mut arrived, mut destroyed) = (KeyRestrictions::new(), KeyRestrictions::new());
-        let mut target_ids = BTreeSet::new();
+        let (mut target_ids, mut archived_ids) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
+        for CertifiedRecord { record, .. } in all_keys {
+            archived_ids
+                .entry(record.descriptor.hash_public_key())
+                .or_default()
+                .push(record.key_id);
+        }
         // Of the equivalent IDs of a key, the latest one is that in use.
         let mut keys = keys.to_vec();
         keys.sort_by_key(|key| std::cmp::Reverse(key.record.descriptor.creation_layout));
@@ -111,7 +120,25 @@ impl Selection {
             let key_id = entry.key_id;
             target_ids.insert(key_id);
             // In its own cluster, the key keeps the records of its ID and the freezes.
-            let mut restrictions = old_index.list_for_keys(old_ids.filter(|id| *id != key_id));
+            let mut restrictions =
+                old_index.list_for_keys(old_ids.clone().filter(|id| *id != key_id));
+            // An import without a name shows its public key in its ID, even if it was never exported.
+            let hash = descriptor.hash_public_key();
+            let mut old_duplicate_ids = BTreeSet::from_iter(select_by_seed(&old_key_ids, hash));
+            old_duplicate_ids.extend(&archived_ids[&hash]);
+            old_duplicate_ids.retain(|other| old_ids.clone().all(|id| id != *other));
+            let mut inherited = old_index.list_for_keys(old_duplicate_ids.iter().copied());
+            // The operators can have imported the public key again after a destruction.
+            inherited
+                .retain(|source| !source.is_destruction() || source.follows_key(old_state, key));
+            if !inherited.is_empty() {
+                warnings.push(format!(
+                    "{} has the public key of the restricted key_id {} of the archive",
+                    name(),
+                    format_list(&old_duplicate_ids)
+                ));
+            }
+            restrictions.extend(inherited);
             if !is_own_cluster {
                 restrictions.extend(old_index.list_wide_freezes(descriptor.namespace));
                 if finder.is_key_known(&key_id) {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use clap::Args;
 use keymend_api::{WriteMode, write_file};
-use keymend_types::cluster::{ClusterState, FreezeTarget, KeyStatus};
+use keymend_types::cluster::{ClusterState, FreezeTarget, KeyStatus, PolicyScope};
 use keymend_types::key::KeyDetails;
 use keymend_types::transfer::RecoverySet;
 use keymend_types::{KeyId, Namespace};
@@ -138,7 +138,10 @@ fn describe_missing_restrictions(
                 targets.iter().any(|target| state.find_freeze(*target).is_some());
             (state.get_key_status(key_id) == KeyStatus::Destroyed, restrictions)
         });
+        let [archived_policies, policies] = [archived_state, state]
+            .map(|state| state.get_policies(PolicyScope::Namespace(namespace)));
         archived.0 != current.0
+            || policies.iter().any(|policy| !archived_policies.contains(policy))
             || (current.1.is_stopped && !archived.1.is_stopped)
             || current.1.policies.iter().any(|policy| !archived.1.policies.contains(policy))
     };

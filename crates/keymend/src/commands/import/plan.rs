@@ -61,16 +61,18 @@ pub struct Remarks {
 
 impl Remarks {
     pub fn print_warnings(&self) {
-        self.warnings
-            .iter()
+        let omissions =
+            self.omissions.iter().map(|omission| format!("this needs a new plan: {omission}"));
+        (self.warnings.iter().cloned().chain(omissions))
             .for_each(|warning| print_diagnostic(format_args!("warning: {warning}")));
     }
 
-    /// Fails if there is an omission, and names each one.
+    /// Fails if there is an omission.
     pub fn require_completeness(&self) -> Result<()> {
         let message = format!(
-            "the plan does not restore the whole archive. Restore the rest with a new plan:\n{}",
-            self.omissions.join("\n")
+            "the plan does not restore the whole archive, as {} warnings show. Restore the rest with \
+             a new plan",
+            self.omissions.len()
         );
         ensure!(self.omissions.is_empty(), Failure::Incomplete(message));
         Ok(())

@@ -9,9 +9,7 @@ use clap::Args;
 use keymend_api::WriteMode;
 use keymend_crypto::identity::PublicKey;
 use keymend_types::KeyId;
-use keymend_types::cluster::{
-    Change, ClusterState, KeyStatus, Layout, Permission, Placement, Record,
-};
+use keymend_types::cluster::{ClusterState, KeyStatus, Layout, Permission, Placement, Record};
 use keymend_types::transfer::{Import, ImportEntry, MAX_DEALER_COUNT, build_key_tree};
 use serde_json::json;
 
@@ -190,7 +188,7 @@ impl ProposalArguments {
                 state.get_newest_layout().context("the cluster has no layout")?.get_layout();
             let layout = Layout { number: newest.number + 1, ..newest.clone() };
             plan.import.layout = Placement::new(layout.clone())?.get_id();
-            records.insert(0, Record::Layout(layout));
+            records.splice(..0, state.attach_retirements(Record::Layout(layout)));
         }
         let records = [vec![Record::Import(plan.import.clone().into())], records].concat();
         // An approval without its plan is useless, so the plan is durable first.
@@ -220,10 +218,11 @@ pub struct CheckArguments {
 impl CheckArguments {
     pub fn run(self, context: &Context) -> Result<()> {
         let change = read_proposal(&self.proposal)?.parse_body()?;
-        let import = match &change {
-            Change::Records { records, .. }
-                if let [Record::Import(import)] | [Record::Import(import), Record::Layout(_)] =
-                    &records[..] =>
+        let is_target = |record: &Record| matches!(record, Record::RetirementTarget(_));
+        let import = match change.get_records() {
+            [Record::Import(import)] => import,
+            [Record::Import(import), Record::Layout(_), rest @ ..]
+                if rest.iter().all(is_target) =>
             {
                 import
             }
