@@ -18,6 +18,7 @@ the restrictions of a duplicate. `RestrictionHistory`, the comparison of roots a
 - If the new cluster has the same namespace or cluster freeze, the record names the namespace, so its size does not depend on the keys. A warning says that `unfreeze` ends both.
 - Every plan records the destroyed keys. That record disables their new IDs with the rank of a first disabling, but is no status, so it reserves no name. It thus
   need not know whether another plan has them. It also stops a destroyed key that a later plan restores from an outdated copy.
+- A waiting proposal is refused once the freeze on which it relies has ended, or a destroyed key has got a status that could outrank its record.
 - A plan adds a policy without replacing the present ones. Approvers used to see "REMOVE the policy" once for each policy that the plan set again.
 
 The first test of a freeze of more than 1,000 arrived keys found that the proposal exited with 1, "the cluster lists every archived key". It now exits with 4.

@@ -251,7 +251,9 @@ fn find_problem(record: &Record, records: &[Record], state: &ClusterState) -> Op
                 || records.contains(&Record::RetireLayout(target.retired));
             return (!is_valid).then(|| describe_staleness("the layout"));
         }
-        Record::CarriedRestriction(record) => return find_carryover_problem(record, state),
+        Record::CarriedRestriction(record) => {
+            return find_carryover_problem(record, records, state);
+        }
         Record::Import(import) => return find_import_problem(import, state),
         Record::RecoverySet(set) => return find_recovery_set_problem(set, state),
         Record::Adopt(digest) => {

@@ -68,17 +68,27 @@ pub(super) fn find_import_problem(import: &Import, state: &ClusterState) -> Opti
     })
 }
 
-/// P10: the freeze that replaces an archived one must still be in force.
+/// P10: checks that what `record`, one of `records`, reports as applied will be in force.
 pub(super) fn find_carryover_problem(
     record: &CarriedRestriction,
+    records: &[Record],
     state: &ClusterState,
 ) -> Option<String> {
-    record.scopes.iter().find_map(|scope| {
-        let PolicyScope::Namespace(namespace) = *scope else { return None };
-        let targets = [FreezeTarget::Cluster, FreezeTarget::Namespace(namespace)];
-        (targets.iter().all(|target| state.find_freeze(*target).is_none())).then(|| {
-            format!("namespace {namespace} is no longer frozen; propose the restore again")
-        })
+    record.scopes.iter().find_map(|scope| match *scope {
+        PolicyScope::Namespace(namespace) => {
+            let targets = [FreezeTarget::Cluster, FreezeTarget::Namespace(namespace)];
+            (targets.iter().all(|target| state.find_freeze(*target).is_none())).then(|| {
+                format!("namespace {namespace} is no longer frozen; propose the restore again")
+            })
+        }
+        // A status can outrank the carried destruction, so such a key needs a disabling too.
+        PolicyScope::Key(key_id) => {
+            let status = state.get_key_statuses().get(&key_id)?.status;
+            (record.is_destruction
+                && status <= KeyStatus::Disabled
+                && !records.contains(&state.propose_key_status(key_id, KeyStatus::Disabled)))
+            .then(|| format!("key {key_id} has got a status; propose the restore again"))
+        }
     })
 }
 

@@ -423,6 +423,28 @@ async fn lost_key_gets_the_restrictions_of_its_later_import_under_another_name()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn enabling_during_a_proposal_does_not_outrank_its_destruction() {
+    let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
+    let archived_id = old.create_keys("--name key").remove(0);
+    old.export_keys();
+    new.run_command(FREEZE);
+    let proposal = new.prepare_restore(old.get_directory());
+    new.run_command(&proposal);
+    new.deal_plan(old.get_directory());
+    old.destroy_keys(&archived_id);
+    old.export_keys();
+    new.run_command(&format!("{proposal} --propose proposal"));
+    new.run_command("backup restore run --plan plan 1 2 5");
+    for action in ["disable", "enable"] {
+        new.run_command(&format!("key {action} {} {APPROVAL}", get_key_id(&new, "key")));
+    }
+    new.expect_error(1, "proposal submit proposal --operator-key operator-1.key", "again");
+    new.run_command(&proposal);
+    new.run_command(&format!("unfreeze --all {APPROVAL}"));
+    new.expect_error(1, "sign default/key --message 00", "isabled");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn approvers_see_no_removal_of_a_policy_in_a_restore() {
     let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
     let key_id = old.create_keys("").remove(0);
