@@ -368,7 +368,7 @@ fn describe_staleness(subject: &str) -> String {
 
 #[cfg(test)]
 mod tests {
-    use keymend_protocol::api::{KeyCounts, NodeState, NodeStatus, RecoveryStatus};
+    use keymend_protocol::api::{NodeState, NodeStatus};
     use keymend_protocol::cluster::{PolicyRecord, PolicyScope};
     use keymend_protocol::{KeyId, NodeId, StateDigest};
     use keymend_testbed::Operators;
@@ -389,38 +389,8 @@ mod tests {
         operators.register_nodes((1..=9).map(build_node).collect()).unwrap();
         operators.register_nodes(vec![build_node(10)]).unwrap();
         let state = operators.get_state().clone();
-        let build_status = |node_id| NodeStatus {
-            cluster_id: state.get_cluster_id(),
-            node_id,
-            version: Some(keymend_protocol::VERSION.clone()),
-            required_version: None,
-            incarnation: Some(1),
-            state: NodeState::Serving,
-            is_ready: true,
-            is_stopping: false,
-            is_dealing_quota_exhausted: false,
-            faults: Default::default(),
-            clock_offset_ms: 0,
-            startup: None,
-            stored_state_digest: state.get_digest(),
-            keys: KeyCounts { awaiting_move: Some(0), ..KeyCounts::default() },
-            recovery: RecoveryStatus { is_complete: true, ..RecoveryStatus::default() },
-            peers: Vec::new(),
-            open_session_count: 0,
-            waits: Vec::new(),
-            alarm_count: 0,
-            audit_remaining_days: None,
-            retained_damage: 0,
-            has_complete_inventory: false,
-            has_lost_store: false,
-            alarm_age_ms: None,
-            omitted_changes: Vec::new(),
-            freeze_count: 0,
-            client_remaining_ms: None,
-        };
-        let statuses =
-            state.get_nodes().keys().map(|node_id| (*node_id, build_status(*node_id))).collect();
-        (state, ClusterStatus { statuses, ..ClusterStatus::default() })
+        let cluster_status = crate::risk::build_cluster_status(&state);
+        (state, cluster_status)
     }
 
     fn can_retire(node_ids: &[u32], modify_status: fn(&mut NodeStatus)) -> bool {

@@ -3,7 +3,7 @@
 mod shares;
 
 #[cfg(test)]
-pub(crate) use shares::tests::build_state;
+pub(crate) use shares::tests::{build_cluster_status, build_state};
 
 use std::collections::BTreeSet;
 

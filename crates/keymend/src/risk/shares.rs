@@ -49,16 +49,17 @@ pub async fn assess_share_risk(
 ) -> Result<ShareRisk> {
     let state = client.get_cluster_state();
     let members = find_cell_members(&state, &Vec::from_iter(fenced.clone()));
-    let intact = cluster_status.select_nodes(&members, |status| {
-        // The state can be newer than the statuses, and then fences a node that has answered.
+    // The state can be newer than the statuses, and then fences a node that has answered.
+    let unfenced = cluster_status.select_nodes(&members, |status| {
         let current = state.get_current_incarnation(status.node_id);
         status.incarnation == current.map(|(incarnation, _)| incarnation.number)
-            && has_its_shares(status, &state)
-            && status.recovery.unrecoverable == 0
+    });
+    let intact = cluster_status.select_nodes(&unfenced, |status| {
+        has_its_shares(status, &state) && status.recovery.unrecoverable == 0
     });
     let mut doubtful = &(&members - &intact) | fenced;
     // A fenced disk can have the last share of a key that none of its other holders knows.
-    let informed = cluster_status.select_nodes(&members, |status| status.knows_keys_of(fenced));
+    let informed = cluster_status.select_nodes(&unfenced, |status| status.knows_keys_of(fenced));
     let uninformed = &(&members - &informed) | fenced;
     let may_have_last_shares = count_placeable_holders(&state, &uninformed) == HOLDER_COUNT;
     if may_have_last_shares {

@@ -1,5 +1,6 @@
+use keymend_crypto::identity::SigningKey;
 use keymend_protocol::RecordDigest;
-use keymend_protocol::api::{KeyState, VersionReport};
+use keymend_protocol::api::{KeyCounts, KeyState, NodeState, RecoveryStatus, VersionReport};
 use keymend_protocol::cluster::NodeRecord;
 use keymend_testbed::Operators;
 
@@ -8,6 +9,10 @@ use super::*;
 const KEY_ID: KeyId = KeyId([7; 40]);
 
 pub(crate) fn build_state() -> ClusterState {
+    register_nodes().get_state().clone()
+}
+
+fn register_nodes() -> Operators {
     let build_node = |id: u32| NodeRecord {
         node_id: NodeId(id),
         sequence: 1,
@@ -18,7 +23,43 @@ pub(crate) fn build_state() -> ClusterState {
     };
     let mut operators = Operators::generate();
     operators.register_nodes((1..=5).map(build_node).collect()).unwrap();
-    operators.get_state().clone()
+    operators
+}
+
+/// Returns a status query in which each node is a healthy first incarnation.
+pub(crate) fn build_cluster_status(state: &ClusterState) -> ClusterStatus {
+    let build_status = |node_id| NodeStatus {
+        cluster_id: state.get_cluster_id(),
+        node_id,
+        version: Some(keymend_protocol::VERSION.clone()),
+        required_version: None,
+        incarnation: Some(1),
+        state: NodeState::Serving,
+        is_ready: true,
+        is_stopping: false,
+        is_dealing_quota_exhausted: false,
+        faults: Default::default(),
+        clock_offset_ms: 0,
+        startup: None,
+        stored_state_digest: state.get_digest(),
+        keys: KeyCounts { awaiting_move: Some(0), ..KeyCounts::default() },
+        recovery: RecoveryStatus { is_complete: true, ..RecoveryStatus::default() },
+        peers: Vec::new(),
+        open_session_count: 0,
+        waits: Vec::new(),
+        alarm_count: 0,
+        audit_remaining_days: None,
+        retained_damage: 0,
+        has_complete_inventory: false,
+        has_lost_store: false,
+        alarm_age_ms: None,
+        omitted_changes: Vec::new(),
+        freeze_count: 0,
+        client_remaining_ms: None,
+    };
+    let statuses =
+        state.get_nodes().keys().map(|node_id| (*node_id, build_status(*node_id))).collect();
+    ClusterStatus { statuses, ..ClusterStatus::default() }
 }
 
 /// Nodes 1, 2, ... each report one settled version, without a certificate.
@@ -65,4 +106,40 @@ fn shares_count_per_version() {
     assert_eq!(count_lost_and_waiting(&[2, 2, 2]), (0, 0));
     assert_eq!(count_lost_and_waiting(&[2, 2, 1]), (0, 1));
     assert_eq!(count_lost_and_waiting(&[2, 1, 1]), (1, 0));
+}
+
+/// Returns whether node 5 can be fenced without an inspection, which fails for lack of addresses.
+/// The status query precedes the replacement of `replaced_ids`.
+async fn is_fencing_safe(replaced_ids: &[u32], modify_status: fn(&mut NodeStatus)) -> bool {
+    let mut operators = register_nodes();
+    let mut approve_nodes = |node_ids: &[u32]| {
+        let generate_key =
+            |id: &u32| (NodeId(*id), SigningKey::generate(&mut rand::rng()).get_public_key());
+        operators.approve_incarnations(&Vec::from_iter(node_ids.iter().map(generate_key))).unwrap();
+        operators.get_state().clone()
+    };
+    let mut cluster_status = build_cluster_status(&approve_nodes(&[1, 2, 3, 4, 5]));
+    cluster_status.statuses.values_mut().for_each(modify_status);
+    let client = Client::new(approve_nodes(replaced_ids), None, Default::default());
+    let risk = assess_share_risk(&client, None, &cluster_status, &[NodeId(5)].into()).await;
+    risk.is_ok_and(|risk| risk.summary.is_empty())
+}
+
+/// T8
+#[tokio::test]
+async fn since_fenced_incarnation_has_no_shares() {
+    assert!(is_fencing_safe(&[1], |_| {}).await);
+    assert!(!is_fencing_safe(&[1, 2], |_| {}).await);
+}
+
+/// T8: only node 4 knows the keys of node 5.
+#[tokio::test]
+async fn since_fenced_incarnation_knows_no_keys() {
+    let lose_stores: fn(&mut NodeStatus) = |status| {
+        status.has_lost_store = status.node_id.0 <= 3;
+        status.recovery.has_settled_shares = true;
+        status.recovery.unheard_peers = [NodeId(5)].into();
+    };
+    assert!(is_fencing_safe(&[3], lose_stores).await);
+    assert!(!is_fencing_safe(&[4], lose_stores).await);
 }
