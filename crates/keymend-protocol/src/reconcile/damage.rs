@@ -3,6 +3,7 @@
 use super::Reconciler;
 use super::queue::Source;
 use crate::api::KeyState;
+use crate::health::is_key_unrecoverable;
 use crate::key::KeyEntry;
 use crate::{Context, KeyId};
 
@@ -53,6 +54,7 @@ impl Reconciler {
     pub(crate) fn has_damaged_key_quorum(&self, context: &Context, key_id: &KeyId) -> bool {
         let floor = context.keys.get_entry(key_id).and_then(KeyEntry::get_floor);
         floor.is_some_and(|floor| self.damaged_key_quorums.get(key_id) == Some(&floor))
+            && !is_key_unrecoverable(context, self, key_id)
     }
 
     /// Like [`Self::has_damaged_key_quorum`], for a key that has moved away.

@@ -62,6 +62,16 @@ fn version_without_three_shares_does_not_make_damage_erasable() {
     }
 }
 
+/// V1: a store can retain another record of the key long after the first query.
+#[test]
+fn earlier_quorum_does_not_make_the_damage_of_a_lost_key_erasable() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    assert!(query_damage(&mut cluster, holders[4], key_id));
+    holders[..3].iter().for_each(|holder| cluster.replace_node(*holder));
+    cluster.run_for(10 * SECOND);
+    assert!(!query_damage(&mut cluster, holders[4], key_id));
+}
+
 /// V1: the damaged record may be a share of the old version, so all 5 new holders must confirm the move.
 #[test]
 fn damage_of_a_key_that_has_moved_away_is_erasable() {
