@@ -12,6 +12,6 @@ Once the corrupt holder is replaced, the key is restored.
 | A proof of possession | Not built. A corrupt holder can prove its share, and still withhold it |
 | Restore the key anyway | Not built. One corrupt holder could then have intact keys disabled, and can block the dealing anyway |
 
-**Limit.** A false claim still counts until a blank holder has tried its repair.
+A false claim still counted [until a blank holder had tried its repair](bug-claimed-shares-counted-before-a-repair.md).
 
 Test: `claimed_shares_do_not_outweigh_a_failed_repair`.

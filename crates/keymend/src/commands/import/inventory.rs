@@ -4,12 +4,13 @@
 //! lost key can be listed by a former holder, or by survivors that have yet to learn of the loss.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures_util::future::join_all;
 use keymend_client::{Client, Error};
 use keymend_crypto::THRESHOLD;
-use keymend_types::cluster::ClusterState;
+use keymend_types::cluster::{ClusterState, KeyStatus};
 use keymend_types::key::{CertifiedRecord, KeyDescriptor, KeyDetails, Stage, VersionId};
 use keymend_types::transfer::{
     ImportEntry, MAX_LISTED_SEED_COUNT, StoredShares, TransferOutput, TransferStep,
@@ -22,6 +23,8 @@ use crate::cluster_status::list_keys;
 use crate::commands::key::DEFAULT_NAMESPACE;
 use crate::context::Context;
 use crate::output::format_list;
+
+const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(300);
 
 /// The keys of the cluster.
 #[derive(Default)]
@@ -46,7 +49,8 @@ pub struct Inventory {
 /// What the holders' answers show about one key.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Condition {
-    /// 3 holders have their shares of its highest settled version, or of a later one.
+    /// 3 holders have their shares of its highest settled version, or of a later one, and so has
+    /// every other holder that has answered.
     Intact,
     /// It lacks them, or the cluster has never had it.
     Missing,
@@ -105,8 +109,18 @@ impl Inventory {
             let mut key_ids = select_by_seed(&inventory.key_ids, *seed);
             key_ids.any(|key_id| inventory.get_condition(&state, &key_id) != Condition::Intact)
         });
-        inventory.query_holders(client, &queries).await?;
-        Ok(inventory)
+        let deadline = Instant::now() + context.get_client_options().timeout;
+        loop {
+            inventory.query_holders(client, &queries).await?;
+            queries.retain(|seed, _| {
+                let mut key_ids = select_by_seed(&inventory.key_ids, *seed);
+                key_ids.any(|key_id| inventory.awaits_repair(&state, &key_id))
+            });
+            if queries.is_empty() || Instant::now() >= deadline {
+                return Ok(inventory);
+            }
+            tokio::time::sleep(REPAIR_POLL_INTERVAL).await;
+        }
     }
 
     async fn query_holders(
@@ -182,21 +196,16 @@ impl Inventory {
         };
         let shares = || self.shares.get(key_id).into_iter().flatten();
         let count_shares = |version| shares().filter(|(shown, _)| shown == version).count();
-        let has_quorum = |version| version >= settled && count_shares(version) >= THRESHOLD;
-        if let Some((version, _)) = shares().find(|(version, _)| has_quorum(version)) {
+        if let Some(holders) = self.list_unrepaired_holders(state, key_id) {
             // A corrupt holder can claim a share that it lacks or withholds. Only a repair tests that.
-            let has_failed = |holder: &NodeId| {
-                self.failed_repairs.contains(&(*key_id, *holder))
-                    && !shares().any(|(shown, node_id)| node_id == holder && shown >= version)
-            };
-            return match list_holders(state, key_id, version).into_iter().find(has_failed) {
-                None => Condition::Intact,
-                Some(holder) => Condition::Unknown(format!(
-                    "{} holders claim a share, but node {holder} cannot repair its own; see \
-                     `keymend node status {holder} --unrecovered`",
-                    count_shares(version)
-                )),
-            };
+            let failed =
+                holders.iter().find(|holder| self.failed_repairs.contains(&(*key_id, **holder)));
+            let Some(holder) = failed.or(holders.first()) else { return Condition::Intact };
+            return Condition::Unknown(format!(
+                "{THRESHOLD} holders claim a share, but node {holder} {} repair its own; see \
+                 `keymend node status {holder} --unrecovered`",
+                if failed.is_some() { "cannot" } else { "has yet to" }
+            ));
         }
         // An import needs the holders in the newest layout anyway. No other node can hold it up.
         let newest =
@@ -210,6 +219,31 @@ impl Inventory {
             return Condition::Missing;
         }
         Condition::from_silent_holders(&silent_holders)
+    }
+
+    /// Returns the answering holders that lack a current version of which 3 others claim a share, or
+    /// `None` without such a version.
+    fn list_unrepaired_holders(&self, state: &ClusterState, key_id: &KeyId) -> Option<Vec<NodeId>> {
+        let (settled, shares) = (self.settled_versions.get(key_id)?, self.shares.get(key_id)?);
+        let count_shares = |version| shares.iter().filter(|(shown, _)| shown == version).count();
+        let (version, _) = (shares.iter())
+            .find(|(version, _)| version >= settled && count_shares(version) >= THRESHOLD)?;
+        let queried = list_possible_holders(state, key_id.get_seed());
+        let mut holders = list_holders(state, key_id, version);
+        holders.retain(|holder| {
+            queried.contains(holder)
+                && !self.node_errors.contains_key(holder)
+                && !shares.iter().any(|(shown, node_id)| node_id == holder && shown >= version)
+        });
+        Some(holders)
+    }
+
+    /// Returns whether only repairs that are still running keep `key_id` from being intact.
+    fn awaits_repair(&self, state: &ClusterState, key_id: &KeyId) -> bool {
+        let holders = self.list_unrepaired_holders(state, key_id).unwrap_or_default();
+        state.get_key_status(key_id) != KeyStatus::Destroyed
+            && !holders.is_empty()
+            && holders.iter().all(|holder| !self.failed_repairs.contains(&(*key_id, *holder)))
     }
 
     /// Without a listing, 3 silent holders can have a key that no answer shows.
@@ -268,6 +302,27 @@ mod tests {
     use super::*;
     use crate::risk::build_state;
 
+    /// X3: only a repair tests the 3 claims.
+    #[test]
+    fn claimed_shares_do_not_count_before_the_other_holders_have_repaired_theirs() {
+        let (state, key_id) = (build_state(), KeyId([7; 40]));
+        let layout = state.get_newest_layout().unwrap().get_id();
+        let version = VersionId { layout, number: 1, digest: RecordDigest([0; 32]) };
+        let mut inventory = Inventory::default();
+        inventory.settled_versions.insert(key_id, version);
+        for id in 1..=5 {
+            assert_ne!(inventory.get_condition(&state, &key_id), Condition::Intact, "node_id {id}");
+            let answer = StoredShares {
+                key_id,
+                versions: vec![version],
+                has_repair_failed: false,
+                certified: None,
+            };
+            inventory.add_answer(&state, NodeId(id), vec![answer]);
+        }
+        assert_eq!(inventory.get_condition(&state, &key_id), Condition::Intact);
+    }
+
     /// X3: one of the 3 claims is false if the other holders cannot repair their shares.
     #[test]
     fn claimed_shares_do_not_outweigh_a_failed_repair() {
@@ -280,7 +335,7 @@ mod tests {
             let mut inventory = Inventory::default();
             inventory.settled_versions.insert(key_id, version);
             for id in 1..=6 {
-                let versions = Vec::from_iter((id <= 3).then_some(version));
+                let versions = Vec::from_iter((id <= 3 || is_intact).then_some(version));
                 let has_repair_failed = failed_id == Some(id);
                 let answer = StoredShares { key_id, versions, has_repair_failed, certified: None };
                 inventory.add_answer(&state, NodeId(id), vec![answer]);
