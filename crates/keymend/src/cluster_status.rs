@@ -7,12 +7,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use keymend_client::Client;
+use keymend_crypto::THRESHOLD;
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::api::{InspectFilter, KeyReport, MAX_PAGE_SIZE, NodeState, NodeStatus};
-use keymend_protocol::cluster::{ClusterState, NodeRecord};
+use keymend_protocol::cluster::{ClusterState, Member, NodeRecord, count_placeable};
 use keymend_protocol::key::KeyDetails;
 use keymend_protocol::{Namespace, NodeId};
 
+use crate::failure::Failure;
+use crate::output::format_list;
 use crate::state_download::StateDownloads;
 
 /// Bounds the status queries of one call while the cluster state keeps changing.
@@ -68,6 +71,27 @@ impl ClusterStatus {
     ) -> BTreeSet<NodeId> {
         let matches = |node_id: &NodeId| self.statuses.get(node_id).is_some_and(&predicate);
         node_ids.iter().copied().filter(matches).collect()
+    }
+
+    /// S7: names the nodes whose cluster state is unknown, if they can be 3 holders of a key.
+    pub fn describe_unread_nodes(&self, state: &ClusterState) -> Option<String> {
+        let is_unread = |Member { node_id, .. }: &&Member| {
+            !self.statuses.contains_key(node_id) || self.downloads.errors.contains_key(node_id)
+        };
+        state.get_newest_layout()?.get_layout().cells.iter().find_map(|cell| {
+            let members = cell.members.iter().filter(is_unread);
+            let node_ids = format_list(members.clone().map(|member| member.node_id));
+            (count_placeable(members.map(|member| member.zone.as_str())) >= THRESHOLD)
+                .then(|| format!("nodes {node_ids} have not answered, and may have later changes"))
+        })
+    }
+
+    /// Fails if the merged `state` may lack changes, because of unread nodes or failed downloads.
+    pub fn check_state_complete(&self, state: &ClusterState) -> Result<()> {
+        match self.describe_unread_nodes(state) {
+            Some(message) => Err(Failure::Unavailable(message).into()),
+            None => self.downloads.check_complete(),
+        }
     }
 
     async fn query_nodes(client: &Client, is_selected: impl Fn(NodeId) -> bool) -> Self {

@@ -103,20 +103,21 @@ impl Context {
     }
 
     /// Calls `print_list` with the merged state of the reachable nodes, which includes what they
-    /// still enforce of omitted changes (T6). Fails afterwards if the changes of a node are unknown.
+    /// still enforce of omitted changes (T6). Fails afterwards if that state may lack changes.
     pub async fn list_from_state(
         &self,
         print_list: impl FnOnce(&ClusterState) -> Result<()>,
     ) -> Result<()> {
         let client = self.create_anonymous_client()?;
-        let ClusterStatus { statuses, downloads, .. } = ClusterStatus::fetch_status(&client).await;
+        let cluster_status = ClusterStatus::fetch_status(&client).await;
+        let ClusterStatus { statuses, downloads, .. } = &cluster_status;
         downloads.check_usable(statuses.len())?;
         if statuses.is_empty() {
             self.output
                 .print_note("No node is reachable; this list comes from the cluster file alone.");
         }
         print_list(&downloads.add_omissions(&client.get_cluster_state()))?;
-        downloads.check_complete()
+        cluster_status.check_state_complete(&client.get_cluster_state())
     }
 
     /// Returns a client that keeps the cluster file current (T6).

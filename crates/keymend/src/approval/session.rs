@@ -125,6 +125,13 @@ impl<'a> Session<'a> {
         self.cluster_status.iter().try_for_each(|status| status.downloads.check_complete())
     }
 
+    /// Like [`Self::check_downloads`], and also fails if 3 holders of a key can be silent.
+    pub fn check_state_complete(&self) -> Result<()> {
+        self.cluster_status
+            .iter()
+            .try_for_each(|status| status.check_state_complete(&self.get_state()))
+    }
+
     /// Returns whether the state has gained a change since the status query.
     pub fn has_new_changes(&self) -> bool {
         self.get_state().get_digest() != self.initial_state.get_digest()

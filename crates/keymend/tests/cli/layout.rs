@@ -165,12 +165,23 @@ async fn status_is_not_taken_from_one_outdated_node() {
     };
     wait_until("node 1 answers", || has_succeeded("node status 1"));
     let watch = workspace.build_command("layout status --watch --json").spawn().unwrap();
-    let output = workspace.build_command("layout status").output().unwrap();
+    let commands = [
+        "layout status",
+        "client list",
+        "operator list",
+        "freeze list",
+        "policy list",
+        "cluster history",
+    ];
+    let outputs =
+        commands.map(|command| (workspace.build_command(command).output().unwrap(), command));
     for node_id in 2..=6 {
         cluster.restart_node(NodeId(node_id)).await.unwrap();
     }
     let (report, _) = check_output(watch.wait_with_output().unwrap(), 0, "layout status --watch");
     let report: serde_json::Value = serde_json::from_str(&report).unwrap();
     assert_eq!(report["active_layouts"].as_array().unwrap().len(), 2);
-    check_output(output, 3, "layout status");
+    for (output, command) in outputs {
+        check_output(output, 3, command);
+    }
 }

@@ -69,7 +69,7 @@ pub async fn print_history(context: &Context, is_offline: bool) -> Result<()> {
         })?;
         earlier_state.merge_changes(std::slice::from_ref(signed));
     }
-    session.check_downloads()
+    session.check_state_complete()
 }
 
 /// Returns the present and the retired operators. Anyone can add another signature to a change.

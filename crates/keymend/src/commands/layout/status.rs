@@ -5,8 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use keymend_crypto::THRESHOLD;
-use keymend_protocol::cluster::{ClusterState, Layout, Member, count_placeable};
+use keymend_protocol::cluster::{ClusterState, Layout};
 use serde::Serialize;
 
 use crate::cluster_status::ClusterStatus;
@@ -45,7 +44,7 @@ pub async fn print_status(context: &Context, is_watching: bool) -> Result<()> {
         }
         let state = client.get_cluster_state();
         let mut report = LayoutReport::new(&state, &cluster_status);
-        let unread_nodes = describe_unread_nodes(&state, &cluster_status);
+        let unread_nodes = cluster_status.describe_unread_nodes(&state);
         report.retirement_blockers.extend(unread_nodes.clone());
         let Some(blocker) = report.retirement_blockers.first().filter(|_| is_watching) else {
             drop(progress);
@@ -59,20 +58,6 @@ pub async fn print_status(context: &Context, is_watching: bool) -> Result<()> {
         set_progress_detail(&progress, blocker);
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-}
-
-/// S7: names the nodes whose cluster state is unknown, if they can be 3 holders of a key.
-fn describe_unread_nodes(state: &ClusterState, cluster_status: &ClusterStatus) -> Option<String> {
-    let ClusterStatus { statuses, downloads, .. } = cluster_status;
-    let is_unread = |Member { node_id, .. }: &&Member| {
-        !statuses.contains_key(node_id) || downloads.errors.contains_key(node_id)
-    };
-    state.get_newest_layout()?.get_layout().cells.iter().find_map(|cell| {
-        let members = cell.members.iter().filter(is_unread);
-        let node_ids = format_list(members.clone().map(|member| member.node_id));
-        (count_placeable(members.map(|member| member.zone.as_str())) >= THRESHOLD)
-            .then(|| format!("nodes {node_ids} have not answered, and may have a later layout"))
-    })
 }
 
 impl LayoutReport {
