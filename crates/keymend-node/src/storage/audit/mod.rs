@@ -8,6 +8,8 @@ mod backlog;
 mod capacity;
 mod quota;
 mod sync;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
@@ -41,6 +43,9 @@ use crate::{Config, NodeError};
 
 /// The time between two attempts of a failing write.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The minimum time between two batches. The context switches of a write and a sync for each event
+/// would take a fifth of a loaded node's CPU time.
+const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(10);
 /// The log is signed and synced after this time or [`CHECKPOINT_BYTES`]. A release is synced at once.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 const CHECKPOINT_BYTES: usize = 2 << 20;
@@ -313,6 +318,8 @@ impl AuditThread {
                     Input::Stop => is_stopping = true,
                 }
             }
+            let next_batch_at =
+                (!self.unwritten_lines.is_empty()).then(|| Instant::now() + MIN_BATCH_INTERVAL);
             let is_final = is_stopping && self.pending_sync.is_none();
             let needs_checkpoint = is_final || has_failed || sync_result.is_err();
             let write_result = self.write_lines(needs_checkpoint, is_final);
@@ -338,6 +345,9 @@ impl AuditThread {
             self.set_pending_since(None);
             if is_final {
                 return;
+            }
+            if let Some(next_batch_at) = next_batch_at {
+                thread::sleep(next_batch_at.saturating_duration_since(Instant::now()));
             }
             timeout = if has_failed { RETRY_DELAY } else { CHECKPOINT_INTERVAL / 5 };
         }
@@ -484,32 +494,4 @@ fn encode_event(event: &TimedEvent) -> Vec<u8> {
     let mut line = Vec::with_capacity(LINE_CAPACITY);
     serde_json::to_writer(&mut line, event).expect("audit events are valid JSON");
     line
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Only a rotation lets the command archive the open file, and a refusal would prevent it.
-    #[test]
-    fn quota_applies_only_while_no_archive_command_keeps_up() {
-        let directory = tempfile::tempdir().unwrap();
-        let mut thread = AuditThread::new(
-            directory.path().to_owned(),
-            AuditOptions { min_free_bytes: 0, ..AuditOptions::default() },
-            SigningKey::from_seed(&[1; 32]),
-            Arc::default(),
-            EventSender::create_channel().0,
-            Arc::new(Metrics::new()),
-            mpsc::channel().0,
-        );
-        thread.write_lines(false, false).unwrap();
-        thread.usage.add_event(AuditAccount::Dealings, usize::MAX / 2);
-        thread.health.log_bytes.store(u64::MAX / 2, Relaxed);
-        for is_archiving in [false, true] {
-            thread.health.is_archiving.store(is_archiving, Relaxed);
-            thread.update_capacity(false);
-            assert_eq!(thread.exhausted_accounts.is_empty(), is_archiving);
-        }
-    }
 }
