@@ -63,6 +63,17 @@ impl ClusterStatus {
         }
     }
 
+    /// Returns the number of nodes whose changes are merged, and the number of all nodes.
+    pub fn count_merged_states(&self) -> (usize, usize) {
+        (self.statuses.len() - self.downloads.errors.len(), self.statuses.len() + self.errors.len())
+    }
+
+    /// Returns whether the changes of a majority of the nodes are merged.
+    pub fn has_merged_majority(&self) -> bool {
+        let (answer_count, node_count) = self.count_merged_states();
+        2 * answer_count > node_count
+    }
+
     /// Returns those of `node_ids` that answered with a status that meets `predicate`.
     pub fn select_nodes(
         &self,

@@ -12,6 +12,8 @@ use keymend_protocol::api::{NodeState, NodeStatus};
 use keymend_protocol::cluster::{Change, ClusterState, KeyRisk, Record};
 
 use super::Session;
+use super::outdated_state::list_unassessed_nodes;
+use crate::cluster_status::ClusterStatus;
 use crate::failure::Failure;
 use crate::output::format_list;
 use crate::risk::{ShareRisk, assess_share_risk};
@@ -123,11 +125,17 @@ impl Session<'_> {
             Record::Incarnation(approval) => Some(Record::AcceptKeyLoss(approval.node_id)),
             _ => None,
         };
-        match self.assess_fencing(&list_fenced_nodes(records, &self.get_state())).await {
+        let state = self.get_state();
+        let mut acceptances = match self.assess_fencing(&list_fenced_nodes(records, &state)).await {
             Ok(risk) if risk.summary.is_empty() => Vec::new(),
             Ok(risk) => vec![Record::AcceptKeyRisk(risk.summary)],
             Err(_) => records.iter().filter_map(accept_any_loss).collect(),
+        };
+        if !self.cluster_status.as_ref().is_some_and(ClusterStatus::has_merged_majority) {
+            let node_ids = list_unassessed_nodes(&[records, &acceptances].concat(), &state);
+            acceptances.extend(node_ids.into_iter().map(Record::AcceptKeyLoss));
         }
+        acceptances
     }
 
     /// If `records` seem to endanger keys, returns the nodes that started less than `timeout` ago

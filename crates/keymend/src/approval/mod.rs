@@ -12,6 +12,8 @@ mod effects;
 mod exposure;
 mod fencing;
 mod hosts;
+mod outdated_state;
+mod outranked;
 mod preconditions;
 mod proposal;
 mod rotation;
@@ -39,6 +41,7 @@ pub use self::control::{
 pub use self::delivery::check_delivery;
 pub use self::description::{describe_change, format_timestamp};
 pub use self::hosts::HostArguments;
+pub use self::outranked::check_outranked_restrictions;
 pub use self::preconditions::{UPDATE_HINT, check_against_state, check_expiry, get_unix_time_ms};
 pub use self::proposal::{ChangeReport, add_approval, read_proposal, write_proposal};
 pub use self::rotation::check_omissions;

@@ -7,7 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use keymend_protocol::cluster::{
-    Change, ClusterState, Incarnation, KeyStatus, KeyStatusRecord, NodeRecord, Record, SignedChange,
+    Change, ClusterState, KeyStatus, KeyStatusRecord, Member, NodeRecord, Record, SignedChange,
 };
 
 use super::control::{
@@ -127,83 +127,6 @@ pub(super) fn check_against_nodes(
     Ok(())
 }
 
-/// P10: an outdated cluster file can lack a revocation, which a higher sequence number would undo.
-/// A client's first record precedes every revocation.
-///
-/// T10: the file can also lack a node, which any approval of that node ID could fence.
-pub(super) fn check_offline_submission(change: &Change, state: &ClusterState) -> Result<()> {
-    let Change::Records { records, .. } = change else { return Ok(()) };
-    for record in records {
-        if let Record::Incarnation(Incarnation { node_id, .. }) = record {
-            ensure!(
-                records.contains(&Record::AcceptKeyLoss(*node_id)),
-                Failure::Refused(format!(
-                    "--offline cannot ask the nodes whether node_id {node_id} is in use, so its \
-                     approval needs --accept-key-loss"
-                ))
-            );
-        }
-        ensure!(
-            !is_enabling(record, state),
-            Failure::Refused(
-                "--offline cannot ask the nodes for a later disabling, so it enables no key and \
-                 schedules no destruction; pass --propose, and submit the proposal without \
-                 --offline"
-                    .into()
-            )
-        );
-        let Record::Client(client) = record else { continue };
-        ensure!(
-            client.sequence == 1 || client.grants.is_empty(),
-            Failure::Refused(format!(
-                "--offline cannot ask the nodes whether the client {:?} is revoked, so it changes \
-                 no permissions; pass --propose, and submit the proposal without --offline",
-                client.name
-            ))
-        );
-    }
-    Ok(())
-}
-
-/// P10: a minority of the nodes can lack a restriction of a client, which two changes of its
-/// permissions would outrank, and likewise the disabling of a key. An enrollment, a revocation and
-/// the cancellation of a destruction need no majority.
-pub(super) fn check_permission_change(
-    change: &Change,
-    state: &ClusterState,
-    cluster_status: &ClusterStatus,
-) -> Result<()> {
-    let Change::Records { records, .. } = change else { return Ok(()) };
-    let changes_permissions = |record: &Record| matches!(record, Record::Client(client) if client.sequence > 1 && !client.grants.is_empty());
-    let node_count = cluster_status.statuses.len() + cluster_status.errors.len();
-    let answer_count = cluster_status.statuses.len() - cluster_status.downloads.errors.len();
-    let remedy = if records.iter().any(changes_permissions) {
-        "this client; wait for a majority, or revoke the client and enroll another key"
-    } else if records.iter().any(|record| is_enabling(record, state)) {
-        "these keys; wait for a majority"
-    } else {
-        return Ok(());
-    };
-    ensure!(
-        2 * answer_count > node_count,
-        Failure::Refused(format!(
-            "only {answer_count} of {node_count} nodes answer, and the others may have a restriction \
-             of {remedy}"
-        ))
-    );
-    Ok(())
-}
-
-/// Returns whether `record` enables a key, or schedules its destruction, whose cancellation enables it.
-fn is_enabling(record: &Record, state: &ClusterState) -> bool {
-    let Record::KeyStatus(key) = record else { return false };
-    match key.status {
-        KeyStatus::Enabled => state.get_key_status(&key.key_id) <= KeyStatus::Disabled,
-        KeyStatus::PendingDestruction { .. } => true,
-        KeyStatus::Disabled | KeyStatus::Destroyed => false,
-    }
-}
-
 /// Returns why `record`, one of `records`, must not be applied to `state`.
 fn find_problem(record: &Record, records: &[Record], state: &ClusterState) -> Option<String> {
     let (expected, subject) = match record {
@@ -244,7 +167,18 @@ fn find_problem(record: &Record, records: &[Record], state: &ClusterState) -> Op
         Record::Layout(layout) => {
             let newest_number =
                 state.get_newest_layout().map_or(0, |layout| layout.get_id().number);
-            return (layout.number != newest_number + 1).then(|| describe_staleness("the layout"));
+            // A retirement keeps the newest number, but it removes nodes and adds a target (L2).
+            let is_removed = |member: &Member| {
+                let is_readmission = |other: &Record| matches!(other, Record::Node(node) if node.node_id == member.node_id && !node.removed);
+                state.is_removed(member.node_id) && !records.iter().any(is_readmission)
+            };
+            let is_stale = layout.number != newest_number + 1
+                || layout.cells.iter().flat_map(|cell| &cell.members).any(is_removed)
+                || !state
+                    .attach_retirements(record.clone())
+                    .iter()
+                    .all(|expected| records.contains(expected));
+            return is_stale.then(|| describe_staleness("the layout"));
         }
         Record::RetirementTarget(target) => {
             let is_valid = state.get_retirement_targets().contains(target)

@@ -7,9 +7,8 @@ use keymend_protocol::cluster::{Change, ClusterState, Record, SignedChange};
 use super::delivery::Delivery;
 use super::exposure::Exposure;
 use super::fencing::check_fencing;
-use super::preconditions::{
-    check_against_state, check_expiry, check_offline_submission, check_permission_change,
-};
+use super::outdated_state::{check_offline_submission, check_permission_change};
+use super::preconditions::{check_against_state, check_expiry};
 use super::schedule::check_node_clocks;
 use super::versions::check_node_versions;
 use super::withheld::WithheldChanges;

@@ -26,6 +26,7 @@ mod key_status;
 mod keys;
 mod layout;
 mod local;
+mod minority;
 mod operations;
 mod private_keys;
 mod process;

@@ -456,30 +456,3 @@ async fn approvers_see_no_removal_of_a_policy_in_a_restore() {
     let history = new.run_command("cluster history");
     assert!(history.contains("co-signers") && !history.contains("REMOVE"), "{history}");
 }
-
-mod known_issues {
-    use super::*;
-
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue: cluster sync does not report an outranked disabling")]
-    async fn sync_reports_an_offline_disabling_that_a_cancelled_schedule_outranks() {
-        let workspace = Workspace::new();
-        let _cluster = workspace.start_cluster(5).await;
-        let key_id = workspace.create_keys("").remove(0);
-        workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
-        for action in ["schedule-destruction", "enable"] {
-            workspace.run_command(&format!("key {action} {key_id} {APPROVAL}"));
-        }
-        workspace.run_command(&format!(
-            "key disable {key_id} --offline --allow-unconfirmed --cluster outdated.json {APPROVAL}"
-        ));
-        let sync =
-            workspace.build_command("cluster sync --cluster outdated.json").output().unwrap();
-        let signing = workspace.build_command(&format!("sign {key_id} --message 00")).output();
-        assert!(
-            String::from_utf8_lossy(&sync.stderr).contains(&key_id)
-                || !signing.unwrap().status.success(),
-            "known issue: cluster sync does not report an outranked disabling"
-        );
-    }
-}

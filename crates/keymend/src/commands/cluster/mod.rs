@@ -15,7 +15,7 @@ use keymend_protocol::{ChangeDigest, NodeId};
 use serde_json::json;
 
 use super::operator::OperatorArguments;
-use crate::approval::{Session, check_delivery};
+use crate::approval::{Session, check_delivery, check_outranked_restrictions};
 use crate::context::Context;
 use crate::parsers::{parse_label, parse_node_id};
 
@@ -91,6 +91,7 @@ async fn sync_cluster(context: &Context, discards_withheld: bool) -> Result<()> 
         return Box::pin(sync_cluster(context, false)).await;
     }
     checks.into_iter().collect::<Result<()>>()?;
+    check_outranked_restrictions(&session.get_state())?;
     check_delivery(delivery.not_stored.keys())?;
     session.check_downloads()
 }

@@ -1,0 +1,102 @@
+//! P10: the changes that are unsafe if the merged state lacks what a majority of the nodes has.
+
+use anyhow::{Result, ensure};
+use keymend_protocol::NodeId;
+use keymend_protocol::cluster::{Change, ClusterState, Incarnation, KeyStatus, NodeRecord, Record};
+
+use super::fencing::list_fenced_nodes;
+use crate::cluster_status::ClusterStatus;
+use crate::failure::Failure;
+
+/// P10: an outdated cluster file can lack a revocation, which a higher sequence number would undo.
+/// A client's first record precedes every revocation.
+///
+/// T10: the file can also lack a node, which any approval of that node ID could fence.
+pub(super) fn check_offline_submission(change: &Change, state: &ClusterState) -> Result<()> {
+    let Change::Records { records, .. } = change else { return Ok(()) };
+    if let Some(node_id) = list_endangered_nodes(records).next() {
+        return Err(Failure::Refused(format!(
+            "--offline cannot ask the nodes whether node_id {node_id} is in use, so its approval \
+             or removal needs --accept-key-loss"
+        ))
+        .into());
+    }
+    for record in records {
+        ensure!(
+            !is_enabling(record, state),
+            Failure::Refused(
+                "--offline cannot ask the nodes for a later disabling, so it enables no key and \
+                 schedules no destruction; pass --propose, and submit the proposal without \
+                 --offline"
+                    .into()
+            )
+        );
+        let Record::Client(client) = record else { continue };
+        ensure!(
+            client.sequence == 1 || client.grants.is_empty(),
+            Failure::Refused(format!(
+                "--offline cannot ask the nodes whether the client {:?} is revoked, so it changes \
+                 no permissions; pass --propose, and submit the proposal without --offline",
+                client.name
+            ))
+        );
+    }
+    Ok(())
+}
+
+/// P10: a minority of the nodes can lack a restriction of a client, which two changes of its
+/// permissions would outrank, and likewise the disabling of a key. An enrollment, a revocation and
+/// the cancellation of a destruction need no majority.
+///
+/// T8: a minority can also lack the layout in which an approved or removed node holds keys.
+pub(super) fn check_permission_change(
+    change: &Change,
+    state: &ClusterState,
+    cluster_status: &ClusterStatus,
+) -> Result<()> {
+    let Change::Records { records, .. } = change else { return Ok(()) };
+    let changes_permissions = |record: &Record| matches!(record, Record::Client(client) if client.sequence > 1 && !client.grants.is_empty());
+    let (answer_count, node_count) = cluster_status.count_merged_states();
+    let remedy = if records.iter().any(changes_permissions) {
+        "a restriction of this client; wait for a majority, or revoke the client and enroll another key"
+    } else if records.iter().any(|record| is_enabling(record, state)) {
+        "a restriction of these keys; wait for a majority"
+    } else if !list_unassessed_nodes(records, state).is_empty() {
+        "a layout with keys on these node IDs; wait for a majority, or pass --accept-key-loss"
+    } else {
+        return Ok(());
+    };
+    ensure!(
+        cluster_status.has_merged_majority(),
+        Failure::Refused(format!(
+            "only {answer_count} of {node_count} nodes answer, and the others may have {remedy}"
+        ))
+    );
+    Ok(())
+}
+
+/// Returns whether `record` enables a key, or schedules its destruction, whose cancellation enables it.
+fn is_enabling(record: &Record, state: &ClusterState) -> bool {
+    let Record::KeyStatus(key) = record else { return false };
+    match key.status {
+        KeyStatus::Enabled => state.get_key_status(&key.key_id) <= KeyStatus::Disabled,
+        KeyStatus::PendingDestruction { .. } => true,
+        KeyStatus::Disabled | KeyStatus::Destroyed => false,
+    }
+}
+
+/// Returns the nodes that `records` approve or remove without accepting the loss of their keys.
+pub(super) fn list_endangered_nodes(records: &[Record]) -> impl Iterator<Item = NodeId> {
+    let node_ids = records.iter().filter_map(|record| match record {
+        Record::Incarnation(Incarnation { node_id, .. })
+        | Record::Node(NodeRecord { node_id, removed: true, .. }) => Some(*node_id),
+        _ => None,
+    });
+    node_ids.filter(|node_id| !records.contains(&Record::AcceptKeyLoss(*node_id)))
+}
+
+/// T8: returns those of them that no fencing check covers. A newer state can have keys on them.
+pub(super) fn list_unassessed_nodes(records: &[Record], state: &ClusterState) -> Vec<NodeId> {
+    let fenced = list_fenced_nodes(records, state);
+    list_endangered_nodes(records).filter(|node_id| !fenced.contains(node_id)).collect()
+}

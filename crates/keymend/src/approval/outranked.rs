@@ -1,0 +1,69 @@
+//! P10: revocations and disablings that lose to an earlier change, which their cluster file lacked.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use keymend_crypto::identity::PublicKey;
+use keymend_protocol::KeyId;
+use keymend_protocol::cluster::{ClusterState, Record};
+
+use super::description::describe_record;
+use crate::failure::Failure;
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    Client(PublicKey),
+    Key(KeyId),
+}
+
+struct SubmittedRecord {
+    record: Record,
+    sequence: u64,
+    /// `None` in a change of release 0.1.0.
+    submitted_at_ms: Option<u64>,
+    is_restriction: bool,
+}
+
+/// Fails if the last change of a client or a key is a restriction that is not in force.
+pub fn check_outranked_restrictions(state: &ClusterState) -> Result<()> {
+    let mut histories = BTreeMap::<Subject, Vec<SubmittedRecord>>::new();
+    for signed in state.get_changes().values() {
+        let change = signed.parse_body()?;
+        let is_restriction = change.is_restriction();
+        let submitted_at_ms =
+            signed.submission.as_ref().map(|submission| submission.submitted_at_ms);
+        for record in change.get_records().iter().cloned() {
+            let (subject, sequence) = match &record {
+                Record::Client(client) => (Subject::Client(client.public_key), client.sequence),
+                Record::KeyStatus(key) => (Subject::Key(key.key_id), key.sequence),
+                _ => continue,
+            };
+            let entry = SubmittedRecord { record, sequence, submitted_at_ms, is_restriction };
+            histories.entry(subject).or_default().push(entry);
+        }
+    }
+    let effects: Vec<_> = (histories.values().filter_map(|history| find_last_restriction(history)))
+        .filter(|record| !state.is_record_in_force(record))
+        .flat_map(|record| describe_record(record, state))
+        .collect();
+    ensure!(
+        effects.is_empty(),
+        Failure::Refused(format!(
+            "these restrictions were made without an earlier change that outranks them, so they are \
+             NOT IN FORCE:\n{}\nRepeat them with this cluster file",
+            effects.join("\n")
+        ))
+    );
+    Ok(())
+}
+
+/// Returns the last record of one subject's `history`, if that is a restriction that nobody ended.
+fn find_last_restriction(history: &[SubmittedRecord]) -> Option<&Record> {
+    let last = history.iter().max_by_key(|entry| (entry.submitted_at_ms, entry.sequence))?;
+    let count_records =
+        |sequence: u64| history.iter().filter(|entry| entry.sequence == sequence).count();
+    // A record that can have no other predecessor is later, whatever its submitter's clock said.
+    let is_ended =
+        count_records(last.sequence) == 1 && count_records(last.sequence.saturating_add(1)) > 0;
+    (last.is_restriction && !is_ended).then_some(&last.record)
+}

@@ -1,0 +1,125 @@
+//! P10: changes that are made without the newest state.
+
+use keymend_crypto::identity::SigningKey;
+use keymend_protocol::NodeId;
+use keymend_protocol::cluster::NodeRecord;
+
+use crate::support::{APPROVAL, TIMEOUT, Workspace, wait_until};
+
+const NODE_COLUMNS: &str = "node_id,zone,peer_address,api_address,public_key";
+
+fn generate_public_key() -> String {
+    const_hex::encode(SigningKey::generate(&mut rand::rng()).get_public_key().0)
+}
+
+fn retire_layouts(workspace: &Workspace) {
+    wait_until("the old layout is retired", || {
+        let output = workspace.build_command(&format!("layout retire {APPROVAL}")).output();
+        output.unwrap().status.success()
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn minority_neither_adds_nor_readmits_nor_removes_a_node() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(6).await;
+    workspace.run_command(&format!("layout drain 6 {APPROVAL}"));
+    retire_layouts(&workspace);
+    for node_id in 3..=5 {
+        cluster.kill_node(NodeId(node_id)).await.unwrap();
+    }
+    let node = cluster.get_cluster_state().get_nodes()[&NodeId(6)].clone();
+    let (host, _) = node.peer_address.rsplit_once(':').unwrap();
+    let row = format!("7,{},{host}:9107,{host}:9207,{}", node.zone, generate_public_key());
+    workspace.write_file("added.csv", format!("{NODE_COLUMNS}\n{row}\n"));
+    for (command, node_ids) in [
+        (format!("node approve 6 --public-key {} --skip-host-check", generate_public_key()), ""),
+        ("layout retire".into(), " 6"),
+        ("layout add-nodes added.csv".into(), ""),
+    ] {
+        let state = workspace.read_file("cluster.json");
+        workspace.expect_error(1, &format!("{command} {APPROVAL}"), "only 2 of");
+        assert_eq!(workspace.read_file("cluster.json"), state, "{command}");
+        workspace.run_with_code(4, &format!("{command} {APPROVAL} --accept-key-loss{node_ids}"));
+        assert_ne!(workspace.read_file("cluster.json"), state, "{command}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn layout_proposal_is_refused_after_a_retirement() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(7).await;
+    let state = cluster.get_cluster_state();
+    let NodeRecord { zone, peer_address, api_address, .. } = &state.get_nodes()[&NodeId(7)];
+    let key = const_hex::encode(state.get_current_incarnation(NodeId(7)).unwrap().0.public_key.0);
+    workspace.write_file(
+        "added.csv",
+        format!("{NODE_COLUMNS}\n7,{zone},{peer_address},{api_address},{key}\n"),
+    );
+    workspace.run_command(&format!("layout drain 7 {APPROVAL}"));
+    let proposals = [("add-nodes added.csv", "addition.json"), ("drain 6", "drain.json")];
+    for (command, file) in proposals {
+        workspace.run_command(&format!("layout {command} --propose {file} {APPROVAL}"));
+    }
+    retire_layouts(&workspace);
+    for (_, file) in proposals {
+        workspace.expect_error(
+            1,
+            &format!("proposal submit {file} {APPROVAL}"),
+            "history of the layout",
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sync_reports_a_revocation_that_an_earlier_enrollment_outranks() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let key = generate_public_key();
+    let enroll = format!("client enroll --name other --public-key {key} --allow sign {APPROVAL}");
+    let revoke = format!("client revoke other {APPROVAL}");
+    workspace.run_command(&enroll);
+    workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    workspace.run_with_code(4, &revoke);
+    workspace.run_with_code(4, &enroll);
+    let (outdated, other_ids) = (workspace.read_file("outdated.json"), [2, 3, 4, 5].map(NodeId));
+    for node_id in other_ids {
+        cluster.kill_node(node_id).await.unwrap();
+    }
+    workspace.write_file("cluster.json", outdated);
+    cluster.restart_node(NodeId(1)).await.unwrap();
+    wait_until("node 1 stores the revocation", || {
+        workspace.build_command(&revoke).output().unwrap().status.code() == Some(4)
+    });
+    for node_id in other_ids {
+        cluster.restart_node(node_id).await.unwrap();
+    }
+    cluster.wait_until_ready(&cluster.get_node_ids(), TIMEOUT).await.unwrap();
+    workspace.expect_error(1, "cluster sync", &key);
+    workspace.run_command(&revoke);
+    workspace.run_command("cluster sync");
+    workspace.run_command(&enroll);
+    workspace.run_command("cluster sync");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sync_reports_an_offline_disabling_that_a_cancelled_schedule_outranks() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.create_keys("").remove(0);
+    workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
+    for action in ["schedule-destruction", "enable"] {
+        workspace.run_command(&format!("key {action} {key_id} {APPROVAL}"));
+    }
+    workspace.run_command(&format!(
+        "key disable {key_id} --offline --allow-unconfirmed --cluster outdated.json {APPROVAL}"
+    ));
+    let sync = workspace.build_command("cluster sync --cluster outdated.json").output().unwrap();
+    let signing = workspace.build_command(&format!("sign {key_id} --message 00")).output();
+    assert!(
+        String::from_utf8_lossy(&sync.stderr).contains(&key_id)
+            || !signing.unwrap().status.success(),
+        "cluster sync does not report an outranked disabling"
+    );
+}

@@ -1,0 +1,14 @@
+# A node change through one outdated node fenced 3 holders
+
+**Found by** a model tester, in two forms.
+
+**Symptom.** Node 1 missed the addition of nodes 8 to 10, and was the only one to run after a power loss. With an equally old cluster file, `layout add-nodes`
+reused those IDs, and `layout retire` removed them after their readmission. The 3 nodes exited, and 6 to 10 of 100 keys stopped signing.
+
+**Cause.** The fencing check covers only the nodes that the merged state has in a layout. Only `--offline` allowed for an outdated state, and one answer made a command online.
+
+**Fix.** Every approval or removal that the fencing check does not cover needs a majority of the nodes, or `--accept-key-loss`. A removal with `--offline` needs that option too.
+
+**Limit.** An addition that only a minority has stored can be missed. Its command exits with 4.
+
+**Test.** `minority_neither_adds_nor_readmits_nor_removes_a_node`.
