@@ -18,6 +18,8 @@ use crate::{Context, Instant, KeyId, NodeId, RecordDigest};
 
 /// A prepared share for which no certificate appears is dropped after this long.
 const PREPARED_TIMEOUT: Duration = Duration::from_secs(60);
+/// L4: replaces that timeout if one of its holders is silent and drained. Each restart starts both again.
+const DRAINED_PREPARED_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often the other holders are asked whether they have prepared it too.
 const PREPARED_RETRY_SECONDS: u64 = 8;
 /// How often the holders compare a key whose highest version waits for one of them.
@@ -158,9 +160,11 @@ impl Reconciler {
                 .holders
                 .iter()
                 .any(|holder| is_drained(context, *holder) && !context.is_responsive(*holder));
-            let unneeded_at =
-                if !is_needed && has_drained_holder { key.changed_at } else { key.kept_at };
-            if now - unneeded_at > PREPARED_TIMEOUT && !context.keys.is_writing(&key_id) {
+            let is_expired = now - key.kept_at > PREPARED_TIMEOUT
+                || (!is_needed
+                    && has_drained_holder
+                    && age > DRAINED_PREPARED_TIMEOUT.max(2 * timeout));
+            if is_expired && !context.keys.is_writing(&key_id) {
                 self.drop_prepared_shares(context, key_id, |_, _| true);
             } else if top.certificate.is_none() && age >= timeout {
                 context.emit_event(Event::VersionStalled(Stall::Prepared(top.record)));

@@ -301,7 +301,7 @@ impl Reconciler {
     }
 
     pub(super) fn may_lack_keys(&self, context: &Context) -> bool {
-        self.has_unrecovered_keys()
+        self.may_lack_shown_version()
             || (self.is_blank
                 && !is_joining_or_leaving(context)
                 && !self.is_recovery_complete(context))

@@ -48,6 +48,13 @@ impl Task {
         listed.map(|claim| &claim.highest_version).chain(self.records.keys()).any(|id| *id > floor)
     }
 
+    /// Returns whether an unrefuted listing has a version above `floor` whose certificate is unknown.
+    pub(super) fn has_unverified_listing(&self, floor: Option<VersionId>) -> bool {
+        let listed = self.listings.iter().filter(|claim| !claim.is_refuted);
+        (listed.map(|claim| claim.highest_version))
+            .any(|version| Some(version) > floor && !self.records.contains_key(&version))
+    }
+
     /// Returns the version that at least 3 holders listed as their only one, if none disagrees.
     fn find_unanimous_version(&self) -> Option<VersionId> {
         let version = self.listings.first()?.get_sole_version();
@@ -138,6 +145,7 @@ impl Reconciler {
         task.listings.retain(|other| other.peer != peer);
         task.listings.push(listing);
         let listing_count = task.listings.len();
+        task.has_shown_versions &= !needs_round;
         task.is_outdated |= needs_round && task.phase.is_active();
         let is_ready = match task.phase {
             Phase::Listed => task.find_unanimous_version().is_some(),

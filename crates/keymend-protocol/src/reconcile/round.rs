@@ -90,7 +90,7 @@ impl Reconciler {
             }
             Decision::Repair(order) => {
                 self.update_task(key_id, |task| {
-                    task.has_verified_gap = true;
+                    (task.has_verified_gap, task.has_shown_versions) = (true, false);
                     if task.state == KeyState::Recovered {
                         task.state = KeyState::Pending;
                     }
@@ -291,6 +291,8 @@ impl Reconciler {
         let release = is_abandoned.then(|| self.decide_release(context, task, &entry));
         self.update_task(key_id, |task| {
             task.concluded_state_tag = task.queried_state_tag;
+            task.has_shown_versions =
+                block_reason.is_none() && !task.has_unverified_listing(entry.get_floor());
             task.release = release.unwrap_or(Release::Undecided);
         });
         // T3: a starting node neither settles nor deals. Its tick takes the key up once it serves.

@@ -11,13 +11,25 @@ impl Reconciler {
     ///
     /// This examines tasks only while none is pending, and stops at the first missing share.
     pub(crate) fn may_lack_settled_share(&self, context: &Context) -> bool {
-        let is_pending = |(state, can_delay, _)| can_delay && state == KeyState::Pending;
         self.is_blank
-            || self.get_task_counts().any(is_pending)
+            || self.has_pending_keys()
             || self
                 .tasks
                 .iter()
                 .any(|(key_id, task)| task.is_blocked_without_share(context, key_id))
+    }
+
+    /// R8: returns whether a key is unrecovered for another reason than that too few holders answer.
+    pub(super) fn may_lack_shown_version(&self) -> bool {
+        let has_gap = |task: &Task| {
+            matches!(task.get_category(), (KeyState::Blocked(_), true)) && !task.has_shown_versions
+        };
+        self.has_pending_keys()
+            || (self.has_unrecovered_keys() && self.tasks.values().any(|task| has_gap(task)))
+    }
+
+    fn has_pending_keys(&self) -> bool {
+        self.get_task_counts().any(|(state, can_delay, _)| can_delay && state == KeyState::Pending)
     }
 }
 

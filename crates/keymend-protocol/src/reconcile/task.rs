@@ -26,6 +26,8 @@ pub(super) struct Task {
     pub(super) is_settled: bool,
     /// Whether a certificate has proved that this node lacked a version.
     pub(super) has_verified_gap: bool,
+    /// R8: whether the latest round has left no version missing that an answer or a listing has shown.
+    pub(super) has_shown_versions: bool,
     /// The entry of `Reconciler::task_counts` that includes the task.
     counted_category: (KeyState, bool),
     /// R6: whether the key has been `recovered` at some time since this node started.
@@ -107,6 +109,7 @@ impl Task {
             state,
             is_settled: false,
             has_verified_gap: false,
+            has_shown_versions: false,
             counted_category: (state, false),
             was_recovered,
             phase: Phase::Listed,

@@ -3,9 +3,12 @@
 use keymend_crypto::Scheme;
 use keymend_protocol::NodeId;
 use keymend_protocol::api::KeyState;
+use keymend_protocol::api::Operation;
 use keymend_protocol::cluster::Record;
+use keymend_protocol::deal::DealMessage;
 use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
+use keymend_protocol::settle::Step;
 use keymend_sim::{Cluster, ClusterOptions};
 
 use crate::moves::set_move_rate;
@@ -315,4 +318,67 @@ fn completion_before_the_adoption_of_a_drain_does_not_count() {
         silent.into_iter().for_each(|node_id| cluster.restart_node(node_id));
         cluster.wait_until("node 1 is complete", is_complete);
     }
+}
+
+/// L4: the dead holder never answers whether it has prepared the creation, and no process runs for 60 s.
+#[test]
+fn restarts_do_not_keep_a_prepared_creation_with_a_drained_holder() {
+    let mut cluster = Cluster::with_node_count(7);
+    let (request, holders) = crate::two_corrupt_dealers::create_request(&mut cluster);
+    drop_messages(&mut cluster, |_, _, message| {
+        matches!(message, Message::Deal(DealMessage::Prepared { .. }))
+    });
+    cluster.send_request(holders[0], request);
+    cluster.run_for(SECOND / 2);
+    cluster.destroy_node(holders[0]);
+    cluster.clear_frame_hook();
+    cluster.change_layout(&[], &holders[..1]);
+    assert!(!cluster.run_until(2 * SECOND, can_retire));
+    assert!((0..5).any(|_| {
+        holders[1..].iter().for_each(|holder| cluster.restart_node(*holder));
+        cluster.run_until(20 * SECOND, can_retire)
+    }));
+}
+
+/// D3: the moves cannot reach the 2 silent nodes, so their holders query them.
+#[test]
+fn node_that_is_added_after_a_restart_without_two_nodes_completes() {
+    let options = ClusterOptions { node_count: 8, zone_count: 4, ..Default::default() };
+    let mut cluster = Cluster::start(options);
+    (0..30).for_each(|_| drop(cluster.create_key(Scheme::Ed25519)));
+    cluster.run_for(SECOND);
+    cluster.list_nodes().into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    (3..=8).for_each(|id| cluster.restart_node(NodeId(id)));
+    cluster.run_for(6 * SECOND);
+    let added = cluster.add_node();
+    cluster.change_layout(&[added], &[]);
+    cluster.run_for(40 * SECOND);
+    let status = cluster.get_node(added).get_status();
+    assert!(status.recovery.is_complete && status.is_ready, "{:?}", status.recovery);
+}
+
+/// D3: each survivor has unsettled versions, which it cannot compare with 3 other holders.
+#[test]
+fn first_replacement_completes_after_a_zone_is_lost_during_refreshes() {
+    let options = ClusterOptions { node_count: 9, zone_count: 3, ..Default::default() };
+    let mut cluster = Cluster::start(options);
+    let keys = Vec::from_iter((0..30).map(|_| cluster.create_key(Scheme::Ed25519).record));
+    drop_messages(&mut cluster, |_, _, message| {
+        matches!(get_step(message), Some(Step::Confirm(_)))
+    });
+    for key in keys {
+        let request = cluster.create_request(Operation::RefreshKey(key.key_id));
+        cluster.send_request(key.holders[0], request);
+    }
+    cluster.run_for(SECOND);
+    let lost = [1, 4, 7].map(NodeId);
+    cluster.list_nodes().into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    lost.into_iter().for_each(|node_id| cluster.destroy_node(node_id));
+    cluster.clear_frame_hook();
+    [2, 3, 5, 6, 8, 9].into_iter().for_each(|id| cluster.restart_node(NodeId(id)));
+    cluster.run_for(10 * SECOND);
+    cluster.replace_node(lost[0]);
+    cluster.wait_until("the replacement is complete", |cluster| {
+        get_recovery(cluster, lost[0]).is_complete
+    });
 }
