@@ -253,6 +253,29 @@ async fn query_reports_the_files_that_no_directory_has() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn query_reports_the_absent_logs_of_three_replaced_nodes() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    for (node_id, expected_codes) in [(1, [0, 0]), (2, [0, 4]), (3, [4, 4])] {
+        cluster.destroy_node(NodeId(node_id)).await.unwrap();
+        cluster.replace_node(NodeId(node_id)).await.unwrap();
+        workspace.run_command("cluster status --wait=5m");
+        wait_until("each log has a checkpoint", || {
+            (1..=5).all(|node_id| {
+                let verify = format!("audit verify node-{node_id}/data/audit --node {node_id}");
+                workspace.build_command(&verify).output().unwrap().status.success()
+            })
+        });
+        for (code, logs) in expected_codes.into_iter().zip([".", "node-1 node-2 node-3 node-4"]) {
+            workspace.run_with_code(code, &format!("audit query --logs {logs}"));
+        }
+    }
+    let (_, message) = workspace.run_with_code(4, "audit query --logs . --since 2020-01-01");
+    let since = message.split_once("--since ").unwrap().1.split(' ').next().unwrap();
+    workspace.run_command(&format!("audit query --logs . --since {since}"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn history_names_the_approvers_of_each_change_after_their_retirement() {
     let workspace = Workspace::new();
     let cluster = workspace.start_cluster(5).await;

@@ -4,9 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use keymend_crypto::identity::PublicKey;
+use keymend_crypto::THRESHOLD;
+use keymend_protocol::cluster::{Change, ClusterState, Incarnation, Record};
 use keymend_store::audit::ChainHead;
 
 use crate::approval::format_timestamp;
+use crate::output::format_list;
 
 /// Consecutive files of one directory.
 pub struct Segment {
@@ -24,6 +27,68 @@ pub struct LogCoverage {
 }
 
 impl LogCoverage {
+    fn find_first_checkpoint_ms(&self, public_key: PublicKey) -> Option<u64> {
+        let checkpoints = self.segments.iter().filter_map(|segment| segment.first_checkpoint);
+        checkpoints.filter(|(signer, _)| *signer == public_key).map(|(_, time_ms)| time_ms).min()
+    }
+
+    /// Returns when each former incarnation was replaced or removed, or 0 if nothing shows that time.
+    fn list_end_times(&self, state: &ClusterState) -> BTreeMap<PublicKey, u64> {
+        let mut end_times = BTreeMap::<PublicKey, u64>::new();
+        for change in state.list_stored_changes() {
+            let Ok(Change::Records { records, .. }) = change.parse_body() else { continue };
+            for record in records {
+                let (node_id, number, time_ms) = match record {
+                    Record::Incarnation(Incarnation {
+                        node_id,
+                        number,
+                        proposed_at_ms,
+                        public_key,
+                    }) => {
+                        let start_ms = self.find_first_checkpoint_ms(public_key).unwrap_or(0);
+                        (node_id, number, proposed_at_ms.max(start_ms))
+                    }
+                    Record::Node(node) if node.removed => (node.node_id, u64::MAX, 0),
+                    _ => continue,
+                };
+                let incarnations = state.get_incarnations().values();
+                for former in
+                    incarnations.filter(|other| other.node_id == node_id && other.number < number)
+                {
+                    let submission = change.get_verified_submission();
+                    let time_ms = time_ms.max(submission.map_or(0, |other| other.submitted_at_ms));
+                    let end_ms = end_times.entry(former.public_key).or_insert(time_ms);
+                    *end_ms = time_ms.min(*end_ms);
+                }
+            }
+        }
+        end_times
+    }
+
+    /// T4: describes the absent logs since `since_ms`, if one is of a former incarnation and they can be
+    /// those of all 3 signers of a signature.
+    pub fn describe_absent_logs(&self, state: &ClusterState, since_ms: u64) -> Option<String> {
+        let end_times = self.list_end_times(state);
+        let (mut node_ids, mut last_end_ms) = (BTreeSet::new(), None);
+        for Incarnation { node_id, public_key, .. } in state.get_incarnations().values() {
+            let end_ms = end_times.get(public_key).copied();
+            if self.find_first_checkpoint_ms(*public_key).is_none()
+                && end_ms.is_none_or(|end_ms| end_ms >= since_ms)
+            {
+                node_ids.insert(*node_id);
+                last_end_ms = last_end_ms.max(end_ms);
+            }
+        }
+        let since = format_timestamp(last_end_ms?.saturating_add(1000));
+        (node_ids.len() >= THRESHOLD).then(|| {
+            format!(
+                "logs of nodes {} are absent, some of them from before a replacement or removal; add \
+                 their archives, or pass --since {since} or later",
+                format_list(&node_ids)
+            )
+        })
+    }
+
     /// Describes each segment that continues no file, unless it is the oldest of its signer and
     /// starts before `since_ms`.
     pub fn describe_gaps(&self, since_ms: u64) -> impl Iterator<Item = String> {

@@ -101,7 +101,9 @@ impl Arguments {
         }
         read_in_parallel(&directories, |index, directory| query.read_directory(index, directory));
         let (rows, mut problems) = (query.rows.into_inner(), query.problems.into_inner());
-        problems.extend(query.coverage.into_inner().describe_gaps(self.since.unwrap_or(0)));
+        let (coverage, since_ms) = (query.coverage.into_inner(), self.since.unwrap_or(0));
+        problems.extend(coverage.describe_gaps(since_ms));
+        problems.extend(coverage.describe_absent_logs(state, since_ms));
         ensure!(
             rows.count_rows() <= self.max_rows,
             "more than --max-rows {} requests match; select fewer keys or a shorter period",
