@@ -11,12 +11,14 @@ use std::collections::BTreeMap;
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 use std::time::Duration;
-use std::{env, fs, mem, ptr, thread};
+use std::{env, fs, mem, ptr, slice, thread};
 
 use durable_state::{
-    DELAY_VARIABLE, STATE_VARIABLE, WHOLE_FILE, get_inode_name, record_directory, record_file,
+    BLOCKED_EXTENSION, DELAY_VARIABLE, LIMIT_EXTENSION, STATE_VARIABLE, WHOLE_FILE, get_inode_name,
+    record_directory, record_file,
 };
 
 /// One inode, as this process has used it.
@@ -82,6 +84,10 @@ unsafe extern "C" fn pwrite64(
     length: usize,
     offset: i64,
 ) -> isize {
+    if length > 0 {
+        // SAFETY: the caller passes `length` readable bytes.
+        enforce_write_limit(unsafe { slice::from_raw_parts(bytes.cast(), length) });
+    }
     // SAFETY: the caller satisfies the contract of the original function.
     let result = unsafe { PWRITE(descriptor, bytes, length, offset) };
     if let Ok(written_length) = u64::try_from(result) {
@@ -90,6 +96,28 @@ unsafe extern "C" fn pwrite64(
         lock_mutex(&inode.changed_ranges).get_or_insert_with(|| vec![WHOLE_FILE]).push(range);
     }
     result
+}
+
+/// Blocks a write of share records that follows the limit, if the harness has set one.
+fn enforce_write_limit(bytes: &[u8]) {
+    static WRITTEN_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let record_count = bytes.chunks(512).filter(|block| block.starts_with(b"kmsr")).count();
+    if record_count == 0 {
+        return;
+    }
+    let written_count = WRITTEN_COUNT.fetch_add(record_count, Ordering::Relaxed);
+    let limit = fs::read_to_string(get_state_path().with_extension(LIMIT_EXTENSION));
+    if limit.is_ok_and(|text| text.parse().is_ok_and(|limit| written_count >= limit)) {
+        let marker = get_state_path().with_extension(BLOCKED_EXTENSION);
+        fs::write(&marker, "").expect("the harness has created the directory");
+        while marker.exists() && marker.with_extension(LIMIT_EXTENSION).exists() {
+            thread::sleep(Duration::from_millis(1));
+        }
+    }
+}
+
+fn get_state_path() -> PathBuf {
+    env::var_os(STATE_VARIABLE).expect("the harness sets it").into()
 }
 
 /// Calls `sync`, and only then records the changes, so that a kill during the call loses them.
@@ -102,7 +130,7 @@ fn sync_inode(descriptor: c_int, sync: extern "C" fn(c_int) -> c_int) -> c_int {
     let result = sync(descriptor);
     *is_recorded = result == 0;
     if result == 0 {
-        let state = PathBuf::from(env::var_os(STATE_VARIABLE).expect("the harness sets it"));
+        let state = get_state_path();
         let path = get_path(descriptor);
         let recording = if path.is_dir() {
             record_directory(&state, &path)

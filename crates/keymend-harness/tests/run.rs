@@ -88,6 +88,25 @@ fn signs_with_derived_keys_for_two_clients_over_limited_links() {
     assert!((0.5..2.0).contains(&ratio), "{ratio}");
 }
 
+/// P2: the run fails unless the kill follows a report and precedes the last write.
+#[test]
+fn kills_a_node_during_a_recovery_without_a_rate_limit() {
+    let directory = tempfile::tempdir().unwrap();
+    let scenario = "
+        seed = 1
+        duration_s = 1
+        cluster = { node_count = 5, zone_count = 3 }
+        keys = { count = 6000, schemes = { ed25519 = 1 } }
+        load = [{ operation = 'sign', rate = 10 }]
+        fault = [
+            { at_s = 0.1, action = 'replace', nodes = [1] },
+            { when_recovered = { node = 1, fraction = 0.2 }, action = 'kill', nodes = [1] },
+            { when_recovered = { node = 1, fraction = 0.2 }, action = 'restart', nodes = [1] },
+        ]";
+    let (code, output) = run_scenario(scenario, directory.path(), &[]);
+    assert_eq!(code, Some(0), "{output}");
+}
+
 /// R4, R5 and R7, on real processes and files. The harness builds the executable with the tap.
 #[test]
 fn survives_power_loss_without_a_leak_or_an_alarm() {

@@ -53,7 +53,9 @@ impl Injector {
                 .faults
                 .iter()
                 .any(|fault| fault.when_recovered.is_some_and(|trigger| trigger.node == node));
-            let mut driver = NodeDriver::new(context.clone(), node, has_trigger);
+            let kill = scenario.list_unthrottled_kills().find(|trigger| trigger.node == node);
+            let kill_fraction = kill.map(|trigger| trigger.fraction);
+            let mut driver = NodeDriver::new(context.clone(), node, has_trigger, kill_fraction);
             let execute = async move |fault: Fault| driver.execute_fault(&fault).await;
             let (sender, receiver) = mpsc::unbounded_channel();
             workers.spawn(serve_queue(context.clone(), receiver, execute));

@@ -11,6 +11,7 @@ mod power_loss;
 mod stores;
 mod transfer;
 mod usage;
+mod write_limit;
 
 use std::collections::HashSet;
 use std::fs;
@@ -90,7 +91,9 @@ pub async fn run_scenario(
         options.scan.then(|| Scan::new(work_directory.path(), &log_directory)).transpose()?;
     let durable_states = DurableStates::new(
         &work_directory.path().join("durable"),
-        scenario.find_targets(Action::PowerLoss),
+        scenario
+            .find_targets(Action::PowerLoss)
+            .chain(scenario.list_unthrottled_kills().map(|trigger| trigger.node)),
     )?;
     let node_count = scenario.cluster.node_count;
     let started = Instant::now();

@@ -12,6 +12,7 @@ use keymend_protocol::key::Stage;
 use tokio::sync::watch;
 
 use super::RunContext;
+use super::write_limit::WriteLimit;
 use crate::events::EventKind;
 use crate::inspect::Inspection;
 
@@ -49,6 +50,8 @@ pub struct Monitor {
     recovery: Option<Arc<RecoveryProgress>>,
     /// When the process was killed.
     killed_ms: watch::Receiver<Option<f64>>,
+    /// The limit before a kill, and the fraction that triggers it.
+    write_limit: Option<(WriteLimit, f64)>,
     repairs: Inspection,
     /// The repairs that the last status counted.
     repaired_count: usize,
@@ -66,6 +69,7 @@ impl Monitor {
         node: NodeId,
         recovery: Option<Arc<RecoveryProgress>>,
         killed_ms: watch::Receiver<Option<f64>>,
+        write_limit: Option<(WriteLimit, f64)>,
     ) -> Self {
         let repairs = Inspection::new(node, InspectFilter::Repaired, None);
         Self {
@@ -73,6 +77,7 @@ impl Monitor {
             node,
             recovery,
             killed_ms,
+            write_limit,
             repairs,
             repaired_count: 0,
             listed_count: 0,
@@ -128,7 +133,9 @@ impl Monitor {
         if status.state != NodeState::Serving {
             return Ok(());
         }
-        self.repaired_count = status.recovery.repaired;
+        // P2: a blocked store can leave its last acknowledged shares counted as durable, but unlisted.
+        let held_count = if self.write_limit.is_some() { status.keys.held } else { 0 };
+        self.repaired_count = status.recovery.repaired.max(held_count);
         // `can_sign` covers only the schemes that the node holds, so a repair can revoke it.
         let is_recovered = status.is_ready_with_all_peers();
         let can_sign = (is_recovered || status.keys.held > 0)
@@ -179,7 +186,7 @@ impl Monitor {
         Ok(is_last)
     }
 
-    fn publish_progress(&self, status: &NodeStatus) {
+    fn publish_progress(&mut self, status: &NodeStatus) {
         let Some(recovery) = self.get_running_recovery().filter(|recovery| recovery.has_trigger)
         else {
             return;
@@ -199,6 +206,12 @@ impl Monitor {
         // Only the end of the recovery reaches the fraction 1.
         let fraction =
             count as f64 / known_count.max(recovery.min_share_count).max(count + 1) as f64;
+        let fraction = self.write_limit.as_mut().map_or(fraction, |(limit, kill_fraction)| {
+            match limit.observe_status(status) {
+                true => *kill_fraction,
+                false => fraction.min(kill_fraction.next_down()),
+            }
+        });
         self.set_fraction(fraction);
     }
 

@@ -12,6 +12,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use super::context::DirectoryCopy;
 use super::monitor::{Monitor, RecoveryProgress};
 use super::power_loss::DurableStates;
+use super::write_limit::WriteLimit;
 use super::{RunContext, disk};
 use crate::events::{EventKind, ImageIndex};
 use crate::scenario::{Action, Fault};
@@ -21,6 +22,8 @@ pub struct NodeDriver {
     context: Arc<RunContext>,
     node: NodeId,
     has_trigger: bool,
+    /// The fraction of the first recovery at which the writes stop for a kill.
+    kill_fraction: Option<f64>,
     /// Counts the replacements of the node.
     incarnation: usize,
     /// The incarnation whose data directory is in place, if any.
@@ -35,11 +38,17 @@ pub struct NodeDriver {
 
 impl NodeDriver {
     /// `has_trigger` tells whether a fault waits for this node's recovery.
-    pub fn new(context: Arc<RunContext>, node: NodeId, has_trigger: bool) -> Self {
+    pub fn new(
+        context: Arc<RunContext>,
+        node: NodeId,
+        has_trigger: bool,
+        kill_fraction: Option<f64>,
+    ) -> Self {
         Self {
             context,
             node,
             has_trigger,
+            kill_fraction,
             incarnation: 0,
             disk_incarnation: Some(0),
             snapshot: None,
@@ -141,12 +150,20 @@ impl NodeDriver {
         self.context.record_event(self.node, EventKind::Started);
         // T8: with 2 more nodes, a key can have fewer than 3 shares on live nodes.
         let accepts_key_loss = self.context.count_other_impaired_nodes(self.node) >= 2;
+        let write_limit = self.limit_writes()?;
         self.context.cluster.replace_node_with(self.node, accepts_key_loss).await?;
         self.context.update_client();
         self.incarnation += 1;
         self.disk_incarnation = Some(self.incarnation);
-        self.start_monitor();
+        self.start_monitor(write_limit);
         Ok(())
+    }
+
+    fn limit_writes(&mut self) -> Result<Option<(WriteLimit, f64)>> {
+        let Some(fraction) = self.kill_fraction.take() else { return Ok(None) };
+        let share_count = self.context.initial_share_counts.get(&self.node).copied().unwrap_or(0);
+        let state = self.context.durable_states.get_state_path(self.node)?;
+        Ok(Some((WriteLimit::new(state, (share_count as f64 * fraction) as usize)?, fraction)))
     }
 
     async fn restart_process(&mut self) -> Result<()> {
@@ -159,16 +176,17 @@ impl NodeDriver {
         }
         self.context.cluster.restart_node(self.node).await?;
         if !is_fenced {
-            self.start_monitor();
+            self.start_monitor(None);
         }
         Ok(())
     }
 
-    fn start_monitor(&mut self) {
+    fn start_monitor(&mut self, write_limit: Option<(WriteLimit, f64)>) {
         self.context.update_condition(self.node, |condition| condition.is_stopped = false);
         self.killed_ms.send_replace(None);
         let (recovery, killed_ms) = (self.recovery.clone(), self.killed_ms.subscribe());
-        let monitor = Monitor::new(self.context.clone(), self.node, recovery, killed_ms);
+        let monitor =
+            Monitor::new(self.context.clone(), self.node, recovery, killed_ms, write_limit);
         self.monitor.spawn(monitor.watch_process());
     }
 

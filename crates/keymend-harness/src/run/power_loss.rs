@@ -18,7 +18,7 @@ use self::durable_state::{
     STATE_VARIABLE, WHOLE_FILE, get_inode_name, record_directory, record_file,
 };
 
-pub use self::durable_state::DELAY_VARIABLE;
+pub use self::durable_state::{BLOCKED_EXTENSION, DELAY_VARIABLE, LIMIT_EXTENSION};
 
 const HOOK_LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/sync_hook.so"));
 
@@ -54,6 +54,11 @@ impl DurableStates {
         variables.map(|(name, path)| (name.into(), path.display().to_string())).collect()
     }
 
+    /// Returns the directory of the state of `node`.
+    pub fn get_state_path(&self, node: NodeId) -> Result<&Path> {
+        Ok(self.directories.get(&node).context("the node runs without the sync hook")?)
+    }
+
     /// Counts all of `data_directory` as synced, after the harness has changed or erased it.
     pub fn reset_state(&self, node: NodeId, data_directory: &Path) -> Result<()> {
         let Some(state) = self.directories.get(&node) else { return Ok(()) };
@@ -74,7 +79,7 @@ impl DurableStates {
 
     /// Replaces the content of `data_directory` with what the stopped `node` has synced.
     pub fn discard_unsynced_writes(&self, node: NodeId, data_directory: &Path) -> Result<()> {
-        let state = self.directories.get(&node).context("the node runs without the sync hook")?;
+        let state = self.get_state_path(node)?;
         let metadata = fs::metadata(data_directory)?;
         fs::remove_dir_all(data_directory)?;
         let mode = metadata.permissions().mode();

@@ -235,6 +235,18 @@ impl Scenario {
         let faults = self.faults.iter().filter(move |fault| fault.action == action);
         faults.flat_map(|fault| fault.nodes.iter().copied())
     }
+
+    /// Returns the triggers that kill a node during its own recovery, if that has no rate limit.
+    pub fn list_unthrottled_kills(&self) -> impl Iterator<Item = RecoveryTrigger> {
+        self.faults.iter().filter_map(|fault| {
+            fault.when_recovered.filter(|trigger| {
+                self.cluster.max_repair_rate.is_none()
+                    && fault.action == Action::Kill
+                    && fault.nodes.contains(&trigger.node)
+                    && trigger.fraction < 1.0
+            })
+        })
+    }
 }
 
 impl ClusterSettings {

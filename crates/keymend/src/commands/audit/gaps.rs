@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
-use keymend_crypto::identity::PublicKey;
 use keymend_crypto::THRESHOLD;
+use keymend_crypto::identity::PublicKey;
 use keymend_protocol::cluster::{Change, ClusterState, Incarnation, Record};
 use keymend_store::audit::ChainHead;
 
