@@ -369,7 +369,13 @@ fn decode_parts(bytes: &[u8]) -> Result<(StoredEntry, StoredExtension), EntryErr
         Some((&FORMAT_VERSION, body)) => {
             postcard::from_bytes_exact(body).map(|stored| (stored, StoredExtension::default()))
         }
-        Some((&EXTENDED_FORMAT_VERSION, body)) => postcard::from_bytes_exact(body),
+        Some((&EXTENDED_FORMAT_VERSION, body)) => {
+            postcard::from_bytes_exact(body).or_else(|error| {
+                // The entries of commit e7c2d36 end before `settled_at_ms`.
+                postcard::from_bytes_exact(&Zeroizing::new([body, &[0]].concat()))
+                    .map_err(|_| error)
+            })
+        }
         Some((&format_version, _)) => return Err(EntryError::UnsupportedFormat(format_version)),
         None => return Err(EntryError::Malformed("the entry is empty".into())),
     };
@@ -392,6 +398,28 @@ pub enum EntryError {
 mod tests {
     use crate::key::Stage::{Committed, Prepared, Settled};
     use crate::key::fixture::{create_entry, create_version};
+
+    fn read_fixture(name: &str) -> super::KeyEntry {
+        let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures/key-entry-2");
+        super::KeyEntry::decode(&std::fs::read(format!("{directory}/{name}")).unwrap()).unwrap()
+    }
+
+    #[test]
+    fn decodes_the_confirmed_creation_of_e7c2d36() {
+        let entry = read_fixture("e7c2d36");
+        assert!(entry.has_confirmed_creation && entry.released.is_empty());
+        assert_eq!((entry.versions[0].get_stage(), entry.settled_at_ms), (Committed, 0));
+    }
+
+    #[test]
+    fn decodes_every_field_of_format_2() {
+        let entry = read_fixture("all-fields");
+        let numbers = [&entry.versions, &entry.released]
+            .map(|versions| Vec::from_iter(versions.iter().map(|held| held.id.number)));
+        assert_eq!(numbers, [[2, 3], [4, 5]]);
+        assert!(entry.has_repaired_rival && !entry.has_confirmed_creation);
+        assert_eq!(entry.settled_at_ms, 1_800_000_000_000);
+    }
 
     #[test]
     fn key_signs_with_a_settled_version_or_a_committed_resharing() {
