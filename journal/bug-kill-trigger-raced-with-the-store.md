@@ -11,7 +11,7 @@ and admits single writes while it counts no key as durable. The store must then 
 **Wrong guesses.** I expected the listing to catch up with a blocked store. Its last step needs a further write, so checking only listed shares caught the defect in 1 of 3 traced runs.
 Admitting writes until a share was listed missed 1 of 20 kills, because the last write can precede the first listing. So the count of durable keys is a report too.
 
-**Result.** At load averages of 55 to 90 on 32 cores, the defect was caught in 6 of 6 runs. Without it, the kill hit the recovery in 6 of 6. Three of those runs passed,
-and three had late requests. In one of the three, node 4 had not recovered by the next timed fault, so the scenario's second trigger never fired.
+**Result.** At load averages of 75 to 90 on 32 cores, the defect was caught in 6 of 6 runs, and 6 of 6 runs without it passed. An earlier version, whose 250 ms
+could end before the write blocked, caught it in 10 of 11. Under that load, earlier runs also had late requests, and once node 4 had not recovered by the next timed fault.
 
 **Test.** `kills_a_node_during_a_recovery_without_a_rate_limit`.

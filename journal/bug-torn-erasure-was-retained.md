@@ -24,4 +24,12 @@ destroyed its page, and an acknowledged one whose page is misread, follow the sa
 A durable list of the free pages would separate the cases, if each batch synced it before its acknowledgement. That was not built: it doubles the syncs of
 every dealing and repair, and an outdated list would let a misread share be erased. `known_issues::erasure_that_destroys_its_page_leaves_no_damage` shows it.
 
+Three further designs were rejected without a prototype:
+
+| Design | Reason |
+|---|---|
+| Each batch lists, in block 0, the pages that it will erase | It passes that test, but not the same fault in a write. Page 0 is then written by every batch, and can be destroyed itself |
+| Each batch lists its keys in another page | The same power loss can destroy both pages |
+| A digest of all current records in block 0, with a second sync | A destroyed page 0 remains, and release 0.1.0 stored records there. It needs two pages at fixed positions, which existing files lack |
+
 **Tests.** `erasure_of_any_subset_of_sectors_leaves_no_damage` and `damaged_header_after_the_free_end_of_another_page_is_retained`.

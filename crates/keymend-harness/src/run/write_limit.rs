@@ -17,8 +17,8 @@ const REPORT_DELAY: Duration = Duration::from_millis(250);
 /// The limit of one process, which `sync_hook/` enforces until this value is dropped.
 pub struct WriteLimit {
     state: PathBuf,
-    /// The numbers of held and of reported keys.
-    counts: (usize, usize),
+    /// The numbers of held and of reported keys, while a write is blocked.
+    counts: Option<(usize, usize)>,
     changed_at: Instant,
 }
 
@@ -26,18 +26,18 @@ impl WriteLimit {
     /// Blocks the writes after `record_count` records, for the node with the durable `state`.
     pub fn new(state: &Path, record_count: usize) -> std::io::Result<Self> {
         fs::write(state.with_extension(LIMIT_EXTENSION), record_count.to_string())?;
-        Ok(Self { state: state.to_owned(), counts: (0, 0), changed_at: Instant::now() })
+        Ok(Self { state: state.to_owned(), counts: None, changed_at: Instant::now() })
     }
 
     /// Returns whether a write is blocked, and the node has reported all that it can. While it
     /// counts no key as durable, this admits one further write.
     pub fn observe_status(&mut self, status: &NodeStatus) -> bool {
-        let counts = (status.keys.held, status.recovery.repaired);
+        let marker = self.state.with_extension(BLOCKED_EXTENSION);
+        let counts = marker.exists().then_some((status.keys.held, status.recovery.repaired));
         if std::mem::replace(&mut self.counts, counts) != counts {
             self.changed_at = Instant::now();
         }
-        let marker = self.state.with_extension(BLOCKED_EXTENSION);
-        if self.changed_at.elapsed() < REPORT_DELAY || !marker.exists() {
+        if counts.is_none() || self.changed_at.elapsed() < REPORT_DELAY {
             return false;
         }
         if status.keys.held == 0 {
