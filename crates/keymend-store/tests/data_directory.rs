@@ -496,3 +496,20 @@ fn rewrite_with_an_oversized_value_keeps_the_share_file() {
     assert!(matches!(result, Err(StoreError::ValueTooLarge { length: 65_537 })));
     assert!(read_files(&path) == files);
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Release 0.2.0-alpha.2 records no length.
+    #[test]
+    #[should_panic(expected = "known issue: a truncation before the upgrade is not detected")]
+    fn file_of_an_earlier_release_that_is_cut_between_pages_is_not_whole() {
+        let (_path, directory, share_path) = create_populated_directory();
+        open_store(&directory).0.write_batch(&[create_put(1, b"second share")]).unwrap();
+        modify_file(&share_path, |bytes| bytes[88..512].fill(0));
+        File::options().write(true).open(&share_path).unwrap().set_len(8192).unwrap();
+        let (store, report) = open_store(&directory);
+        assert_eq!(report.record_count, 1);
+        assert!(!store.is_whole(), "known issue: a truncation before the upgrade is not detected");
+    }
+}
