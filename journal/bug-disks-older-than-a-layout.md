@@ -9,7 +9,13 @@
 
 **Cost.** A corrupt node with a retired quorum's keys can stop its peers' creations, refreshes and listings until it is fenced. Without those keys, it can for the first 2.5 s of a peer's process.
 
-**Open.** A listing in the first seconds after the restore still omits the key. Asking the retired layouts' cells for every page would link each entry node to the whole cluster.
+**Open.** A listing in the first seconds after the restore still omits the key. All 5 present holders then run from disks older than its arrival, and only another cell knows it. No option was built:
+
+| Option | Why not |
+|---|---|
+| Ask the retired layouts' cells for every page | It would link each entry node to the whole cluster, for good |
+| The former holders fail their own cell's pages until they have suggested the key | The key's page can precede theirs, and the client retries only the failed page |
+| Holders that learn a retirement after their start fail pages for some seconds | The former holders can start later than that, and a current cluster file hides the restore |
 
 Tests: `omissions::key_of_an_omitted_layout_is_not_denied_by_restored_holders` and `mixed_backups::listing_has_a_key_that_was_restored_to_a_retired_layout`.
 

@@ -10,9 +10,7 @@ The CLI refuses a new record unless it names the newest layout and comes with th
 
 **Argument.** The record states what the retirement's check established: no honest node counted a key against the target. So a version that it strands was no confirmed key, as before.
 
-| Option | Result |
-|---|---|
-| Ask the holders of the layouts in between before confirming | Not built. Added nodes that never started would block the creation, and so the retirement |
+[A later fix](bug-layout-beside-a-retirement.md) covers a layout that is proposed without the retirement.
 
 **Cost.** Such changes need nodes of 0.2.0-alpha.3. A layout's change grows by about 150 bytes per earlier retirement.
 

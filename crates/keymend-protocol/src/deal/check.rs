@@ -164,6 +164,7 @@ impl Lifecycle {
     pub(super) fn check_resharing(
         &mut self,
         context: &mut Context,
+        reconciler: &Reconciler,
         coordinator: NodeId,
         plan: &Plan,
         resharing: &Resharing,
@@ -203,6 +204,10 @@ impl Lifecycle {
         })?;
         if !context.is_audit_available {
             let message = format!("node_id {} cannot write to its audit log", context.id);
+            return Err(RequestError::new(ErrorCode::Unavailable, message));
+        }
+        if reconciler.awaits_intermediate_holders(context, parent) {
+            let message = format!("node_id {} first asks the holders in later layouts", context.id);
             return Err(RequestError::new(ErrorCode::Unavailable, message));
         }
         // T4: a dealer needs a client's request, an unsettled or restored version, or a newer layout.

@@ -11,6 +11,7 @@ mod decide;
 mod erasure;
 mod follow_up;
 mod input;
+mod intermediate_layouts;
 mod invariant;
 mod inventory;
 mod known_keys;

@@ -293,6 +293,7 @@ impl Reconciler {
             task.concluded_state_tag = task.queried_state_tag;
             task.has_shown_versions =
                 block_reason.is_none() && !task.has_unverified_listing(entry.get_floor());
+            task.note_intermediate_answers(context);
             task.release = release.unwrap_or(Release::Undecided);
         });
         // T3: a starting node neither settles nor deals. Its tick takes the key up once it serves.

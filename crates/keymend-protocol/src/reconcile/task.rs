@@ -53,7 +53,9 @@ pub(super) struct Task {
     pub(super) queried_state_tag: u64,
     /// The value of `queried_state_tag` in the latest round that reached a conclusion.
     pub(super) concluded_state_tag: u64,
-    /// What that round has shown about the seed, if the creation is abandoned.
+    /// L2: the hash of the active layouts, as of the latest round that heard the intermediate ones.
+    pub(super) answered_layout_tag: Option<[u8; 8]>,
+    /// What the latest concluded round has shown about the seed, if the creation is abandoned.
     pub(super) release: Release,
     /// The results of this round's repairs.
     pub(super) repairs: Vec<(VersionId, Result<HeldVersion, BlockReason>)>,
@@ -125,6 +127,7 @@ impl Task {
             has_new_record: false,
             queried_state_tag: 0,
             concluded_state_tag: 0,
+            answered_layout_tag: None,
             release: Release::Undecided,
             repairs: Vec::new(),
             has_damaged_record: false,

@@ -16,6 +16,7 @@ use crate::key::{
     RecordError, Stage, VersionId,
 };
 use crate::lifecycle::{Lifecycle, LifecycleResult, LifecycleWrite};
+use crate::reconcile::Reconciler;
 use crate::signature_cache::SignedMessage;
 use crate::{Context, KeyId, NodeId, RecordDigest};
 
@@ -296,7 +297,22 @@ fn is_unconfirmed_creation(context: &Context, ReplyTo { key_id, version, .. }: R
             .any(|entry| !entry.has_confirmed_creation && entry.get_floor().is_none())
 }
 
-fn refuse_step(context: &mut Context, reply_to: ReplyTo, code: ErrorCode, problem: &str) {
+/// L2: returns whether the version is a creation whose seed may have another key by now.
+pub(super) fn awaits_intermediate_holders(
+    context: &Context,
+    reconciler: &Reconciler,
+    reply_to: ReplyTo,
+) -> bool {
+    find_durable_version(context, reply_to)
+        .is_some_and(|held| reconciler.awaits_intermediate_holders(context, &held.record))
+}
+
+pub(super) fn refuse_step(
+    context: &mut Context,
+    reply_to: ReplyTo,
+    code: ErrorCode,
+    problem: &str,
+) {
     // V2: the message can reach a client, so it does not name a key that may be unsettled.
     let message = format!("node_id {} {problem} version {}", context.id, reply_to.version.number);
     reply_to_driver(context, reply_to, Step::Refused(RequestError::new(code, message)));

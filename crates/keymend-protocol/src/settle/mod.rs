@@ -19,8 +19,10 @@ use zeroize::Zeroizing;
 pub(crate) use driver::Waiters;
 pub(crate) use holder::{HolderWrite, ReplyTo, reply_to_driver};
 
-use crate::api::{RequestError, WaitList};
+use self::holder::{awaits_intermediate_holders, refuse_step};
+use crate::api::{ErrorCode, RequestError, WaitList};
 use crate::entropy::{EntropySource, Purpose};
+use crate::event::Event;
 use crate::key::{Certificate, Claim, Endorsement, Stage, VersionId};
 use crate::lifecycle::Lifecycle;
 use crate::reconcile::Reconciler;
@@ -114,6 +116,11 @@ impl Lifecycle {
         let reply_to = ReplyTo { driver: sender, key_id, version };
         match step {
             Step::Prepare => self.endorse_version(context, reply_to, None),
+            Step::Confirm(_) if awaits_intermediate_holders(context, reconciler, reply_to) => {
+                context.emit_event(Event::KeySuspected { sender, key_id });
+                let problem = "asks the holders in later layouts before it confirms";
+                refuse_step(context, reply_to, ErrorCode::Unavailable, problem)
+            }
             Step::Confirm(acknowledgements) => {
                 self.endorse_version(context, reply_to, Some(acknowledgements))
             }

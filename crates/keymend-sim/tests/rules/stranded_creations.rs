@@ -386,7 +386,8 @@ fn two_layouts_with_one_number_yield_one_key() {
 /// The corrupt holder shows its share once its cell has layout 3, and still lacks the retirement.
 ///
 /// Returns whether only the retry's key settles. If `is_concurrent`, layout 3 is proposed without the retirement.
-fn has_one_key_after_reordered_changes(is_concurrent: bool) -> bool {
+/// With `is_draining`, it lacks the other cell and one of the original holders.
+fn has_one_key_after_reordered_changes(is_concurrent: bool, is_draining: bool) -> bool {
     let mut cluster = start_two_cells(0);
     let placement = cluster.get_cluster_state().get_newest_layout().unwrap().clone();
     let (request, holders) = create_request(&mut cluster);
@@ -407,7 +408,12 @@ fn has_one_key_after_reordered_changes(is_concurrent: bool) -> bool {
     cluster.run_for(SECOND);
     let key = cluster.execute_key_request(new_holder, request).unwrap();
 
-    let layout = Record::Layout(Layout { number: 3, ..placement.get_layout().clone() });
+    let mut layout = Layout { number: 3, ..placement.get_layout().clone() };
+    if is_draining {
+        layout.cells.retain(|cell| old_cell.contains(&cell.members[0].node_id));
+        layout.cells[0].members.retain(|member| member.node_id != holders[4]);
+    }
+    let layout = Record::Layout(layout);
     let state = if is_concurrent { &earlier_state } else { cluster.get_cluster_state() };
     let change = cluster.sign_records(state.attach_retirements(layout));
     let mut disk = cluster.snapshot_disk(holders[0]);
@@ -425,7 +431,15 @@ fn has_one_key_after_reordered_changes(is_concurrent: bool) -> bool {
 
 #[test]
 fn layout_that_arrives_without_an_earlier_retirement_yields_no_second_key() {
-    assert!(has_one_key_after_reordered_changes(false));
+    assert!(has_one_key_after_reordered_changes(false, false));
+}
+
+#[test]
+fn layout_that_is_concurrent_with_a_retirement_yields_no_second_key() {
+    assert!(
+        has_one_key_after_reordered_changes(true, false),
+        "a layout beside a retirement yields a second key"
+    );
 }
 
 /// V4: each such creation would occupy the dealing window until its timeout.
@@ -448,11 +462,11 @@ mod known_issues {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "known issue: a layout beside a retirement yields a second key")]
-    fn layout_that_is_concurrent_with_a_retirement_yields_no_second_key() {
+    #[should_panic(expected = "known issue: a drain beside a retirement yields a second key")]
+    fn drain_that_is_concurrent_with_a_retirement_yields_no_second_key() {
         assert!(
-            has_one_key_after_reordered_changes(true),
-            "known issue: a layout beside a retirement yields a second key"
+            has_one_key_after_reordered_changes(true, true),
+            "known issue: a drain beside a retirement yields a second key"
         );
     }
 }
