@@ -27,6 +27,7 @@ use crate::{Context, EcdsaMode, Instant, NodeId};
 const RETIREMENT_DURATION: Duration = Duration::from_secs(30);
 /// Limits the CPU time that a peer can claim by asking for new setups.
 const MIN_EXCHANGE_INTERVAL: Duration = Duration::from_millis(200);
+/// R11: doubles with each copy, up to 16 times this, because the earlier ones can still be queued.
 const BACKGROUND_RESEND_INTERVAL: Duration = Duration::from_millis(900);
 /// The first quarantine. Each further one lasts twice as long, up to 64 times this.
 const QUARANTINE_DURATION: Duration = Duration::from_secs(10);
@@ -48,6 +49,8 @@ pub(super) struct Pairing {
     /// Whether a request waits for the setup, here or at the peer.
     is_urgent: bool,
     next_send_at: Instant,
+    /// How often the step of `stage` has been sent.
+    send_count: u32,
     next_exchange_at: Instant,
 }
 
@@ -78,7 +81,7 @@ impl Pairing {
         if let SetupStage::Ready(setup, _) = std::mem::replace(&mut self.stage, stage) {
             setup.destroy();
         }
-        self.next_send_at = Instant::default();
+        (self.next_send_at, self.send_count) = (Instant::default(), 0);
     }
 
     /// Like [`Self::set_stage`], but keeps a finished setup in use.
@@ -268,8 +271,9 @@ impl Schemes {
             + if pairing.is_urgent {
                 2 * context.get_health(peer_id).get_timeout(now)
             } else {
-                BACKGROUND_RESEND_INTERVAL
+                BACKGROUND_RESEND_INTERVAL * (1 << pairing.send_count.min(4))
             };
+        pairing.send_count = pairing.send_count.saturating_add(1);
         self.send_setup_step(context, peer_id, step);
     }
 

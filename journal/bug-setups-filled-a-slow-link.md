@@ -1,0 +1,13 @@
+# ECDSA setups delayed a rebuild on a slow link (R11)
+
+**Found by** a model tester. At 100 to 400 kbit/s, 60 ECDSA shares took 8 to 15 times as long as Ed25519 shares.
+
+**Cause.** A blank node starts a setup with every peer at once. Each step was sent again every 900 ms, while its earlier copies were still queued.
+
+**Fix, in part.** The interval of a setup that no request waits for doubles with each copy, up to 14.4 s. In the simulator, with 30 nodes at 1 Mbit/s, the rebuild ends after 11.8 s instead of 17.3 s,
+with 232 steps instead of 313. A fast link needs 116.
+
+**Open.** The first copies alone delay the repairs: 28 s against 2 s, with 9 nodes at 200 kbit/s. Postponing setups until the rebuild ends was not built. A node with a limited repair rate would
+then have none when a second holder fails, and those requests would wait for theirs. Expected failure: `rebuild_precedes_the_setups_on_a_slow_link`.
+
+**Test.** `slow_links::setup_steps_are_repeated_less_often_on_a_slow_link`.
