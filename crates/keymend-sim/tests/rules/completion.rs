@@ -285,7 +285,7 @@ fn completion_before_the_adoption_of_a_layout_does_not_count() {
         .wait_until("node 1 is complete", |cluster| get_recovery(cluster, NodeId(1)).is_complete);
 }
 
-/// The adopted drain adds no peer. With a delay, node 2 repeats its claim before it has the adoption.
+/// The adopted drain adds no peer. With a delay, the peers repeat their claims before they have the adoption.
 #[test]
 fn completion_before_the_adoption_of_a_drain_does_not_count() {
     for delay in [std::time::Duration::ZERO, SECOND * 3 / 2] {
@@ -306,14 +306,14 @@ fn completion_before_the_adoption_of_a_drain_does_not_count() {
             assert!(get_recovery(&cluster, node_id).is_complete);
         }
         drop_messages(&mut cluster, |_, recipient, message| {
-            recipient == NodeId(2) && matches!(message, Message::Link(_))
+            recipient != NodeId(1) && matches!(message, Message::Link(_))
         });
         let change = cluster.sign_records(adoption);
         cluster.submit_changes(NodeId(1), &[change]);
-        cluster.run_for(delay);
+        let is_complete = |cluster: &Cluster| get_recovery(cluster, NodeId(1)).is_complete;
+        assert!(!cluster.run_until(delay, is_complete), "delay {delay:?}");
         cluster.clear_frame_hook();
         cluster.run_for(10 * SECOND);
-        let is_complete = |cluster: &Cluster| get_recovery(cluster, NodeId(1)).is_complete;
         assert!(!is_complete(&cluster), "delay {delay:?}");
         silent.into_iter().for_each(|node_id| cluster.restart_node(node_id));
         cluster.wait_until("node 1 is complete", is_complete);

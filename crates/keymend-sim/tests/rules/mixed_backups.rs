@@ -214,13 +214,21 @@ fn back_up_during_refresh(
 /// V1: only version 1 has 3 shares, and one of its holders also has version 2, which has settled.
 #[test]
 fn settle_certificate_without_three_shares_erases_no_older_version() {
-    for stage in [Prepared, Committed] {
+    for (stage, is_late) in
+        [(Prepared, false), (Committed, false), (Prepared, true), (Committed, true)]
+    {
         let (mut cluster, _, key_id, holders) = start_with_key(5);
         let mut backups = take_backups(&cluster, &holders[..2]);
         backups.extend(back_up_during_refresh(&mut cluster, key_id, &holders[2..3], stage));
         backups.extend(take_backups(&cluster, &holders[3..4]));
         refresh_and_settle(&mut cluster, key_id);
         restore_disks(&mut cluster, &backups);
+        // Otherwise a dealing from version 1 can precede the write that would erase it.
+        if is_late {
+            cluster.crash_node(holders[0]);
+            cluster.run_for(5 * SECOND);
+            cluster.restart_node(holders[0]);
+        }
         cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
     }
 }
