@@ -427,6 +427,9 @@ impl Node {
                     &entry,
                 );
                 self.sweep.record_new_entry(context, key_id, &entry);
+                if let Some(previous) = &previous {
+                    self.signing.handle_entry_change(context, previous, &entry);
+                }
             }
         }
     }

@@ -33,6 +33,7 @@ use super::scheme::Schemes;
 use super::suspension::Suspensions;
 use crate::api::NodeState;
 use crate::attempts::AttemptBudget;
+use crate::key::KeyEntry;
 use crate::link::HEARTBEAT_INTERVAL;
 use crate::peer_health::DelayEstimate;
 use crate::{BootId, Context, NodeId};
@@ -296,6 +297,11 @@ impl Planner {
             // The answer is not timed, or a node that is still starting would count as silent.
             context.send_message(peer_id, SignMessage::Probe);
         }
+    }
+
+    /// See [`Schemes::retire_refreshed_seeds`].
+    pub(crate) fn handle_entry_change(&mut self, context: &Context, previous: &KeyEntry, entry: &KeyEntry) {
+        self.schemes.retire_refreshed_seeds(context, previous, entry);
     }
 
     pub(crate) fn count_triple_seeds(&self) -> usize {

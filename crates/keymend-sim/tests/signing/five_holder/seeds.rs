@@ -74,18 +74,47 @@ fn seeds_go_only_to_their_members_and_a_new_process_gets_new_ones() {
     }
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn refresh_replaces_the_triple_seeds_of_its_key() {
+    let mut fixture = create_fixture();
+    fixture.take_seeds();
+    fixture.cluster.refresh_key(fixture.coordinator, fixture.key.record.key_id).unwrap();
+    fixture.cluster.run_for(DISTRIBUTION_TIME);
+    fixture.assert_signer_count(5);
+    assert_eq!(fixture.take_seeds().len(), 10, "triple seeds outlive a refresh");
+    fixture.cluster.run_for(Duration::from_secs(1));
+    assert_eq!(fixture.list_seed_counts(), [6; 5]);
+}
 
-    #[test]
-    #[should_panic(expected = "known issue: triple seeds outlive a refresh")]
-    fn refresh_replaces_the_triple_seeds_of_its_key() {
-        let mut fixture = create_fixture();
-        fixture.take_seeds();
-        fixture.cluster.refresh_key(fixture.coordinator, fixture.key.record.key_id).unwrap();
+#[test]
+fn refresh_erases_seeds_whose_replacement_is_lost() {
+    let mut fixture = create_fixture();
+    fixture.intercept_five_holder_messages(|_, _, _| false);
+    fixture.cluster.refresh_key(fixture.coordinator, fixture.key.record.key_id).unwrap();
+    fixture.cluster.run_for(Duration::from_secs(5));
+    assert_eq!(count_seeds(&fixture.cluster, 5), 0);
+    fixture.assert_signer_count(3);
+    fixture.intercept_five_holder_messages(|_, _, _| true);
+    fixture.cluster.run_for(2 * DISTRIBUTION_TIME);
+    fixture.assert_signer_count(5);
+}
+
+#[test]
+fn repeated_refreshes_keep_five_holders_signing() {
+    for interval_ms in [70, 450, 1300] {
+        let link_delay = Duration::from_millis(5);
+        let mut fixture = create_fixture_with(ClusterOptions { link_delay, ..build_options() });
+        for _ in 0..25 {
+            fixture.cluster.refresh_key(fixture.coordinator, fixture.key.record.key_id).unwrap();
+            fixture.cluster.run_for(Duration::from_millis(interval_ms));
+            fixture.assert_signer_count(5);
+        }
+        fixture.cluster.run_for(2 * DISTRIBUTION_TIME);
+        fixture.take_messages();
         fixture.cluster.run_for(DISTRIBUTION_TIME);
+        assert!(fixture.take_five_holder_messages().is_empty());
+        assert_eq!(fixture.list_seed_counts(), [6; 5]);
         fixture.assert_signer_count(5);
-        assert_eq!(fixture.take_seeds().len(), 10, "known issue: triple seeds outlive a refresh");
     }
 }
 

@@ -4,7 +4,7 @@ use keymend_crypto::ecdsa::Fragment;
 use keymend_crypto::ecdsa::five_holder::{NonceMessage, SeedId, TRIPLE_COUNT};
 use serde::{Deserialize, Serialize};
 
-use super::{SeedCursor, SeedUpdate};
+use super::{MemberPair, SeedCursor, SeedUpdate};
 use crate::key::KeyRecord;
 use crate::message::Message;
 use crate::sign::interface::SignerSet;
@@ -27,13 +27,15 @@ pub enum FiveHolderMessage {
     SeedCursor { cursor: SeedCursor, needs_reply: bool },
     /// Seeds and seed IDs of the triples that the sender owns.
     SeedUpdate(Box<SeedUpdate>),
+    /// Asks the owner to replace these seeds, which precede a refresh. Repeated until it has.
+    SeedRetirement(Vec<(MemberPair, SeedId)>),
 }
 
 impl FiveHolderMessage {
     /// R9: the distribution of seeds never queues ahead of signing.
     pub(crate) fn get_priority(&self) -> Priority {
         match self {
-            Self::SeedCursor { .. } | Self::SeedUpdate(_) => Priority::Background,
+            Self::SeedCursor { .. } | Self::SeedUpdate(_) | Self::SeedRetirement(_) => Priority::Background,
             _ => Priority::Signing,
         }
     }

@@ -12,6 +12,7 @@ mod seed;
 
 use std::collections::BTreeMap;
 
+use keymend_crypto::Scheme;
 use keymend_crypto::ecdsa::Fragment;
 use keymend_crypto::ecdsa::five_holder::{AwaitingPoints, NonceMessage, RoundError};
 
@@ -21,6 +22,7 @@ use super::early::EarlyMessages;
 use super::{SchemeResult, Schemes};
 use crate::api::RequestError;
 use crate::cluster::Holders;
+use crate::key::KeyEntry;
 use crate::sign::interface::{Aggregate, AggregateError};
 use crate::sign::suspension::Suspensions;
 use crate::sign::{AttemptId, SigningResult};
@@ -89,6 +91,9 @@ impl Schemes {
             FiveHolderMessage::SeedUpdate(update) => {
                 self.five_holder.seeds.accept_update(context, sender, *update);
             }
+            FiveHolderMessage::SeedRetirement(seeds) => {
+                self.five_holder.seeds.accept_retirement(context, sender, seeds);
+            }
         }
     }
 
@@ -112,6 +117,26 @@ impl Schemes {
             }
             FiveHolderResult::Fragment(handle, result) => {
                 self.release_five_holder_fragment(context, handle, result);
+            }
+        }
+    }
+
+    /// S8: the seeds of one signature reveal the key whatever its version, so a refresh retires them.
+    pub(crate) fn retire_refreshed_seeds(
+        &mut self,
+        context: &Context,
+        previous: &KeyEntry,
+        entry: &KeyEntry,
+    ) {
+        let Some((old, new)) = previous.get_committed().next().zip(entry.get_committed().next()) else { return };
+        let holders = [old.record.holders, new.record.holders];
+        // A holder that has missed a refresh may see only the version that supersedes it.
+        if old.id != new.id
+            && new.record.descriptor.scheme == Scheme::EcdsaSecp256k1
+            && (new.record.is_refresh() || holders[0] == holders[1])
+        {
+            for record in [&old.record, &new.record] {
+                self.five_holder.seeds.retire_seeds(context, record);
             }
         }
     }

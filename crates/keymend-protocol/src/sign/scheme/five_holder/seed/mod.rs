@@ -10,7 +10,7 @@ mod table;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keymend_crypto::Scheme;
+use keymend_crypto::{Quorum, Scheme};
 use keymend_crypto::ecdsa::five_holder::{Process, SeedId};
 use rand::RngExt;
 
@@ -21,6 +21,7 @@ use self::table::SeedTable;
 use super::{FiveHolderMessage, FiveHolderResult};
 use crate::api::NodeState;
 use crate::entropy::Purpose;
+use crate::key::KeyRecord;
 use crate::sign::SigningTimer;
 use crate::sign::scheme::SchemeResult;
 use crate::{BootId, Context, EcdsaMode, IncarnationDigest, Instant, NodeId, Priority};
@@ -91,6 +92,10 @@ impl Seeds {
             if self.publisher.needs_cursor(node_id) && context.is_responsive(node_id) {
                 self.send_cursor(context, node_id, true);
             }
+            let retired = self.table.list_retired_seeds(node_id);
+            if !retired.is_empty() && context.is_responsive(node_id) {
+                context.send_message(node_id, FiveHolderMessage::SeedRetirement(retired));
+            }
         }
         if !self.has_timer {
             self.publish_changes(context);
@@ -115,6 +120,29 @@ impl Seeds {
     fn erase_member(&mut self, node_id: NodeId, kept_boot_id: Option<BootId>) {
         self.table.erase_member(node_id, kept_boot_id);
         self.publisher.remove_subscriber(node_id);
+    }
+
+    /// Erases the seeds of the holders of `record` shortly, and has them replaced until then.
+    pub(super) fn retire_seeds(&mut self, context: &Context, record: &KeyRecord) {
+        for triple in Quorum::ALL {
+            self.table.retire_seeds(context.get_now(), record.get_members(triple));
+        }
+    }
+
+    pub(super) fn accept_retirement(
+        &mut self,
+        context: &mut Context,
+        sender: NodeId,
+        seeds: Vec<(MemberPair, SeedId)>,
+    ) {
+        for (members, seed_id) in seeds {
+            if sender == context.id || members.contains(&sender) {
+                self.publisher.retire_seed(members, seed_id);
+            }
+        }
+        if self.is_active {
+            self.start_timer(context, BATCH_DELAY);
+        }
     }
 
     /// S9: erases every seed. The next tick opens new subscriptions.
@@ -152,7 +180,7 @@ impl Seeds {
                 || (members.contains(&context.id) && members.iter().any(is_cell_peer))
         });
         let expires_at = context.get_now() + context.limits.triple_seed_lifetime;
-        self.table.apply_update((sender, boot_id), update, expires_at);
+        self.table.apply_update(context.get_now(), (sender, boot_id), update, expires_at);
         self.send_cursor(context, sender, false);
     }
 

@@ -22,6 +22,8 @@ pub(super) struct SeedPublisher {
     pending: BTreeMap<MemberPair, (u64, NewSeed)>,
     /// The announced and the withdrawn IDs, with their generations.
     announced: BTreeMap<MemberPair, (u64, Option<SeedId>)>,
+    /// The announced seeds for which a member has requested a replacement.
+    retired: BTreeMap<MemberPair, SeedId>,
 }
 
 /// One subscription of one process. S8: a seed goes only to the three for which it was sampled.
@@ -110,7 +112,7 @@ impl SeedPublisher {
     }
 
     /// Returns the triples of `owner` and two subscribers in one of `cells`.
-    /// Unless `is_renewal`, it omits those that have a seed.
+    /// Unless `is_renewal`, it omits those that have a seed which is not retired.
     pub(super) fn list_triples(
         &self,
         owner: NodeId,
@@ -136,8 +138,19 @@ impl SeedPublisher {
     }
 
     fn has_seed(&self, members: &MemberPair) -> bool {
-        self.announced.get(members).is_some_and(|(_, id)| id.is_some())
+        self.find_announced_id(members).is_some_and(|id| self.retired.get(members) != Some(&id))
             || self.pending.contains_key(members)
+    }
+
+    fn find_announced_id(&self, members: &MemberPair) -> Option<SeedId> {
+        self.announced.get(members)?.1
+    }
+
+    /// Makes the triple due for a new seed, unless `seed_id` has been replaced already.
+    pub(super) fn retire_seed(&mut self, members: MemberPair, seed_id: SeedId) {
+        if self.find_announced_id(&members) == Some(seed_id) {
+            self.retired.insert(members, seed_id);
+        }
     }
 
     /// Queues `seeds` for their members. It erases those for a subscription that has ended.

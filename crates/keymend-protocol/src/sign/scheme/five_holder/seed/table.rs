@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use keymend_crypto::ecdsa::five_holder::{SeedId, TripleSeed};
 
@@ -12,6 +13,8 @@ use crate::{BootId, Instant, NodeId};
 const MAX_SEED_ID_COUNT: usize = 8192;
 /// A coordinator proposes the previous seed until the ID of its replacement is announced.
 const SEEDS_PER_TRIPLE: usize = 2;
+/// A retired seed stays for this long, so that a refresh moves no request to the three-holder protocol.
+const RETIREMENT_DELAY: Duration = Duration::from_secs(4);
 
 /// The receiving side of the distribution. It includes the seeds that this node owns.
 #[derive(Default)]
@@ -27,6 +30,8 @@ struct Subscription {
     seed_ids: Vec<(MemberPair, SeedId)>,
     /// The newest seed of each triple is first.
     seeds: BTreeMap<MemberPair, Vec<HeldSeed>>,
+    /// The newest seed of each triple that awaits a replacement. An entry outlasts its seed.
+    retired: BTreeMap<MemberPair, SeedId>,
 }
 
 struct HeldSeed {
@@ -35,13 +40,19 @@ struct HeldSeed {
     expires_at: Instant,
 }
 
+impl HeldSeed {
+    fn shorten_lifetime(&mut self, now: Instant) {
+        self.expires_at = self.expires_at.min(now + RETIREMENT_DELAY);
+    }
+}
+
 impl SeedTable {
     /// Returns the cursor for `owner`. If there is none, this starts a new subscription.
     pub(super) fn open_subscription(&mut self, owner: NodeId) -> SeedCursor {
         let subscription = self.owners.entry(owner).or_insert_with(|| {
             self.subscription_count += 1;
             let cursor = SeedCursor { subscription: self.subscription_count, generation: 0 };
-            Subscription { cursor, seed_ids: Vec::new(), seeds: BTreeMap::new() }
+            Subscription { cursor, seed_ids: Vec::new(), seeds: BTreeMap::new(), retired: BTreeMap::new() }
         });
         subscription.cursor
     }
@@ -52,6 +63,7 @@ impl SeedTable {
     /// advances, so no duplicate restores a seed that was erased, or postpones its expiry.
     pub(super) fn apply_update(
         &mut self,
+        now: Instant,
         owner: (NodeId, BootId),
         update: SeedUpdate,
         expires_at: Instant,
@@ -62,6 +74,7 @@ impl SeedTable {
         }
         subscription.cursor.generation = update.generation;
         for delivered in update.seeds {
+            subscription.retired.remove(&delivered.members);
             let seeds = (subscription.seeds.entry(delivered.members))
                 .or_insert_with(|| Vec::with_capacity(SEEDS_PER_TRIPLE));
             seeds.truncate(SEEDS_PER_TRIPLE - 1);
@@ -70,9 +83,34 @@ impl SeedTable {
                 HeldSeed { id: compute_seed_id(owner, &delivered), delivered, expires_at },
             );
         }
+        // A seed that was in transit during a refresh is retired by its successor.
+        for (members, announced_id) in &update.seed_ids {
+            if let Some([newest, previous]) = subscription.seeds.get_mut(members).map(Vec::as_mut_slice)
+                && *announced_id == Some(newest.id)
+            {
+                previous.shorten_lifetime(now);
+            }
+        }
         if !update.seed_ids.is_empty() {
             subscription.merge_seed_ids(update.seed_ids);
         }
+    }
+
+    /// S8: erases the seeds of `triple` after [`RETIREMENT_DELAY`], with or without a replacement.
+    pub(super) fn retire_seeds(&mut self, now: Instant, mut triple: [NodeId; 3]) {
+        triple.sort_unstable();
+        let [owner, members @ ..] = triple;
+        if let Some(subscription) = self.owners.get_mut(&owner)
+            && let Some(seeds) = subscription.seeds.get_mut(&members)
+        {
+            subscription.retired.extend(seeds.first().map(|newest| (members, newest.id)));
+            seeds.iter_mut().for_each(|held| held.shorten_lifetime(now));
+        }
+    }
+
+    pub(super) fn list_retired_seeds(&self, owner: NodeId) -> Vec<(MemberPair, SeedId)> {
+        let retired = self.owners.get(&owner).into_iter().flat_map(|subscription| &subscription.retired);
+        retired.map(|(members, seed_id)| (*members, *seed_id)).collect()
     }
 
     /// Returns the ID that the owner of `triple` has announced.
