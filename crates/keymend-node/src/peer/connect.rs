@@ -38,6 +38,8 @@ pub(crate) struct Connector {
     resolver: Resolver,
     /// S6: the CPU time of incoming handshakes, which anyone can start.
     budget: Arc<TimeBudget>,
+    /// S6: the addresses that this node has dialed. Their handshakes have separate limits.
+    peer_ips: Arc<parking_lot::Mutex<BTreeSet<IpAddr>>>,
     /// The addresses whose lack of a common peer format has been logged.
     incompatible_addresses: Arc<Mutex<BTreeSet<String>>>,
 }
@@ -82,6 +84,7 @@ impl Connector {
             connect_timeout: CONNECT_TIMEOUT,
             resolver: Resolver::default(),
             budget: TimeBudget::new().into(),
+            peer_ips: Arc::default(),
             incompatible_addresses: Arc::default(),
         }
     }
@@ -91,6 +94,7 @@ impl Connector {
         // No timeout covers the lookup, which takes 5 s if the first name server is silent.
         let addresses =
             self.resolver.resolve_address(host_and_port).await.map_err(io::Error::other)?;
+        self.peer_ips.lock().extend(addresses.iter().map(|address| address.ip().to_canonical()));
         let socket = connect_first(addresses, |address| self.connect_socket(address)).await?;
         self.start_session(host_and_port, socket).await
     }
@@ -137,8 +141,11 @@ impl Connector {
         on_connection: impl Fn(Connection) + Clone + Send + 'static,
     ) {
         let mut slots = ConnectionSlots::new(MAX_HANDSHAKE_COUNT, Arc::clone(&self.budget));
+        let mut peer_slots = ConnectionSlots::new(MAX_HANDSHAKE_COUNT, TimeBudget::new().into());
         loop {
             let (socket, address) = accept_connection(&listener).await;
+            let is_peer = self.peer_ips.lock().contains(&address.ip().to_canonical());
+            let slots = if is_peer { &mut peer_slots } else { &mut slots };
             let (connector, on_connection) = (self.clone(), on_connection.clone());
             let handshake = async move {
                 match connector.accept_peer(socket).await {
@@ -255,6 +262,26 @@ pub(super) mod tests {
         tokio::spawn(Connector { budget, ..create_connector(2) }.accept_peers(listener, drop));
         while create_connector(1).dial_peer(&address).await.is_err() {}
         assert!(started_at.elapsed() >= Duration::from_secs(1));
+    }
+
+    /// S6: each idle connection has its own address, and the peer's handshake is the oldest.
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn connections_of_many_addresses_abort_no_handshake_of_a_peer() {
+        let (client, server) = (create_connector(1), create_connector(2));
+        connect_pair(&server, &client).await.0.unwrap();
+        let listener = TcpListener::bind((LOOPBACK, 0)).await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(server.accept_peers(listener, drop));
+        let peer_socket = client.connect_socket(address).await.unwrap();
+        let (mut other, mut idle_sockets) = (Connector { connect_timeout: HANDSHAKE_TIMEOUT, ..create_connector(3) }, Vec::new());
+        for index in 0..MAX_HANDSHAKE_COUNT as u32 {
+            other.source_ip = Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + 1 + index).into();
+            idle_sockets.push(other.connect_socket(address).await.unwrap());
+        }
+        // The listener accepts in order, so it has then seen every idle connection.
+        other.dial_peer(&address.to_string()).await.unwrap();
+        client.start_session(&address.to_string(), peer_socket).await.unwrap();
     }
 
     fn create_release(formats: RangeInclusive<u8>) -> Connector {

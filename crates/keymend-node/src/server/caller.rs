@@ -308,6 +308,33 @@ mod tests {
 
     /// S6
     #[tokio::test(start_paused = true)]
+    async fn three_slow_clients_do_not_exclude_a_fourth() {
+        let resources = Resources::new();
+        let [slow_callers @ .., fourth] = [1, 2, 3, 4].map(|client| {
+            let connection =
+                Connection::new(super::super::TimeBudget::new().into(), Arc::default());
+            let caller = Caller::new(resources.clone(), connection, &Request::new(()));
+            caller.record_verification(PublicKey([client; 32]), 0).unwrap();
+            caller
+        });
+        let add_response =
+            |caller: &Caller, length| caller.charge_response(vec![0; length].into()).now_or_never()?.ok();
+        let _unsent_bodies = slow_callers.each_ref().map(|caller| {
+            std::iter::from_fn(|| add_response(caller, 1 << 18)).collect::<Vec<_>>()
+        });
+        assert!(add_response(&fourth, 2 << 20).is_none(), "a burst must close no connection");
+        tokio::time::advance(RESPONSE_STALL_TIMEOUT).await;
+        for caller in &slow_callers {
+            *caller.connection.client_eviction.progressed_at.lock() = Some(Instant::now());
+        }
+        assert!(add_response(&slow_callers[2], 2 << 20).is_none());
+        assert!(add_response(&fourth, 2 << 20).is_some());
+        let is_closed = |caller: Arc<Caller>| caller.connection.wait_for_eviction().now_or_never().is_some();
+        assert_eq!(slow_callers.map(is_closed), [true, false, false]);
+    }
+
+    /// S6
+    #[tokio::test(start_paused = true)]
     async fn full_response_pool_closes_only_the_connection_that_does_not_read() {
         let resources = Resources::new();
         let [reading, paused, other] = [(); 3].map(|()| {

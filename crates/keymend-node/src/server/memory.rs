@@ -58,6 +58,7 @@ struct EvictableEntry {
     byte_count: usize,
     client: Option<PublicKey>,
     target: Arc<EvictionTarget>,
+    created_at: Instant,
     progressed_at: Instant,
 }
 
@@ -113,7 +114,11 @@ impl MemoryPool {
                 entry.progressed_at.elapsed() >= timeout
             };
             let stalled = state.evictable.extract_if(.., is_stalled).next();
-            let (_, evicted) = stalled.ok_or(refusal)?;
+            let evicted = stalled.map(|(_, entry)| entry).or_else(|| {
+                let id = self.find_slow_reservation(&state, client?, byte_count)?;
+                state.evictable.remove(&id)
+            });
+            let evicted = evicted.ok_or(refusal)?;
             state.release_bytes(evicted.client, evicted.byte_count);
             evicted.target.signal.notify_one();
         }
@@ -127,10 +132,21 @@ impl MemoryPool {
             byte_count,
             client,
             target: Arc::clone(target),
+            created_at: Instant::now(),
             progressed_at: Instant::now(),
         });
         state.evictable.extend(id.zip(entry));
         Ok(Reservation { pool: Arc::clone(self), byte_count, id, client })
+    }
+
+    /// A few slow clients can fill the pool within their shares. So the first reservation of `client`
+    /// replaces those of the slow client that has the most, if that is over twice `byte_count`.
+    fn find_slow_reservation(&self, state: &PoolState, client: PublicKey, byte_count: usize) -> Option<u64> {
+        let slow_entries = state.evictable.iter().filter(|(_, entry)| entry.created_at.elapsed() >= self.stall_timeout);
+        let (held_count, id) = slow_entries
+            .filter_map(|(id, entry)| Some((*state.client_byte_counts.get(&entry.client?)?, *id)))
+            .max()?;
+        (held_count > 2 * byte_count && !state.client_byte_counts.contains_key(&client)).then_some(id)
     }
 
     fn check_capacity(

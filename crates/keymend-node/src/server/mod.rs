@@ -329,6 +329,34 @@ mod tests {
         assert!(refusal_count > 0, "the pool is not full");
     }
 
+    /// S6: a large send buffer would hide a slow reader's progress from the response pool.
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn progress_of_a_tcp_reader_shows_within_half_a_mebibyte() {
+        let budget = Arc::new(TimeBudget::new());
+        let router = Router::new().fallback(async || vec![0u8; 16 << 20]);
+        let metrics = Arc::new(Metrics::new());
+        let server = HttpServer::new(router, None, metrics, budget.clone(), Arc::default());
+        let (connection, shutdown) =
+            (Connection::new(budget, Arc::default()), GracefulShutdown::new());
+        connection.record_verification();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = tokio::net::TcpSocket::new_v4().unwrap();
+        client.set_recv_buffer_size(64 << 10).unwrap();
+        let mut client = client.connect(listener.local_addr().unwrap()).await.unwrap();
+        let socket = listener.accept().await.unwrap().0;
+        tokio::spawn(server.serve_socket((socket, shutdown.watcher()), connection.clone()));
+        client.write_all(b"GET / HTTP/1.1\r\nHost: node\r\n\r\n").await.unwrap();
+        let progressed_at = &connection.client_eviction.progressed_at;
+        for _ in 0..16 {
+            *progressed_at.lock() = None;
+            tokio::io::AsyncReadExt::read_exact(&mut client, &mut vec![0; 512 << 10]).await.unwrap();
+            // The server fills the send buffer.
+            sleep(Duration::from_millis(10)).await;
+            assert!(progressed_at.lock().is_some());
+        }
+    }
+
     /// S6: the server queues a reset for each malformed request.
     #[tokio::test]
     async fn closes_a_connection_after_too_many_stream_errors() {
