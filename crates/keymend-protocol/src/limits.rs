@@ -68,6 +68,8 @@ pub struct Limits {
     pub coordinated_signatures: usize,
     /// ECDSA sessions that one peer can open here. The default exceeds a coordinator's window.
     pub ecdsa_sessions_per_peer: usize,
+    /// The burst of such sessions for requests that were proposed before. Covers two repeated batches.
+    pub ecdsa_repeats_per_peer: usize,
     /// ECDSA sessions of all coordinators.
     pub ecdsa_sessions: usize,
     /// Five-holder sessions that one peer can open here. Each takes less than 1 KB besides its request.
@@ -133,6 +135,7 @@ impl Default for Limits {
             forwarded_slots_per_peer: 2 * MAX_BATCH_SIZE,
             coordinated_signatures: 8192,
             ecdsa_sessions_per_peer: 384,
+            ecdsa_repeats_per_peer: 8192,
             ecdsa_sessions: 1024,
             five_holder_sessions_per_peer: 2048,
             voles_per_peer: 256,

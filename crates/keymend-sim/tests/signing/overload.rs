@@ -286,6 +286,33 @@ fn forged_proposals_consume_a_bounded_number_of_voles() {
 }
 
 #[test]
+fn replayed_proposals_consume_a_bounded_number_of_voles() {
+    let limits = keymend_protocol::Limits { ecdsa_repeats_per_peer: 16, ..Default::default() };
+    let options = keymend_sim::ClusterOptions { limits, ..Default::default() };
+    let mut fixture = Fixture::with_options(Scheme::EcdsaSecp256k1, options);
+    fixture.keep_three_holders();
+    let request = fixture.create_request();
+    fixture.submit_request(request.clone()).unwrap();
+    let (coordinator, signer, mut start) = fixture.take_first_start();
+    let proposal = get_proposal(&mut start).unwrap();
+    for number in 1..=300 {
+        proposal.attempt_id.number = number;
+        let message = SignMessage::EcdsaStart { proposal: proposal.clone(), round1: None };
+        assert!(fixture.cluster.inject_message(coordinator, signer, message));
+        fixture.cluster.run_for(Duration::from_millis(2));
+    }
+    // Each round 1 message uses one VOLE.
+    let uses_vole = |(sender, recipient, message): &(_, _, _)| {
+        (*sender, *recipient) == (signer, coordinator) && matches!(message, SignMessage::EcdsaRound1 { .. })
+    };
+    let count = fixture.take_messages().into_iter().filter(uses_vole).count();
+    assert!((16..=32).contains(&count), "{count} sessions used VOLEs");
+    assert!(fixture.sign_payload() < DEADLINE);
+    // A client's repetition waits for the budget.
+    fixture.submit_request(request).unwrap();
+}
+
+#[test]
 fn requests_for_a_lost_key_start_few_attempts() {
     let mut fixture = Fixture::new(Scheme::EcdsaSecp256k1);
     // Three holders answer as if they had lost their shares, and their repair has not failed yet.

@@ -238,6 +238,10 @@ impl Schemes {
         version: HeldVersion,
         authorization: Authorization,
     ) {
+        let request = &self.ecdsa_sessions[&id].proposal.request;
+        if id.coordinator != context.id && !self.repeats.admit_request(context, id.coordinator, request) {
+            return self.abort_session(context, id, Refusal::Busy);
+        }
         let (record, peers) = (version.record.clone(), self.ecdsa_sessions[&id].peers);
         let voles =
             peers.map(|peer| self.get_vole_pool(peer).take_receiver_half(context.get_now(), id));

@@ -15,6 +15,7 @@ mod nonce;
 mod peer;
 mod pool;
 mod refill;
+mod repeats;
 mod setup;
 mod vole_pool;
 
@@ -34,6 +35,7 @@ use crate::{Context, Limits, NodeId, Priority};
 /// The state of all protocols. None of it is ever stored (S1).
 #[derive(Default)]
 pub(crate) struct Schemes {
+    repeats: repeats::RepeatBudget,
     /// Includes this node, which draws its own nonces from a pool too.
     peers: BTreeMap<NodeId, peer::SigningPeer>,
     /// The pools that have received commitments, and may have waiting requests.

@@ -87,6 +87,7 @@ impl Schemes {
         self.five_holder.handle_tick(context, is_recovered);
         self.pacer.is_recovered = is_recovered;
         self.expire_ecdsa_sessions(context);
+        self.repeats.handle_tick(context);
         self.renew_setups(context);
     }
 
