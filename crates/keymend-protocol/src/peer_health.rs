@@ -29,6 +29,7 @@ const MIN_OUTAGE: Duration = Duration::from_millis(250);
 /// How long such a peer ranks behind the others. It redials its links within this time.
 const RETURN_SUSPICION: Duration = Duration::from_secs(1);
 
+const MAX_IDLE_SCORE: i8 = 8;
 const REQUEST_TIME_RESOLUTION: Duration = Duration::from_millis(4);
 const MAX_REQUEST_TIME_COUNT: usize = 32;
 
@@ -42,6 +43,8 @@ pub(crate) struct PeerHealth {
     delay: DelayEstimate,
     /// The arrivals of the first and the latest of the consecutive responses that were far behind.
     backlog_period: Option<(Instant, Instant)>,
+    /// Positive if most of the recent probes of that period have found the peer idle.
+    idle_score: i8,
     /// The load in the latest frame, and when that arrived.
     load: (Duration, Instant),
     /// When the requests were sent that no signing message from the peer has followed, oldest first.
@@ -117,8 +120,21 @@ impl PeerHealth {
         self.response_floor = Some(raised.map_or(elapsed, |floor| floor.min(elapsed)));
         let delay = elapsed.saturating_sub(self.get_round_trip());
         self.delay.record_sample(now, delay);
-        let start = self.find_backlog_start(now, latency_target).unwrap_or(now);
-        self.backlog_period = (delay > latency_target / 3).then_some((start, now));
+        let start = self.find_backlog_start(now, latency_target);
+        if start.is_none() {
+            self.idle_score = 0;
+        }
+        self.backlog_period = (delay > latency_target / 3).then_some((start.unwrap_or(now), now));
+    }
+
+    /// Returns whether the latest response was far behind its round trip.
+    pub(crate) fn is_behind(&self) -> bool {
+        self.backlog_period.is_some()
+    }
+
+    pub(crate) fn record_idleness(&mut self, is_idle: bool) {
+        let step = if is_idle { 1 } else { -1 };
+        self.idle_score = (self.idle_score + step).clamp(-MAX_IDLE_SCORE, MAX_IDLE_SCORE);
     }
 
     fn find_backlog_start(&self, now: Instant, latency_target: Duration) -> Option<Instant> {
@@ -130,9 +146,10 @@ impl PeerHealth {
     ///
     /// Each window has a minimum, so those of many coordinators cannot protect one slow signer.
     /// Only a standing queue counts: after a short stall, a refusal would make a timely request late.
+    /// A longer route delays responses too, so probes must confirm that the peer is busy.
     pub(crate) fn is_saturated(&self, now: Instant, latency_target: Duration) -> bool {
         let start = self.find_backlog_start(now, latency_target);
-        self.open_attempt_count > 0 && start.is_some_and(|start| now - start >= latency_target)
+        self.open_attempt_count > 0 && self.idle_score < 0 && start.is_some_and(|start| now - start >= latency_target)
     }
 
     /// Returns whether a probe may be sent now, and if so assumes that it is.

@@ -171,7 +171,7 @@ fn derive_rare_messages(message: &Message) -> Vec<Message> {
                 SignMessage::EcdsaCancel { attempt_id },
                 SignMessage::Vole(VoleMessage::Erased),
                 SignMessage::Probe,
-                SignMessage::ProbeAck { is_recovered: true },
+                SignMessage::ProbeAck { is_recovered: true, is_idle: false },
                 SignMessage::Setup {
                     generation: 1,
                     is_urgent: true,

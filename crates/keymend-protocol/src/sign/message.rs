@@ -44,7 +44,8 @@ pub enum SignMessage {
     /// Asks for [`Self::ProbeAck`], to learn whether the recipient is silent (S5).
     Probe,
     /// Answers a probe. Until its recovery and its setups are complete, a node would refuse many attempts.
-    ProbeAck { is_recovered: bool },
+    /// It `is_idle` without an unfinished signing job.
+    ProbeAck { is_recovered: bool, is_idle: bool },
     /// A step of the pairwise ECDSA setup. The initiator numbers its exchanges in `generation`.
     Setup { generation: u64, is_urgent: bool, step: Box<SetupStep> },
     /// A message about the pool of VOLEs between the two nodes.

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use keymend_crypto::Scheme;
-use keymend_protocol::api::ErrorCode;
+use keymend_protocol::api::{AttemptHint, ErrorCode};
+use keymend_protocol::sign::SignMessage;
 
 use crate::fixture::Fixture;
 use crate::overload::start_batch;
@@ -33,10 +34,15 @@ fn count_sustained_signatures(fixture: &mut Fixture, interval: Duration) -> usiz
     signed_count
 }
 
-fn create_fixture_with_bandwidth(holder_count: usize, mbit_s: u32) -> Fixture {
-    let mut fixture = Fixture::with_options(Scheme::EcdsaSecp256k1, Default::default());
+fn create_fixture(scheme: Scheme, holder_count: usize) -> Fixture {
+    let mut fixture = Fixture::with_options(scheme, Default::default());
     fixture.peers[holder_count - 1..].iter().for_each(|peer| fixture.cluster.crash_node(*peer));
     fixture.cluster.run_for(Duration::from_millis(100));
+    fixture
+}
+
+fn create_fixture_with_bandwidth(holder_count: usize, mbit_s: u32) -> Fixture {
+    let mut fixture = create_fixture(Scheme::EcdsaSecp256k1, holder_count);
     for node_id in fixture.cluster.list_running_nodes() {
         fixture.cluster.set_bandwidth(node_id, Some(mbit_s));
     }
@@ -65,6 +71,60 @@ fn keeps_signing_on_saturated_links() {
         let count = count_sustained_signatures(&mut fixture, Duration::from_millis(16));
         assert!(count >= 96, "{count} signatures by {holder_count} holders");
     }
+}
+
+/// A longer route looks like a queue until the measured round trip has followed it.
+#[test]
+fn longer_round_trips_cause_no_refusal() {
+    for scheme in [Scheme::Ed25519, Scheme::EcdsaSecp256k1] {
+        for holder_count in [3, 5] {
+            let mut fixture = create_fixture(scheme, holder_count);
+            fixture.sign_payload();
+            set_round_trips(&mut fixture, Duration::from_millis(140));
+            let count = count_failures(&mut fixture, 150, Duration::from_millis(33));
+            assert_eq!(count, 0, "{scheme} with {holder_count} holders");
+        }
+    }
+}
+
+/// Five holders have enlarged the window. After a silence, only two of them return.
+#[test]
+fn window_restarts_small_after_a_silence() {
+    let mut fixture = create_fixture(Scheme::EcdsaSecp256k1, 5);
+    fixture.cluster.run_for(Duration::from_secs(4));
+    let handles = start_batch(&mut fixture, 900);
+    fixture.wait_for_signature(handles[300]);
+    fixture.peers.iter().for_each(|peer| fixture.cluster.pause_node(*peer));
+    fixture.cluster.run_for(Duration::from_millis(400));
+    for peer in &fixture.peers[..2] {
+        fixture.cluster.resume_node(*peer);
+    }
+    // No session ends, so the window cannot grow.
+    fixture.set_interceptor(|_, _, message| !matches!(message, SignMessage::EcdsaFragment { .. }));
+    let earlier_count = fixture.count_attempts();
+    fixture.cluster.run_for(Duration::from_millis(100));
+    let count = fixture.count_attempts() - earlier_count;
+    assert!((1..=48).contains(&count), "{count} attempts");
+}
+
+fn set_round_trips(fixture: &mut Fixture, round_trip: Duration) {
+    for sender in fixture.key.record.holders {
+        for recipient in fixture.key.record.holders {
+            fixture.cluster.set_link_delay(sender, recipient, round_trip / 2);
+        }
+    }
+}
+
+/// Sends `request_count` requests with a deadline.
+fn count_failures(fixture: &mut Fixture, request_count: usize, interval: Duration) -> usize {
+    let hint = AttemptHint { remaining_ms: Some(10_000), ..Default::default() };
+    let mut handles = Vec::new();
+    for _ in 0..request_count {
+        let request = fixture.create_request();
+        handles.push(fixture.start_hinted_request(request, hint));
+        fixture.cluster.run_for(interval);
+    }
+    handles.into_iter().filter(|handle| fixture.wait_for_result(*handle).0.is_err()).count()
 }
 
 fn count_batch_failures(holder_count: usize, mbit_s: u32) -> usize {

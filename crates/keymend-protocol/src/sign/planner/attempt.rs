@@ -33,7 +33,7 @@ pub(super) struct Attempt {
     /// Whether `phase` has exceeded its timeout.
     pub(super) is_overdue: bool,
     /// The time that a refill can add to a phase. See [`Progress::Delayed`].
-    refill_time: Option<Duration>,
+    pub(super) refill_time: Option<Duration>,
     pub(super) token: Option<Token>,
 }
 
@@ -217,6 +217,9 @@ impl Planner {
                 if is_sample && attempt.unresponsive_peers.len() == attempt.peers.len() {
                     let delay = (now - since).saturating_sub(health.get_round_trip());
                     self.common_delay.record_sample(now, delay.max(coordination.own_delay));
+                }
+                if is_sample && health.is_behind() {
+                    context.probe_peer(sender);
                 }
                 attempt.unresponsive_peers.retain(|peer| *peer != sender);
                 if !attempt.unresponsive_peers.is_empty() {

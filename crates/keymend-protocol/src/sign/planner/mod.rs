@@ -124,8 +124,10 @@ impl Planner {
                 self.accept_refusal(context, sender, attempt_id, reason)
             }
             SignMessage::Probe => self.answer_probe(context, sender, is_recovered),
-            SignMessage::ProbeAck { is_recovered } => {
-                context.get_health(sender).is_recovered = is_recovered
+            SignMessage::ProbeAck { is_recovered, is_idle } => {
+                let health = context.get_health(sender);
+                health.is_recovered = is_recovered;
+                health.record_idleness(is_idle);
             }
             message => self.schemes.handle_message(context, sender, message),
         }
@@ -214,9 +216,9 @@ impl Planner {
         round_trips.sort_unstable();
         let median = round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
         for AdmissionQueue { window, .. } in &mut self.admission_queues {
-            // S6: a saturated link lengthens the round trips, which must not enlarge the window.
-            let is_late = window.session_time > context.limits.latency_target;
-            window.round_trip = if is_late { median.min(window.round_trip) } else { median };
+            if median < window.round_trip || !window.lacks_bandwidth(context.get_now()) {
+                window.round_trip = median;
+            }
             if self.coordinations.is_empty() {
                 window.expire_starvation(context.get_now());
             }
@@ -281,7 +283,7 @@ impl Planner {
             self.update_warm_up(context, is_recovered);
             context.send_message(
                 peer_id,
-                SignMessage::ProbeAck { is_recovered: self.has_warmed_up && is_recovered },
+                SignMessage::ProbeAck { is_recovered: self.has_warmed_up && is_recovered, is_idle: self.schemes.get_backlog().is_zero() },
             );
         }
     }

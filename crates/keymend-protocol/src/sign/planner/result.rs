@@ -20,6 +20,8 @@ const REFUSAL_PENALTY: Duration = Duration::from_millis(50);
 const MAX_LISTED_VERSIONS: usize = 16;
 /// How long the signers of a failure that identified nobody rank behind the others.
 const FAILURE_SUSPICION: Duration = Duration::from_secs(10);
+/// The round trips of a three-holder ECDSA session with a refill.
+const MAX_SESSION_ROUND_TRIPS: u32 = 4;
 const MAX_SUSPENSION_EXTENSION: Duration = Duration::from_secs(1);
 
 impl Attempt {
@@ -195,7 +197,14 @@ impl Planner {
             }
         }
         let duration = coordination.own_delay + (now - winner.created_at);
-        let delay = duration.saturating_sub(winner.bound_network_time(context));
+        let (window, mut network_time) = (self.get_window(coordination), winner.bound_network_time(context));
+        if winner.refill_time.is_some() && duration > context.limits.latency_target {
+            window.late_refill_at = Some(now);
+        }
+        if window.lacks_bandwidth(now) {
+            network_time = network_time.min(MAX_SESSION_ROUND_TRIPS * window.round_trip);
+        }
+        let delay = duration.saturating_sub(network_time);
         self.record_session(context, coordination, delay);
         self.get_window(coordination).record_success_delay(now, delay);
         self.get_window(coordination).record_session_time(duration);

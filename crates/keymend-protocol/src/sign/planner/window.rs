@@ -32,6 +32,8 @@ pub(super) struct Window {
     /// Overrides the minimum size while the signers have far too little CPU or bandwidth.
     starvation_limit: Option<f32>,
     last_session_at: Instant,
+    /// When a session that had waited for a refill last missed the latency target.
+    pub(super) late_refill_at: Option<Instant>,
 }
 
 impl Window {
@@ -47,6 +49,7 @@ impl Window {
             starved_since: None,
             starvation_limit: None,
             last_session_at: Instant::default(),
+            late_refill_at: None,
         }
     }
 
@@ -85,6 +88,11 @@ impl Window {
             size.clamp(self.get_min_size(), self.get_max_size()) - self.get_initial_size();
     }
 
+    /// Shrinks towards the initial size, for a session whose signers have fallen silent.
+    pub(super) fn record_silence(&mut self, slot_count: usize) {
+        self.offset = (self.offset - slot_count as f32).max(self.offset.min(0.0));
+    }
+
     /// Goes below the minimum size if even that lets sessions time out. The arguments are those of
     /// [`Self::record_delay`].
     pub(super) fn update_starvation_limit(
@@ -107,6 +115,12 @@ impl Window {
                 self.starvation_limit.map(|limit| limit + step).filter(|limit| *limit < min_size);
             self.starved_since.take_if(|_| self.starvation_limit.is_none());
         }
+    }
+
+    /// Returns whether refills may saturate the links. Their queue then lengthens the measured round
+    /// trips, which must not enlarge the window.
+    pub(super) fn lacks_bandwidth(&self, now: Instant) -> bool {
+        self.late_refill_at.is_some_and(|time| now - time < 2 * SIGNING_TIMEOUT)
     }
 
     /// Forgets a starvation that no recent session has confirmed.
