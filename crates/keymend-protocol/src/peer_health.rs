@@ -149,7 +149,9 @@ impl PeerHealth {
     /// A longer route delays responses too, so probes must confirm that the peer is busy.
     pub(crate) fn is_saturated(&self, now: Instant, latency_target: Duration) -> bool {
         let start = self.find_backlog_start(now, latency_target);
-        self.open_attempt_count > 0 && self.idle_score < 0 && start.is_some_and(|start| now - start >= latency_target)
+        self.open_attempt_count > 0
+            && self.idle_score < 0
+            && start.is_some_and(|start| now - start >= latency_target)
     }
 
     /// Returns whether a probe may be sent now, and if so assumes that it is.

@@ -274,7 +274,8 @@ pub(super) mod tests {
         let address = listener.local_addr().unwrap();
         tokio::spawn(server.accept_peers(listener, drop));
         let peer_socket = client.connect_socket(address).await.unwrap();
-        let (mut other, mut idle_sockets) = (Connector { connect_timeout: HANDSHAKE_TIMEOUT, ..create_connector(3) }, Vec::new());
+        let (mut other, mut idle_sockets) =
+            (Connector { connect_timeout: HANDSHAKE_TIMEOUT, ..create_connector(3) }, Vec::new());
         for index in 0..MAX_HANDSHAKE_COUNT as u32 {
             other.source_ip = Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + 1 + index).into();
             idle_sockets.push(other.connect_socket(address).await.unwrap());

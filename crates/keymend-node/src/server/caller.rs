@@ -317,11 +317,12 @@ mod tests {
             caller.record_verification(PublicKey([client; 32]), 0).unwrap();
             caller
         });
-        let add_response =
-            |caller: &Caller, length| caller.charge_response(vec![0; length].into()).now_or_never()?.ok();
-        let _unsent_bodies = slow_callers.each_ref().map(|caller| {
-            std::iter::from_fn(|| add_response(caller, 1 << 18)).collect::<Vec<_>>()
-        });
+        let add_response = |caller: &Caller, length| {
+            caller.charge_response(vec![0; length].into()).now_or_never()?.ok()
+        };
+        let _unsent_bodies = slow_callers
+            .each_ref()
+            .map(|caller| std::iter::from_fn(|| add_response(caller, 1 << 18)).collect::<Vec<_>>());
         assert!(add_response(&fourth, 2 << 20).is_none(), "a burst must close no connection");
         tokio::time::advance(RESPONSE_STALL_TIMEOUT).await;
         for caller in &slow_callers {
@@ -329,7 +330,8 @@ mod tests {
         }
         assert!(add_response(&slow_callers[2], 2 << 20).is_none());
         assert!(add_response(&fourth, 2 << 20).is_some());
-        let is_closed = |caller: Arc<Caller>| caller.connection.wait_for_eviction().now_or_never().is_some();
+        let is_closed =
+            |caller: Arc<Caller>| caller.connection.wait_for_eviction().now_or_never().is_some();
         assert_eq!(slow_callers.map(is_closed), [true, false, false]);
     }
 

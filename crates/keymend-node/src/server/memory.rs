@@ -141,12 +141,21 @@ impl MemoryPool {
 
     /// A few slow clients can fill the pool within their shares. So the first reservation of `client`
     /// replaces those of the slow client that has the most, if that is over twice `byte_count`.
-    fn find_slow_reservation(&self, state: &PoolState, client: PublicKey, byte_count: usize) -> Option<u64> {
-        let slow_entries = state.evictable.iter().filter(|(_, entry)| entry.created_at.elapsed() >= self.stall_timeout);
+    fn find_slow_reservation(
+        &self,
+        state: &PoolState,
+        client: PublicKey,
+        byte_count: usize,
+    ) -> Option<u64> {
+        let slow_entries = state
+            .evictable
+            .iter()
+            .filter(|(_, entry)| entry.created_at.elapsed() >= self.stall_timeout);
         let (held_count, id) = slow_entries
             .filter_map(|(id, entry)| Some((*state.client_byte_counts.get(&entry.client?)?, *id)))
             .max()?;
-        (held_count > 2 * byte_count && !state.client_byte_counts.contains_key(&client)).then_some(id)
+        (held_count > 2 * byte_count && !state.client_byte_counts.contains_key(&client))
+            .then_some(id)
     }
 
     fn check_capacity(

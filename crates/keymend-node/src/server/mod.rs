@@ -350,7 +350,9 @@ mod tests {
         let progressed_at = &connection.client_eviction.progressed_at;
         for _ in 0..16 {
             *progressed_at.lock() = None;
-            tokio::io::AsyncReadExt::read_exact(&mut client, &mut vec![0; 512 << 10]).await.unwrap();
+            tokio::io::AsyncReadExt::read_exact(&mut client, &mut vec![0; 512 << 10])
+                .await
+                .unwrap();
             // The server fills the send buffer.
             sleep(Duration::from_millis(10)).await;
             assert!(progressed_at.lock().is_some());

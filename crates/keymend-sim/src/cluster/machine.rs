@@ -177,7 +177,7 @@ impl Cluster {
                     self.drive_process(process_id, Node::handle_timeout);
                 }
             }
-            Event::Dial(node_id) => self.connect_link(process_id, node_id),
+            Event::Dial { peer, drops_frames } => self.connect_link(process_id, peer, drops_frames),
             Event::DialFailed(node_id) => {
                 self.drive_process(process_id, |node| node.handle_dial_failed(node_id));
             }
@@ -219,7 +219,7 @@ impl Cluster {
                 Action::Dial { node_id, .. } => self.start_dial(process_id, machine_id, node_id),
                 Action::RestartSession { link_id, node_id } => {
                     self.close_link(link_id);
-                    self.start_handshake(process_id, machine_id, node_id);
+                    self.start_handshake(process_id, machine_id, node_id, false);
                 }
                 Action::Close(link_id) => self.close_link(link_id),
                 Action::Send { link_id, frame } => self.send_frame(link_id, frame),

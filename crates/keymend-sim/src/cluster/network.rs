@@ -54,6 +54,7 @@ pub(super) struct Network {
     pub(super) blocked: BTreeSet<(MachineId, MachineId)>,
     pub(super) interfaces: BTreeMap<NodeId, Interface>,
     are_dials_blocked: bool,
+    are_new_connections_silent: bool,
     hook: Option<FrameHook>,
     faults: FrameFaults,
     held_frames: Vec<(LinkId, Vec<u8>)>,
@@ -68,6 +69,7 @@ struct LinkEnd {
     machine_id: MachineId,
     process_id: ProcessId,
     is_open: bool,
+    drops_frames: bool,
     secret: [u8; 32],
     /// The state tag of the latest frame that this end sent.
     state_tag: u64,
@@ -166,11 +168,16 @@ impl Cluster {
         self.network.are_dials_blocked = are_blocked;
     }
 
+    /// Sets whether new connections complete their handshake, but then lose every frame.
+    pub fn set_new_connections_silent(&mut self, are_silent: bool) {
+        self.network.are_new_connections_silent = are_silent;
+    }
+
     pub(super) fn start_dial(&mut self, process_id: ProcessId, dialer: MachineId, peer: NodeId) {
         if self.network.are_dials_blocked {
             return self.queue.push(CONNECT_TIMEOUT, process_id, Event::DialFailed(peer));
         }
-        self.start_handshake(process_id, dialer, peer);
+        self.start_handshake(process_id, dialer, peer, self.network.are_new_connections_silent);
     }
 
     pub(super) fn start_handshake(
@@ -178,13 +185,14 @@ impl Cluster {
         process_id: ProcessId,
         dialer: MachineId,
         peer: NodeId,
+        drops_frames: bool,
     ) {
         let node_id = self.machines[dialer.0].node_id;
         let round_trip = self.get_link_delay(node_id, peer) + self.get_link_delay(peer, node_id);
-        self.queue.push(2 * round_trip, process_id, Event::Dial(peer));
+        self.queue.push(2 * round_trip, process_id, Event::Dial { peer, drops_frames });
     }
 
-    pub(super) fn connect_link(&mut self, process_id: ProcessId, peer: NodeId) {
+    pub(super) fn connect_link(&mut self, process_id: ProcessId, peer: NodeId, drops_frames: bool) {
         let Some(process) = &self.processes[process_id.0] else { return };
         let (dialer, listener) = (process.machine_id, self.get_machine_id(peer));
         let is_silent = !self.machines[listener.0].has_power
@@ -199,8 +207,15 @@ impl Cluster {
         for (machine_id, process_id) in [(dialer, process_id), (listener, listening)] {
             let link_id = LinkId(self.network.ends.len() as u64);
             let node_id = self.machines[machine_id.0].node_id;
-            let end =
-                LinkEnd { node_id, machine_id, process_id, is_open: true, secret, state_tag: 0 };
+            let end = LinkEnd {
+                node_id,
+                machine_id,
+                process_id,
+                is_open: true,
+                drops_frames,
+                secret,
+                state_tag: 0,
+            };
             self.network.ends.push(end);
             self.queue.push(Duration::ZERO, process_id, Event::LinkOpened(link_id));
         }
@@ -262,6 +277,7 @@ impl Cluster {
             Observation::FrameSent { recipient, recipient_machine, frame },
         );
         let delay = match verdict {
+            _ if self.network.ends[link_id.0 as usize].drops_frames => return,
             Verdict::Deliver => Duration::ZERO,
             Verdict::Delay(delay) => {
                 let arrival = self.get_time() + delay;

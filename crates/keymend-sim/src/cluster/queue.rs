@@ -13,7 +13,10 @@ use super::machine::ProcessId;
 pub(super) enum Event {
     Timeout,
     /// The handshake of this process's dial has had its round trip.
-    Dial(NodeId),
+    Dial {
+        peer: NodeId,
+        drops_frames: bool,
+    },
     DialFailed(NodeId),
     LinkOpened(LinkId),
     LinkClosed(LinkId),

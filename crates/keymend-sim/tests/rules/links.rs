@@ -157,9 +157,14 @@ fn links_are_renewed_at_different_times_and_delay_no_signature() {
 /// S9
 #[test]
 fn link_that_cannot_be_renewed_keeps_signing_and_is_reported() {
+    check_links_without_renewal(Cluster::set_dials_blocked);
+    check_links_without_renewal(Cluster::set_new_connections_silent);
+}
+
+fn check_links_without_renewal(set_fault: fn(&mut Cluster, bool)) {
     let mut cluster = start_with_short_links(5);
     let keys = [Scheme::Ed25519, Scheme::EcdsaSecp256k1].map(|scheme| cluster.create_key(scheme));
-    cluster.set_dials_blocked(true);
+    set_fault(&mut cluster, true);
     let sessions = record_messages(&mut cluster, |sender, recipient, message| match message {
         Message::Link(LinkMessage::Heartbeat(heartbeat)) if sender == NodeId(1) => {
             heartbeat.introduction.as_ref().map(|_| recipient)
@@ -190,7 +195,7 @@ fn link_that_cannot_be_renewed_keeps_signing_and_is_reported() {
     }
     cluster.create_key(Scheme::Ed25519);
     cluster.wait_until("the renewals are overdue", |cluster| count_overdue_links(cluster) == 4);
-    cluster.set_dials_blocked(false);
+    set_fault(&mut cluster, false);
     cluster.wait_until("the links are renewed", |cluster| count_overdue_links(cluster) == 0);
 }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use keymend_crypto::Scheme;
 use keymend_protocol::EcdsaMode;
+use keymend_protocol::sign::SignMessage;
 use keymend_sim::ClusterOptions;
 
 use crate::fixture::{DEADLINE, Fixture};
@@ -55,4 +56,23 @@ fn ecdsa_meets_the_deadline_while_two_zones_cannot_reach_each_other() {
         let attempt_count = fixture.count_attempts();
         assert!(attempt_count <= REQUEST_COUNT * 5 / 4, "{ecdsa_mode:?}: {attempt_count} attempts");
     }
+}
+
+/// Every response is 10 ms late, so only a hedge that overtakes an attempt shows its cut link.
+#[test]
+fn busy_signers_that_cannot_reach_each_other_rank_lower() {
+    const REQUEST_COUNT: usize = 60;
+    let mut fixture = Fixture::with_job_time(Scheme::EcdsaSecp256k1, Duration::from_millis(10));
+    let [first, second, third, fourth] = fixture.peers;
+    fixture.set_interceptor(move |sender, recipient, message| {
+        let is_cut = [[first, second], [third, fourth]]
+            .iter()
+            .all(|zone| zone.contains(&sender) || zone.contains(&recipient));
+        !is_cut || !matches!(message, SignMessage::EcdsaRound1 { .. })
+    });
+    for _ in 0..REQUEST_COUNT {
+        fixture.sign_payload();
+    }
+    let attempt_count = fixture.count_attempts();
+    assert!(attempt_count <= REQUEST_COUNT * 3 / 2, "{attempt_count} attempts");
 }

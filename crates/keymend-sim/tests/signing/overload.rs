@@ -303,7 +303,8 @@ fn replayed_proposals_consume_a_bounded_number_of_voles() {
     }
     // Each round 1 message uses one VOLE.
     let uses_vole = |(sender, recipient, message): &(_, _, _)| {
-        (*sender, *recipient) == (signer, coordinator) && matches!(message, SignMessage::EcdsaRound1 { .. })
+        (*sender, *recipient) == (signer, coordinator)
+            && matches!(message, SignMessage::EcdsaRound1 { .. })
     };
     let count = fixture.take_messages().into_iter().filter(uses_vole).count();
     assert!((16..=32).contains(&count), "{count} sessions used VOLEs");
@@ -357,6 +358,17 @@ fn session_that_times_out_for_lack_of_cpu_is_overloaded() {
     let mut fixture = Fixture::with_job_time(Scheme::EcdsaSecp256k1, Duration::from_millis(80));
     for handle in fixture.start_requests(16) {
         assert_eq!(fixture.wait_for_result(handle).0.unwrap_err().code, ErrorCode::Overloaded);
+    }
+}
+
+/// Fewer requests than the window has slots, so none of them is refused in the queue.
+#[test]
+fn admitted_request_that_times_out_under_congestion_is_overloaded() {
+    let mut fixture = Fixture::with_job_time(Scheme::EcdsaSecp256k1, Duration::from_millis(600));
+    for handle in fixture.start_requests(2) {
+        let error = fixture.wait_for_result(handle).0.unwrap_err();
+        assert!(error.message.contains("found no 3 holders"), "{}", error.message);
+        assert_eq!(error.code, ErrorCode::Overloaded);
     }
 }
 

@@ -208,6 +208,47 @@ async fn stalled_sync_after_a_failed_one_delays_no_write() {
     check_logs_of_signatures(&workspace, &client, &keys, Crash::Kill).await;
 }
 
+/// Node 2 is needed, and stops while its part waits for the sync of its audit event.
+#[tokio::test(flavor = "multi_thread")]
+async fn stopping_signer_sends_the_part_that_it_has_logged() {
+    use rustix::process::{Pid, Signal, kill_process};
+    let workspace = Workspace::new();
+    let (cluster, client) = start_slow_cluster(&workspace, "").await;
+    let arguments = create_key(&workspace, "ed25519");
+    let node_ids @ [signer, ..] = [2, 4, 5].map(keymend_protocol::NodeId);
+    for node_id in node_ids {
+        cluster.kill_node(node_id).await.unwrap();
+    }
+    workspace.write_file("sync-stalls", "");
+    // The coordinator abandons an attempt if the link closes before the third part has arrived.
+    // From the second trial on, that part waits for no sync.
+    for _ in 0..8 {
+        cluster.restart_node(signer).await.unwrap();
+        let (client, arguments, request_id) =
+            (client.clone(), arguments.clone(), RequestId(rand::random()));
+        let signature =
+            tokio::spawn(async move { client.sign_with_id(request_id, arguments).await });
+        let has_request = |file: &AuditFile| {
+            io::read_to_string(file.open_reader().unwrap())
+                .unwrap()
+                .contains(&request_id.to_string())
+        };
+        let directory = workspace.get_path("node-2/data/audit");
+        while !signature.is_finished()
+            && !list_log_files(&directory).unwrap().iter().any(has_request)
+        {
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        }
+        let pid = Pid::from_raw(cluster.get_pid(signer).unwrap() as i32).unwrap();
+        kill_process(pid, Signal::INT).unwrap();
+        if signature.await.unwrap().is_ok() {
+            return;
+        }
+        cluster.kill_node(signer).await.unwrap();
+    }
+    panic!("node_id 2 sent no part before it stopped");
+}
+
 fn fail_syncs(workspace: &Workspace) {
     workspace.write_file("sync-fails", "");
     workspace.run_command(&format!("layout set-rate 7 {APPROVAL}"));

@@ -329,7 +329,8 @@ impl Planner {
         let delay = window.estimate_delay(now);
         let is_backlogged = delay > context.limits.latency_target / 2 && !window.has_free_slot();
         // After a pause or a cut, some signers return later than those whose sessions have ended.
-        let has_outage = latest.peers.iter().any(|peer| context.peer_health[peer].get_silence(now) >= delay);
+        let has_outage =
+            latest.peers.iter().any(|peer| context.peer_health[peer].get_silence(now) >= delay);
         (is_backlogged && !has_outage && now - latest.created_at < 2 * delay)
             || (best.method == Method::EcdsaThree
                 && self.schemes.has_refill_backlog(context, &best.peers))
@@ -379,7 +380,9 @@ impl Planner {
                             ));
                         }
                         // The first signers to return get the whole window, in the costlier protocol.
-                        if let Some(slot_count) = coordination.attempts.first().map(|attempt| attempt.slot_count) {
+                        if let Some(slot_count) =
+                            coordination.attempts.first().map(|attempt| attempt.slot_count)
+                        {
                             self.get_window(coordination).record_silence(slot_count);
                         }
                         self.release_slot(coordination);

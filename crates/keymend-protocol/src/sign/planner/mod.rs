@@ -283,7 +283,10 @@ impl Planner {
             self.update_warm_up(context, is_recovered);
             context.send_message(
                 peer_id,
-                SignMessage::ProbeAck { is_recovered: self.has_warmed_up && is_recovered, is_idle: self.schemes.get_backlog().is_zero() },
+                SignMessage::ProbeAck {
+                    is_recovered: self.has_warmed_up && is_recovered,
+                    is_idle: self.schemes.get_backlog().is_zero(),
+                },
             );
         }
     }
@@ -302,7 +305,12 @@ impl Planner {
     }
 
     /// See [`Schemes::retire_refreshed_seeds`].
-    pub(crate) fn handle_entry_change(&mut self, context: &Context, previous: &KeyEntry, entry: &KeyEntry) {
+    pub(crate) fn handle_entry_change(
+        &mut self,
+        context: &Context,
+        previous: &KeyEntry,
+        entry: &KeyEntry,
+    ) {
         self.schemes.retire_refreshed_seeds(context, previous, entry);
     }
 

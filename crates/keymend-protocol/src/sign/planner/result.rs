@@ -197,7 +197,8 @@ impl Planner {
             }
         }
         let duration = coordination.own_delay + (now - winner.created_at);
-        let (window, mut network_time) = (self.get_window(coordination), winner.bound_network_time(context));
+        let (window, mut network_time) =
+            (self.get_window(coordination), winner.bound_network_time(context));
         if winner.refill_time.is_some() && duration > context.limits.latency_target {
             window.late_refill_at = Some(now);
         }

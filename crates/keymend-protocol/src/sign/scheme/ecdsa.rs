@@ -239,7 +239,9 @@ impl Schemes {
         authorization: Authorization,
     ) {
         let request = &self.ecdsa_sessions[&id].proposal.request;
-        if id.coordinator != context.id && !self.repeats.admit_request(context, id.coordinator, request) {
+        if id.coordinator != context.id
+            && !self.repeats.admit_request(context, id.coordinator, request)
+        {
             return self.abort_session(context, id, Refusal::Busy);
         }
         let (record, peers) = (version.record.clone(), self.ecdsa_sessions[&id].peers);

@@ -21,7 +21,12 @@ pub(super) struct RepeatBudget {
 
 impl RepeatBudget {
     /// Returns whether `coordinator` may open a session for `request`, and if so accounts for it.
-    pub(super) fn admit_request(&mut self, context: &Context, coordinator: NodeId, request: &Request) -> bool {
+    pub(super) fn admit_request(
+        &mut self,
+        context: &Context,
+        coordinator: NodeId,
+        request: &Request,
+    ) -> bool {
         let hash = request.item.compute_hash();
         let used_count = self.used_counts.entry(coordinator).or_default();
         if self.requests.insert((request.authorization.expires_at_ms, hash.as_chunks().0[0])) {

@@ -35,7 +35,9 @@ impl FiveHolderMessage {
     /// R9: the distribution of seeds never queues ahead of signing.
     pub(crate) fn get_priority(&self) -> Priority {
         match self {
-            Self::SeedCursor { .. } | Self::SeedUpdate(_) | Self::SeedRetirement(_) => Priority::Background,
+            Self::SeedCursor { .. } | Self::SeedUpdate(_) | Self::SeedRetirement(_) => {
+                Priority::Background
+            }
             _ => Priority::Signing,
         }
     }

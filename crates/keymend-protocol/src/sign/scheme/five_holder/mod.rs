@@ -128,7 +128,10 @@ impl Schemes {
         previous: &KeyEntry,
         entry: &KeyEntry,
     ) {
-        let Some((old, new)) = previous.get_committed().next().zip(entry.get_committed().next()) else { return };
+        let Some((old, new)) = previous.get_committed().next().zip(entry.get_committed().next())
+        else {
+            return;
+        };
         let holders = [old.record.holders, new.record.holders];
         // A holder that has missed a refresh may see only the version that supersedes it.
         if old.id != new.id

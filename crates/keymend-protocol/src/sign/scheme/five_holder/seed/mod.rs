@@ -10,8 +10,8 @@ mod table;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keymend_crypto::{Quorum, Scheme};
 use keymend_crypto::ecdsa::five_holder::{Process, SeedId};
+use keymend_crypto::{Quorum, Scheme};
 use rand::RngExt;
 
 pub use self::message::{DeliveredSeed, MemberPair, SeedCursor, SeedUpdate};

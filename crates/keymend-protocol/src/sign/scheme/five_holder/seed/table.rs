@@ -52,7 +52,12 @@ impl SeedTable {
         let subscription = self.owners.entry(owner).or_insert_with(|| {
             self.subscription_count += 1;
             let cursor = SeedCursor { subscription: self.subscription_count, generation: 0 };
-            Subscription { cursor, seed_ids: Vec::new(), seeds: BTreeMap::new(), retired: BTreeMap::new() }
+            Subscription {
+                cursor,
+                seed_ids: Vec::new(),
+                seeds: BTreeMap::new(),
+                retired: BTreeMap::new(),
+            }
         });
         subscription.cursor
     }
@@ -85,7 +90,8 @@ impl SeedTable {
         }
         // A seed that was in transit during a refresh is retired by its successor.
         for (members, announced_id) in &update.seed_ids {
-            if let Some([newest, previous]) = subscription.seeds.get_mut(members).map(Vec::as_mut_slice)
+            if let Some([newest, previous]) =
+                subscription.seeds.get_mut(members).map(Vec::as_mut_slice)
                 && *announced_id == Some(newest.id)
             {
                 previous.shorten_lifetime(now);
@@ -109,7 +115,8 @@ impl SeedTable {
     }
 
     pub(super) fn list_retired_seeds(&self, owner: NodeId) -> Vec<(MemberPair, SeedId)> {
-        let retired = self.owners.get(&owner).into_iter().flat_map(|subscription| &subscription.retired);
+        let retired =
+            self.owners.get(&owner).into_iter().flat_map(|subscription| &subscription.retired);
         retired.map(|(members, seed_id)| (*members, *seed_id)).collect()
     }
 
