@@ -11,4 +11,5 @@ pause must not cause this, so it needs a slow session that began after another o
 
 **Limit.** The first 2 to 4 s of such a period still waste their work.
 
-**Tests.** `overload::keeps_signing_with_far_too_little_cpu`, `overload::session_that_times_out_for_lack_of_cpu_is_overloaded`.
+**Tests.** `overload::keeps_signing_with_far_too_little_cpu`, `overload::session_that_times_out_for_lack_of_cpu_is_overloaded`,
+`overload::admitted_request_that_times_out_under_congestion_is_overloaded`.

@@ -17,4 +17,4 @@ A TLS key update would interrupt nothing, but derives its keys from the stolen o
 in that moment, or the new session cannot authenticate, the link is lost until new connections work. The alert clears for 30 to 45 minutes after each restart.
 
 **Tests.** `link_that_cannot_be_renewed_keeps_signing_and_is_reported` now also bounds the age of each session. It used to drop the first heartbeat of each
-new link, which would also hit a restarted session, so it now blocks new connections instead. `session_restarts_on_its_socket_with_a_new_secret` uses real sockets.
+new link, which would also hit a restarted session, so it now drops the frames of new connections only, and also runs with blocked dials. `session_restarts_on_its_socket_with_a_new_secret` uses real sockets.

@@ -6,9 +6,9 @@ A model tester limited all peer traffic to 30 Mbit/s, with 2 holders down. At 60
 another window. Hedges added more. The queue also lengthened the measured round trip, and with it the window.
 
 **Fix.** Open attempts are bounded per pair of signers, whatever the window does. Slots are released, and hedges start, only after a delay that
-recent sessions do not explain. The window ignores longer round trips while sessions are late.
+recent sessions do not explain. The window ignores longer round trips while sessions that awaited a refill are late.
 
-The tester's script now signs 28 per second, of about 32 that the link carries, and all 500 items of its batch.
+The tester's script now signs 28 per second, of about 32 that the link carries, and all 500 items of its batch in 3 of 4 runs; the other lost 8.
 
 **Wrong guess.** Refilling only the awaited VOLEs on a slow link gained nothing consistent at 10 simulated combinations of bandwidth and holders.
 Its smaller batches cost nodes without CPU 40% of their signatures.
@@ -18,5 +18,5 @@ Its smaller batches cost nodes without CPU 40% of their signatures.
 **Tests.** `saturation::keeps_signing_on_saturated_links`, `saturation::batch_completes_on_saturated_links`.
 
 **Still open.** On links for fewer than about 30 signatures per second, or 60 with 4 holders, the first window with its hedges and refills can outlast the timeout.
-A batch then loses items: `saturation::known_issues::batch_completes_on_links_for_16_signatures_per_second`. At 5 Mbit/s per node, a steady overload got only 10 to 20% of the capacity.
+A batch then loses items, and a long one occasionally does at twice those rates: `saturation::known_issues::batch_completes_on_links_for_16_signatures_per_second`. At 5 Mbit/s per node, a steady overload got only 10 to 20% of the capacity.
 A smaller first window would make requests late after the loss of a zone.

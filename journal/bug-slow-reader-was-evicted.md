@@ -8,7 +8,7 @@ A model tester found this regression of dc37fb9. Its client read many batch resp
 the pool and block other clients again, so a client now gets three quarters of what the others leave, as for requests.
 
 **Wrong guess.** That sufficed only for an in-memory stream. Over TCP, a model tester's reader was still closed, because the kernel reports a large send buffer as
-writable only every few seconds. `TCP_NOTSENT_LOWAT` now limits its unsent part to 64 KiB. No test in the project covers this option.
+writable only every few seconds. `TCP_NOTSENT_LOWAT` now limits its unsent part to 64 KiB. `progress_of_a_tcp_reader_shows_within_half_a_mebibyte` covers it.
 
 **Cost.** One client can have 36 MiB of unsent responses instead of 48 MiB.
 

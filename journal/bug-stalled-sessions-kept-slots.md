@@ -11,4 +11,5 @@ behind the first window were refused as `overloaded`.
 tester saw 1,177 of 30,000 batch items fail during a cut between two other zones, and 38 before that fix. By reading, the timeouts of stalled sessions also counted as a lack
 of CPU, and a busy pair was never ranked lower. Any pair that a hedge overtakes now ranks lower. Counting those timeouts only under congestion [was wrong](bug-slow-signers-signed-nothing.md).
 
-**Test.** `overload::stalled_sessions_release_their_slots`, `overload::stalled_batch_item_hedges_ahead_of_the_queue`.
+**Test.** `overload::stalled_sessions_release_their_slots`, `overload::stalled_batch_item_hedges_ahead_of_the_queue`,
+`connectivity::busy_signers_that_cannot_reach_each_other_rank_lower`.

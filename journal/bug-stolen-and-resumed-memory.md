@@ -1,10 +1,10 @@
 # Triple seeds outlive a refresh, and a resumed snapshot repeats secrets
 
-Model reviews found both. They stay open, with the expected-failure tests `refresh_replaces_the_triple_seeds_of_its_key` and `copy_of_a_process_uses_other_nonces`.
+Model reviews found both. The first [has a fix](bug-seeds-outlived-a-refresh.md) against a thief who records no traffic. The second stays open, with the expected-failure test `copy_of_a_process_uses_other_nonces`.
 
 ## Seeds
 
-Memory of 2 holders from before a refresh and of a third from after it contains all 10 seeds, and one signature then reveals the key. No fix was built, for these reasons.
+Memory of 2 holders from before a refresh and of a third from after it contains all 10 seeds, and one signature then reveals the key. At first no fix was built, for these reasons.
 
 | Option | Result |
 |---|---|
@@ -27,4 +27,5 @@ fresh entropy or an honest peer.
 - Both other signers can be corrupt, and with 3 live holders no further peer can be asked (P4).
 - Deterministic nonces with proofs of their derivation resist this, but are another protocol.
 
-**Model review.** The argument on snapshots holds. That on triple seeds excludes a fix only against an active thief; the fix against a passive one remains to be tried.
+**Model review.** The argument on snapshots holds. That on triple seeds excludes a fix only against an active thief. A thief who also records the traffic still reads the refresh
+itself (`links::known_issues::refresh_uses_no_earlier_tls_session`). Excluding that one needs 10 handshakes before each refresh, which was not tried.

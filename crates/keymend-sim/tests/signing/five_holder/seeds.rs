@@ -87,6 +87,37 @@ fn refresh_replaces_the_triple_seeds_of_its_key() {
 }
 
 #[test]
+fn refreshed_key_uses_no_earlier_seed() {
+    let mut fixture = create_fixture();
+    let take_starts = |fixture: &mut Fixture| {
+        let select_start = |(_, _, message)| match message {
+            FiveHolderMessage::Start(start) => Some(start),
+            _ => None,
+        };
+        fixture.take_five_holder_messages().into_iter().filter_map(select_start).collect::<Vec<_>>()
+    };
+    fixture.assert_signer_count(5);
+    let mut start = take_starts(&mut fixture).remove(0);
+    let (old_ids, coordinator) = (start.seed_ids, fixture.coordinator);
+    let key = fixture.cluster.refresh_key(coordinator, fixture.key.record.key_id).unwrap();
+    // A corrupt coordinator proposes the retired seeds.
+    (start.sequence, start.proposal.version) = (11, key.record.compute_version_id().digest);
+    fixture.cluster.inject_message(coordinator, fixture.peers[0], FiveHolderMessage::Start(start));
+    fixture.cluster.run_for(Duration::from_millis(10));
+    let messages = fixture.take_five_holder_messages();
+    assert!(
+        messages.iter().any(|(.., message)| matches!(message, FiveHolderMessage::Abort { .. }))
+    );
+    for _ in 0..50 {
+        fixture.sign_payload();
+        fixture.cluster.run_for(Duration::from_millis(100));
+    }
+    let new_ids: Vec<_> =
+        take_starts(&mut fixture).iter().flat_map(|start| start.seed_ids).collect();
+    assert!(!new_ids.is_empty() && new_ids.iter().all(|seed_id| !old_ids.contains(seed_id)));
+}
+
+#[test]
 fn refresh_erases_seeds_whose_replacement_is_lost() {
     let mut fixture = create_fixture();
     fixture.intercept_five_holder_messages(|_, _, _| false);
@@ -100,12 +131,13 @@ fn refresh_erases_seeds_whose_replacement_is_lost() {
 }
 
 #[test]
-fn repeated_refreshes_keep_five_holders_signing() {
+fn repeated_refreshes_leave_other_keys_with_five_holders() {
     for interval_ms in [70, 450, 1300] {
         let link_delay = Duration::from_millis(5);
         let mut fixture = create_fixture_with(ClusterOptions { link_delay, ..build_options() });
+        let other_key = fixture.cluster.create_key(Scheme::EcdsaSecp256k1);
         for _ in 0..25 {
-            fixture.cluster.refresh_key(fixture.coordinator, fixture.key.record.key_id).unwrap();
+            fixture.cluster.refresh_key(fixture.coordinator, other_key.record.key_id).unwrap();
             fixture.cluster.run_for(Duration::from_millis(interval_ms));
             fixture.assert_signer_count(5);
         }

@@ -87,6 +87,7 @@ impl FiveHolderState {
         let holders = sort_holders(record.holders);
         hash >= u64::MAX / THREE_HOLDER_INTERVAL
             && !self.suspensions.is_suspended(now, &holders)
+            && !self.seeds.refreshed_keys.contains_key(&record.key_id)
             && self.find_seed_ids(record).is_some()
     }
 

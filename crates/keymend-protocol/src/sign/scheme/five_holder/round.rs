@@ -23,7 +23,8 @@ pub(super) const ROUND_COST: Duration = Duration::from_micros(30);
 
 impl FiveHolderState {
     /// Returns this node's round 1 as a function of the authorized key and digest. Returns `None`
-    /// if it lacks one of its 6 seeds, or a responsive link with another holder.
+    /// if it lacks one of its 6 seeds, or a responsive link with another holder, or
+    /// has just committed a refresh of the key.
     pub(super) fn prepare_round1(
         &self,
         context: &Context,
@@ -33,6 +34,9 @@ impl FiveHolderState {
     ) -> Option<impl FnOnce(SigningTarget, [u8; 32]) -> Result<AwaitingPoints, RoundError> + use<>>
     {
         let HeldVersion { record, share, .. } = version;
+        if self.seeds.refreshed_keys.contains_key(&record.key_id) {
+            return None;
+        }
         // S8: `start_signing` computes the seed IDs from these, which no message has supplied.
         let holders = collect_array(record.holders.map(|holder| {
             let boot_id =

@@ -17,14 +17,14 @@ use rand::RngExt;
 pub use self::message::{DeliveredSeed, MemberPair, SeedCursor, SeedUpdate};
 pub(super) use self::publisher::NewSeed;
 use self::publisher::SeedPublisher;
-use self::table::SeedTable;
+use self::table::{RETIREMENT_DELAY, SeedTable};
 use super::{FiveHolderMessage, FiveHolderResult};
 use crate::api::NodeState;
 use crate::entropy::Purpose;
 use crate::key::KeyRecord;
 use crate::sign::SigningTimer;
 use crate::sign::scheme::SchemeResult;
-use crate::{BootId, Context, EcdsaMode, IncarnationDigest, Instant, NodeId, Priority};
+use crate::{BootId, Context, EcdsaMode, IncarnationDigest, Instant, KeyId, NodeId, Priority};
 
 /// The changes of this period share one update per subscriber, so the message count does not grow
 /// with the number of nodes that return together.
@@ -43,6 +43,9 @@ pub(super) struct Seeds {
     /// R9: a node subscribes only after its recovery, so seeds never compete with its repair.
     is_active: bool,
     renews_at: Instant,
+    /// S8: when the retired seeds of each refreshed key expire. Until then five holders must not sign
+    /// with it, because a signature with 9 retired seeds and a new one would outlast their erasure.
+    pub(super) refreshed_keys: BTreeMap<KeyId, Instant>,
     /// The subscribers that the current round of updates has yet to serve.
     round: Vec<NodeId>,
     has_timer: bool,
@@ -69,6 +72,7 @@ impl Seeds {
     /// Erases what has expired, and repeats the questions that have no answer.
     pub(super) fn handle_tick(&mut self, context: &mut Context, is_recovered: bool) {
         self.table.erase_expired_seeds(context.get_now());
+        self.refreshed_keys.retain(|_, expires_at| context.get_now() < *expires_at);
         // The seeds that await an acknowledgement end only with their replacement.
         if context.state != NodeState::Serving && std::mem::take(&mut self.is_active) {
             self.erase_all();
@@ -124,6 +128,7 @@ impl Seeds {
 
     /// Erases the seeds of the holders of `record` shortly, and has them replaced until then.
     pub(super) fn retire_seeds(&mut self, context: &Context, record: &KeyRecord) {
+        self.refreshed_keys.insert(record.key_id, context.get_now() + RETIREMENT_DELAY);
         for triple in Quorum::ALL {
             self.table.retire_seeds(context.get_now(), record.get_members(triple));
         }
@@ -180,7 +185,7 @@ impl Seeds {
                 || (members.contains(&context.id) && members.iter().any(is_cell_peer))
         });
         let expires_at = context.get_now() + context.limits.triple_seed_lifetime;
-        self.table.apply_update(context.get_now(), (sender, boot_id), update, expires_at);
+        self.table.apply_update((sender, boot_id), update, expires_at);
         self.send_cursor(context, sender, false);
     }
 

@@ -13,8 +13,8 @@ use crate::{BootId, Instant, NodeId};
 const MAX_SEED_ID_COUNT: usize = 8192;
 /// A coordinator proposes the previous seed until the ID of its replacement is announced.
 const SEEDS_PER_TRIPLE: usize = 2;
-/// A retired seed stays for this long, so that a refresh moves no request to the three-holder protocol.
-const RETIREMENT_DELAY: Duration = Duration::from_secs(4);
+/// A retired seed stays for this long, so that a refresh moves no other key to the three-holder protocol.
+pub(super) const RETIREMENT_DELAY: Duration = Duration::from_secs(3);
 
 /// The receiving side of the distribution. It includes the seeds that this node owns.
 #[derive(Default)]
@@ -40,12 +40,6 @@ struct HeldSeed {
     expires_at: Instant,
 }
 
-impl HeldSeed {
-    fn shorten_lifetime(&mut self, now: Instant) {
-        self.expires_at = self.expires_at.min(now + RETIREMENT_DELAY);
-    }
-}
-
 impl SeedTable {
     /// Returns the cursor for `owner`. If there is none, this starts a new subscription.
     pub(super) fn open_subscription(&mut self, owner: NodeId) -> SeedCursor {
@@ -68,7 +62,6 @@ impl SeedTable {
     /// advances, so no duplicate restores a seed that was erased, or postpones its expiry.
     pub(super) fn apply_update(
         &mut self,
-        now: Instant,
         owner: (NodeId, BootId),
         update: SeedUpdate,
         expires_at: Instant,
@@ -88,15 +81,6 @@ impl SeedTable {
                 HeldSeed { id: compute_seed_id(owner, &delivered), delivered, expires_at },
             );
         }
-        // A seed that was in transit during a refresh is retired by its successor.
-        for (members, announced_id) in &update.seed_ids {
-            if let Some([newest, previous]) =
-                subscription.seeds.get_mut(members).map(Vec::as_mut_slice)
-                && *announced_id == Some(newest.id)
-            {
-                previous.shorten_lifetime(now);
-            }
-        }
         if !update.seed_ids.is_empty() {
             subscription.merge_seed_ids(update.seed_ids);
         }
@@ -110,7 +94,9 @@ impl SeedTable {
             && let Some(seeds) = subscription.seeds.get_mut(&members)
         {
             subscription.retired.extend(seeds.first().map(|newest| (members, newest.id)));
-            seeds.iter_mut().for_each(|held| held.shorten_lifetime(now));
+            seeds
+                .iter_mut()
+                .for_each(|held| held.expires_at = held.expires_at.min(now + RETIREMENT_DELAY));
         }
     }
 
