@@ -19,7 +19,7 @@
 
 A model review refuted the first version of this argument; see [the cancelled proposal](bug-retired-key-completed-a-proposal.md) and
 [the blocked start](bug-omitted-change-blocked-a-start.md). Two of its points remain. An omitted key status does more than a freeze: it stops erasures and reserves a seed.
-[A later fix](bug-start-ignored-an-omitted-restriction.md) covers fewer witnesses, and the first second of a returning cell.
+[A later fix](bug-start-ignored-an-omitted-restriction.md) covers starting nodes and returning cells, and says what stays open.
 
 **Cost.** One byte per heartbeat. A start takes 1 s more for each 64 omitted changes. A node that lacks witnesses keeps links to one more cell until the decision.
 

@@ -187,7 +187,7 @@ impl Context {
     pub(crate) fn write_cluster_state(&mut self, owner: WriteOwner) {
         let content = WriteContent::ClusterState(self.cluster.get_digest());
         let write_id = self.register_write(content, owner);
-        let changes = self.cluster.list_stored_changes();
+        let changes = self.get_durable_state().list_stored_changes();
         self.actions.push_back(Action::PersistCluster { write_id, changes });
     }
 

@@ -623,7 +623,7 @@ impl Node {
 
     /// Returns a verifier for the present clients. It shares this node's cache of valid signatures.
     pub fn create_client_verifier(&self) -> crate::ClientVerifier {
-        let mut verifier = crate::ClientVerifier::from_state(&self.context.cluster);
+        let mut verifier = crate::ClientVerifier::from_state(&self.context.get_durable_state());
         verifier.signatures = self.context.verifiers.signatures.clone();
         verifier
     }

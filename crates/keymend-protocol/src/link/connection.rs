@@ -98,7 +98,7 @@ pub(crate) fn receive_frame(
     match message {
         Message::Link(LinkMessage::Heartbeat(heartbeat)) => {
             handle_heartbeat(context, link_id, &heartbeat);
-            omissions::handle_announcement(context, link_id, &heartbeat)
+            omissions::handle_announcement(context, link_id, state_tag, &heartbeat)
         }
         Message::Link(LinkMessage::SyncRequest(request)) => {
             answer_page_request(context, link_id, &request)
@@ -139,6 +139,7 @@ pub(super) fn maintain_links(context: &mut Context) {
     dial_permanent_peers(context);
     dial_replacement_links(context);
     omissions::dial_witnesses(context);
+    omissions::review_provisional_changes(context);
     update_overdue_renewals(context);
     context.gossip.staging.expire_pages(&context.cluster, context.time.monotonic);
     context.emit_event(Event::Tick);
@@ -189,7 +190,7 @@ pub(super) fn send_heartbeat(context: &mut Context, link_id: LinkId) {
         condition: context.condition.clone(),
         erasure_tag: context.get_conclusive_tag(Conclusion::NoCancellation),
         omissions,
-        omission_count: context.gossip.reported_omissions.len(),
+        omission_count: context.gossip.announced_omissions.len(),
     };
     context.send_on_link(link_id, Message::Link(LinkMessage::Heartbeat(heartbeat)));
 }

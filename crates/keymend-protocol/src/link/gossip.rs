@@ -40,8 +40,6 @@ const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Gossip {
     pub(super) unconfirmed_omissions: super::omissions::UnconfirmedOmissions,
-    /// The length of the operator chain when this process started.
-    pub(super) initial_chain_length: usize,
     /// When this process first had the majorities of T3.
     majority_at: Option<Instant>,
     is_start_timer_running: bool,
@@ -59,14 +57,17 @@ pub(crate) struct Gossip {
     pub(super) is_verifying: bool,
     /// The tags of the states that the operators have confirmed for this process.
     confirmed_tags: BTreeSet<u64>,
-    /// T6: the omitted changes for which this process has raised an alarm. Heartbeats announce them.
-    pub(super) reported_omissions: BTreeSet<ChangeDigest>,
+    /// T6: the omitted changes for which this process has raised an alarm.
+    reported_omissions: BTreeSet<ChangeDigest>,
+    /// Those of them that it enforces without their witnesses.
+    pub(super) provisional_omissions: BTreeSet<ChangeDigest>,
+    /// The others, which its heartbeats announce.
+    pub(super) announced_omissions: BTreeSet<ChangeDigest>,
 }
 
 impl Gossip {
     pub(crate) fn new(stored: &ClusterState) -> Self {
         Self {
-            initial_chain_length: stored.get_operator_chain().len(),
             majority_at: None,
             is_start_timer_running: false,
             tag: 0,
@@ -79,6 +80,8 @@ impl Gossip {
             confirmed_tags: BTreeSet::new(),
             unconfirmed_omissions: Default::default(),
             reported_omissions: BTreeSet::new(),
+            provisional_omissions: BTreeSet::new(),
+            announced_omissions: BTreeSet::new(),
         }
     }
 
@@ -234,6 +237,8 @@ pub(crate) fn apply_cluster_state(context: &mut Context) {
     let omissions: BTreeSet<_> =
         context.cluster.list_omitted_changes().map(|(digest, _)| digest).collect();
     let reported = std::mem::replace(&mut context.gossip.reported_omissions, omissions.clone());
+    context.gossip.provisional_omissions.retain(|digest| omissions.contains(digest));
+    context.gossip.announced_omissions = &omissions - &context.gossip.provisional_omissions;
     for &change in omissions.difference(&reported) {
         context.raise_alarm(Alarm::ChangeOmitted { change });
     }
@@ -383,7 +388,7 @@ pub(crate) fn get_startup_status(context: &Context) -> Option<StartupStatus> {
 /// T3: only an authenticated link counts, and only once all of its state is merged.
 fn count_merges(
     context: &Context,
-    is_merged: fn(&PeerOmissions, &Context) -> bool,
+    is_merged: impl Fn(&PeerOmissions, &Context) -> bool,
 ) -> Vec<CellMerge> {
     let links = context.links.links.values().filter(|Link { sync, .. }| {
         sync.is_current(&context.gossip) && is_merged(&sync.omissions, context)
@@ -392,10 +397,18 @@ fn count_merges(
     startup::count_merges(&context.cluster, context.id, &merged_peers)
 }
 
+/// T3: returns whether this node and the merged peers that meet `is_counted` are a majority of each cell.
+pub(super) fn has_majorities_of(
+    context: &Context,
+    is_counted: impl Fn(&PeerOmissions, &Context) -> bool,
+) -> bool {
+    startup::has_majorities(&count_merges(context, is_counted))
+}
+
 /// T3: returns the peers of the cells whose majority lacks only the omitted restrictions of its members.
 pub(super) fn list_needed_peers(context: &Context) -> BTreeSet<NodeId> {
     if context.state != NodeState::Merging
-        || !startup::has_majorities(&count_merges(context, PeerOmissions::are_fetched))
+        || !has_majorities_of(context, PeerOmissions::are_fetched)
     {
         return BTreeSet::new();
     }
@@ -427,7 +440,7 @@ pub(super) fn retry_start(context: &mut Context) {
 fn try_start_serving(context: &mut Context) -> bool {
     let can_start = context.state == NodeState::Merging
         && (!context.gossip.confirmed_tags.is_disjoint(&context.gossip.past_tags)
-            || (startup::has_majorities(&count_merges(context, PeerOmissions::are_merged))
+            || (has_majorities_of(context, PeerOmissions::are_merged)
                 && !is_omission_missing(context)
                 && !delay_start(context)));
     if can_start {

@@ -1,19 +1,21 @@
 //! T6: the spread of omitted changes to nodes that were down, restored or replaced.
 //!
 //! Retired keys can sign an omitted change at any time, so its signatures do not suffice. A node takes
-//! one only when its [`Witnesses`] announce it. For a restriction of signing, one peer suffices if the
-//! node still trusted those keys, or cannot start without that peer.
+//! one only when its [`Witnesses`] announce it. Until then, a node that cannot start without an
+//! announcer enforces a restriction of signing *provisionally*: it neither stores nor announces it.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keymend_crypto::THRESHOLD;
 
 use super::dial::keep_on_demand_link;
-use super::gossip::{apply_cluster_state, list_needed_peers, persist_cluster_state};
+use super::gossip::{
+    apply_cluster_state, has_majorities_of, list_needed_peers, persist_cluster_state,
+};
 use super::{HEARTBEAT_INTERVAL, Heartbeat, Link, LinkMessage, UNRESPONSIVE_AFTER};
-use crate::api::NodeState;
-use crate::cluster::{Change, Record, SignedChange, Witnesses, count_placeable};
+use crate::cluster::{Change, ClusterState, Record, SignedChange, Witnesses, count_placeable};
 use crate::message::Message;
 use crate::{AuditEvent, ChangeDigest, Context, Instant, LinkId, NodeId};
 
@@ -21,19 +23,8 @@ use crate::{AuditEvent, ChangeDigest, Context, Instant, LinkId, NodeId};
 const MAX_DIGEST_COUNT: usize = 64;
 /// S6: the most announced and unknown digests that one link remembers.
 const MAX_ANNOUNCED_COUNT: usize = 4096;
-/// A corrupt peer must not announce a change before a rotation, and deliver it long afterwards.
-const MAX_ANNOUNCEMENT_AGE: Duration = Duration::from_secs(10);
 /// How long a start waits for a peer that it does not need to dial or answer.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
-
-/// An omitted change that a peer has, and this node lacked.
-struct Announcement {
-    received_at: Instant,
-    /// The length of this node's operator chain at that time, or at its start if it did not serve yet.
-    chain_length: usize,
-    /// Present once the peer's copy has arrived.
-    requirement: Option<Requirement>,
-}
 
 #[derive(Clone, Copy)]
 struct Requirement {
@@ -44,7 +35,10 @@ struct Requirement {
 /// The omitted changes of the other end of a link.
 #[derive(Default)]
 pub(super) struct PeerOmissions {
-    missing: BTreeMap<ChangeDigest, Announcement>,
+    /// Those that this node had not stored, each with its requirement once the peer's copy has arrived.
+    missing: BTreeMap<ChangeDigest, Option<Requirement>>,
+    /// Of the latest heartbeat. A peer that lacks a rotation does not announce what that omits.
+    state_tag: Option<u64>,
     /// Those of the latest heartbeat, until they are requested.
     unrequested: Vec<ChangeDigest>,
     total_count: usize,
@@ -78,7 +72,7 @@ impl PeerOmissions {
     /// Returns one item for each change that this node still lacks.
     fn list_requirements(&self, context: &Context) -> impl Iterator<Item = Option<Requirement>> {
         (self.missing.iter().filter(|(digest, _)| !context.cluster.is_omission_known(digest)))
-            .map(|(_, announcement)| announcement.requirement)
+            .map(|(_, requirement)| *requirement)
     }
 
     fn has_missing_change(&self, context: &Context) -> bool {
@@ -118,6 +112,14 @@ fn check_unconfirmed_changes(context: &mut Context, changes: Vec<SignedChange>) 
 }
 
 impl Context {
+    /// Returns the cluster state without the provisional changes, which can end under the same digest.
+    pub(crate) fn get_durable_state(&self) -> Cow<'_, ClusterState> {
+        match &self.gossip.provisional_omissions {
+            digests if digests.is_empty() => Cow::Borrowed(&self.cluster),
+            digests => Cow::Owned(remove_omissions(&self.cluster, digests)),
+        }
+    }
+
     /// Returns whether a connected peer has an omitted layout that this node has not applied.
     pub(crate) fn has_unconfirmed_layout(&self) -> bool {
         // A corrupt peer can announce any digest, so an unchecked one counts only just after the start.
@@ -135,7 +137,7 @@ impl Context {
 
 /// Returns the digests for the next heartbeat on `link_id`.
 pub(super) fn take_announcement(context: &mut Context, link_id: LinkId) -> Vec<ChangeDigest> {
-    let digests = &context.gossip.reported_omissions;
+    let digests = &context.gossip.announced_omissions;
     let link = context.links.links.get_mut(&link_id).filter(|_| !digests.is_empty());
     let Some(Link { sync, .. }) = link else { return Vec::new() };
     let (start, count) =
@@ -145,11 +147,19 @@ pub(super) fn take_announcement(context: &mut Context, link_id: LinkId) -> Vec<C
 }
 
 /// Notes the omitted changes that `heartbeat` announces on `link_id`.
-pub(super) fn handle_announcement(context: &mut Context, link_id: LinkId, heartbeat: &Heartbeat) {
+pub(super) fn handle_announcement(
+    context: &mut Context,
+    link_id: LinkId,
+    state_tag: u64,
+    heartbeat: &Heartbeat,
+) {
     let Some(Link { sync, is_authenticated, .. }) = context.links.links.get_mut(&link_id) else {
         return;
     };
-    let is_missing = |digest: &ChangeDigest| !context.cluster.is_omission_known(digest);
+    let is_missing = |digest: &ChangeDigest| {
+        !context.cluster.is_omission_known(digest)
+            || context.gossip.provisional_omissions.contains(digest)
+    };
     let (peer, digests) = (&mut sync.omissions, heartbeat.omissions.iter().take(MAX_DIGEST_COUNT));
     peer.missing.retain(|digest, _| is_missing(digest));
     // An honest peer repeats its digests, and a link that is not authenticated yet keeps only its latest.
@@ -161,14 +171,9 @@ pub(super) fn handle_announcement(context: &mut Context, link_id: LinkId, heartb
     }
     peer.received_count += digests.len();
     peer.unrequested = digests.copied().filter(is_missing).collect();
-    let chain_length = match context.state {
-        NodeState::Serving => context.cluster.get_operator_chain().len(),
-        _ => context.gossip.initial_chain_length,
-    };
-    let received_at = context.time.monotonic;
+    peer.state_tag = Some(state_tag);
     for digest in &peer.unrequested {
-        let announcement = Announcement { received_at, chain_length, requirement: None };
-        peer.missing.entry(*digest).or_insert(announcement);
+        peer.missing.entry(*digest).or_default();
     }
 }
 
@@ -190,7 +195,7 @@ pub(super) fn request_announced_changes(context: &mut Context, link_id: LinkId) 
     let needed_peers = list_needed_peers(context);
     digests.retain(|digest| {
         !context.cluster.is_omission_known(digest)
-            && ((missing[digest].requirement).is_none_or(|requirement| {
+            && (missing[digest].is_none_or(|requirement| {
                 is_confirmed(context, digest, requirement, &needed_peers)
             }) || !context.gossip.unconfirmed_omissions.checked.contains_key(digest))
     });
@@ -246,23 +251,14 @@ pub(super) fn handle_changes(
         let (digest, now, cluster) = (change.compute_digest(), context.get_now(), &context.cluster);
         let Some(link) = context.links.links.get_mut(&link_id) else { return false };
         let PeerOmissions { missing, fetched_at, .. } = &mut link.sync.omissions;
-        let Some(announcement) = missing.get_mut(&digest) else { return false };
-        if announcement.requirement.is_none() {
+        let Some(entry) = missing.get_mut(&digest) else { return false };
+        if entry.is_none() {
             (*fetched_at, has_new_change) = (Some(now), true);
         }
-        // The peer could have submitted the change instead, and this node would have applied it.
-        let trusted_links = cluster.get_operator_chain().iter().skip(announcement.chain_length - 1);
-        let operator_link =
-            change.parse_header().ok().flatten().and_then(|header| header.operator_link);
-        let was_valid = now - announcement.received_at < MAX_ANNOUNCEMENT_AGE
-            && trusted_links.copied().any(|trusted| Some(trusted) == operator_link);
-        let is_signing_restriction = cluster.is_signing_restriction(change);
-        let witnesses = match is_signing_restriction && was_valid {
-            true => Witnesses::OneNode,
-            false => cluster.select_witnesses(change),
-        };
-        let requirement = Requirement { witnesses, is_signing_restriction };
-        announcement.requirement = Some(requirement);
+        let requirement = *entry.insert(Requirement {
+            witnesses: cluster.select_witnesses(change),
+            is_signing_restriction: cluster.is_signing_restriction(change),
+        });
         is_confirmed(context, &digest, requirement, &needed_peers)
     });
     if has_new_change && !unconfirmed.is_empty() {
@@ -276,9 +272,53 @@ pub(super) fn handle_changes(
             let event = context.cluster.get_omitted_change(digest).map(AuditEvent::from_change);
             event.into_iter().for_each(|event| context.record_event(event));
         }
+        new_digests.retain(|digest| !is_witnessed(context, digest));
+        context.gossip.provisional_omissions.extend(new_digests);
         persist_cluster_state(context);
         apply_cluster_state(context);
     }
+}
+
+/// Stores each provisional change that has got its witnesses, and drops each that a majority lacks.
+pub(super) fn review_provisional_changes(context: &mut Context) {
+    let is_refuted = |digest: &ChangeDigest| {
+        has_majorities_of(context, |peer, context| {
+            peer.state_tag == Some(context.gossip.get_tag())
+                && peer.received_count >= peer.total_count
+                && !peer.missing.contains_key(digest)
+        })
+    };
+    let (witnessed, mut refuted): (BTreeSet<_>, BTreeSet<_>) = context
+        .gossip
+        .provisional_omissions
+        .iter()
+        .partition(|digest| is_witnessed(context, digest));
+    refuted.retain(is_refuted);
+    if witnessed.is_empty() && refuted.is_empty() {
+        return;
+    }
+    context.cluster = remove_omissions(&context.cluster, &refuted);
+    context.gossip.provisional_omissions.retain(|digest| !witnessed.contains(digest));
+    persist_cluster_state(context);
+    apply_cluster_state(context);
+}
+
+fn remove_omissions(state: &ClusterState, digests: &BTreeSet<ChangeDigest>) -> ClusterState {
+    let changes = state.list_stored_changes();
+    state.replace_omissions(
+        changes.iter().filter(|change| !digests.contains(&change.compute_digest())),
+    )
+}
+
+/// Returns whether this node enforces the omitted change `digest`, and its witnesses announce it.
+fn is_witnessed(context: &Context, digest: &ChangeDigest) -> bool {
+    (context.cluster.get_omitted_change(digest)).is_some_and(|change| {
+        has_witnesses(
+            context,
+            &list_announcers(context, digest),
+            context.cluster.select_witnesses(change),
+        )
+    })
 }
 
 /// T3: returns whether this node knows of an omitted change that it still lacks, and so must not start to serve.
@@ -303,7 +343,10 @@ pub(super) fn is_change_expected(context: &Context, majority_at: Instant) -> boo
     (has_other_cell && is_recent(majority_at) && !cell_peers.iter().any(is_serving))
         || links.any(|Link { sync, .. }| {
             let is_request_open = sync.omissions.requested_at.is_none_or(is_recent);
+            let may_lack_rotation = context.cluster.get_operator_chain().len() > 1
+                && sync.omissions.state_tag != Some(context.gossip.get_tag());
             !sync.is_current(&context.gossip)
+                || may_lack_rotation
                 || (sync.omissions.list_requirements(context))
                     .any(|requirement| requirement.is_some() || is_request_open)
         })
@@ -318,23 +361,31 @@ fn is_confirmed(
     requirement: Requirement,
     needed_peers: &BTreeSet<NodeId>,
 ) -> bool {
+    let peers = list_announcers(context, digest);
+    !context.cluster.is_omission_known(digest)
+        && (has_witnesses(context, &peers, requirement.witnesses)
+            || (requirement.is_signing_restriction && !peers.is_disjoint(needed_peers)))
+}
+
+fn list_announcers(context: &Context, digest: &ChangeDigest) -> BTreeSet<NodeId> {
     let links = context.links.links.values();
     let announcers = links.filter(|link| link.sync.omissions.missing.contains_key(digest));
-    let peers: BTreeSet<_> = announcers.filter_map(Link::get_sender).collect();
+    announcers.filter_map(Link::get_sender).collect()
+}
+
+fn has_witnesses(context: &Context, peers: &BTreeSet<NodeId>, witnesses: Witnesses) -> bool {
     let layouts = context.cluster.get_active_layouts();
     let mut cells = layouts.flat_map(|placement| &placement.get_layout().cells);
-    !context.cluster.is_omission_known(digest)
-        && match requirement.witnesses {
-            _ if requirement.is_signing_restriction && !peers.is_disjoint(needed_peers) => true,
-            Witnesses::OneNode => !peers.is_empty(),
-            _ if peers.len() < THRESHOLD => false,
-            witnesses => cells.any(|cell| {
-                let members = cell.members.iter().filter(|member| peers.contains(&member.node_id));
-                let witness_count = match witnesses {
-                    Witnesses::ThreeNodes => members.count(),
-                    _ => count_placeable(members.map(|member| member.zone.as_str())),
-                };
-                witness_count >= THRESHOLD
-            }),
-        }
+    match witnesses {
+        Witnesses::OneNode => !peers.is_empty(),
+        _ if peers.len() < THRESHOLD => false,
+        witnesses => cells.any(|cell| {
+            let members = cell.members.iter().filter(|member| peers.contains(&member.node_id));
+            let witness_count = match witnesses {
+                Witnesses::ThreeNodes => members.count(),
+                _ => count_placeable(members.map(|member| member.zone.as_str())),
+            };
+            witness_count >= THRESHOLD
+        }),
+    }
 }

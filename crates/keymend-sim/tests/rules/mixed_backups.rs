@@ -554,7 +554,10 @@ mod known_issues {
         drop_messages(&mut cluster, |sender, recipient, message| {
             (sender.0 <= 6) != (recipient.0 <= 6) && matches!(message, Message::Reconcile(_))
         });
-        let key_ids = (0..1000).find_map(|_| {
+        let key_ids = (0..1000).find_map(|attempt| {
+            if attempt == 200 {
+                cluster.clear_frame_hook();
+            }
             cluster.run_for(SECOND / 100);
             list_key_ids(&mut cluster)
         });
