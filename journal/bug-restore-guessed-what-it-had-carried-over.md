@@ -23,6 +23,10 @@ the restrictions of a duplicate. `RestrictionHistory`, the comparison of roots a
 
 The first test of a freeze of more than 1,000 arrived keys found that the proposal exited with 1, "the cluster lists every archived key". It now exits with 4.
 
+A model tester found three faults in the first version. A waiting proposal added a policy that another change had carried over or replaced meanwhile; it is now refused.
+A layout change gave a destroyed key another ID than the recorded one; the equivalent IDs are now searched.
+The custodians still required a restriction of another ID after its end; they now read the records too.
+
 **Rejected.** Recording only digests: one change can restrict keys of which a plan, limited by `--namespace` or a gap, has only some. Comparing times: two clusters share no clock,
 and the old one can freeze before the new one unfreezes.
 

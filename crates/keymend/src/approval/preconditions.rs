@@ -18,7 +18,8 @@ use super::description::format_timestamp;
 use super::rotation::{find_adoption_problem, find_rotation_problem};
 use super::schedule::check_schedules;
 use super::transfer::{
-    find_carryover_problem, find_import_problem, find_recovery_set_problem, is_restore_hold,
+    find_carryover_problem, find_import_problem, find_recovery_set_problem, is_carried_policy,
+    is_restore_hold,
 };
 use crate::cluster_status::ClusterStatus;
 use crate::failure::Failure;
@@ -149,11 +150,7 @@ fn find_problem(record: &Record, records: &[Record], state: &ClusterState) -> Op
         Record::KeyStatus(key) => {
             (state.propose_key_status(key.key_id, key.status), format!("key {}", key.key_id))
         }
-        // A restore adds its policies to the present ones.
-        Record::Policy(policy)
-            if policy.replaces.is_empty()
-                && matches!(records.last(), Some(Record::CarriedRestriction(_))) =>
-        {
+        Record::Policy(policy) if is_carried_policy(policy, records, state) => {
             return find_policy_problem(policy, state);
         }
         Record::Policy(policy) => (

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use keymend_types::cluster::{
-    Change, ClusterState, FreezeTarget, KeyStatus, KeyStatusRecord, PolicyScope, Record,
+    Change, ClusterState, FreezeTarget, KeyStatus, KeyStatusRecord, PolicyRecord, PolicyScope,
+    Record,
 };
 use keymend_types::transfer::{CarriedRestriction, Import, RecoverySet};
 
@@ -75,6 +76,10 @@ pub(super) fn find_carryover_problem(
     state: &ClusterState,
 ) -> Option<String> {
     record.scopes.iter().find_map(|scope| match *scope {
+        _ if state.is_restriction_carried(record.change, *scope) => Some(format!(
+            "another restore has restricted {}; propose the restore again",
+            describe_scope(*scope)
+        )),
         PolicyScope::Namespace(namespace) => {
             let targets = [FreezeTarget::Cluster, FreezeTarget::Namespace(namespace)];
             (targets.iter().all(|target| state.find_freeze(*target).is_none())).then(|| {
@@ -90,6 +95,28 @@ pub(super) fn find_carryover_problem(
             .then(|| format!("key {key_id} has got a status; propose the restore again"))
         }
     })
+}
+
+/// T9: returns whether `policy` is one that the restore with `records` adds to policies that it has seen.
+pub(super) fn is_carried_policy(
+    policy: &PolicyRecord,
+    records: &[Record],
+    state: &ClusterState,
+) -> bool {
+    let list_carried = || {
+        records.iter().rev().map_while(|record| match record {
+            Record::CarriedRestriction(carried) => Some(carried),
+            _ => None,
+        })
+    };
+    policy.replaces.is_empty()
+        && list_carried().next().is_some()
+        && state.get_policies(policy.scope).iter().all(|present| {
+            state.is_restriction_carried(present.change, policy.scope)
+                || list_carried().any(|carried| {
+                    carried.change == present.change && carried.scopes.contains(&policy.scope)
+                })
+        })
 }
 
 /// X3: returns whether `key`, one of `records`, is the next hold of the restore that they approve.

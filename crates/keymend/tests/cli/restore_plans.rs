@@ -4,6 +4,7 @@ use keymend_api::ClusterFile;
 use keymend_protocol::cluster::{KeyStatus, PolicyScope, Record, SignedChange};
 use keymend_testbed::LocalCluster;
 
+use crate::import::{ECDSA, compute_point, format_scalar};
 use crate::support::{APPROVAL, Workspace};
 
 const FREEZE: &str = "freeze cluster --operator-key operator-1.key";
@@ -324,6 +325,7 @@ async fn key_gets_the_disabling_of_a_duplicate_that_was_imported_after_the_propo
     assert_eq!(report["disabled_count"], 1);
     new.run_with_code(1, &format!("backup restore enable --plan plan {APPROVAL}"));
     assert_eq!(report["signed_count"], 0, "a restored key lacks the disabling of its duplicate");
+    new.expect_error(1, &format!("sign default/key --digest {}", "00".repeat(32)), "isabled");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -442,6 +444,96 @@ async fn enabling_during_a_proposal_does_not_outrank_its_destruction() {
     new.run_command(&proposal);
     new.run_command(&format!("unfreeze --all {APPROVAL}"));
     new.expect_error(1, "sign default/key --message 00", "isabled");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn carried_destruction_outlives_a_layout_change() {
+    let (old, _old_cluster, new, cluster) = start_clusters(5).await;
+    let key_id = old.create_keys("").remove(0);
+    old.export_keys();
+    let outdated_state = old.read_file("archive/cluster.json");
+    old.destroy_keys(&key_id);
+    old.export_keys();
+    new.run_command(&new.prepare_restore(old.get_directory()));
+    new.add_node(&cluster).await;
+    old.write_file("archive/cluster.json", outdated_state);
+    new.expect_error(0, &new.prepare_restore(old.get_directory()), "1 keys were disabled");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn waiting_proposal_adds_no_policy_after_another_change_of_it() {
+    let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
+    let archived_id = old.create_keys("--name key").remove(0);
+    old.export_keys();
+    new.restore_archive(&old);
+    set_policy(&old, &archived_id, "cosigner.key");
+    old.export_keys();
+    let (proposal, key_id) = (new.prepare_restore(old.get_directory()), get_key_id(&new, "key"));
+    let submission = "proposal submit proposal --operator-key operator-1.key";
+    new.run_command(&format!("{proposal} --propose proposal"));
+    set_policy(&new, &key_id, "cosigner.key");
+    new.expect_error(1, submission, "again");
+    new.expect_error(4, &proposal, "need both");
+    new.run_command(&format!("policy remove --key {key_id} {APPROVAL}"));
+    new.expect_error(1, submission, "again");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn key_is_not_enabled_after_the_destruction_of_its_duplicate() {
+    let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
+    old.import_secrets(0, &[1, 2], |secret| format!("key-{secret}"));
+    old.export_keys();
+    new.import_secrets(0, &[1], |_| "duplicate".into());
+    let duplicate_id = get_key_id(&new, "duplicate");
+    new.run_command(&new.prepare_restore(old.get_directory()));
+    new.deal_plan(old.get_directory());
+    new.run_command("backup restore run --plan plan 1 2 5");
+    new.destroy_keys(&duplicate_id);
+    new.expect_error(4, &format!("backup restore enable --plan plan {APPROVAL}"), &duplicate_id);
+    assert_eq!(new.run_json("backup restore run --plan plan")["signed_count"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn key_gets_the_namespace_restrictions_of_its_duplicate() {
+    let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
+    old.import_secrets(0, &[1], |_| "key".into());
+    old.export_keys();
+    new.open_import(&format!("scheme,public_key,namespace\n{ECDSA},{},cold", compute_point(1)));
+    let keys = format!("private_key\n{}", format_scalar(1));
+    new.run_command(&new.prepare_dealing(1, "private-key", &keys, "dealings"));
+    new.run_import(0, "dealings");
+    let cosigner = new.run_command("cosigner keygen cosigner.key");
+    new.run_command(&format!("policy set --namespace cold --cosigner {cosigner} {APPROVAL}"));
+    new.run_command("freeze namespace cold --operator-key operator-1.key");
+    new.expect_error(0, &new.prepare_restore(old.get_directory()), "1 keys were disabled");
+    new.deal_plan(old.get_directory());
+    new.run_command("backup restore run --plan plan 1 2 5");
+    assert_cosigners(&new, "key", &[&cosigner]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn custodians_accept_the_end_of_a_disabling_that_came_from_another_id() {
+    let (old, _old_cluster, new, cluster) = start_clusters(5).await;
+    let import_key = |workspace: &Workspace, name: &str| {
+        let row = format!("{ECDSA},{},{},{name}", compute_point(1), "11".repeat(32));
+        workspace.open_import(&format!("scheme,public_key,chain_code,name\n{row}"));
+        let keys = format!("private_key\n{}", format_scalar(1));
+        workspace.run_command(&workspace.prepare_dealing(1, "private-key", &keys, "dealings"));
+        workspace.run_import(0, "dealings");
+    };
+    import_key(&old, "key");
+    old.export_keys();
+    new.run_command(&new.prepare_restore(old.get_directory()));
+    std::fs::remove_file(new.get_path("plan")).unwrap();
+    import_key(&new, "");
+    new.run_command(&format!("key disable {} {APPROVAL}", new.list_field("key_id")[0]));
+    new.lose_disks(&cluster, 1..=5).await;
+    new.run_command(&new.prepare_restore(old.get_directory()));
+    new.deal_plan(old.get_directory());
+    new.run_command("backup restore run --plan plan 1 2 5");
+    new.run_command(&format!("key enable {} {APPROVAL}", get_key_id(&new, "key")));
+    new.lose_disks(&cluster, 1..=3).await;
+    assert_eq!(new.restore_archive(&old).1["signed_count"], 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -9,10 +9,11 @@ use keymend_types::cluster::{
     ClusterState, CosignerSet, FreezeTarget, KeyStatus, PolicyRecord, PolicyScope, Record,
 };
 use keymend_types::key::CertifiedRecord;
-use keymend_types::transfer::CarriedRestriction;
+use keymend_types::transfer::{CarriedRestriction, ImportEntry};
 use keymend_types::{ChangeDigest, KeyId, Namespace};
 
 use crate::approval::describe_target;
+use crate::commands::import::plan::Plan;
 use crate::output::format_list;
 
 #[derive(Clone, PartialEq)]
@@ -104,10 +105,11 @@ impl RestrictionIndex {
             add_restriction(FreezeTarget::Key(key_id), change, Effect::Disabling);
         }
         for policy in state.list_policies() {
-            if let PolicyScope::Key(key_id) = policy.scope {
-                let effect = Effect::Policy(policy.cosigners.clone());
-                add_restriction(FreezeTarget::Key(key_id), policy.change, effect);
-            }
+            let target = match policy.scope {
+                PolicyScope::Key(key_id) => FreezeTarget::Key(key_id),
+                PolicyScope::Namespace(namespace) => FreezeTarget::Namespace(namespace),
+            };
+            add_restriction(target, policy.change, Effect::Policy(policy.cosigners.clone()));
         }
         Self(index)
     }
@@ -119,7 +121,39 @@ impl RestrictionIndex {
 
     /// Returns the freezes of `namespace` and of the cluster.
     pub fn list_wide_freezes(&self, namespace: Namespace) -> Vec<Restriction> {
-        self.list_for_targets([FreezeTarget::Cluster, FreezeTarget::Namespace(namespace)])
+        let targets = [FreezeTarget::Cluster, FreezeTarget::Namespace(namespace)];
+        self.list_for_targets(targets).into_iter().filter(Restriction::is_wide_freeze).collect()
+    }
+
+    /// Returns the freezes and policies of those `namespaces` of a key's duplicates that are not its `own`.
+    pub fn list_for_other_namespaces(
+        &self,
+        namespaces: impl IntoIterator<Item = Namespace>,
+        own: Namespace,
+    ) -> Vec<Restriction> {
+        let others = namespaces.into_iter().filter(|namespace| *namespace != own);
+        let mut restrictions = self.list_for_targets(others.map(FreezeTarget::Namespace));
+        for restriction in restrictions.iter_mut().filter(|source| source.is_wide_freeze()) {
+            restriction.effect = Effect::Disabling;
+        }
+        restrictions
+    }
+
+    /// Returns a duplicate that the proposal of `plan` saw, and that has been restricted since. This
+    /// index is that of `state`.
+    pub fn find_restricted_duplicate(
+        &self,
+        state: &ClusterState,
+        plan: &Plan,
+        entry: &ImportEntry,
+    ) -> Option<KeyId> {
+        let (key_id, own) = (entry.key_id, entry.descriptor.namespace);
+        plan.remarks.duplicates.get(&key_id)?.iter().find_map(|(other, namespace)| {
+            let sources =
+                [self.list_for_keys([*other]), self.list_for_other_namespaces([*namespace], own)];
+            (sources.iter().flatten().any(|source| !source.is_carried(state, key_id, own)))
+                .then_some(*other)
+        })
     }
 
     fn list_for_targets(
@@ -220,6 +254,11 @@ impl<'a> Carryover<'a> {
         // A disabling would cancel a destruction.
         if added.is_stopped && state.get_key_status(&key_id) <= KeyStatus::Disabled {
             self.records.push(state.propose_key_status(key_id, KeyStatus::Disabled));
+        }
+        // So that the submission can tell whether the key has got another policy meanwhile.
+        for present in state.get_policies(scope).iter().filter(|_| added.has_policy) {
+            let effect = Effect::Policy(present.cosigners.clone());
+            self.record_scope(&Restriction { change: present.change, effect }, scope);
         }
         let is_inherited = |present: &CosignerSet| {
             restrictions.iter().any(|restriction| {

@@ -13,6 +13,7 @@ use keymend_types::{ClusterId, Namespace};
 use rayon::prelude::*;
 
 use super::archive::{Archive, ArchiveArguments, ArchivedKey, OMISSION_FILE_NAME};
+use super::carryover::RestrictionIndex;
 use super::coverage::{Coverage, CoveredKey};
 use super::receipt;
 use super::selection::Selection;
@@ -263,8 +264,9 @@ async fn enable_keys(context: &Context, plan: &Plan, approval: &ApprovalArgument
     let disablings = state.list_restore_disablings();
     let (mut records, mut unfinished, mut disabled) = (Vec::new(), Vec::new(), Vec::new());
     let keys = plan.entries.iter().zip(&plan.details);
-    for (ImportEntry { key_id, .. }, details) in keys.filter(|(_, details)| details.awaits_enabling)
-    {
+    let (index, mut restricted) = (RestrictionIndex::new(&state), Vec::new());
+    for (entry, details) in keys.filter(|(_, details)| details.awaits_enabling) {
+        let key_id = &entry.key_id;
         if !disablings
             .get(key_id)
             .is_some_and(|disabling| disabling.import_ids.contains(&import_id))
@@ -272,6 +274,8 @@ async fn enable_keys(context: &Context, plan: &Plan, approval: &ApprovalArgument
             if state.get_key_status(key_id) != KeyStatus::Enabled {
                 disabled.push(key_id);
             }
+        } else if let Some(other) = index.find_restricted_duplicate(&state, plan, entry) {
+            restricted.push(format!("{key_id} (key_id {other})"));
         } else if details.is_finished {
             records.push(state.propose_key_status(*key_id, KeyStatus::Enabled));
         } else {
@@ -293,9 +297,18 @@ async fn enable_keys(context: &Context, plan: &Plan, approval: &ApprovalArgument
         message =
             "no key is disabled only by this restore; `keymend unfreeze` lifts a freeze".into();
     }
+    if !restricted.is_empty() {
+        let arrivals = (!unfinished.is_empty()).then(|| format!(". {message}"));
+        message = format!(
+            "these keys stay disabled and need a new plan, because another key with their public key \
+             has been restricted since the proposal: {}{}",
+            format_list(&restricted),
+            arrivals.unwrap_or_default()
+        );
+    }
     ensure!(!records.is_empty(), Failure::Refused(message));
     approval.apply_change(&session, session.build_change(records)).await?;
-    ensure!(unfinished.is_empty(), Failure::Incomplete(message));
+    ensure!(unfinished.is_empty() && restricted.is_empty(), Failure::Incomplete(message));
     Ok(())
 }
 

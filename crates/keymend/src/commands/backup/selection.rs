@@ -64,14 +64,14 @@ impl Selection {
         let [old_index, index] = [old_state, state].map(RestrictionIndex::new);
         let is_own_cluster = old_state.get_cluster_id() == state.get_cluster_id();
         let hidden_key_id = finder.find_hidden_restriction(&holds);
-        let Remarks { omissions, warnings, duplicate_ids } = &mut selection.remarks;
+        let Remarks { omissions, warnings, duplicates } = &mut selection.remarks;
         let (mut arrived, mut destroyed) = (KeyRestrictions::new(), KeyRestrictions::new());
         let (mut target_ids, mut archived_ids) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
         for CertifiedRecord { record, .. } in all_keys {
             archived_ids
                 .entry(record.descriptor.hash_public_key())
                 .or_default()
-                .push(record.key_id);
+                .push((record.key_id, record.descriptor.namespace));
         }
         // Of the equivalent IDs of a key, the latest one is that in use.
         let mut keys = keys.to_vec();
@@ -125,9 +125,11 @@ impl Selection {
             // An import without a name shows its public key in its ID, even if it was never exported.
             let hash = descriptor.hash_public_key();
             let mut old_duplicate_ids = BTreeSet::from_iter(select_by_seed(&old_key_ids, hash));
-            old_duplicate_ids.extend(&archived_ids[&hash]);
+            old_duplicate_ids.extend(archived_ids[&hash].iter().map(|(key_id, _)| key_id));
             old_duplicate_ids.retain(|other| old_ids.clone().all(|id| id != *other));
             let mut inherited = old_index.list_for_keys(old_duplicate_ids.iter().copied());
+            let namespaces = archived_ids[&hash].iter().map(|(_, namespace)| *namespace);
+            inherited.extend(old_index.list_for_other_namespaces(namespaces, descriptor.namespace));
             // The operators can have imported the public key again after a destruction.
             inherited
                 .retain(|source| !source.is_destruction() || source.follows_key(old_state, key));
@@ -179,11 +181,20 @@ impl Selection {
                 ));
             }
             let is_renamed = entry.descriptor.get_name() != descriptor.get_name();
-            duplicate_ids.extend(inventory.list_duplicates(descriptor).filter(|id| *id != key_id));
+            for (other, namespace) in inventory.list_duplicate_namespaces(descriptor) {
+                restrictions
+                    .extend(index.list_for_other_namespaces([namespace], descriptor.namespace));
+                duplicates.entry(key_id).or_default().insert(other, namespace);
+            }
             restrictions.extend(index.list_for_keys(other_ids));
             let entry = SelectedKey { entry, is_renamed, restrictions: Vec::new() };
             selected.entry(key_id).or_insert(entry).restrictions.extend(restrictions);
         }
+        // The restrictions of this plan's own change are not new to its other keys.
+        duplicates.retain(|_, others| {
+            others.retain(|other, _| !selected.contains_key(other));
+            !others.is_empty()
+        });
         let mut carryover = Carryover::new(state, &holds);
         arrived.retain(|(key_id, _), _| !selected.contains_key(key_id));
         destroyed.retain(|(key_id, _), _| !target_ids.contains(key_id));

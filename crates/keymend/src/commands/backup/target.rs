@@ -10,6 +10,7 @@ use keymend_types::key::{CertifiedRecord, KeyDescriptor, KeyRecord, encode_schem
 use keymend_types::transfer::ImportEntry;
 use keymend_types::{KeyId, Seed};
 
+use super::carryover::RestrictionIndex;
 use crate::commands::import::identity::{
     DefaultLayouts, build_entry, list_equivalent_entries, list_recorded_key_ids, select_by_seed,
 };
@@ -91,6 +92,8 @@ pub struct TargetFinder<'a> {
     /// L2: the keys that the cluster has or that have a status, and the targets so far.
     reserving_key_ids: BTreeSet<KeyId>,
     target_ids: BTreeSet<KeyId>,
+    /// The IDs that a carried destruction disables.
+    carried_destruction_ids: BTreeSet<KeyId>,
     default_layouts: DefaultLayouts,
 }
 
@@ -108,6 +111,7 @@ impl<'a> TargetFinder<'a> {
             known_key_ids: &list_recorded_key_ids(state) | &inventory.key_ids,
             reserving_key_ids: with_status.chain(&inventory.key_ids).copied().collect(),
             target_ids: BTreeSet::new(),
+            carried_destruction_ids: state.list_carried_destructions().map(|(id, _)| id).collect(),
             default_layouts: DefaultLayouts::new(state),
         }
     }
@@ -146,8 +150,9 @@ impl<'a> TargetFinder<'a> {
         let list_known =
             |variant| list_equivalent_entries(self.state, variant, &self.known_key_ids);
         let known: Vec<_> = variants.iter().flat_map(list_known).collect();
-        let default_id = self.compute_default_id(descriptor)?;
-        let other_ids = known.iter().map(|entry| entry.key_id).chain([default_id]).collect();
+        let destroyed =
+            list_equivalent_entries(self.state, &variants[0], &self.carried_destruction_ids);
+        let other_ids = known.iter().chain(&destroyed).map(|entry| entry.key_id).collect();
         let find_rival = |entry: &ImportEntry| {
             let mut key_ids = select_by_seed(&self.reserving_key_ids, entry.key_id.get_seed());
             key_ids.find(|key_id| *key_id != entry.key_id)
@@ -248,13 +253,14 @@ pub struct EntryChecker<'a> {
     state: &'a ClusterState,
     recorded_key_ids: BTreeSet<KeyId>,
     holds: BTreeSet<KeyId>,
+    index: RestrictionIndex,
 }
 
 impl<'a> EntryChecker<'a> {
     /// `old_state` is that of the archive's cluster, and `state` that of the restoring one.
     pub fn new(old_state: &'a ClusterState, state: &'a ClusterState) -> Self {
         let (recorded_key_ids, holds) = (list_recorded_key_ids(state), state.list_restore_holds());
-        Self { old_state, state, recorded_key_ids, holds }
+        Self { old_state, state, recorded_key_ids, holds, index: RestrictionIndex::new(state) }
     }
 
     /// X3: checks that `entry` gives the archived `key` no other namespace or scheme, no name of the
@@ -272,7 +278,13 @@ impl<'a> EntryChecker<'a> {
                 let layout = entry.descriptor.creation_layout;
                 expected_ids.push(build_entry(self.state, &variant, layout).key_id);
                 let known = list_equivalent_entries(self.state, &variant, &self.recorded_key_ids);
-                required.add_keys(self.state, &self.holds, known.iter().map(|known| known.key_id));
+                // P10: the operators can have ended what an earlier plan has carried over.
+                let key_ids = known.iter().map(|known| known.key_id).filter(|other| {
+                    (self.index.list_for_keys([*other]).iter()).any(|source| {
+                        !source.is_carried(self.state, entry.key_id, descriptor.namespace)
+                    })
+                });
+                required.add_keys(self.state, &self.holds, key_ids);
             }
         }
         ensure!(

@@ -15,7 +15,7 @@ use keymend_types::key::{CertifiedRecord, KeyDescriptor, KeyDetails, Stage, Vers
 use keymend_types::transfer::{
     ImportEntry, MAX_LISTED_SEED_COUNT, StoredShares, TransferOutput, TransferStep,
 };
-use keymend_types::{KeyId, NodeId, RecordDigest, Seed};
+use keymend_types::{KeyId, Namespace, NodeId, RecordDigest, Seed};
 use rayon::prelude::*;
 
 use super::identity::{list_recorded_key_ids, select_by_seed};
@@ -31,8 +31,8 @@ const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(300);
 pub struct Inventory {
     /// The keys of which a node has shown a valid certificate.
     pub key_ids: BTreeSet<KeyId>,
-    /// Each of them with the hash of its public key.
-    public_keys: BTreeSet<(Seed, KeyId)>,
+    /// The namespace of each of them, by the hash of its public key.
+    public_keys: BTreeMap<(Seed, KeyId), Namespace>,
     /// The highest settled version of each key.
     settled_versions: BTreeMap<KeyId, VersionId>,
     /// The highest settled record that a holder has sent. Every key that is not intact has one.
@@ -182,7 +182,10 @@ impl Inventory {
     fn add_key(&mut self, key: &CertifiedRecord) {
         let (key_id, version) = (key.record.key_id, key.record.compute_version_id());
         self.key_ids.insert(key_id);
-        self.public_keys.insert((key.record.descriptor.hash_public_key(), key_id));
+        self.public_keys.insert(
+            (key.record.descriptor.hash_public_key(), key_id),
+            key.record.descriptor.namespace,
+        );
         if key.certificate.get_stage() == Stage::Settled {
             let highest = self.settled_versions.entry(key_id).or_insert(version);
             *highest = version.max(*highest);
@@ -273,9 +276,17 @@ impl Inventory {
 
     /// Returns the keys with the public key of `descriptor`.
     pub fn list_duplicates(&self, descriptor: &KeyDescriptor) -> impl Iterator<Item = KeyId> {
+        self.list_duplicate_namespaces(descriptor).map(|(key_id, _)| key_id)
+    }
+
+    /// Like [`Self::list_duplicates`], with the namespace of each key.
+    pub fn list_duplicate_namespaces(
+        &self,
+        descriptor: &KeyDescriptor,
+    ) -> impl Iterator<Item = (KeyId, Namespace)> {
         let hash = descriptor.hash_public_key();
         let keys = self.public_keys.range((hash, KeyId::MIN)..=(hash, KeyId([0xff; 40])));
-        keys.map(|(_, key_id)| *key_id)
+        keys.map(|((_, key_id), namespace)| (*key_id, *namespace))
     }
 
     /// I3, I4: returns another key with the seed of `entry`, or with its public key unless that

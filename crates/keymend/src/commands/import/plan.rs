@@ -1,7 +1,7 @@
 //! The two files that travel during an import. Neither is trusted or contains a share, but a plan has
 //! the keys' names and chain codes.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -15,7 +15,7 @@ use keymend_types::encoding::{decode_value, encode_value, hash_parts};
 use keymend_types::transfer::{
     Import, ImportEntry, SignedImportKey, SourceDealing, build_key_tree,
 };
-use keymend_types::{ImportId, KeyId, VERSION};
+use keymend_types::{ImportId, KeyId, Namespace, VERSION};
 use serde::{Deserialize, Serialize};
 
 use crate::approval::{format_timestamp, get_unix_time_ms};
@@ -55,8 +55,8 @@ pub struct Remarks {
     pub omissions: Vec<String>,
     /// How keys differ from those in the archive.
     pub warnings: Vec<String>,
-    /// I3: the cluster's other keys with a public key of the plan.
-    pub duplicate_ids: BTreeSet<KeyId>,
+    /// I3: for each key of the plan, the cluster's other keys with its public key.
+    pub duplicates: BTreeMap<KeyId, BTreeMap<KeyId, Namespace>>,
 }
 
 impl Remarks {

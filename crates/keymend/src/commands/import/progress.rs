@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use keymend_client::Client;
-use keymend_types::NodeId;
 use keymend_types::cluster::{ClusterState, KeyStatus};
 use keymend_types::transfer::{ImportEntry, SignedImportKey};
+use keymend_types::{KeyId, NodeId};
 
 use super::inventory::{Condition, Inventory, list_possible_holders};
 use super::plan::Plan;
@@ -46,14 +46,13 @@ fn find_unreviewed_duplicates(
 ) -> BTreeMap<usize, String> {
     let index = RestrictionIndex::new(state);
     let planned_ids: BTreeSet<_> = plan.entries.iter().map(|entry| entry.key_id).collect();
-    find_problems(plan, |ImportEntry { key_id, descriptor, .. }| {
-        let is_reviewed = |other| {
-            plan.remarks.duplicate_ids.contains(&other)
-                && (index.list_for_keys([other]).iter())
-                    .all(|source| source.is_carried(state, *key_id, descriptor.namespace))
+    find_problems(plan, |entry| {
+        let seen = plan.remarks.duplicates.get(&entry.key_id);
+        let is_new = |other: &KeyId| {
+            !planned_ids.contains(other) && seen.is_none_or(|seen| !seen.contains_key(other))
         };
-        let other = (inventory.list_duplicates(descriptor))
-            .find(|other| !planned_ids.contains(other) && !is_reviewed(*other))?;
+        let other = (inventory.list_duplicates(&entry.descriptor).find(is_new))
+            .or_else(|| index.find_restricted_duplicate(state, plan, entry))?;
         Some(format!(
             "key_id {other} has this public key, and has arrived or been restricted since the \
              proposal; propose it with a new plan"
