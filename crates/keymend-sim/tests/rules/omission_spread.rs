@@ -284,6 +284,12 @@ fn starting_node_waits_for_the_omissions_of_peers_that_lack_its_rotation() {
     (1..=4).for_each(|id| cluster.crash_node(NodeId(id)));
     cluster.publish_rotation(rotation);
     install_rotation(&mut cluster, &stopped);
+    let request_count = std::cell::Cell::new(0);
+    drop_messages(&mut cluster, move |sender, _, message| {
+        sender.0 <= 2
+            && matches!(message, Message::Link(LinkMessage::SyncRequest(_)))
+            && request_count.replace(request_count.get() + 1) < 8
+    });
     (1..=2).for_each(|id| cluster.restart_node(NodeId(id)));
     assert_informed_start(&mut cluster, &stopped);
 }
