@@ -179,6 +179,33 @@ async fn removed_directory_is_written_again_with_its_recorded_loss() {
     assert!(cluster.get_handle(1).get_status().await.unwrap().has_lost_store);
 }
 
+/// R8: a kill during a growth leaves zeros, and so does the growth after a cut inside a page.
+#[tokio::test]
+async fn only_new_zeros_void_a_complete_inventory() {
+    let mut cluster = TestCluster::start().await;
+    cluster.create_keys(KEY_COUNT).await;
+    let path = cluster.configs[&1].data_directory.clone();
+    let is_complete = || path.join("inventory-complete").exists();
+    for length in [2048, 1 << 22, 1 << 23] {
+        drop(cluster.remove_node(1));
+        let file = fs::File::options().write(true).open(path.join(SHARE_FILE_NAME));
+        file.and_then(|file| file.set_len(length)).unwrap();
+        for expected in [false, true] {
+            (2..=5).for_each(|node_id| drop(cluster.remove_node(node_id)));
+            cluster.start_node(1);
+            assert_eq!(is_complete(), expected, "length {length}");
+            drop(cluster.remove_node(1));
+            cluster.start_all().await;
+            cluster
+                .wait_for_status(1, |status| status.keys.held == KEY_COUNT && is_complete())
+                .await;
+            if !expected {
+                drop(cluster.remove_node(1));
+            }
+        }
+    }
+}
+
 /// D2
 #[tokio::test]
 async fn truncated_identity_is_written_again() {

@@ -2,11 +2,13 @@
 //! its keys since that loss or its replacement.
 
 use std::fs::{self, File};
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{io, thread};
 
 use keymend_protocol::api::NodeStatus;
+use keymend_store::{SHARE_FILE_NAME, ShareStore};
 use rustix::fs::{Mode, OFlags};
 
 const FILE_NAME: &str = "inventory-complete";
@@ -34,6 +36,33 @@ impl InventoryMarker {
         });
         if let Err(error) = result {
             tracing::error!(%error, "cannot record the loss of the share file");
+        }
+    }
+
+    /// Records the loss of a `store` that is not whole, unless it has only zeros that the last start saw.
+    /// The store writes no record to them, so they cannot hide a later one.
+    pub fn record_new_loss(data_directory: &Path, store: &ShareStore) {
+        let path = data_directory.join(LOSS_FILE_NAME);
+        // A rewritten file has other records at those positions.
+        let file_id = fs::metadata(data_directory.join(SHARE_FILE_NAME))
+            .map(|metadata| format!("{} {:?}", metadata.ino(), metadata.created().ok()))
+            .ok();
+        let known: Option<(String, Vec<Range<u32>>)> =
+            fs::read(&path).ok().and_then(|content| serde_json::from_slice(&content).ok());
+        let zeros = store.list_zeroed_blocks();
+        let are_zeros_known = known.is_some_and(|(known_id, known_zeros)| {
+            let is_known = |range: &Range<u32>| {
+                let index = known_zeros.partition_point(|known| known.end < range.end);
+                known_zeros.get(index).is_some_and(|known| known.start <= range.start)
+            };
+            Some(known_id) == file_id && zeros.iter().all(is_known)
+        });
+        if store.is_truncated_or_damaged() || !(store.is_whole() || are_zeros_known) {
+            Self::record_loss(data_directory);
+        }
+        // Without this content, the next start records the loss again.
+        if let Ok(file) = File::options().write(true).truncate(true).open(path) {
+            let _ = serde_json::to_writer(io::BufWriter::new(file), &(file_id, zeros));
         }
     }
 

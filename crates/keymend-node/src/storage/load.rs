@@ -62,11 +62,10 @@ pub(crate) fn load_entries(
         Err(cause) => Err(NodeError::InvalidEntry { key_id, cause }),
     };
     let entries = decoded_entries.into_iter().map(check_entry).collect::<Result<_, _>>()?;
+    InventoryMarker::record_new_loss(directory.get_path(), &store);
     if store.is_whole() {
         // D1: this records the length of an earlier release's file. Any later batch does so too.
         let _ = store.write_batch(&[]);
-    } else {
-        InventoryMarker::record_loss(directory.get_path());
     }
     if store.has_damaged_records() {
         tracing::warn!(?report, "each damaged record is kept until its key is recovered");

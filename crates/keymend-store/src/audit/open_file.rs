@@ -26,6 +26,8 @@ pub(super) struct OpenFile {
     pub(super) content: FileCopy,
     synced_length: usize,
     written_length: usize,
+    /// The end of the last successful write. A failed sync lowers only `written_length`.
+    file_length: usize,
     /// Whether the file may end with bytes of a failed or torn write.
     needs_truncation: bool,
     /// A second descriptor of `file`, for [`Self::start_sync`].
@@ -102,6 +104,7 @@ impl OpenFile {
             head,
             synced_length: content.len(),
             written_length: content.len(),
+            file_length: content.len(),
             content: FileCopy::new(content),
             needs_truncation: false,
             syncing_length: None,
@@ -119,7 +122,7 @@ impl OpenFile {
         self.syncing_length = None;
         (self.synced_length, self.written_length) =
             (self.content.get_length(), self.content.get_length());
-        self.needs_truncation = false;
+        (self.file_length, self.needs_truncation) = (self.written_length, false);
         Ok(())
     }
 
@@ -141,14 +144,14 @@ impl OpenFile {
         if result.is_err() {
             self.head = previous_head;
             self.content.tail.truncate(previous_length);
-            self.needs_truncation = self.file.truncate_to(self.written_length as u64).is_err();
+            self.needs_truncation = self.file.truncate_to(self.file_length as u64).is_err();
         }
         result.add_context("write", &self.name.plain_path)
     }
 
     fn write_pending_bytes(&mut self) -> io::Result<()> {
         if self.needs_truncation {
-            self.file.truncate_to(self.written_length as u64)?;
+            self.file.truncate_to(self.file_length as u64)?;
             self.needs_truncation = false;
         }
         self.file.write_bytes(
@@ -156,6 +159,7 @@ impl OpenFile {
             self.content.get_bytes_from(self.written_length),
         )?;
         self.written_length = self.content.get_length();
+        self.file_length = self.written_length;
         Ok(())
     }
 

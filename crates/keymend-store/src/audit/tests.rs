@@ -337,6 +337,22 @@ fn closed_file_is_written_again_after_a_failed_sync() {
 }
 
 #[test]
+fn failed_write_after_a_failed_sync_keeps_the_written_lines() {
+    let (directory, _, content) = create_signed_log();
+    let file = FaultyFile::from_bytes(content.into_bytes());
+    let mut log = open_log(&directory, u64::MAX);
+    log.current_file.file = Box::new(file.clone());
+    log.append_events(&["{}"; 20]).unwrap();
+    drop(log.start_sync().unwrap());
+    log.finish_sync(false);
+    let expected = file.lock_state().cached_bytes.clone();
+    let operation_count = file.lock_state().operation_count;
+    file.lock_state().failing_operations = operation_count..operation_count + 1;
+    log.append_events(&["{}"; 100]).unwrap_err();
+    assert!(file.lock_state().cached_bytes == expected);
+}
+
+#[test]
 fn verifier_tolerates_concurrent_archiving() {
     let directory = TempDir::new().unwrap();
     let (_log, files) = create_rotated_log(&directory);

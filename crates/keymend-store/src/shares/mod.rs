@@ -18,6 +18,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::ErrorKind;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -153,6 +154,23 @@ impl ShareStore {
     /// evidence of a missing or truncated file, so the caller records a loss before that.
     pub fn is_whole(&self) -> bool {
         self.had_recorded_length && !self.may_have_unloaded_records()
+    }
+
+    /// Returns whether anything but zeros keeps the file from being whole.
+    pub fn is_truncated_or_damaged(&self) -> bool {
+        !self.had_recorded_length || self.has_damaged_records()
+    }
+
+    /// Returns the ascending ranges of blocks that read as zeros, or will once a partial last page
+    /// is followed by another.
+    pub fn list_zeroed_blocks(&self) -> Vec<Range<u32>> {
+        let mut extents = Vec::from_iter(self.slot_file.zeroed_space.list_extents());
+        let first_block = self.slot_file.block_count;
+        let block_count = first_block.next_multiple_of(extent::PAGE_BLOCK_COUNT) - first_block;
+        if block_count > 0 {
+            extent::append_extent(&mut extents, extent::Extent { first_block, block_count });
+        }
+        extents.into_iter().map(extent::Extent::get_blocks).collect()
     }
 
     /// D2: returns the path of the share file if another process has removed, replaced or modified
