@@ -206,6 +206,21 @@ async fn only_new_zeros_void_a_complete_inventory() {
     }
 }
 
+/// R8: a dangling link prevents the creation of the marker, as a volume without a free inode does.
+#[tokio::test]
+async fn loss_outlasts_a_restart_without_its_marker() {
+    let mut cluster = TestCluster::new();
+    let path = cluster.configs[&1].data_directory.clone();
+    fs::write(path.join(SHARE_FILE_NAME), "").unwrap();
+    std::os::unix::fs::symlink("absent/file", path.join("store-lost")).unwrap();
+    cluster.start_all().await;
+    cluster.create_keys(KEY_COUNT).await;
+    drop(cluster.remove_node(1));
+    fs::remove_file(path.join("store-lost")).unwrap();
+    cluster.start_node(1);
+    assert!(cluster.get_handle(1).get_status().await.unwrap().has_lost_store);
+}
+
 /// D2
 #[tokio::test]
 async fn truncated_identity_is_written_again() {

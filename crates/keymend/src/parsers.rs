@@ -50,7 +50,10 @@ pub fn parse_period(text: &str) -> Result<Duration> {
 /// Parses a date or an RFC 3339 time, by default in UTC, and returns its Unix time in milliseconds.
 pub fn parse_time(text: &str) -> Result<u64> {
     let parse_with = |suffix| OffsetDateTime::parse(&format!("{text}{suffix}"), &Rfc3339).ok();
-    let time = ["", "Z", "T00:00:00Z"].into_iter().find_map(parse_with);
+    // The library takes any character after the date for the separator.
+    let has_valid_separator = matches!(text.as_bytes().get(10), None | Some(b'T' | b't' | b' '));
+    let time =
+        ["", "Z", "T00:00:00Z"].into_iter().find_map(parse_with).filter(|_| has_valid_separator);
     time.and_then(|time| u64::try_from(time.unix_timestamp_nanos() / 1_000_000).ok()).ok_or_else(
         || anyhow!("expected UTC, as in 2027-01-31 or 2027-01-31T12:00:00Z, or an offset such as +02:00"),
     )
@@ -147,6 +150,7 @@ mod tests {
             ("1970-01-01T19:00:00-05:00", Some(86_400_000)),
             ("1970-01-02T02:00:00.551+0200", None),
             ("1970-01-02T02:00:00.5+", None),
+            ("1970-01-02+02:00:00", None),
             ("1969-12-31", None),
         ] {
             assert_eq!(parse_time(text).ok(), expected_ms, "{text}");

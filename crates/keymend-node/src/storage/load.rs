@@ -66,6 +66,8 @@ pub(crate) fn load_entries(
     if store.is_whole() {
         // D1: this records the length of an earlier release's file. Any later batch does so too.
         let _ = store.write_batch(&[]);
+    } else if !InventoryMarker::is_loss_recorded(directory.get_path()) {
+        store.keep_loss_evidence();
     }
     if store.has_damaged_records() {
         tracing::warn!(?report, "each damaged record is kept until its key is recovered");

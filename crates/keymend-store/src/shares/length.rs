@@ -42,7 +42,9 @@ impl SlotFile {
         {
             return Ok(());
         }
-        let bytes = encode_checked_number(get_block_offset(self.block_count));
+        let length =
+            if self.records_loss { UNKNOWN_LENGTH } else { get_block_offset(self.block_count) };
+        let bytes = encode_checked_number(length);
         let mut stored_bytes = vec![0; bytes.len()];
         let result = self.file.read_bytes(LENGTH_OFFSET as u64, &mut stored_bytes);
         if result.is_ok() && stored_bytes == bytes {

@@ -156,6 +156,11 @@ impl ShareStore {
         self.had_recorded_length && !self.may_have_unloaded_records()
     }
 
+    /// Makes the batches keep that evidence, for a caller that cannot record the loss.
+    pub fn keep_loss_evidence(&mut self) {
+        self.slot_file.records_loss = true;
+    }
+
     /// Returns whether anything but zeros keeps the file from being whole.
     pub fn is_truncated_or_damaged(&self) -> bool {
         !self.had_recorded_length || self.has_damaged_records()

@@ -42,6 +42,8 @@ pub(super) struct SlotFile {
     pub(super) block_count: u32,
     /// `block_count` at the last successful batch, or 0.
     pub(super) committed_block_count: u32,
+    /// Whether batches record an impossible length, so that the file is not whole at the next start.
+    pub(super) records_loss: bool,
     pub(super) next_sequence: u64,
     /// Tombstones that must outlive the pending erasures and the quarantine, or a deleted value
     /// could return.
@@ -75,6 +77,7 @@ impl SlotFile {
             zeroed_space: FreeSpace::default(),
             block_count: FIRST_RECORD_BLOCK,
             committed_block_count: 0,
+            records_loss: false,
             next_sequence: 0,
             tombstones: BTreeMap::new(),
             quarantine: BTreeSet::new(),
