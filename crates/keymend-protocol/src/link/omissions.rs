@@ -343,10 +343,7 @@ pub(super) fn is_change_expected(context: &Context, majority_at: Instant) -> boo
     (has_other_cell && is_recent(majority_at) && !cell_peers.iter().any(is_serving))
         || links.any(|Link { sync, .. }| {
             let is_request_open = sync.omissions.requested_at.is_none_or(is_recent);
-            let may_lack_rotation = context.cluster.get_operator_chain().len() > 1
-                && sync.omissions.state_tag != Some(context.gossip.get_tag());
             !sync.is_current(&context.gossip)
-                || may_lack_rotation
                 || (sync.omissions.list_requirements(context))
                     .any(|requirement| requirement.is_some() || is_request_open)
         })
