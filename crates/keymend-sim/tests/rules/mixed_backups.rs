@@ -545,6 +545,19 @@ fn restored_former_holder_erases_the_only_share_of_a_higher_version() {
 mod known_issues {
     use super::*;
 
+    /// V7: no disk shows that the refresh has happened.
+    #[test]
+    #[should_panic(expected = "known issue: a restore of all holders undoes a refresh")]
+    fn refresh_outlasts_a_restore_of_all_holders() {
+        let (mut cluster, _, key_id, _) = start_with_key(5);
+        let (backups, outdated) = refresh_after_rollback(&mut cluster, key_id);
+        restore_disks(&mut cluster, &backups);
+        assert!(
+            is_replaced(&mut cluster, &outdated),
+            "known issue: a restore of all holders undoes a refresh"
+        );
+    }
+
     /// The new holders complete their recovery before the former ones tell them of the key.
     #[test]
     #[should_panic(expected = "known issue: a listing just after a restore omits a key")]
