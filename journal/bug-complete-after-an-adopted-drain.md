@@ -12,4 +12,7 @@ and the nodes completed again on each other's word.
 its start. The rule only withholds claims. They return once the states agree, with the next summary. A different hash ends no claim, so an ordinary layout change beside 3 silent nodes leaves
 the cell complete.
 
+**A second reader refuted the last sentence.** The node counted all earlier or adopted changes, so an adoption without a layout made the next drain reopen the recovery of the whole cell.
+It now examines only the change that has the new layout (`drain_after_an_unrelated_adoption_leaves_the_cell_complete`).
+
 **Test.** `completion::completion_before_the_adoption_of_a_drain_does_not_count`.

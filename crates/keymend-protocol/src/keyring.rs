@@ -13,13 +13,16 @@ use crate::audit_budget::Cause;
 use crate::entry_map::EntryMap;
 use crate::event::Event;
 use crate::health::ProbeWrite;
-use crate::key::{HeldVersion, KeyEntry, VersionId};
+use crate::key::{HeldVersion, KeyEntry, Stage, VersionId};
 use crate::lifecycle::LifecycleWrite;
-use crate::reconcile::RecoveryWrite;
+use crate::reconcile::{RecoveryWrite, compute_start_time_ms};
 use crate::{Action, AuditEvent, Context, Instant, KeyId, Seed, StateDigest, WriteId};
 
 /// S6: bounds the size of an entry. Only repeated attempts to import or move an unsettled key add more than one.
 const MAX_RELEASED_VERSIONS: usize = 8;
+
+/// Exceeds the jitter of the start time, which is computed from two clocks.
+const START_TIME_MARGIN_MS: u64 = 250;
 
 /// Who learns whether a write is durable, after the events of the write have been dispatched (R7).
 pub(crate) enum WriteOwner {
@@ -59,9 +62,9 @@ pub(crate) struct Keyring {
     /// V3: the released versions. They are stored with their keys' entries, and otherwise unused
     /// until a settle certificate appears.
     pub(crate) released: BTreeMap<KeyId, Vec<HeldVersion>>,
-    /// V1: the prepared versions that were on the disk at the start. If that disk is a backup, they
+    /// V1: the unsettled versions that were on the disk at the start. If that disk is a backup, they
     /// can have settled since.
-    pub(crate) loaded_prepared_versions: BTreeSet<VersionId>,
+    pub(crate) loaded_unsettled_versions: BTreeSet<VersionId>,
     write_count: u64,
     held_count: usize,
     /// The schemes of the keys that the node has held since it started.
@@ -162,8 +165,7 @@ impl Context {
             let floor = entry.get_floor();
             change(&mut entry);
             if entry.get_floor() != floor {
-                let is_resharing = entry.get_settled().is_some_and(|held| held.id.number > 1);
-                entry.settled_at_ms = if is_resharing { self.time.unix_ms } else { 0 };
+                entry.settled_at_ms = self.compute_settlement_time_ms(&entry);
             }
         }
         let entry = Arc::new(entry);
@@ -181,6 +183,20 @@ impl Context {
             key_id,
             entry: (!entry.is_empty()).then_some(entry),
         });
+    }
+
+    /// V7: returns the value of [`KeyEntry::settled_at_ms`] for the new settled version of `entry`.
+    ///
+    /// A version that was repaired, or was on the disk at the start, can come from a backup. It counts
+    /// as stored before the start, so that this node would deal its replacement.
+    fn compute_settlement_time_ms(&self, entry: &KeyEntry) -> u64 {
+        let Some(held) = entry.get_settled().filter(|held| held.id.number > 1) else { return 0 };
+        let previous = self.keys.get_latest(&held.record.key_id);
+        let was_held = previous.is_some_and(|entry| entry.find_version(&held.id.digest).is_some());
+        match was_held && !self.keys.loaded_unsettled_versions.contains(&held.id) {
+            true => self.time.unix_ms,
+            false => compute_start_time_ms(self).saturating_sub(START_TIME_MARGIN_MS),
+        }
     }
 
     /// Writes the cluster state once, and tells `owner` whether it is durable.
@@ -238,8 +254,8 @@ impl Context {
     /// Takes over an entry that the store has loaded.
     pub(crate) fn load_entry(&mut self, key_id: KeyId, mut entry: Arc<KeyEntry>) {
         let versions = entry.versions.iter().chain(&entry.released);
-        let prepared = versions.filter(|held| held.certificate.is_none());
-        self.keys.loaded_prepared_versions.extend(prepared.map(|held| held.id));
+        let unsettled = versions.filter(|held| held.get_stage() != Stage::Settled);
+        self.keys.loaded_unsettled_versions.extend(unsettled.map(|held| held.id));
         if !entry.released.is_empty() {
             let released = std::mem::take(&mut Arc::make_mut(&mut entry).released);
             self.keys.released.insert(key_id, released);

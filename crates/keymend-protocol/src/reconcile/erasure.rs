@@ -80,7 +80,7 @@ impl Reconciler {
             if held.certificate.is_some() || !is_selected(context, &held.record) {
                 continue;
             }
-            if context.keys.loaded_prepared_versions.contains(&held.id) {
+            if context.keys.loaded_unsettled_versions.contains(&held.id) {
                 let task = self.tasks.get(&key_id);
                 if self.may_lack_settled_quorum(&key_id)
                     || task.is_some_and(|task| task.records.contains_key(&held.id))

@@ -79,7 +79,7 @@ impl Reconciler {
                     // The attempts of an import have one key ID.
                     held.id.number == 1
                         && held.certificate.is_none()
-                        && !context.keys.loaded_prepared_versions.contains(&held.id)
+                        && !context.keys.loaded_unsettled_versions.contains(&held.id)
                         && !held.record.descriptor.is_imported()
                 });
         if !entry.is_empty() {
@@ -190,7 +190,7 @@ impl Reconciler {
                             && context.links.get_cell_peers().contains(holder)))
             };
             task.is_some_and(|task| task.records.contains_key(&held.id))
-                || (context.keys.loaded_prepared_versions.contains(&held.id)
+                || (context.keys.loaded_unsettled_versions.contains(&held.id)
                     && self.may_lack_settled_quorum(key_id))
                 || held.record.holders.iter().any(is_awaited)
         })

@@ -43,7 +43,7 @@ pub(crate) use release::Release;
 pub use view::KeyView;
 
 use crate::api::KeyState;
-use crate::cluster::{LayoutId, Record, SignedChange};
+use crate::cluster::{LayoutId, Record};
 use crate::encoding::hash_value;
 use crate::key::{CertifiedRecord, Stage, VersionId};
 use crate::repair::Repairs;
@@ -129,8 +129,6 @@ pub(crate) struct Reconciler {
     is_blank: bool,
     /// Whether it has completed a recovery since it started. Until then, its disk can be an old backup.
     has_completed: bool,
-    /// The result of [`count_earlier_changes`] at that completion.
-    earlier_change_count: usize,
     /// The active layouts at that completion, or at the latest change of the cluster state.
     completed_layouts: BTreeSet<LayoutId>,
     /// Whether the node has recovered all its keys since it started.
@@ -152,10 +150,10 @@ impl Reconciler {
     pub(crate) fn reopen_recovery(&mut self, context: &Context, has_new_cell_peer: bool) {
         self.has_recovered &= !has_new_cell_peer;
         let layouts = list_active_layouts(context);
-        let has_new_layout = !layouts.is_subset(&self.completed_layouts);
+        let new_layouts = &layouts - &self.completed_layouts;
         self.completed_layouts = layouts;
         // R8: a layout from after the start has no key that the backup lacks.
-        if has_new_layout && count_earlier_changes(context) != self.earlier_change_count {
+        if !new_layouts.is_empty() && has_earlier_layout(context, &new_layouts) {
             (self.has_completed, self.has_recovered) = (false, false);
             self.inventories.values_mut().for_each(inventory::PeerInventory::void_completion);
         }
@@ -293,8 +291,7 @@ impl Reconciler {
     /// Returns whether this node has completed a recovery since it started.
     fn update_has_completed(&mut self, context: &Context) -> bool {
         if !self.has_completed && self.is_recovery_complete(context) {
-            (self.has_completed, self.earlier_change_count) =
-                (true, count_earlier_changes(context));
+            self.has_completed = true;
             self.completed_layouts = list_active_layouts(context);
         }
         self.is_blank &= !self.has_completed;
@@ -345,21 +342,27 @@ fn compute_layout_tag(context: &Context) -> [u8; 8] {
     hash_value("keymend/5/active-layouts", &list_active_layouts(context))
 }
 
-/// Counts the changes in the cluster state that were submitted before this process started, and
-/// the adoptions, whose records can be as old.
-fn count_earlier_changes(context: &Context) -> usize {
+/// Returns whether one of `layout_ids` was submitted before this process started, or is adopted.
+fn has_earlier_layout(context: &Context, layout_ids: &BTreeSet<LayoutId>) -> bool {
     let started_at_ms = compute_start_time_ms(context);
-    let is_earlier = |change: &&SignedChange| {
-        change.submission.is_none_or(|submission| submission.submitted_at_ms < started_at_ms)
-            || change.parse_body().is_ok_and(|body| {
-                body.get_records().iter().any(|record| matches!(record, Record::Adopt(_)))
-            })
+    let is_selected = |record: &Record| {
+        let mut placements = layout_ids.iter().filter_map(|id| context.cluster.get_layout(*id));
+        matches!(record, Record::Layout(layout) if placements.any(|other| other.get_layout() == layout))
     };
-    context.cluster.get_changes().values().filter(is_earlier).count()
+    context.cluster.get_changes().values().any(|change| {
+        change.parse_body().is_ok_and(|body| {
+            let records = body.get_records();
+            records.iter().any(is_selected)
+                && (change
+                    .submission
+                    .is_none_or(|submission| submission.submitted_at_ms < started_at_ms)
+                    || records.iter().any(|record| matches!(record, Record::Adopt(_))))
+        })
+    })
 }
 
 /// Returns the Unix time at which this process started.
-fn compute_start_time_ms(context: &Context) -> u64 {
+pub(crate) fn compute_start_time_ms(context: &Context) -> u64 {
     let uptime = context.get_now() - context.started_at;
     context.time.unix_ms.saturating_sub(uptime.as_millis() as u64)
 }

@@ -179,7 +179,9 @@ impl Reconciler {
 
     /// S6: a task for any other key would store a forwarding record of it.
     fn can_hold_key(&self, context: &Context, key_id: &KeyId) -> bool {
-        context.keys.get_latest(key_id).is_some() || context.is_placed_here(key_id)
+        context.keys.get_latest(key_id).is_some()
+            || context.keys.released.contains_key(key_id)
+            || context.is_placed_here(key_id)
     }
 
     /// Like [`Self::check_key_for`], for a key that a request from `sender` is waiting for.

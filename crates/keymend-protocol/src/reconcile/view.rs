@@ -186,6 +186,12 @@ impl Reconciler {
         if !is_holder && list_certified(&entry).next().is_some() {
             return;
         }
+        // V1: a holder in a retired layout lists nothing, so only its query shows the certificate.
+        let mut released = context.keys.released.get(&key_id).into_iter().flatten();
+        if released.any(|held| known.contains(&(held.id, Stage::Settled))) {
+            self.check_key_for(context, sender, key_id);
+            self.add_former_holder(context, sender, key_id);
+        }
         let is_known = |certified: &CertifiedRecord| {
             let version = certified.record.compute_version_id();
             known.iter().any(|(other, stage)| {

@@ -382,3 +382,29 @@ fn first_replacement_completes_after_a_zone_is_lost_during_refreshes() {
         get_recovery(cluster, lost[0]).is_complete
     });
 }
+
+/// The adopted change has no layout, and the drain follows every start.
+#[test]
+fn drain_after_an_unrelated_adoption_leaves_the_cell_complete() {
+    let mut cluster = Cluster::with_node_count(10);
+    let rotation = cluster.propose_rotation();
+    set_move_rate(&mut cluster, 1, 60);
+    cluster.run_for(SECOND);
+    cluster.publish_rotation(rotation);
+    let (_, change) = cluster.get_cluster_state().list_omitted_changes().next().unwrap();
+    let adoption = change.propose_adoption().unwrap();
+    cluster.lift_omitted_changes();
+    cluster.run_for(5 * SECOND);
+    let silent = [3, 4, 5].map(NodeId);
+    silent.into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    for node_id in [NodeId(1), NodeId(2)] {
+        cluster.restart_node(node_id);
+        cluster.run_for(10 * SECOND);
+    }
+    cluster.publish_records(adoption);
+    cluster.run_for(10 * SECOND);
+    assert!(get_recovery(&cluster, NodeId(1)).is_complete);
+    cluster.change_layout(&[], &silent);
+    cluster.run_for(10 * SECOND);
+    assert!(get_recovery(&cluster, NodeId(1)).is_complete, "the drain has reopened the recovery");
+}

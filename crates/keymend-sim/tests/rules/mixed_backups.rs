@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use keymend_crypto::{Scheme, THRESHOLD};
 use keymend_protocol::api::{KeyState, Operation, Response};
+use keymend_protocol::cluster::Record;
 use keymend_protocol::key::CertifiedRecord;
 use keymend_protocol::key::Stage::{self, Committed, Prepared, Settled};
 use keymend_protocol::message::Message;
@@ -442,6 +443,63 @@ fn settled_version_from_backups_does_not_undo_a_refresh() {
     }
 }
 
+/// V7: three holders store the settle certificate of version 3 only after their restore.
+#[test]
+fn backups_from_the_last_round_of_a_dealing_do_not_undo_a_refresh() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    cluster.wait_until("the key has settled", |cluster| has_converged(cluster, key_id));
+    let older = take_backups(&cluster, &holders);
+    refresh_and_settle(&mut cluster, key_id);
+    let request = cluster.create_request(Operation::RefreshKey(key_id));
+    cluster.send_request(holders[0], request);
+    cluster.wait_until("version 3 is committed", |cluster| {
+        holders.iter().all(|id| list_versions(cluster, *id, key_id).contains(&(3, Committed)))
+    });
+    let mut newer = take_backups(&cluster, &holders[1..4]);
+    cluster.run_for(SECOND);
+    newer.extend(take_backups(&cluster, &holders[..1]));
+    let outdated = cluster.get_key(holders[0], key_id).unwrap();
+    restore_disks(&mut cluster, &older);
+    cluster.wait_until_ready();
+    refresh_and_settle(&mut cluster, key_id);
+    restore_disks(&mut cluster, &newer);
+    cluster.crash_node(holders[4]);
+    cluster.run_for(8 * SECOND);
+    cluster.restart_node(holders[4]);
+    assert!(is_replaced(&mut cluster, &outdated));
+}
+
+/// V1: the holders in the retired layout compare no inventories.
+#[test]
+fn released_third_share_returns_in_a_retired_layout() {
+    let options = ClusterOptions { node_count: 14, cell_count: 2, ..Default::default() };
+    let mut cluster = Cluster::start(options);
+    let (key_id, backups) = back_up_during_creation(&mut cluster);
+    swap_cells(&mut cluster);
+    let mut layout = cluster.get_cluster_state().get_newest_layout().unwrap().get_layout().clone();
+    let is_released = |node_id: NodeId| node_id == backups[0].0;
+    let index =
+        usize::from(layout.cells[1].members.iter().any(|member| is_released(member.node_id)));
+    let member =
+        layout.cells[index].members.extract_if(.., |member| is_released(member.node_id)).next();
+    layout.cells[1 - index].members.extend(member);
+    layout.cells[1 - index].members.sort_by_key(|member| member.node_id);
+    layout.number += 1;
+    cluster.publish_records(vec![Record::Layout(layout)]);
+    cluster.wait_until("nothing blocks the retirement", can_retire);
+    cluster.retire_old_layouts();
+    cluster.run_for(5 * SECOND);
+    cluster
+        .get_holders(key_id)
+        .into_iter()
+        .for_each(|holder| cluster.corrupt_entry(holder, key_id));
+    let mut backups = backups.clone();
+    let entry = Arc::make_mut(backups[0].1.entries.get_mut(&key_id).unwrap());
+    entry.released = std::mem::take(&mut entry.versions);
+    restore_in_two_steps(&mut cluster, &backups);
+    cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
+}
+
 /// V7, T8
 #[test]
 fn salvaged_settled_version_does_not_undo_a_refresh() {
@@ -544,6 +602,50 @@ fn restored_former_holder_erases_the_only_share_of_a_higher_version() {
 
 mod known_issues {
     use super::*;
+
+    /// V7: an entry of an earlier release has no time to compare.
+    #[test]
+    #[should_panic(expected = "known issue: backups undo a refresh of an earlier release")]
+    fn refresh_of_an_earlier_release_outlasts_settled_backups() {
+        let (mut cluster, _, key_id, holders) = start_with_key(5);
+        let (mut backups, outdated) = refresh_after_rollback(&mut cluster, key_id);
+        backups.splice(3.., take_backups(&cluster, &holders[3..]));
+        for (_, disk) in &mut backups {
+            Arc::make_mut(disk.entries.get_mut(&key_id).unwrap()).settled_at_ms = 0;
+        }
+        restore_disks(&mut cluster, &backups);
+        assert!(
+            is_replaced(&mut cluster, &outdated),
+            "known issue: backups undo a refresh of an earlier release"
+        );
+    }
+
+    /// V7: the backups bring back a layout in which no holder has the refresh.
+    #[test]
+    #[should_panic(expected = "known issue: a restored move undoes a refresh")]
+    fn refresh_outlasts_a_restored_move() {
+        let options = ClusterOptions { node_count: 12, cell_count: 2, ..Default::default() };
+        let mut cluster = Cluster::start(options);
+        let key = cluster.create_key(Scheme::Ed25519);
+        cluster.wait_until_settled(&key);
+        let (key_id, older) = (key.record.key_id, take_backups(&cluster, &cluster.list_nodes()));
+        swap_cells(&mut cluster);
+        cluster.wait_until("the key has moved", |cluster| has_converged(cluster, key_id));
+        let newer = take_backups(&cluster, &cluster.get_holders(key_id));
+        let outdated = newer[0].1.entries[&key_id].versions[0].to_certified().unwrap();
+        restore_disks(&mut cluster, &older);
+        cluster.run_for(10 * SECOND);
+        assert_eq!(
+            cluster.refresh_key(key.record.holders[0], key_id).unwrap().record.layout,
+            key.record.layout
+        );
+        cluster.run_for(SECOND);
+        restore_disks(&mut cluster, &newer);
+        assert!(
+            is_replaced(&mut cluster, &outdated),
+            "known issue: a restored move undoes a refresh"
+        );
+    }
 
     /// V7: no disk shows that the refresh has happened.
     #[test]

@@ -50,6 +50,21 @@ async fn share_that_a_salvage_replaced_can_be_salvaged_again() {
     assert_eq!(list_version_numbers(&workspace, &cluster, key_id), [1]);
 }
 
+/// V7: with another time, the holders could take this version for an earlier one.
+#[tokio::test(flavor = "multi_thread")]
+async fn salvage_keeps_the_time_at_which_a_refresh_settled() {
+    let workspace = Workspace::new();
+    let (cluster, key_id) = salvage_newer_version(&workspace, false).await;
+    let read_time_ms = || {
+        let entries = read_entries(&cluster, 1).1;
+        workspace.wait_for_unlock(1);
+        entries.iter().find(|(key, _)| *key == key_id.0).unwrap().1.settled_at_ms
+    };
+    let actual = read_time_ms();
+    fs::rename(workspace.get_path("newer"), workspace.get_path("node-1/data/shares")).unwrap();
+    assert_eq!(actual, read_time_ms());
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn replacement_takes_every_version_in_a_directory() {
     let workspace = Workspace::new();
