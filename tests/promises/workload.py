@@ -139,6 +139,8 @@ class Workload:
         observers = (NodeObserver(self.client, node_id) for node_id in endpoints.node_ids)
         reports = [key for observer in observers for key in observer.inspect_keys()]
         lost_ids = {key["key_id"] for key in reports if key["state"] == "unrecoverable"}
+        if not lost_ids:
+            return True
         # The final phase must send the first request for each initial key.
         lost_ids -= {key["key_id"] for key in self._initial_keys}
         keys = [key for key in self.keys if key["key_id"] in lost_ids]
@@ -161,7 +163,7 @@ class Workload:
         )
 
     def _has_final_report(self, node_id: int) -> bool:
-        """An `unrecoverable` key is `blocked` again while one of its holders is silent (R6)."""
+        """An `unrecoverable` key can be `blocked` again while a replacement is silent (R6)."""
         states = [key["state"] for key in NodeObserver(self.client, node_id).inspect_keys()]
         return bool(states) and not any(
             state in ("pending", "uncompared") or "blocked" in state for state in states
