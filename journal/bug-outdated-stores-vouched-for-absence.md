@@ -4,13 +4,18 @@
 
 **Cause.** A first incarnation counted as knowing all its keys, even after it had found that its disk lacked a share.
 
-**Fix.** Every holder prepares each version, so a share that had to be repaired, or cannot be, shows an outdated store. Beside 2 unheard peers, such a node's scan now says that
-it may overlook keys. A page fails with `unavailable` if those nodes and silent ones can be all 5 holders of a key. A replacement with a complete inventory is exempt, because all its shares are repaired.
+**Fix.** Every holder prepares each version, so a share that had to be repaired, or cannot be, shows an outdated store. In scans, denials and its claim of a complete inventory, such a node
+counts as a new replacement: it may overlook keys until this process has heard every peer, or has inherited a complete inventory.
 
-**Cost.** While a zone is down, 3 nodes that have each restarted and repaired a share fail the listing of their cell.
+**Wrong first version.** A model tester found 3 faults in it. It exempted nodes with the marker `inventory-complete`, which a backup contains too. It applied only to listings beside 2 unheard
+peers, so 4 restored holders denied a key. And it never ended, so earlier repairs failed the listing once 2 added nodes had yet to start.
+
+**Cost.** Listings and denials are retryable while such nodes and silent ones can be all 5 holders of a key.
 
 **Open.** Backups that lack no share of a running node leave no such sign, for example 3 of one instant in a cell of 5. Their disks are then exactly those after a power loss
 from which 2 nodes do not return. Either both listings fail or both succeed, and `listing_succeeds_after_a_power_loss_from_which_one_zone_does_not_return` requires the second.
-A restart also forgets the sign. File times would show a copied directory, but not a volume snapshot.
+A restart also forgets the sign, and the guards of retirements and fencings do not see it (`four_restored_holders_permit_no_retirement_of_the_silent_fifth`, expected to fail).
+File times would show a copied directory, but not a volume snapshot.
 
-**Test.** `restored_holders_that_lacked_a_share_omit_no_key_of_two_silent_ones`. `three_restored_holders_omit_no_key_of_two_silent_ones` is expected to fail.
+**Tests.** `restored_holders_that_lacked_a_share_omit_no_key_of_two_silent_ones`, `restored_replacement_that_lacked_a_share_omits_no_key`,
+`four_restored_holders_that_lacked_a_share_deny_no_key` and `earlier_repairs_fail_no_listing_beside_two_nodes_that_have_yet_to_start`. `three_restored_holders_omit_no_key_of_two_silent_ones` is expected to fail.

@@ -218,8 +218,10 @@ impl Reconciler {
             self.range_pass.iter().flat_map(RangePass::list_awaited_helpers).collect();
         let (may_lack_keys, layout_tag) =
             (self.may_lack_keys(context), compute_layout_tag(context));
-        context.has_complete_inventory =
-            context.has_complete_inventory || self.has_inherited_inventory(context);
+        let has_inherited = self.has_inherited_inventory(context);
+        context.has_complete_inventory |= has_inherited && !has_original_store(context);
+        self.has_checked_inventory |=
+            has_inherited || self.list_unheard_peers(context).next().is_none();
         let has_complete_inventory = self.can_claim_complete_inventory(context);
         let peers: Vec<_> = context
             .links
@@ -254,15 +256,17 @@ impl Reconciler {
     }
 
     pub(super) fn can_claim_complete_inventory(&self, context: &Context) -> bool {
-        has_learned_all_keys(context) && self.has_all_known_shares(context)
+        self.knows_all_keys(context) && self.has_all_known_shares(context)
     }
 
     /// R8: returns whether this node may have lost a key whose last shares are on unheard peers.
     pub(crate) fn may_overlook_keys(&self, context: &Context) -> bool {
-        let unheard_count = self.list_unheard_peers(context).count();
-        // An outdated store, like a denial (S7), needs the inventories of 3 other holders of each key.
-        let is_outdated = self.has_lacked_share() && !context.has_complete_inventory;
-        (!has_learned_all_keys(context) && unheard_count > 0) || (is_outdated && unheard_count > 1)
+        !self.knows_all_keys(context) && self.list_unheard_peers(context).next().is_some()
+    }
+
+    /// R8: a store that lacked a share is outdated, so this process must learn its keys like a replacement.
+    fn knows_all_keys(&self, context: &Context) -> bool {
+        has_learned_all_keys(context) && (self.has_checked_inventory || !self.has_lacked_share())
     }
 
     /// Like [`Self::may_overlook_keys`], for one key. Any holder with a complete inventory rules it out.
@@ -273,7 +277,7 @@ impl Reconciler {
                 && !context.cluster.is_removed(*holder)
         };
         let layouts = context.cluster.get_active_layouts();
-        !has_learned_all_keys(context)
+        !self.knows_all_keys(context)
             && layouts.map(|placement| placement.select_holders(key_id.get_seed())).any(|holders| {
                 holders.contains(&context.id)
                     && holders.iter().any(is_unheard)
@@ -288,10 +292,10 @@ impl Reconciler {
         })
     }
 
-    /// R8: returns whether this is a replacement that has repaired all that its peers list, and each
+    /// R8: returns whether this node has repaired all that its peers list, and each
     /// of its possible keys has another holder whose inventory was complete.
     fn has_inherited_inventory(&self, context: &Context) -> bool {
-        if has_original_store(context) || !self.has_all_known_shares(context) {
+        if !self.has_all_known_shares(context) {
             return false;
         }
         let is_uninformed = |peer: &NodeId| self.is_uninformed(peer);

@@ -133,6 +133,8 @@ pub(crate) struct Reconciler {
     completed_layouts: BTreeSet<LayoutId>,
     /// Whether the node has recovered all its keys since it started.
     has_recovered: bool,
+    /// R8: whether this process has heard every peer, or has inherited a complete inventory.
+    has_checked_inventory: bool,
     /// The value of `round_count` when a new process of a peer last connected.
     last_boot_round: u64,
     pub(crate) max_repair_rate: Option<u32>,

@@ -229,8 +229,8 @@ impl Reconciler {
         // R6: a removal counts as an empty answer, so the others must not predate it.
         let is_conclusive =
             !task.records.is_empty() && task.queried_state_tag == context.gossip.get_tag();
-        let is_still_lost = task.state == KeyState::Unrecoverable
-            && task.has_three_empty_holders(context, &key_id, &entry);
+        let is_still_lost =
+            task.was_unrecoverable && task.has_three_empty_holders(context, &key_id, &entry);
         let has_no_quorum =
             is_conclusive && (is_still_lost || task.records.iter().all(lacks_quorum));
         let is_abandoned = is_conclusive
@@ -334,6 +334,9 @@ impl Reconciler {
                 self.repaired_keys.push(key_id);
                 self.last_repair_at = Some(now);
             }
+        }
+        if !matches!(state, KeyState::Blocked(_)) {
+            task.was_unrecoverable = state == KeyState::Unrecoverable;
         }
         let delay = match state {
             KeyState::Abandoned | KeyState::Unrecoverable if task.round_count > 3 => {

@@ -32,6 +32,8 @@ pub(super) struct Task {
     counted_category: (KeyState, bool),
     /// R6: whether the key has been `recovered` at some time since this node started.
     pub(super) was_recovered: bool,
+    /// R6: whether the latest state other than `blocked` was `unrecoverable`.
+    pub(super) was_unrecoverable: bool,
     /// Only [`Reconciler::set_task_phase`] replaces it.
     pub(super) phase: Phase,
     pub(super) source: Source,
@@ -114,6 +116,7 @@ impl Task {
             has_shown_versions: false,
             counted_category: (state, false),
             was_recovered,
+            was_unrecoverable: false,
             phase: Phase::Listed,
             opened_at,
             round_count: 0,

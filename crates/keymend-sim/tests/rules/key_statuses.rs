@@ -479,6 +479,77 @@ fn restored_holders_that_lacked_a_share_omit_no_key_of_two_silent_ones() {
     }
 }
 
+/// R6
+#[test]
+fn lost_key_is_unrecoverable_again_after_the_pause_of_a_replacement() {
+    let (mut cluster, key_id, holders) = start_with_lost_key();
+    cluster.crash_node(holders[4]);
+    cluster.pause_node(holders[0]);
+    cluster.run_for(30 * SECOND);
+    cluster.resume_node(holders[0]);
+    cluster.run_for(30 * SECOND);
+    assert_statuses(&mut cluster, key_id, &[Ok(vec![Unrecoverable])]);
+}
+
+/// Returns a cluster, a key and its last holder. The first `restored_count` holders run from backups
+/// that lack this key and a repairable one, and the others are down.
+fn start_with_outdated_holders(
+    restored_count: usize,
+    has_replacement: bool,
+) -> (Cluster, KeyId, NodeId) {
+    let (mut cluster, _, hidden_id, holders) = start_with_key(9);
+    let (restored, silent) = holders.split_at(restored_count);
+    let keys = [(); 90].map(|()| cluster.create_key(Scheme::Ed25519).record);
+    replace_nodes(&mut cluster, &holders[..has_replacement.into()]);
+    cluster.run_for(10 * SECOND);
+    let repairable =
+        keys.iter().filter(|key| key.holders.iter().filter(|id| holders.contains(id)).count() <= 2);
+    let missing_ids = Vec::from_iter(repairable.map(|key| key.key_id).chain([hidden_id]));
+    holders.iter().for_each(|holder| cluster.crash_node(*holder));
+    for node_id in restored {
+        let mut backup = cluster.snapshot_disk(*node_id);
+        backup.entries.retain(|key_id, _| !missing_ids.contains(key_id));
+        cluster.restore_disk(*node_id, &backup);
+    }
+    cluster.run_for(30 * SECOND);
+    assert!(restored.iter().all(|node_id| get_recovery(&cluster, *node_id).repaired > 0));
+    (cluster, hidden_id, silent[silent.len() - 1])
+}
+
+/// R8: the backup contains the marker `inventory-complete`.
+#[test]
+fn restored_replacement_that_lacked_a_share_omits_no_key() {
+    let (mut cluster, ..) = start_with_outdated_holders(3, true);
+    let node_id = cluster.list_running_nodes()[0];
+    assert_eq!(read_statuses(&mut cluster, node_id, build_listing()), Err(ErrorCode::Unavailable));
+}
+
+/// R8
+#[test]
+fn four_restored_holders_that_lacked_a_share_deny_no_key() {
+    let (mut cluster, key_id, _) = start_with_outdated_holders(4, false);
+    let node_id = cluster.list_running_nodes()[0];
+    for operation in [Operation::GetKey(key_id), build_listing()] {
+        assert_eq!(read_statuses(&mut cluster, node_id, operation), Err(ErrorCode::Unavailable));
+    }
+}
+
+/// R8: the restored nodes have since heard every peer that can have one of their keys.
+#[test]
+fn earlier_repairs_fail_no_listing_beside_two_nodes_that_have_yet_to_start() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    for holder in &holders[..3] {
+        cluster.corrupt_entry(*holder, key_id);
+        cluster.restart_node(*holder);
+        cluster.run_for(5 * SECOND);
+    }
+    let added = [(); 2].map(|()| cluster.add_node());
+    added.iter().for_each(|node_id| cluster.crash_node(*node_id));
+    cluster.change_layout(&added, &[]);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(read_statuses(&mut cluster, holders[0], build_listing()), Ok(vec![Enabled]));
+}
+
 /// Returns a cluster with a valid key, and the ID of one that was created in a lifted layout.
 fn start_with_lifted_key() -> (Cluster, KeyId) {
     let (mut cluster, ..) = start_with_key(5);
@@ -539,6 +610,34 @@ mod known_issues {
         cluster.run_for(60 * SECOND);
         let statuses = read_statuses(&mut cluster, holders[3], build_listing());
         assert!(statuses.is_ok(), "known issue: a key with an undecided status fails the listing");
+    }
+
+    /// T8: a node's status does not say that its store was outdated.
+    #[test]
+    #[should_panic(
+        expected = "known issue: restored holders permit the retirement of the last one"
+    )]
+    fn four_restored_holders_permit_no_retirement_of_the_silent_fifth() {
+        let (mut cluster, _, silent) = start_with_outdated_holders(4, false);
+        cluster.change_layout(&[], &[silent]);
+        assert!(
+            !cluster.run_until(60 * SECOND, crate::retirement::can_retire),
+            "known issue: restored holders permit the retirement of the last one"
+        );
+    }
+
+    /// No certificate covers a status, so the answer of one node cannot prove it.
+    #[test]
+    #[should_panic(expected = "known issue: a response with a false status verifies")]
+    fn response_of_one_node_proves_the_status() {
+        let (mut cluster, key_id, holders) = start_with_lost_key();
+        let request = cluster.create_request(Operation::GetKey(key_id));
+        let Ok(Response::Key(mut key)) = cluster.execute_request(holders[4], request) else {
+            panic!("expected key_id {key_id}")
+        };
+        assert_eq!(std::mem::replace(&mut key.status, Enabled), Unrecoverable);
+        let result = key.verify(cluster.get_cluster_state());
+        assert!(result.is_err(), "known issue: a response with a false status verifies");
     }
 
     /// No node can tell that its disk is an old backup.
