@@ -9,4 +9,4 @@
 
 **Cost.** A list from the cluster file alone now exits with 3 too, once the cluster has nodes.
 
-**Test.** `status_is_not_taken_from_one_outdated_node`.
+**Tests.** `status_is_not_taken_from_one_outdated_node`. A model tester found that the rule ignored the older active layouts: `silent_holders_of_an_older_layout_may_have_later_changes`.

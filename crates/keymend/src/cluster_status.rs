@@ -89,7 +89,7 @@ impl ClusterStatus {
         let is_unread = |Member { node_id, .. }: &&Member| {
             !self.statuses.contains_key(node_id) || self.downloads.errors.contains_key(node_id)
         };
-        state.get_newest_layout()?.get_layout().cells.iter().find_map(|cell| {
+        state.get_active_layouts().flat_map(|layout| &layout.get_layout().cells).find_map(|cell| {
             let members = cell.members.iter().filter(is_unread);
             let node_ids = format_list(members.clone().map(|member| member.node_id));
             (count_placeable(members.map(|member| member.zone.as_str())) >= THRESHOLD)

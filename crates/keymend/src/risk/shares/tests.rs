@@ -143,3 +143,18 @@ async fn since_fenced_incarnation_knows_no_keys() {
     assert!(is_fencing_safe(&[3], lose_stores).await);
     assert!(!is_fencing_safe(&[4], lose_stores).await);
 }
+
+/// S7: the keys need not have moved yet.
+#[test]
+fn silent_holders_of_an_older_layout_may_have_later_changes() {
+    let mut operators = register_nodes();
+    let node = operators.get_state().get_nodes()[&NodeId(1)].clone();
+    operators.register_nodes(vec![NodeRecord { node_id: NodeId(6), ..node }]).unwrap();
+    let mut layout = operators.get_state().get_newest_layout().unwrap().get_layout().clone();
+    layout.number += 1;
+    layout.cells[0].members.retain(|member| member.node_id != NodeId(1));
+    operators.sign_records(vec![keymend_protocol::cluster::Record::Layout(layout)]).unwrap();
+    let mut cluster_status = build_cluster_status(operators.get_state());
+    cluster_status.statuses.retain(|node_id, _| node_id.0 > 3);
+    assert!(cluster_status.check_state_complete(operators.get_state()).is_err());
+}
