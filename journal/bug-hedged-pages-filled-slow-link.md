@@ -9,5 +9,5 @@ too few nodes to show that. Bytes on a connection that a probe had replaced did 
 sends slowly on purpose stop a listing. Progress counts on all open connections to a node, and no node is replaced while
 a complete page waits for its verification.
 
-**Test.** `no_further_page_is_requested_while_five_arrive`. Its first version allowed 5 requests in all, which was wrong:
-on a starved machine, a node that has not begun its page is rightly replaced as silent.
+**Tests.** `no_further_page_is_requested_while_five_arrive`, and `slow_pages_are_requested_from_at_most_five_nodes`. The latter runs on one thread:
+with several, a starved node that has not begun its page is rightly replaced as silent.

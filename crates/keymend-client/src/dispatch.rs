@@ -16,6 +16,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep_until};
 
 use crate::cluster::View;
+use crate::connection::STALL_TIMEOUT;
 use crate::endpoint::{Endpoint, PACKET_COST_US, Reachability, Reservation};
 use crate::exchange::{decode_results, encode_requests};
 use crate::key_votes::KeyVotes;
@@ -228,6 +229,19 @@ impl<'a> Dispatch<'a> {
         self.client.check_creation_holders(self.request, now - self.started, &self.failed)?;
         let check = |open: &OpenAttempt| open.node.0.check_reachability(interval);
         let Some(best) = self.in_flight.iter().map(check).min() else { return Ok(()) };
+        // A probe waits behind a large body, and a hedge would share the client's link with it.
+        let mut upload_duration = self
+            .client
+            .shared
+            .pacing
+            .lock()
+            .estimate_upload_duration(count_body_bytes(self.request));
+        if best == Reachability::Unreachable {
+            upload_duration = upload_duration.min(STALL_TIMEOUT);
+        }
+        if self.in_flight.iter().any(|open| now - open.started < upload_duration) {
+            return Ok(());
+        }
         if self.is_hedged && best != Reachability::Responsive {
             self.silent_nodes = self.in_flight.iter().map(|open| open.node.0.node_id).collect();
             self.start_planned_attempts(Cause::Silence, now);
@@ -446,6 +460,7 @@ impl<'a> Dispatch<'a> {
                     pacing.record_latency(
                         (now - started) / get_batch_factor(self.request, self.is_combined),
                     );
+                    pacing.record_upload(count_body_bytes(self.request), now - started);
                     token.into_iter().for_each(|token| pacing.budget.refund_token(token));
                 }
                 // A node that withholds its answers must not keep attracting requests.
@@ -501,6 +516,14 @@ impl<'a> Dispatch<'a> {
 /// Creations and refreshes are never hedged (L2); listings are too costly to duplicate.
 fn is_hedged(request: &Request) -> bool {
     matches!(request.item.operation, Operation::Sign(_)) || request.item.operation.is_key_read()
+}
+
+/// Returns the length of the request's payload in hex.
+fn count_body_bytes(request: &Request) -> u32 {
+    match &request.item.operation {
+        Operation::Sign(arguments) => 2 * arguments.payload.as_bytes().len() as u32,
+        _ => 0,
+    }
 }
 
 /// Returns how many times longer than a single request the batch of `request` may take.

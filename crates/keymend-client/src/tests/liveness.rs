@@ -1,5 +1,7 @@
 //! Calls end, and succeed where they can: on slow links, with a stalled node, and across runtimes.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Waker};
 use std::time::Duration;
 
@@ -22,21 +24,36 @@ async fn throttle_responses(cluster: &MockCluster) {
 
 /// Delivers `chunk_bytes` per `interval` on each connection.
 async fn limit_response_rate(cluster: &MockCluster, chunk_bytes: usize, interval: Duration) {
+    limit_rate(cluster, chunk_bytes, interval, false).await;
+}
+
+/// Limits the requests if `is_upload`, and else the responses. Returns the count of their bytes.
+async fn limit_rate(
+    cluster: &MockCluster,
+    chunk_bytes: usize,
+    interval: Duration,
+    is_upload: bool,
+) -> Arc<AtomicUsize> {
+    let total_bytes = Arc::new(AtomicUsize::new(0));
     let mut addresses = Vec::new();
     for node in cluster.get_state().get_nodes().values() {
         let (listener, target) =
             (TcpListener::bind("127.0.0.1:0").await.unwrap(), node.api_address.clone());
         addresses.push(listener.local_addr().unwrap().to_string());
+        let total_bytes = total_bytes.clone();
         tokio::spawn(async move {
             while let Ok((socket, _)) = listener.accept().await {
-                let (mut requests, mut client) = socket.into_split();
-                let (mut responses, mut node) =
-                    TcpStream::connect(&target).await.unwrap().into_split();
+                let mut sockets = [socket, TcpStream::connect(&target).await.unwrap()];
+                sockets.rotate_left(is_upload.into());
+                let [(mut requests, mut client), (mut responses, mut node)] =
+                    sockets.map(TcpStream::into_split);
+                let total_bytes = total_bytes.clone();
                 tokio::spawn(async move { tokio::io::copy(&mut requests, &mut node).await });
                 tokio::spawn(async move {
                     let mut buffer = vec![0; chunk_bytes];
                     while let Ok(length @ 1..) = responses.read(&mut buffer).await {
                         tokio::time::sleep(interval).await;
+                        total_bytes.fetch_add(length, Ordering::Relaxed);
                         if client.write_all(&buffer[..length]).await.is_err() {
                             break;
                         }
@@ -46,6 +63,19 @@ async fn limit_response_rate(cluster: &MockCluster, chunk_bytes: usize, interval
         });
     }
     *cluster.shared.state.lock() = build_state(&addresses);
+    total_bytes
+}
+
+/// S5: hedges would share the client's link with the first upload. Hex doubles the length.
+#[tokio::test]
+async fn large_message_on_a_slow_link_is_uploaded_once() {
+    static MESSAGE: [u8; 256 << 10] = [7; 256 << 10];
+    let cluster = MockCluster::start().await;
+    let total_bytes = limit_rate(&cluster, 8000, Duration::from_millis(10), true).await;
+    let client = cluster.create_client();
+    assert_eq!(client.connect_all().await, []);
+    client.sign(cluster.build_arguments(1, &MESSAGE).0).await.unwrap();
+    assert!(total_bytes.load(Ordering::Relaxed) < 3 * MESSAGE.len(), "{total_bytes:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -78,6 +108,18 @@ async fn no_further_page_is_requested_while_five_arrive() {
         tokio::join!(client.list_keys(None, Bytes::new(), 255), count_requests);
     assert_eq!(page.unwrap().keys.len(), 255);
     assert_eq!(cluster.get_log().len(), request_count);
+}
+
+/// With one thread, no node falls silent because its thread lacks CPU while the client's runs.
+#[tokio::test]
+async fn slow_pages_are_requested_from_at_most_five_nodes() {
+    let cluster = MockCluster::start().await;
+    limit_response_rate(&cluster, 2000, Duration::from_millis(30)).await;
+    let client = cluster.create_client();
+    assert_eq!(client.connect_all().await, []);
+    assert_eq!(client.list_keys(None, Bytes::new(), 255).await.unwrap().keys.len(), 255);
+    let request_count = cluster.get_log().len();
+    assert!(request_count <= 5, "{request_count} requests");
 }
 
 /// No node counts as unreachable within 400 ms.
