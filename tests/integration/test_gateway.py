@@ -4,6 +4,7 @@ import hashlib
 import http.client
 import json
 import subprocess
+import time
 import uuid
 
 import botocore.session
@@ -277,6 +278,16 @@ def test_gateway_keeps_signing_after_its_client_loses_the_permission_read(cluste
         cluster.approve_change(*command, f"--namespace={NAMESPACE}", "--allow=sign")
         response = gateway.create_client().sign(KeyId=key_id, Message=b"a", SigningAlgorithm=ECDSA)
     assert response["KeyId"].endswith(key_id)
+
+
+def test_destroyed_key_is_not_found_before_the_periodic_merge(cluster, kms):
+    for key_id in [create_key(kms) for _ in range(3)]:
+        cluster.approve_change("key", "schedule-destruction", key_id, "--waiting-period=1s")
+        assert capture_sign_error(kms, key_id) == "KMSInvalidState"
+        end = kms.describe_key(KeyId=key_id)["KeyMetadata"]["DeletionDate"].timestamp() + 1
+        wait_until(lambda end=end: time.time() > end)
+        cluster.approve_change("key", "destroy", key_id)
+        assert capture_sign_error(kms, key_id) == "NotFound"
 
 
 def test_unusable_keys_are_refused(cluster, kms):

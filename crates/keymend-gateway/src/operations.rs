@@ -107,8 +107,10 @@ impl Call<'_> {
                 let error = KmsError::from_client(error, Exception::InvalidKeyUsage);
                 if error.exception == Exception::Disabled {
                     // The cluster has one error code for the states that KMS distinguishes.
-                    // A read fetches the change that the gateway may still lack.
-                    let _ = self.client.get_key(key_id).await;
+                    // A read fetches the change that the gateway may still lack, unless it is refused.
+                    if self.client.get_key(key_id).await.is_err() {
+                        let _ = self.client.confirm_cluster_state().await;
+                    }
                     let status = self.client.get_cluster_state().get_key_status(&key_id);
                     require_enabled(key_id, status.into())?;
                 }
