@@ -150,6 +150,9 @@ async fn query_rejects_forged_events_and_reports_a_modified_log() {
     assert_eq!(rows[0]["verification"], "unknown_client");
     fs::remove_dir_all(&directory).unwrap();
 
+    fs::write(&path, text.replace(line, "")).unwrap();
+    workspace.expect_error(4, "audit query --logs .", "sequence number is");
+    // The signer of a hedge can log the request twice.
     let other_lines = text.split_inclusive('\n').filter(|line| !line.contains("\"c0ffee\""));
     fs::write(&path, String::from_iter(other_lines)).unwrap();
     workspace.expect_error(4, "audit query --logs .", "sequence number is");
