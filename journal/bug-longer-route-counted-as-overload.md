@@ -6,6 +6,6 @@ A model tester raised them from 2 to 140 ms. For 10 s, 40 to 60% of the requests
 
 **Fix.** A late response triggers a probe, whose answer says whether the signer has an unfinished job. It counts as saturated only if most answers do.
 
-**Cost.** One probe per 10 ms to a late signer, and a field in peer format 5.
+**Cost.** One probe per 10 ms to a late signer, and a field in the peer format.
 
 **Test.** `saturation::longer_round_trips_cause_no_refusal`.

@@ -210,3 +210,26 @@ fn expedites_no_setup_while_three_ready_holders_are_congested() {
         |(.., message): &(_, _, _)| matches!(message, SignMessage::Setup { is_urgent: true, .. });
     assert!(!fixture.take_messages().iter().any(is_urgent));
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Each coordinator fills its smallest window with a batch, and signers run their jobs in order.
+    #[test]
+    #[should_panic(expected = "known issue: batches make single requests late on slow signers")]
+    fn single_request_is_on_time_beside_batches_on_three_slow_holders() {
+        let mut fixture = Fixture::with_job_time(Scheme::EcdsaSecp256k1, 3 * JOB_TIME);
+        fixture.keep_three_holders();
+        let Fixture { cluster, key, .. } = &mut fixture;
+        let client = cluster.get_client_key().clone();
+        for node_id in cluster.list_running_nodes() {
+            send_batch(cluster, node_id, &client, key, 400);
+        }
+        cluster.run_for(Duration::from_secs(2));
+        let latency = (0..5).map(|_| fixture.sign_payload()).max().unwrap();
+        assert!(
+            latency < DEADLINE,
+            "known issue: batches make single requests late on slow signers: {latency:?}"
+        );
+    }
+}

@@ -220,6 +220,12 @@ async fn stopping_signer_sends_the_part_that_it_has_logged() {
         cluster.kill_node(node_id).await.unwrap();
     }
     workspace.write_file("sync-stalls", "");
+    // The client cannot reach the signer, so no open HTTP request delays its stop.
+    let path = "node-2/node.toml";
+    let address = keymend_node::Config::load_file(workspace.get_path(path)).unwrap().api_listen;
+    let other_address = format!("{}:4599", address.ip());
+    workspace
+        .write_file(path, workspace.read_file(path).replace(&address.to_string(), &other_address));
     // The coordinator abandons an attempt if the link closes before the third part has arrived.
     // From the second trial on, that part waits for no sync.
     for _ in 0..8 {
