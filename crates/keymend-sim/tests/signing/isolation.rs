@@ -211,8 +211,66 @@ fn expedites_no_setup_while_three_ready_holders_are_congested() {
     assert!(!fixture.take_messages().iter().any(is_urgent));
 }
 
+/// One key has 2 holders down, `inject_fault` at its other two signers, and 50 requests per second.
+/// Returns the highest latency of a key that shares only the coordinator, from 5.5 s on.
+fn measure_other_key(inject_fault: fn(&mut Cluster, [NodeId; 2])) -> Duration {
+    let mut cluster =
+        Cluster::start(ClusterOptions { node_count: 9, worker_count: 1, ..Default::default() });
+    let mut keys: Vec<CertifiedRecord> = Vec::new();
+    let (stalled, healthy, coordinator, others) = loop {
+        let key = cluster.create_key(Scheme::EcdsaSecp256k1);
+        if let Some(found) = keys.iter().find_map(|other| {
+            let (shared, others): (Vec<_>, Vec<_>) = key
+                .record
+                .holders
+                .into_iter()
+                .partition(|holder| other.record.holders.contains(holder));
+            (shared.len() == 1).then(|| (key.clone(), other.clone(), shared[0], others))
+        }) {
+            break found;
+        }
+        keys.push(key);
+    };
+    cluster.run_for(Duration::from_secs(5));
+    others[2..].iter().for_each(|holder| cluster.crash_node(*holder));
+    inject_fault(&mut cluster, [others[0], others[1]]);
+    let mut handles = Vec::new();
+    for index in 0..500 {
+        cluster.send_sign_request(coordinator, &stalled);
+        if index >= 275 && index % 25 == 0 {
+            handles.push(cluster.send_sign_request(coordinator, &healthy));
+        }
+        cluster.run_for(Duration::from_millis(20));
+    }
+    let replies = handles.into_iter().map(|handle| cluster.wait_for_reply(handle));
+    replies.map(|reply| reply.result.map_or(Duration::MAX, |_| reply.latency)).max().unwrap()
+}
+
+#[test]
+fn timeouts_of_a_cut_pair_delay_no_other_key() {
+    let latency = measure_other_key(|cluster, [first, second]| {
+        cluster.block_direction(first, second);
+        cluster.block_direction(second, first);
+    });
+    assert!(latency < DEADLINE, "{latency:?}");
+}
+
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: saturated signers of one key delay other keys")]
+    fn saturated_signers_delay_no_other_key() {
+        let latency = measure_other_key(|cluster, signers| {
+            signers
+                .into_iter()
+                .for_each(|signer| cluster.set_job_time(signer, Duration::from_millis(80)));
+        });
+        assert!(
+            latency < DEADLINE,
+            "known issue: saturated signers of one key delay other keys: {latency:?}"
+        );
+    }
 
     /// Each coordinator fills its smallest window with a batch, and signers run their jobs in order.
     #[test]

@@ -490,7 +490,12 @@ impl Planner {
         delay: Duration,
     ) {
         let target = get_delay_target(context.limits.latency_target, coordination);
+        let queue_delay =
+            coordination.own_delay.max(self.common_delay.get_grace_period(context.get_now()));
         let window = self.get_window(coordination);
+        if queue_delay >= context.limits.latency_target / 3 {
+            window.congested_at = Some(context.get_now());
+        }
         if coordination.has_slot {
             window.record_delay(delay, target, count_slots(&coordination.request));
         }

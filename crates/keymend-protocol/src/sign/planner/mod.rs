@@ -28,7 +28,7 @@ use self::lost_keys::LostKeys;
 use self::quorum_loads::QuorumLoads;
 use super::SignMessage;
 use super::input::{SigningResult, SigningTimer};
-use super::interface::Report;
+use super::interface::{Report, SIGNING_TIMEOUT};
 use super::scheme::Schemes;
 use super::suspension::Suspensions;
 use crate::api::NodeState;
@@ -219,6 +219,7 @@ impl Planner {
             if median < window.round_trip || !window.lacks_bandwidth(context.get_now()) {
                 window.round_trip = median;
             }
+            window.congested_at.take_if(|time| context.get_now() - *time > 2 * SIGNING_TIMEOUT);
             if self.coordinations.is_empty() {
                 window.expire_starvation(context.get_now());
             }

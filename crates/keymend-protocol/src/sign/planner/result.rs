@@ -206,6 +206,9 @@ impl Planner {
             network_time = network_time.min(MAX_SESSION_ROUND_TRIPS * window.round_trip);
         }
         let delay = duration.saturating_sub(network_time);
+        if delay > context.limits.latency_target / 2 {
+            window.congested_at = Some(now);
+        }
         self.record_session(context, coordination, delay);
         self.get_window(coordination).record_success_delay(now, delay);
         self.get_window(coordination).record_session_time(duration);

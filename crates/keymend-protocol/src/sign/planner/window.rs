@@ -32,6 +32,8 @@ pub(super) struct Window {
     /// Overrides the minimum size while the signers have far too little CPU or bandwidth.
     starvation_limit: Option<f32>,
     last_session_at: Instant,
+    /// When a recent session showed a queue, by a late job or response or by a late success.
+    pub(super) congested_at: Option<Instant>,
     /// When a session that had waited for a refill last missed the latency target.
     pub(super) late_refill_at: Option<Instant>,
 }
@@ -49,18 +51,24 @@ impl Window {
             starved_since: None,
             starvation_limit: None,
             last_session_at: Instant::default(),
+            congested_at: None,
             late_refill_at: None,
         }
     }
 
     pub(super) fn has_free_slot(&self) -> bool {
-        (self.used_slot_count as f32) < self.starvation_limit.unwrap_or(self.get_size())
+        (self.used_slot_count as f32) < self.find_confirmed_limit().unwrap_or(self.get_size())
     }
 
     /// A request that has released its slots can exceed the window by half, or the queue would take
     /// every slot before it.
     pub(super) fn can_resume_request(&self) -> bool {
-        self.is_below_resume_limit(self.used_slot_count)
+        (self.used_slot_count as f32) < 1.5 * self.find_confirmed_limit().unwrap_or(self.get_size())
+    }
+
+    /// Timeouts alone can be those of one cut pair, so they limit only the load of each pair.
+    fn find_confirmed_limit(&self) -> Option<f32> {
+        self.starvation_limit.filter(|_| self.congested_at.is_some())
     }
 
     pub(super) fn is_below_resume_limit(&self, slot_count: usize) -> bool {
@@ -140,7 +148,8 @@ impl Window {
 
     /// Returns by how much a session is expected to exceed its round trips.
     pub(super) fn estimate_delay(&self, now: Instant) -> Duration {
-        let min_delay = self.starvation_limit.map_or(Duration::ZERO, |_| STARVATION_DELAY / 2);
+        let min_delay =
+            self.find_confirmed_limit().map_or(Duration::ZERO, |_| STARVATION_DELAY / 2);
         self.get_success_delay(now).max(min_delay)
     }
 
