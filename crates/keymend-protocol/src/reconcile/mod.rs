@@ -292,7 +292,10 @@ impl Reconciler {
 
     /// Returns whether this node has completed a recovery since it started.
     fn update_has_completed(&mut self, context: &Context) -> bool {
-        if !self.has_completed && self.is_recovery_complete(context) {
+        if !self.has_completed
+            && self.is_recovery_complete(context)
+            && !self.lacks_listed_creation(context)
+        {
             self.has_completed = true;
             self.completed_layouts = list_active_layouts(context);
         }

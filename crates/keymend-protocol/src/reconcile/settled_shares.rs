@@ -1,5 +1,7 @@
 //! D3, T8: whether a node with an incomplete recovery lacks a share, or only waits for its peers.
 
+use keymend_crypto::THRESHOLD;
+
 use super::Reconciler;
 use super::task::Task;
 use crate::api::KeyState;
@@ -26,6 +28,16 @@ impl Reconciler {
         };
         self.has_pending_keys()
             || (self.has_unrecovered_keys() && self.tasks.values().any(|task| has_gap(task)))
+    }
+
+    /// R8: returns whether a listed key that this node lacks may have settled since, and is not yet
+    /// examined or has 3 helpers. It delays no recovery here, but this inventory would hide it from a peer.
+    pub(super) fn lacks_listed_creation(&self, context: &Context) -> bool {
+        self.tasks.iter().any(|(key_id, task)| {
+            task.has_listed_gap()
+                && (task.round_count <= 2 || task.listings.len() >= THRESHOLD)
+                && self.may_have_lost_certificate(context, key_id)
+        })
     }
 
     fn has_pending_keys(&self) -> bool {

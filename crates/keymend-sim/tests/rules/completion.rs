@@ -6,10 +6,12 @@ use keymend_protocol::api::KeyState;
 use keymend_protocol::api::Operation;
 use keymend_protocol::cluster::Record;
 use keymend_protocol::deal::DealMessage;
+use keymend_protocol::key::Claim;
 use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
+use keymend_protocol::repair::RepairMessage;
 use keymend_protocol::settle::Step;
-use keymend_sim::{Cluster, ClusterOptions};
+use keymend_sim::{Cluster, ClusterOptions, Verdict};
 
 use crate::moves::set_move_rate;
 use crate::retirement::{can_retire, list_blockers_without};
@@ -407,4 +409,39 @@ fn drain_after_an_unrelated_adoption_leaves_the_cell_complete() {
     cluster.change_layout(&[], &silent);
     cluster.run_for(10 * SECOND);
     assert!(get_recovery(&cluster, NodeId(1)).is_complete, "the drain has reopened the recovery");
+}
+
+/// Node 4 has heard of the creation before it settled, and has yet to repair it. Node 1 hears only node 4.
+#[test]
+fn peer_that_lacks_a_listed_creation_claims_no_completion() {
+    let mut cluster = Cluster::with_node_count(5);
+    let [first, second] = [NodeId(4), NodeId(1)];
+    let backups = [first, second].map(|node_id| cluster.snapshot_disk(node_id));
+    cluster.set_frame_hook(move |sender, recipient, frame| match &frame.message {
+        Message::Repair(_) | Message::Reconcile(ReconcileMessage::View(_))
+            if recipient == first =>
+        {
+            let is_count = matches!(frame.message, Message::Repair(RepairMessage::Count(_)));
+            RepairPath::PerKey.edit_message(&mut frame.message);
+            if is_count { Verdict::Deliver } else { Verdict::Drop }
+        }
+        Message::Reconcile(_) if recipient == second && sender != first => Verdict::Drop,
+        Message::Reconcile(_) if (sender, recipient) == (NodeId(2), first) => Verdict::Drop,
+        message if matches!(get_step(message), Some(Step::Store(certificate)) if certificate.claim != Claim::Prepare) => Verdict::Delay(SECOND / 2),
+        _ => {
+            RepairPath::PerKey.edit_message(&mut frame.message);
+            Verdict::Deliver
+        }
+    });
+    let request = cluster.create_key_request(Scheme::Ed25519);
+    let handle = cluster.send_request(NodeId(2), request);
+    cluster.run_for(SECOND / 10);
+    cluster.restore_disk(first, &backups[0]);
+    cluster.wait_for_reply(handle).result.unwrap();
+    cluster.run_for(2 * SECOND);
+    cluster.restore_disk(second, &backups[1]);
+    let is_complete = |cluster: &Cluster| get_recovery(cluster, second).is_complete;
+    assert!(!cluster.run_until(10 * SECOND, is_complete));
+    cluster.clear_frame_hook();
+    cluster.wait_until("node 1 is complete", is_complete);
 }
