@@ -13,6 +13,9 @@ The tester's script now signs 28 per second, of about 32 that the link carries, 
 **Wrong guess.** Refilling only the awaited VOLEs on a slow link gained nothing consistent at 10 simulated combinations of bandwidth and holders.
 Its smaller batches cost nodes without CPU 40% of their signatures.
 
+Only sessions that awaited a refill counted at first. With full pools, the window then followed the queue again, and a second model tester saw it collapse after 20 to 40 s.
+Any three-holder session of over 450 ms now counts. In 3 runs of 90 s, the worst 5 s had 114 signatures. `saturation::long_saturation_causes_few_timeouts` had 1,107 timeouts before, and has 1.
+
 **Cost.** Under congestion, requests for a key without a quorum keep their slots longer, up to their timeout.
 
 **Tests.** `saturation::keeps_signing_on_saturated_links`, `saturation::batch_completes_on_saturated_links`.

@@ -73,6 +73,21 @@ fn keeps_signing_on_saturated_links() {
     }
 }
 
+/// The measured round trips follow a standing queue only after tens of seconds.
+#[test]
+fn long_saturation_causes_few_timeouts() {
+    let mut fixture = create_fixture_with_bandwidth(3, 9);
+    let mut handles = Vec::new();
+    for _ in 0..3600 {
+        handles.extend(fixture.start_requests(1));
+        fixture.cluster.run_for(Duration::from_millis(16));
+        fixture.take_messages();
+    }
+    let errors = handles.into_iter().filter_map(|handle| fixture.wait_for_result(handle).0.err());
+    let count = errors.filter(|error| error.message.contains("found no 3 holders")).count();
+    assert!(count <= 72, "{count} requests timed out");
+}
+
 /// A longer route looks like a queue until the measured round trip has followed it.
 #[test]
 fn longer_round_trips_cause_no_refusal() {

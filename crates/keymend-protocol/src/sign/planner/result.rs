@@ -199,7 +199,10 @@ impl Planner {
         let duration = coordination.own_delay + (now - winner.created_at);
         let (window, mut network_time) =
             (self.get_window(coordination), winner.bound_network_time(context));
-        if winner.refill_time.is_some() && duration > context.limits.latency_target {
+        // With full pools, only its duration shows that a session queued behind their refills.
+        let target = context.limits.latency_target;
+        let max_duration = if winner.refill_time.is_some() { target } else { target * 3 / 2 };
+        if winner.find_pair().is_some() && duration > max_duration {
             window.late_refill_at = Some(now);
         }
         if window.lacks_bandwidth(now) {

@@ -34,7 +34,7 @@ pub(super) struct Window {
     last_session_at: Instant,
     /// When a recent session showed a queue, by a late job or response or by a late success.
     pub(super) congested_at: Option<Instant>,
-    /// When a session that had waited for a refill last missed the latency target.
+    /// When a session that had waited for or behind a refill last missed the latency target.
     pub(super) late_refill_at: Option<Instant>,
 }
 
