@@ -9,6 +9,7 @@ reused those IDs, and `layout retire` removed them after their readmission. The 
 
 **Fix.** Every approval or removal that the fencing check does not cover needs a majority of the nodes, or `--accept-key-loss`. A removal with `--offline` needs that option too.
 
-**Limit.** An addition that only a minority has stored can be missed. Its command exits with 4.
+**Still open.** The majority is that of the merged state. A second model tester made it outdated with 2 nodes that had been down and 1 restored disk. That cluster answers
+exactly like a current one with 2 nodes down, in which operators must be able to add nodes. `restored_node_completes_no_outdated_majority` shows it.
 
 **Test.** `minority_neither_adds_nor_readmits_nor_removes_a_node`.

@@ -184,6 +184,23 @@ impl ClusterState {
     }
 }
 
+impl Record {
+    /// Returns whether this record can be the one that ends a revocation or a disabling of its subject
+    /// that has the number `sequence`.
+    pub fn can_end_restriction(&self, sequence: u64) -> bool {
+        let (own_sequence, step) = match self {
+            Self::Client(client) if !client.grants.is_empty() => (client.sequence, 1),
+            Self::KeyStatus(key) => match key.status {
+                KeyStatus::Enabled => (key.sequence, 1),
+                KeyStatus::PendingDestruction { .. } => (key.sequence, SCHEDULE_STEP),
+                KeyStatus::Disabled | KeyStatus::Destroyed => return false,
+            },
+            _ => return false,
+        };
+        sequence.checked_add(step) == Some(own_sequence)
+    }
+}
+
 impl SignedChange {
     /// T6: returns the records with which the new quorum adopts this omitted change.
     pub fn propose_adoption(&self) -> Result<Vec<Record>, ChangeError> {

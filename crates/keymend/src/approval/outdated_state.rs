@@ -63,6 +63,8 @@ pub(super) fn check_permission_change(
         "a restriction of these keys; wait for a majority"
     } else if !list_unassessed_nodes(records, state).is_empty() {
         "a layout with keys on these node IDs; wait for a majority, or pass --accept-key-loss"
+    } else if lacks_member_majority(records, cluster_status) {
+        "a later layout; wait for a majority of all nodes, or of those in the new layout"
     } else {
         return Ok(());
     };
@@ -73,6 +75,22 @@ pub(super) fn check_permission_change(
         ))
     );
     Ok(())
+}
+
+/// Returns whether `records` add a layout of which at most half of the members answer, and neither
+/// adopt it nor accept a risk. A drain of dead nodes needs no answer from those.
+fn lacks_member_majority(records: &[Record], cluster_status: &ClusterStatus) -> bool {
+    let lacks_majority = |record: &Record| {
+        let Record::Layout(layout) = record else { return false };
+        let members = layout.cells.iter().flat_map(|cell| &cell.members);
+        let answering =
+            members.clone().filter(|member| cluster_status.statuses.contains_key(&member.node_id));
+        2 * answering.count() <= members.count()
+    };
+    records.iter().any(lacks_majority)
+        && !records
+            .iter()
+            .any(|record| matches!(record, Record::Adopt(_) | Record::AcceptKeyLoss(_)))
 }
 
 /// Returns whether `record` enables a key, or schedules its destruction, whose cancellation enables it.

@@ -60,10 +60,35 @@ pub fn check_outranked_restrictions(state: &ClusterState) -> Result<()> {
 /// Returns the last record of one subject's `history`, if that is a restriction that nobody ended.
 fn find_last_restriction(history: &[SubmittedRecord]) -> Option<&Record> {
     let last = history.iter().max_by_key(|entry| (entry.submitted_at_ms, entry.sequence))?;
-    let count_records =
-        |sequence: u64| history.iter().filter(|entry| entry.sequence == sequence).count();
     // A record that can have no other predecessor is later, whatever its submitter's clock said.
-    let is_ended =
-        count_records(last.sequence) == 1 && count_records(last.sequence.saturating_add(1)) > 0;
+    let is_ended = history.iter().filter(|entry| entry.sequence == last.sequence).count() == 1
+        && history.iter().any(|entry| entry.record.can_end_restriction(last.sequence));
     (last.is_restriction && !is_ended).then_some(&last.record)
+}
+
+#[cfg(test)]
+mod tests {
+    use keymend_protocol::cluster::{KeyStatus, KeyStatusRecord};
+
+    use super::*;
+
+    #[test]
+    fn successor_from_a_slow_clock_ends_a_disabling() {
+        let build_entry = |sequence, status, time_ms| SubmittedRecord {
+            record: Record::KeyStatus(KeyStatusRecord { key_id: KeyId::MIN, sequence, status }),
+            sequence,
+            submitted_at_ms: Some(time_ms),
+            is_restriction: status == KeyStatus::Disabled,
+        };
+        let schedule = KeyStatus::PendingDestruction { not_before_ms: 0 };
+        for (sequence, status, is_ended) in [
+            (1_000_001, KeyStatus::Enabled, true),
+            (1_001_000_000, schedule, true),
+            (1_000_000_000, schedule, false),
+        ] {
+            let history =
+                [build_entry(1_000_000, KeyStatus::Disabled, 2), build_entry(sequence, status, 1)];
+            assert_eq!(find_last_restriction(&history).is_none(), is_ended, "sequence {sequence}");
+        }
+    }
 }

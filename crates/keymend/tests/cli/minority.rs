@@ -1,5 +1,7 @@
 //! P10: changes that are made without the newest state.
 
+use std::process::Command;
+
 use keymend_crypto::identity::SigningKey;
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::NodeRecord;
@@ -81,6 +83,8 @@ async fn sync_reports_a_revocation_that_an_earlier_enrollment_outranks() {
     workspace.run_command(&enroll);
     workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
     cluster.kill_node(NodeId(1)).await.unwrap();
+    // The next revocation then has the sequence number after that of the outdated one.
+    workspace.run_with_code(4, &enroll.replace("--allow sign", "--allow sign,read"));
     workspace.run_with_code(4, &revoke);
     workspace.run_with_code(4, &enroll);
     let (outdated, other_ids) = (workspace.read_file("outdated.json"), [2, 3, 4, 5].map(NodeId));
@@ -122,4 +126,68 @@ async fn sync_reports_an_offline_disabling_that_a_cancelled_schedule_outranks() 
             || !signing.unwrap().status.success(),
         "cluster sync does not report an outranked disabling"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn drain_needs_a_majority_of_all_nodes_or_of_the_remaining_ones() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(6).await;
+    for node_id in 4..=6 {
+        cluster.kill_node(NodeId(node_id)).await.unwrap();
+    }
+    workspace.expect_error(1, &format!("layout drain 3 {APPROVAL}"), "only 3 of 6");
+    workspace.run_with_code(4, &format!("layout drain 6 {APPROVAL}"));
+}
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: a majority with a restored node reuses a node ID")]
+    async fn restored_node_completes_no_outdated_majority() {
+        let workspace = Workspace::new();
+        let cluster = workspace.start_cluster(5).await;
+        let node = cluster.get_cluster_state().get_nodes()[&NodeId(1)].clone();
+        let (host, _) = node.peer_address.rsplit_once(':').unwrap();
+        let add_node = || {
+            let row = format!("6,{},{host}:9106,{host}:9206,{}", node.zone, generate_public_key());
+            workspace.write_file("added.csv", format!("{NODE_COLUMNS}\n{row}\n"));
+            let mut command =
+                workspace.build_command(&format!("layout add-nodes added.csv {APPROVAL}"));
+            command.output().unwrap().status.code()
+        };
+        let (outdated, directory) =
+            (workspace.read_file("cluster.json"), workspace.get_directory());
+        let restart_nodes = async |script: &str, node_ids: [NodeId; 3]| {
+            for node_id in 1..=5 {
+                drop(cluster.kill_node(NodeId(node_id)).await);
+            }
+            assert!(
+                Command::new("sh")
+                    .args(["-c", script])
+                    .current_dir(directory)
+                    .status()
+                    .unwrap()
+                    .success()
+            );
+            workspace.write_file("cluster.json", &outdated);
+            for node_id in node_ids {
+                cluster.restart_node(node_id).await.unwrap();
+            }
+            wait_until("3 nodes answer", || {
+                workspace
+                    .build_command("client list")
+                    .output()
+                    .is_ok_and(|output| output.status.success() && output.stderr.is_empty())
+            });
+        };
+        restart_nodes("cp -a node-3/data backup", [3, 4, 5].map(NodeId)).await;
+        assert_eq!(add_node(), Some(4));
+        restart_nodes("rm -r node-3/data && mv backup node-3/data", [1, 2, 3].map(NodeId)).await;
+        assert_ne!(
+            add_node(),
+            Some(4),
+            "known issue: a majority with a restored node reuses a node ID"
+        );
+    }
 }
