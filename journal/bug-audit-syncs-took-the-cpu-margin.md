@@ -12,6 +12,8 @@ took as little CPU time as at b1e4f9b (2,725 and 2,770 µs, one run each). With 
 
 **Fix.** The audit thread starts a batch at most every 10 ms. The two threads then took 1.3 cores.
 
+**Still open.** Without IFMA, the scenario [still fails](cost-of-signing-fixes.md#with-batches-of-audit-events) as badly as before this fix, so this was not the whole cause.
+
 **Cost.** A signature waits up to 10 ms longer at its signers, and again at its coordinator. An idle node does not wait.
 
 **Test.** `steady_events_are_written_in_at_most_100_batches_per_second`.

@@ -33,3 +33,16 @@ Two further series of 3 alternating runs on 32 virtual EPYC cores, with all logs
 
 The host's CPU time rose by 8% and 10%. `zone-rebuild-burst` became much worse: 11,966, 13,461 and 7,184 late requests against 41, 330 and 248,
 and 188, 197 and 0 failed ones against none. The added CPU time is the suspect; it was not profiled.
+
+## With batches of audit events
+
+Three alternating runs of `zone-rebuild-burst` on the same kind of machine, after the [batching](bug-audit-syncs-took-the-cpu-margin.md) of writes and syncs.
+
+| Commit | Late | Failed | Median outside the recovery, ms | CPU per signature, µs | Longest rebuild, s |
+|---|---|---|---|---|---|
+| b1e4f9b | 5,142; 22; 332 | 0 | 43; 43; 42 | 4,180; 3,389; 3,625 | 6.7; 2.6; 4.0 |
+| 2802eb4 | 20,871; 6,088; 11,048 | 1,207; 0; 120 | 57; 52; 56 | 5,292; 4,352; 4,634 | 16.2; 8.8; 9.8 |
+
+So the batching did not end the regression. On a busy machine with a memory file system and `arithmetic = "library"`, one shortened run of each commit took
+the same CPU time (3,567 and 3,497 µs), and no function stood out in their profiles. That points to the shared disk, but it was not isolated.
+The scheme of the hottest key is random, which moves the share of ECDSA requests between 52 and 70%.
