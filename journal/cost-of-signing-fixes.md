@@ -46,3 +46,11 @@ Three alternating runs of `zone-rebuild-burst` on the same kind of machine, afte
 So the batching did not end the regression. On a busy machine with a memory file system and `arithmetic = "library"`, one shortened run of each commit took
 the same CPU time (3,567 and 3,497 µs), and no function stood out in their profiles. That points to the shared disk, but it was not isolated.
 The scheme of the hottest key is random, which moves the share of ECDSA requests between 52 and 70%.
+
+A further series has the median, the p99 and the maximum in ms. The host's CPU time rose by 9%.
+
+| Scenario | b1e4f9b | 6c09421 |
+|---|---|---|
+| `brief` | 3/21/37; 3/21/36; 3/9/21 | 19/28/44; 20/29/46; 20/30/55 |
+| `hot-key` | 26/45/122; **27/350/1938**; 24/43/130 | 43/69/163; 45/102/282; 44/67/148 |
+| `zone-loss` | 66/102/218; 68/110/227; 68/109/230 | 81/124/246; 79/120/280; 80/125/241 |

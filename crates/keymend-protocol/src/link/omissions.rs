@@ -39,6 +39,8 @@ pub(super) struct PeerOmissions {
     missing: BTreeMap<ChangeDigest, Option<Requirement>>,
     /// Of the latest heartbeat. A peer that lacks a rotation does not announce what that omits.
     state_tag: Option<u64>,
+    /// Whether the peer has never been replaced. A predecessor can have stored what it lacks.
+    is_first_incarnation: bool,
     /// Those of the latest heartbeat, until they are requested.
     unrequested: Vec<ChangeDigest>,
     total_count: usize,
@@ -153,6 +155,9 @@ pub(super) fn handle_announcement(
     state_tag: u64,
     heartbeat: &Heartbeat,
 ) {
+    let is_first_incarnation = (context.links.links.get(&link_id).and_then(Link::get_sender))
+        .and_then(|peer| context.cluster.get_current_incarnation(peer))
+        .is_some_and(|(incarnation, _)| incarnation.number == 1);
     let Some(Link { sync, is_authenticated, .. }) = context.links.links.get_mut(&link_id) else {
         return;
     };
@@ -172,6 +177,7 @@ pub(super) fn handle_announcement(
     peer.received_count += digests.len();
     peer.unrequested = digests.copied().filter(is_missing).collect();
     peer.state_tag = Some(state_tag);
+    peer.is_first_incarnation = is_first_incarnation;
     for digest in &peer.unrequested {
         peer.missing.entry(*digest).or_default();
     }
@@ -284,6 +290,7 @@ pub(super) fn review_provisional_changes(context: &mut Context) {
     let is_refuted = |digest: &ChangeDigest| {
         has_majorities_of(context, |peer, context| {
             peer.state_tag == Some(context.gossip.get_tag())
+                && peer.is_first_incarnation
                 && peer.received_count >= peer.total_count
                 && !peer.missing.contains_key(digest)
         })
@@ -343,7 +350,10 @@ pub(super) fn is_change_expected(context: &Context, majority_at: Instant) -> boo
     (has_other_cell && is_recent(majority_at) && !cell_peers.iter().any(is_serving))
         || links.any(|Link { sync, .. }| {
             let is_request_open = sync.omissions.requested_at.is_none_or(is_recent);
+            let may_lack_rotation = context.cluster.get_operator_chain().len() > 1
+                && sync.omissions.state_tag != Some(context.gossip.get_tag());
             !sync.is_current(&context.gossip)
+                || may_lack_rotation
                 || (sync.omissions.list_requirements(context))
                     .any(|requirement| requirement.is_some() || is_request_open)
         })

@@ -294,6 +294,36 @@ fn starting_node_waits_for_the_omissions_of_peers_that_lack_its_rotation() {
     assert_informed_start(&mut cluster, &stopped);
 }
 
+/// T3: the peer sends its new state before the heartbeat that announces the revocation.
+#[test]
+fn starting_node_waits_for_the_announcement_of_its_only_informed_peer() {
+    let mut cluster = Cluster::with_node_count(5);
+    let (rotation, stopped) = (cluster.propose_rotation(), [4, 5].map(NodeId));
+    stopped.iter().for_each(|node_id| cluster.crash_node(*node_id));
+    let revocation = revoke_client(&mut cluster);
+    cluster.submit_changes(NodeId(1), &[revocation]);
+    cluster.run_for(5 * SECOND);
+    (1..=3).for_each(|id| cluster.crash_node(NodeId(id)));
+    cluster.publish_rotation(rotation);
+    install_rotation(&mut cluster, &stopped);
+    stopped.iter().for_each(|node_id| cluster.restart_node(*node_id));
+    cluster.run_for(5 * SECOND);
+    cluster.restart_node(NodeId(1));
+    cluster.run_for(10 * SECOND);
+    assert_eq!([4, 5].map(|id| count_omissions(&cluster, id)), [1; 2]);
+}
+
+#[test]
+fn replacement_does_not_end_the_restriction_of_a_needed_peer() {
+    let mut cluster = Cluster::with_node_count(5);
+    let stopped = omit_changes(&mut cluster, &[1, 2, 3], 0, |cluster| vec![revoke_client(cluster)]);
+    cluster.destroy_node(NodeId(3));
+    assert_informed_start(&mut cluster, &stopped);
+    cluster.replace_node(NodeId(3));
+    cluster.run_for(10 * SECOND);
+    assert_eq!([4, 5].map(|id| count_omissions(&cluster, id)), [1; 2]);
+}
+
 mod known_issues {
     use super::*;
 
