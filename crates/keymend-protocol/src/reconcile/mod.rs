@@ -133,7 +133,8 @@ pub(crate) struct Reconciler {
     completed_layouts: BTreeSet<LayoutId>,
     /// Whether the node has recovered all its keys since it started.
     has_recovered: bool,
-    /// R8: whether this process has heard every peer, or has inherited a complete inventory.
+    /// R8: whether this process has heard every peer, or has inherited a complete inventory,
+    /// since it last found a new unrecoverable key.
     has_checked_inventory: bool,
     /// The value of `round_count` when a new process of a peer last connected.
     last_boot_round: u64,

@@ -335,6 +335,10 @@ impl Reconciler {
                 self.last_repair_at = Some(now);
             }
         }
+        if state == KeyState::Unrecoverable && !task.was_unrecoverable {
+            // R8: the inventory may have been inherited from holders whose stores are outdated too.
+            self.has_checked_inventory = false;
+        }
         if !matches!(state, KeyState::Blocked(_)) {
             task.was_unrecoverable = state == KeyState::Unrecoverable;
         }

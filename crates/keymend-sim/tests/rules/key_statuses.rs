@@ -534,6 +534,37 @@ fn four_restored_holders_that_lacked_a_share_deny_no_key() {
     }
 }
 
+/// R8: the restored holders inherit each other's inventories before they find that they lack a share.
+#[test]
+fn restored_holders_that_later_find_an_unrecoverable_key_omit_no_key() {
+    let mut cluster = Cluster::with_node_count(12);
+    let keys = [(); 90].map(|()| cluster.create_key(Scheme::Ed25519).record);
+    let zone = [3, 6, 9, 12].map(NodeId);
+    // Both keys have the same 3 holders outside `zone`, and no common holder in it.
+    let mut pairs = keys.iter().flat_map(|first| keys.iter().map(move |second| (first, second)));
+    let pair = pairs.find(|(first, second)| {
+        zone.iter().all(|id| first.holders.contains(id) != second.holders.contains(id))
+            && first.holders.iter().filter(|id| second.holders.contains(id)).count() == 3
+    });
+    let (hidden, lost) = pair.unwrap();
+    let restored = Vec::from_iter(lost.holders.into_iter().filter(|id| !zone.contains(id)));
+    zone.iter().chain(&restored).for_each(|node_id| cluster.crash_node(*node_id));
+    for node_id in &restored {
+        let mut backup = cluster.snapshot_disk(*node_id);
+        backup.entries.retain(|key_id, _| ![hidden.key_id, lost.key_id].contains(key_id));
+        cluster.restore_disk(*node_id, &backup);
+    }
+    cluster.run_for(10 * SECOND);
+    for (key, expected) in [(lost, Err(ErrorCode::Unavailable)), (hidden, Ok(keys.len()))] {
+        let returning = key.holders.into_iter().filter(|id| zone.contains(id));
+        returning.for_each(|node_id| cluster.restart_node(node_id));
+        cluster.run_for(30 * SECOND);
+        assert!(restored.iter().all(|node_id| get_recovery(&cluster, *node_id).unrecoverable > 0));
+        let statuses = read_statuses(&mut cluster, restored[0], build_listing());
+        assert_eq!(statuses.map(|statuses| statuses.len()), expected);
+    }
+}
+
 /// R8: the restored nodes have since heard every peer that can have one of their keys.
 #[test]
 fn earlier_repairs_fail_no_listing_beside_two_nodes_that_have_yet_to_start() {
