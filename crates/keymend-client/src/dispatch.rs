@@ -660,4 +660,38 @@ mod tests {
         dispatch.refusers.insert(holders[2], code);
         assert!(dispatch.is_refusal_final(code));
     }
+
+    mod known_issues {
+        use super::*;
+
+        /// S5: no body is in transit to a node that has not completed its handshake.
+        #[tokio::test]
+        #[should_panic(expected = "known issue: a large message waits for an unconnected holder")]
+        async fn large_message_is_hedged_once_an_unconnected_holder_is_silent() {
+            let cluster = MockCluster::start().await;
+            let count_attempts = |message: &[u8]| {
+                let client = cluster.create_client();
+                let item = build_item(Operation::Sign(cluster.build_arguments(1, message).0));
+                let (requests, now) = (client.sign_items(vec![item]).unwrap(), Instant::now());
+                let mut dispatch =
+                    Dispatch::new(&client, &requests[0], false, now, client.compute_deadline());
+                dispatch.start_retry(now).unwrap();
+                let endpoint = dispatch.in_flight[0].node.0.clone();
+                // This blocks the runtime's only thread, so the handshake cannot complete.
+                while endpoint.check_reachability(CHECK_INTERVAL) == Reachability::Responsive {
+                    std::thread::sleep(CHECK_INTERVAL);
+                }
+                // A scheduling delay must not count as upload time.
+                dispatch.started = Instant::now();
+                dispatch.in_flight[0].started = dispatch.started;
+                dispatch.check_attempts(CHECK_INTERVAL).unwrap();
+                dispatch.tried.len()
+            };
+            assert!(count_attempts(b"message") > 1);
+            assert!(
+                count_attempts(&[7; 64 << 10]) > 1,
+                "known issue: a large message waits for an unconnected holder"
+            );
+        }
+    }
 }

@@ -273,3 +273,25 @@ async fn bulk_creation_retries_its_request_id_after_a_long_timeout() {
     let log = cluster.get_log();
     assert!(log.iter().all(|(_, request)| request.item.request_id == log[0].1.item.request_id));
 }
+
+mod known_issues {
+    use super::*;
+
+    /// S5: the estimate of an upload's duration counts only one item of the body.
+    #[tokio::test]
+    #[should_panic(expected = "known issue: a batch is hedged during its upload")]
+    async fn batch_of_large_messages_on_a_slow_link_is_uploaded_once() {
+        static MESSAGE: [u8; 16 << 10] = [7; 16 << 10];
+        const ITEM_COUNT: usize = 16;
+        let cluster = MockCluster::start().await;
+        let total_bytes = limit_rate(&cluster, 4000, Duration::from_millis(25), true).await;
+        let client = cluster.create_client();
+        assert_eq!(client.connect_all().await, []);
+        let batch = [(); ITEM_COUNT].map(|()| cluster.build_arguments(1, &MESSAGE).0);
+        let are_all_signed = client.sign_batch(batch.into()).await.iter().all(Result::is_ok);
+        assert!(
+            are_all_signed && total_bytes.load(Ordering::Relaxed) < 3 * ITEM_COUNT * MESSAGE.len(),
+            "known issue: a batch is hedged during its upload: total_bytes {total_bytes:?}"
+        );
+    }
+}
