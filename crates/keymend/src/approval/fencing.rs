@@ -11,8 +11,8 @@ use keymend_protocol::NodeId;
 use keymend_protocol::api::{NodeState, NodeStatus};
 use keymend_protocol::cluster::{Change, ClusterState, KeyRisk, Record};
 
-use super::Session;
 use super::outdated_state::list_unassessed_nodes;
+use super::{Session, get_unix_time_ms};
 use crate::cluster_status::ClusterStatus;
 use crate::failure::Failure;
 use crate::output::format_list;
@@ -145,12 +145,18 @@ impl Session<'_> {
         records: &[Record],
         timeout: Duration,
     ) -> Vec<NodeId> {
-        let is_starting = |NodeStatus { recovery, .. }: &&NodeStatus| {
-            !recovery.has_settled_shares && Duration::from_millis(recovery.uptime_ms) < timeout
+        let state = self.get_state();
+        let is_starting = |NodeStatus { node_id, recovery, .. }: &&NodeStatus| {
+            // The uptime of a replacement includes its wait for the approval.
+            let proposed_at_ms = state
+                .get_current_incarnation(*node_id)
+                .map_or(0, |(incarnation, _)| incarnation.proposed_at_ms);
+            let age_ms = recovery.uptime_ms.min(get_unix_time_ms().saturating_sub(proposed_at_ms));
+            !recovery.has_settled_shares && Duration::from_millis(age_ms) < timeout
         };
         let statuses = self.cluster_status.iter().flat_map(|status| status.statuses.values());
         let node_ids: Vec<_> = statuses.filter(is_starting).map(|status| status.node_id).collect();
-        let fenced = list_fenced_nodes(records, &self.get_state());
+        let fenced = list_fenced_nodes(records, &state);
         let needs_no_wait = node_ids.is_empty()
             || fenced.is_empty()
             || self.assess_fencing(&fenced).await.is_ok_and(|risk| risk.summary.is_empty());
