@@ -11,3 +11,4 @@ a complete page waits for its verification.
 
 **Tests.** `no_further_page_is_requested_while_five_arrive`, and `slow_pages_are_requested_from_at_most_five_nodes`. The latter runs on one thread:
 with several, a starved node that has not begun its page is rightly replaced as silent.
+That was not enough: see [the later failure](bug-live-connection-closed-during-tls-record.md).

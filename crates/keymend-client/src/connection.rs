@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until};
+use tokio_util::io::InspectReader;
 
 use crate::tls::{CONNECTOR, extract_public_key};
 use crate::{Error, Result};
@@ -52,14 +53,18 @@ pub(crate) struct Connection {
 struct Transfers {
     /// When a part of an incomplete response last arrived.
     received_at: Option<Instant>,
+    /// When the socket last delivered bytes. A TLS record yields no part of a response before its end.
+    read_at: Option<Instant>,
     /// When the request bodies have crossed a slow link.
     uploaded_at: Option<Instant>,
 }
 
 impl Transfers {
     /// Returns when all transfers count as stalled, or `None` if they do already.
-    fn get_stall_time(&self) -> Option<Instant> {
-        let stall_time = self.received_at.map(|time| time + STALL_TIMEOUT).max(self.uploaded_at);
+    /// Any byte that was read after `start` is progress.
+    fn get_stall_time(&self, start: Instant) -> Option<Instant> {
+        let received_at = self.read_at.filter(|time| *time > start).max(self.received_at);
+        let stall_time = received_at.map(|time| time + STALL_TIMEOUT).max(self.uploaded_at);
         stall_time.filter(|time| Instant::now() < *time)
     }
 }
@@ -98,6 +103,11 @@ impl Connection {
         let (socket, round_trip) =
             connect_first(resolver.resolve_address(address).await?, connect).await?;
         socket.set_nodelay(true)?;
+        let transfers = Arc::new(Mutex::new(Transfers::default()));
+        let socket_transfers = transfers.clone();
+        let socket = InspectReader::new(socket, move |_| {
+            socket_transfers.lock().read_at = Some(Instant::now());
+        });
         let connected_at = Instant::now();
         let stream = CONNECTOR.connect(INCARNATION_SERVER_NAME.try_into()?, socket).await?;
         let public_key = (stream.get_ref().1.peer_certificates())
@@ -112,7 +122,7 @@ impl Connection {
             .max_local_error_reset_streams(Some(MAX_RESET_STREAM_COUNT))
             .handshake(stream)
             .await?;
-        let (address, driver, transfers) = (address.into(), tokio::spawn(driver), Arc::default());
+        let (address, driver) = (address.into(), tokio::spawn(driver));
         let handshake_duration = round_trip + connected_at.elapsed();
         Ok(Self {
             address,
@@ -135,10 +145,10 @@ impl Connection {
         self.transfers.lock().received_at > Some(start)
     }
 
-    /// Fails the requests in flight, as soon as no body is in transit.
-    pub(crate) fn close_when_stalled(&self) {
+    /// Fails the requests in flight, as soon as no body is in transit. `start` is the time of the redial.
+    pub(crate) fn close_when_stalled(&self, start: Instant) {
         let (transfers, driver) = (self.transfers.clone(), self.driver.abort_handle());
-        let get_stall_time = move || transfers.lock().get_stall_time();
+        let get_stall_time = move || transfers.lock().get_stall_time(start);
         tokio::spawn(async move {
             while let Some(stall_time) = get_stall_time() {
                 sleep_until(stall_time).await;

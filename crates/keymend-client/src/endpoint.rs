@@ -423,7 +423,7 @@ impl Endpoint {
         }
         self.open_connection().await?;
         // The node looks responsive again, so nothing else would end an attempt on a dead connection.
-        connection.inspect(|replaced| replaced.close_when_stalled());
+        connection.inspect(|replaced| replaced.close_when_stalled(started));
         Ok(())
     }
 }

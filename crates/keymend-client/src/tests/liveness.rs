@@ -14,7 +14,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 
 use super::fixture::*;
-use super::mock::{MockCluster, Reply, wait_until};
+use super::mock::{MockCluster, Reply, pace_paused_clock, wait_until};
 use crate::{EffectiveStatus, NodeId};
 
 /// Gives each node the address of a proxy that delivers at most 200 KB/s on each connection.
@@ -28,12 +28,15 @@ async fn limit_response_rate(cluster: &MockCluster, chunk_bytes: usize, interval
 }
 
 /// Limits the requests if `is_upload`, and else the responses. Returns the count of their bytes.
+///
+/// The clock must be paused, or the CPU time of the mock nodes counts as a delay of the link.
 async fn limit_rate(
     cluster: &MockCluster,
     chunk_bytes: usize,
     interval: Duration,
     is_upload: bool,
 ) -> Arc<AtomicUsize> {
+    pace_paused_clock();
     let total_bytes = Arc::new(AtomicUsize::new(0));
     let mut addresses = Vec::new();
     for node in cluster.get_state().get_nodes().values() {
@@ -44,6 +47,7 @@ async fn limit_rate(
         tokio::spawn(async move {
             while let Ok((socket, _)) = listener.accept().await {
                 let mut sockets = [socket, TcpStream::connect(&target).await.unwrap()];
+                sockets.iter().for_each(|socket| socket.set_nodelay(true).unwrap());
                 sockets.rotate_left(is_upload.into());
                 let [(mut requests, mut client), (mut responses, mut node)] =
                     sockets.map(TcpStream::into_split);
@@ -67,7 +71,7 @@ async fn limit_rate(
 }
 
 /// S5: hedges would share the client's link with the first upload. Hex doubles the length.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn large_message_on_a_slow_link_is_uploaded_once() {
     static MESSAGE: [u8; 256 << 10] = [7; 256 << 10];
     let cluster = MockCluster::start().await;
@@ -78,7 +82,7 @@ async fn large_message_on_a_slow_link_is_uploaded_once() {
     assert!(total_bytes.load(Ordering::Relaxed) < 3 * MESSAGE.len(), "{total_bytes:?}");
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test(start_paused = true)]
 async fn page_on_a_slow_link_is_not_interrupted() {
     let cluster = MockCluster::start().await;
     throttle_responses(&cluster).await;
@@ -89,7 +93,7 @@ async fn page_on_a_slow_link_is_not_interrupted() {
     assert_eq!(distinct_ids.len(), node_ids.len(), "a page was requested again: {node_ids:?}");
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test(start_paused = true)]
 async fn no_further_page_is_requested_while_five_arrive() {
     let cluster = MockCluster::start().await;
     limit_response_rate(&cluster, 2000, Duration::from_millis(30)).await;
@@ -110,8 +114,7 @@ async fn no_further_page_is_requested_while_five_arrive() {
     assert_eq!(cluster.get_log().len(), request_count);
 }
 
-/// With one thread, no node falls silent because its thread lacks CPU while the client's runs.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn slow_pages_are_requested_from_at_most_five_nodes() {
     let cluster = MockCluster::start().await;
     limit_response_rate(&cluster, 2000, Duration::from_millis(30)).await;
@@ -122,9 +125,22 @@ async fn slow_pages_are_requested_from_at_most_five_nodes() {
     assert!(request_count <= 5, "{request_count} requests");
 }
 
+/// The answer to a probe waits behind the page, whose first TLS record takes 800 ms.
+#[tokio::test(start_paused = true)]
+async fn connection_stays_open_while_a_tls_record_arrives() {
+    let cluster = MockCluster::start().await;
+    limit_response_rate(&cluster, 200, Duration::from_millis(10)).await;
+    let client = cluster.create_client();
+    assert_eq!(client.connect_all().await, []);
+    assert_eq!(client.list_keys(None, Bytes::new(), 20).await.unwrap().keys.len(), 20);
+    let request_count = cluster.get_log().len();
+    assert!(request_count <= 5, "{request_count} requests");
+}
+
 /// No node counts as unreachable within 400 ms.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn page_is_first_requested_from_three_nodes() {
+    pace_paused_clock();
     let cluster = MockCluster::start().await;
     cluster.set_script(|_, _, _| Reply::Stall);
     let client = cluster.create_client();
@@ -144,7 +160,7 @@ fn disable_many_keys(cluster: &MockCluster) {
     assert_eq!(cluster.shared.state.lock().merge_changes(&[change]).refused, []);
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test(start_paused = true)]
 async fn creation_downloads_a_large_state_once() {
     let cluster = MockCluster::start().await;
     limit_response_rate(&cluster, 2000, Duration::from_millis(10)).await;
@@ -157,7 +173,7 @@ async fn creation_downloads_a_large_state_once() {
     assert!(requests.iter().filter(|(_, is_download)| !is_download).count() >= 2, "{requests:?}");
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test(start_paused = true)]
 async fn background_fetch_finishes_on_a_slow_link() {
     let cluster = MockCluster::start().await;
     throttle_responses(&cluster).await;
@@ -167,7 +183,7 @@ async fn background_fetch_finishes_on_a_slow_link() {
     wait_until(async || client.get_cluster_state().get_digest() != state.get_digest()).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test(start_paused = true)]
 async fn state_download_outlasts_a_long_round_trip() {
     let cluster = MockCluster::start().await;
     limit_response_rate(&cluster, 1 << 16, Duration::from_millis(1200)).await;
@@ -278,7 +294,7 @@ mod known_issues {
     use super::*;
 
     /// S5: the estimate of an upload's duration counts only one item of the body.
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     #[should_panic(expected = "known issue: a batch is hedged during its upload")]
     async fn batch_of_large_messages_on_a_slow_link_is_uploaded_once() {
         static MESSAGE: [u8; 16 << 10] = [7; 16 << 10];

@@ -363,6 +363,19 @@ fn create_acceptor(key: &SigningKey) -> tokio_rustls::TlsAcceptor {
     Arc::new(config).into()
 }
 
+/// Advances a paused clock only while all tasks are idle, and no faster than real time.
+///
+/// Computation then takes no time on any machine, and no timer overtakes a loopback socket.
+pub(super) fn pace_paused_clock() {
+    const TICK: Duration = Duration::from_millis(1);
+    tokio::spawn(async {
+        loop {
+            std::thread::sleep(TICK);
+            tokio::time::sleep(TICK).await;
+        }
+    });
+}
+
 /// Repeats `attempt` until it returns true.
 pub(crate) async fn wait_until(mut attempt: impl AsyncFnMut() -> bool) {
     let repeat = async {
