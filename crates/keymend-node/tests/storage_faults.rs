@@ -221,6 +221,34 @@ async fn loss_outlasts_a_restart_without_its_marker() {
     assert!(cluster.get_handle(1).get_status().await.unwrap().has_lost_store);
 }
 
+/// R8: the marker cannot be created, either since the start or only when the file is rewritten.
+#[tokio::test]
+async fn loss_outlasts_a_rewrite_of_the_share_file_without_its_marker() {
+    for has_marker_at_start in [false, true] {
+        let mut cluster = TestCluster::new();
+        let path = cluster.configs[&1].data_directory.clone();
+        let (share_path, marker_path) = (path.join(SHARE_FILE_NAME), path.join("store-lost"));
+        let block_marker = || {
+            let _ = fs::remove_file(&marker_path);
+            std::os::unix::fs::symlink("absent/file", &marker_path).unwrap();
+        };
+        fs::write(&share_path, "").unwrap();
+        if !has_marker_at_start {
+            block_marker();
+        }
+        cluster.start_all().await;
+        cluster.create_keys(KEY_COUNT).await;
+        block_marker();
+        fs::remove_file(&share_path).unwrap();
+        cluster.wait_for_status(1, |_| share_path.exists()).await;
+        drop(cluster.remove_node(1));
+        fs::remove_file(&marker_path).unwrap();
+        cluster.start_node(1);
+        let status = cluster.get_handle(1).get_status().await.unwrap();
+        assert!(status.has_lost_store, "has_marker_at_start {has_marker_at_start}");
+    }
+}
+
 /// D2
 #[tokio::test]
 async fn truncated_identity_is_written_again() {

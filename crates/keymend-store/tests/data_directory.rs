@@ -513,3 +513,17 @@ mod known_issues {
         assert!(!store.is_whole(), "known issue: a truncation before the upgrade is not detected");
     }
 }
+
+/// D1: `node salvage` rewrites the file too.
+#[test]
+fn rewritten_file_keeps_the_evidence_of_a_loss() {
+    for record_count in [0, 2] {
+        let path = TempDir::new().unwrap();
+        let directory = initialize_directory(&path).unwrap();
+        let mut store = open_store(&directory).0;
+        store.keep_loss_evidence();
+        store.rewrite_file(&directory, (0..record_count).map(|byte| ([byte; 40], b"a"))).unwrap();
+        drop(store);
+        assert!(!open_store(&directory).0.is_whole(), "record_count {record_count}");
+    }
+}

@@ -116,6 +116,9 @@ impl StoredData {
             let path = self.directory.get_path();
             if self.has_lost_store && !InventoryMarker::is_loss_recorded(path) {
                 InventoryMarker::record_loss(path);
+                if !InventoryMarker::is_loss_recorded(path) {
+                    self.store.keep_loss_evidence();
+                }
             }
             let records = self.entries.iter().map(|(key_id, entry)| (key_id.0, entry.encode()));
             self.store.rewrite_file(&self.directory, records)?;

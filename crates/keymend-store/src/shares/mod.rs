@@ -156,7 +156,7 @@ impl ShareStore {
         self.had_recorded_length && !self.may_have_unloaded_records()
     }
 
-    /// Makes the batches keep that evidence, for a caller that cannot record the loss.
+    /// Makes the batches and rewrites keep that evidence, for a caller that cannot record the loss.
     pub fn keep_loss_evidence(&mut self) {
         self.slot_file.records_loss = true;
     }
@@ -198,8 +198,9 @@ impl ShareStore {
         if new_path.exists() {
             fs::remove_file(&new_path).add_context("remove", &new_path)?;
         }
-        let mut slot_file = create_slot_file(directory, &new_path, records)
-            .inspect_err(|_| drop(fs::remove_file(&new_path)))?;
+        let mut slot_file =
+            create_slot_file(directory, &new_path, records, self.slot_file.records_loss)
+                .inspect_err(|_| drop(fs::remove_file(&new_path)))?;
         set_file_aside(&self.path)?;
         fs::rename(&new_path, &self.path).add_context("replace", &self.path)?;
         sync_parent_directory(&self.path)?;
@@ -282,8 +283,11 @@ fn create_slot_file<V: AsRef<[u8]>>(
     directory: &DataDirectory,
     path: &Path,
     records: impl Iterator<Item = (RecordKey, V)>,
+    records_loss: bool,
 ) -> Result<SlotFile, StoreError> {
-    let mut slot_file = open_slot_file(directory, path, PAGE_LENGTH)?;
+    let initial_length = if records_loss { UNKNOWN_LENGTH } else { PAGE_LENGTH };
+    let mut slot_file = open_slot_file(directory, path, initial_length)?;
+    slot_file.records_loss = records_loss;
     // D2: the volume can have been unmounted since the caller checked the directory.
     if !is_same_file(&directory.lock, directory.get_path()) {
         return Err(StoreError::NotInitialized { path: directory.get_path().to_owned() });
