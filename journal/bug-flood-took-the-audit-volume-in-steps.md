@@ -18,3 +18,6 @@ Moves are not refused. Only operators cause them, once per key and layout, and a
 quarter of the last file in reserve failed in 4 of 10 runs that shared 4 cores: up to 170 KB were admitted during the lag, and the smaller quota also refused other clients.
 
 **Test.** `flood_of_a_month_leaves_the_space_of_its_first_refusal`.
+
+**Open.** A restart resets the counts, so a flood gets half of the remaining space again (`exhausted_account_stays_exhausted_after_a_restart`, an expected
+failure). A fix needs a new stored file, or a start that reads a day of the log, which is up to 7 GB. Neither was built.

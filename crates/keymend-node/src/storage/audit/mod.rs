@@ -233,6 +233,17 @@ impl AuditWriter {
     }
 }
 
+impl Line {
+    fn from_event(timed: &TimedEvent) -> Self {
+        Self {
+            reservation: Reservation::from_event(&timed.event),
+            is_release: timed.event.is_release(),
+            account: timed.event.get_account(),
+            bytes: encode_event(timed),
+        }
+    }
+}
+
 impl AsRef<[u8]> for Line {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
@@ -304,12 +315,7 @@ impl AuditThread {
             for input in first_input.into_iter().chain(receiver.try_iter()) {
                 match input {
                     Input::Events(batch) => {
-                        self.unwritten_lines.extend(batch.iter().map(|timed| Line {
-                            reservation: Reservation::from_event(&timed.event),
-                            is_release: timed.event.is_release(),
-                            account: timed.event.get_account(),
-                            bytes: encode_event(timed),
-                        }))
+                        self.unwritten_lines.extend(batch.iter().map(Line::from_event))
                     }
                     Input::SyncFinished(result) => {
                         self.finish_sync(result.is_ok());
