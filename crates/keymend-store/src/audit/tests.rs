@@ -461,7 +461,9 @@ fn list_entries(directory: &TempDir) -> Vec<String> {
         directory.path(),
         |_, _, _| Some(()),
         |entry| match entry {
-            LogEntry::Event(text) => entries.push(text.replace(' ', "")),
+            LogEntry::Event(text) | LogEntry::UnchainedEvent(text) => {
+                entries.push(text.replace(' ', ""))
+            }
             LogEntry::Error(_) => entries.push("error".into()),
             LogEntry::Checkpoint(..) | LogEntry::Start(_) | LogEntry::FileEnd(_) => {}
         },
@@ -534,5 +536,24 @@ fn reading_continues_after_a_bit_flip_at_every_offset_of_a_start_line() {
         fs::write(&path, damaged_content).unwrap();
         let entries = list_entries(&directory).concat();
         assert!(entries.starts_with("error") && entries.ends_with("{3}"), "{bit_index}: {entries}");
+    }
+}
+
+#[test]
+fn damage_at_any_offset_of_a_line_does_not_hide_the_next_event() {
+    let directory = TempDir::new().unwrap();
+    open_log(&directory, u64::MAX).append_events(&["{1}", "{2}", "{3}"]).unwrap();
+    let path = list_log_files(directory.path()).unwrap()[0].get_path();
+    let content = fs::read_to_string(&path).unwrap();
+    let line = content.lines().find(|line| line.contains("{1}")).unwrap();
+    let replace_byte = |index: usize| {
+        ["0", "x"].map(|text| format!("{}{text}{}", &line[..index], &line[index + 1..]))
+    };
+    for damaged_line in (0..line.len()).flat_map(replace_byte).chain([String::new()]) {
+        fs::write(&path, content.replace(line, &damaged_line)).unwrap();
+        let entries = list_entries(&directory).concat();
+        assert!(entries.ends_with("{2}{3}"), "{damaged_line}: {entries}");
+        assert_eq!(entries.starts_with("error"), damaged_line != line, "{damaged_line}");
+        assert!(!entries.contains(['0', 'x']), "{damaged_line}: {entries}");
     }
 }

@@ -134,6 +134,8 @@ pub fn verify_log(
 pub enum LogEntry<'a, S> {
     /// The JSON text of an event that continues the hash chain.
     Event(&'a str),
+    /// The JSON text of an event whose predecessor is damaged or missing. No checkpoint covers it.
+    UnchainedEvent(&'a str),
     /// The signer and the Unix time in milliseconds of a valid checkpoint. It covers the events
     /// since the last checkpoint or error.
     Checkpoint(S, u64),
@@ -201,7 +203,7 @@ impl<S, F: FnMut(&[u8; 32], &[u8], &[u8; 64]) -> Option<S>, G: FnMut(LogEntry<'_
         };
         let mut reader = file.open_reader()?;
         let mut bytes = Vec::new();
-        let mut is_first_line = true;
+        let (mut is_first_line, mut follows_damage) = (true, false);
         for line_number in 1.. {
             bytes.clear();
             let result = reader.read_until(b'\n', &mut bytes);
@@ -215,8 +217,11 @@ impl<S, F: FnMut(&[u8; 32], &[u8], &[u8; 64]) -> Option<S>, G: FnMut(LogEntry<'_
             let line = Line::parse(text);
             // The predecessor of the first line after damage is unknown, so it only anchors the chain.
             let next_head = line.as_ref().map(Line::get_next_head);
+            let event = line.as_ref().filter(|line| line.kind == EVENT_KIND);
+            let unchained_event = event.map(|line| LogEntry::UnchainedEvent(line.body));
             if self.head.is_none() && !is_first_line {
-                self.head = next_head;
+                (self.head, follows_damage) = (next_head, false);
+                unchained_event.into_iter().for_each(&mut self.on_entry);
                 continue;
             }
             let result = match line {
@@ -228,6 +233,9 @@ impl<S, F: FnMut(&[u8; 32], &[u8], &[u8; 64]) -> Option<S>, G: FnMut(LogEntry<'_
                 }
                 None => Err(BreakReason::MalformedLine),
             };
+            // The stored hash of a damaged predecessor can be the cause of a mismatch.
+            let is_modified = result == Err(BreakReason::HashMismatch) && !follows_damage;
+            follows_damage = result.is_err();
             if let Err(reason) = result {
                 let is_damage = match reason {
                     BreakReason::MalformedLine | BreakReason::MissingStart => true,
@@ -241,6 +249,7 @@ impl<S, F: FnMut(&[u8; 32], &[u8], &[u8; 64]) -> Option<S>, G: FnMut(LogEntry<'_
                 }
                 (self.on_entry)(LogEntry::Error(create_error(line_number, reason)));
                 self.head = next_head;
+                unchained_event.filter(|_| !is_modified).into_iter().for_each(&mut self.on_entry);
             }
             is_first_line = false;
         }

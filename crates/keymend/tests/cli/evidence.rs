@@ -278,6 +278,100 @@ async fn query_reports_the_absent_logs_of_three_replaced_nodes() {
     workspace.run_command(&format!("audit query --logs . --since {since}"));
 }
 
+/// Adds 2 files to the log in `directory`, and compresses the closed ones.
+fn extend_log(directory: &Path, key: SigningKey) {
+    let public_key = key.get_public_key().0;
+    let signer = CheckpointSigner::new(public_key, move |bytes| key.sign_message(bytes).0);
+    let options = AuditOptions { max_file_size: 1, max_file_count: None, min_free_bytes: 0 };
+    let mut log = AuditLog::open(directory, options, signer).unwrap();
+    for _ in 0..2 {
+        log.append_events(&["{}"]).unwrap();
+        log.write_checkpoint().unwrap();
+    }
+    let files = list_log_files(directory).unwrap();
+    files.iter().rev().skip(1).for_each(|file| file.compress().unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn query_reports_three_replaced_nodes_whose_archives_lack_the_open_file() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let extend_node_log = |name: &str, node_id| {
+        let key = SigningKey::from_seed(open_directory(&cluster, node_id).get_incarnation_seed());
+        let directory = workspace.get_path(&format!("{name}/{node_id}"));
+        fs::create_dir_all(&directory).unwrap();
+        extend_log(&directory, key);
+        list_log_files(&directory).unwrap().pop().unwrap().get_path()
+    };
+    for node_id in 1..=3 {
+        cluster.kill_node(NodeId(node_id)).await.unwrap();
+        extend_node_log("volume", node_id);
+        let open_path = extend_node_log("archive", node_id);
+        let directory = workspace.get_path(&format!("open/{node_id}"));
+        fs::create_dir_all(&directory).unwrap();
+        fs::rename(&open_path, directory.join(open_path.file_name().unwrap())).unwrap();
+        cluster.destroy_node(NodeId(node_id)).await.unwrap();
+        cluster.replace_node(NodeId(node_id)).await.unwrap();
+        workspace.run_command("cluster status --wait=5m");
+    }
+    cluster.kill_all_nodes();
+    // A replacement continues the log on an audit volume that has survived.
+    (1..=3).for_each(|node_id| drop(extend_node_log("volume", node_id)));
+    (1..=5).for_each(|node_id| drop(extend_node_log("current", node_id)));
+    let (_, message) = workspace.run_with_code(4, "audit query --logs archive current");
+    assert!(message.contains("nodes 1, 2, 3 are absent or lack their newest file"), "{message}");
+    for arguments in [
+        "--logs archive current open",
+        "--logs archive current open/2",
+        "--logs archive current --until 2020-01-01",
+        "--logs archive current --since 2999-01-01",
+        "--logs volume/2 volume/3 current/4 current/5",
+    ] {
+        workspace.run_command(&format!("audit query {arguments}"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeated_request_id_hides_no_other_key_payload_or_path() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let [first, second] = [(); 2].map(|()| workspace.run_command("key create --scheme bip340"));
+    for arguments in [
+        format!("{first} --message 01"),
+        format!("{first} --message 02"),
+        format!("{first} --message 01 --derivation-path m/1"),
+        format!("{second} --message 01"),
+        format!("{first} --message {}", "ab".repeat(200)),
+        format!("{first} --message {}", "cd".repeat(200)),
+    ] {
+        workspace.run_command(&format!("sign {arguments} --request-id {UUID}"));
+    }
+    wait_for_checkpoints(&workspace, 6);
+    cluster.kill_all_nodes();
+    let rows = run_for_rows(&workspace, 0, &format!("audit query --request-id {UUID} --logs ."));
+    assert_eq!(rows.len(), 6);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn event_after_a_damaged_line_has_a_row_without_a_witness() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    workspace.run_command(&format!("sign {key_id} --message c0ffee"));
+    let [row] = wait_for_checkpoints(&workspace, 1).try_into().unwrap();
+    cluster.kill_all_nodes();
+    let path = find_log_file(&workspace, &row["logged_by"][0]);
+    let insert_damage = |line: &str| match line.contains(r#""event":"signed""#) {
+        true => format!("damage\n{line}\n"),
+        false => format!("{line}\n"),
+    };
+    let text: String = fs::read_to_string(&path).unwrap().lines().map(insert_damage).collect();
+    fs::write(&path, text).unwrap();
+    let query = format!("audit query --logs node-{}", row["logged_by"][0]);
+    let [found] = run_for_rows(&workspace, 4, &query).try_into().unwrap();
+    assert_eq!((&found["item_hash"], &found["logged_by"]), (&row["item_hash"], &json!([])));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn history_names_the_approvers_of_each_change_after_their_retirement() {
     let workspace = Workspace::new();

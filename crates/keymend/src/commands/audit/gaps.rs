@@ -24,12 +24,27 @@ pub struct LogCoverage {
     pub segments: Vec<Segment>,
     /// Where each intact file ends. The hash identifies its log.
     pub file_ends: BTreeSet<ChainHead>,
+    pub file_starts: BTreeSet<ChainHead>,
+    /// The end and the last checkpoint of each directory whose newest file is compressed. A node
+    /// compresses only a file that has a successor.
+    pub closed_ends: BTreeMap<ChainHead, (PublicKey, u64)>,
+    first_checkpoints_ms: BTreeMap<PublicKey, u64>,
 }
 
 impl LogCoverage {
-    fn find_first_checkpoint_ms(&self, public_key: PublicKey) -> Option<u64> {
-        let checkpoints = self.segments.iter().filter_map(|segment| segment.first_checkpoint);
-        checkpoints.filter(|(signer, _)| *signer == public_key).map(|(_, time_ms)| time_ms).min()
+    pub fn add_checkpoint(&mut self, signer: PublicKey, time_ms: u64) {
+        let first_ms = self.first_checkpoints_ms.entry(signer).or_insert(time_ms);
+        *first_ms = time_ms.min(*first_ms);
+    }
+
+    /// Returns whether the log of `public_key` is absent, or lacks its newest file before `until_ms`.
+    fn is_log_incomplete(&self, public_key: &PublicKey, until_ms: Option<u64>) -> bool {
+        !self.first_checkpoints_ms.contains_key(public_key)
+            || self.closed_ends.iter().any(|(end, (signer, time_ms))| {
+                signer == public_key
+                    && !self.file_starts.contains(end)
+                    && until_ms.is_none_or(|until_ms| *time_ms < until_ms)
+            })
     }
 
     /// Returns when each former incarnation was replaced or removed, or 0 if nothing shows that time.
@@ -45,8 +60,8 @@ impl LogCoverage {
                         proposed_at_ms,
                         public_key,
                     }) => {
-                        let start_ms = self.find_first_checkpoint_ms(public_key).unwrap_or(0);
-                        (node_id, number, proposed_at_ms.max(start_ms))
+                        let start_ms = self.first_checkpoints_ms.get(&public_key).unwrap_or(&0);
+                        (node_id, number, proposed_at_ms.max(*start_ms))
                     }
                     Record::Node(node) if node.removed => (node.node_id, u64::MAX, 0),
                     _ => continue,
@@ -67,12 +82,17 @@ impl LogCoverage {
 
     /// T4: describes the absent logs since `since_ms`, if one is of a former incarnation and they can be
     /// those of all 3 signers of a signature.
-    pub fn describe_absent_logs(&self, state: &ClusterState, since_ms: u64) -> Option<String> {
+    pub fn describe_absent_logs(
+        &self,
+        state: &ClusterState,
+        since_ms: u64,
+        until_ms: Option<u64>,
+    ) -> Option<String> {
         let end_times = self.list_end_times(state);
         let (mut node_ids, mut last_end_ms) = (BTreeSet::new(), None);
         for Incarnation { node_id, public_key, .. } in state.get_incarnations().values() {
             let end_ms = end_times.get(public_key).copied();
-            if self.find_first_checkpoint_ms(*public_key).is_none()
+            if self.is_log_incomplete(public_key, until_ms)
                 && end_ms.is_none_or(|end_ms| end_ms >= since_ms)
             {
                 node_ids.insert(*node_id);
@@ -82,8 +102,8 @@ impl LogCoverage {
         let since = format_timestamp(last_end_ms?.saturating_add(1000));
         (node_ids.len() >= THRESHOLD).then(|| {
             format!(
-                "logs of nodes {} are absent, some of them from before a replacement or removal; add \
-                 their archives, or pass --since {since} or later",
+                "logs of nodes {} are absent or lack their newest file, some of them from before a \
+                 replacement or removal; add their files, or pass --since {since} or later",
                 format_list(&node_ids)
             )
         })

@@ -12,7 +12,7 @@ use keymend_crypto::identity::PublicKey;
 use keymend_protocol::api::{LoggedPayload, Payload};
 use keymend_protocol::cluster::{ClusterState, Record};
 use keymend_protocol::{KeyId, RequestId};
-use keymend_store::audit::{LogEntry, VerifyError, list_log_files, read_log};
+use keymend_store::audit::{AuditFile, LogEntry, VerifyError, list_log_files, read_log};
 use parking_lot::Mutex;
 
 use super::gaps::{LogCoverage, Segment};
@@ -103,7 +103,7 @@ impl Arguments {
         let (rows, mut problems) = (query.rows.into_inner(), query.problems.into_inner());
         let (coverage, since_ms) = (query.coverage.into_inner(), self.since.unwrap_or(0));
         problems.extend(coverage.describe_gaps(since_ms));
-        problems.extend(coverage.describe_absent_logs(state, since_ms));
+        problems.extend(coverage.describe_absent_logs(state, since_ms, self.until));
         ensure!(
             rows.count_rows() <= self.max_rows,
             "more than --max-rows {} requests match; select fewer keys or a shorter period",
@@ -142,7 +142,7 @@ impl Query<'_> {
             directory,
             |_, _, _| Some(()),
             |entry| {
-                if let LogEntry::Event(text) = entry
+                if let LogEntry::Event(text) | LogEntry::UnchainedEvent(text) = entry
                     && let Ok(Some(event)) = SignedEvent::parse(text)
                     && self.is_selected(&event)
                     && self.has_selected_client(&event)
@@ -161,34 +161,46 @@ impl Query<'_> {
         let find_signer = |key: &[u8; 32], message: &[u8], signature: &_| {
             Some((find_checkpoint_signer(self.state, key, message, signature)?, PublicKey(*key)))
         };
-        let mut is_full = false;
+        let (mut is_full, mut last_checkpoint, mut last_file_end) = (false, None, None);
+        let is_closed = list_log_files(directory)
+            .is_ok_and(|files| files.last().is_some_and(AuditFile::is_compressed));
         read_log(directory, find_signer, |entry| match entry {
-            LogEntry::Event(_) if is_full => {}
-            LogEntry::Event(text) => {
+            LogEntry::Event(_) | LogEntry::UnchainedEvent(_) if is_full => {}
+            LogEntry::Event(text) | LogEntry::UnchainedEvent(text) => {
                 if let Some((event, verification)) = self.select_event(directory, text) {
                     let mut rows = self.rows.lock();
-                    unsigned_events.push(rows.add_event(index, event, verification));
+                    let event = rows.add_event(index, event, verification);
+                    unsigned_events.extend(matches!(entry, LogEntry::Event(_)).then_some(event));
                     is_full = rows.count_rows() > self.arguments.max_rows;
                 }
             }
             LogEntry::Checkpoint((node_id, signer), time_ms) => {
                 self.rows.lock().add_witness(node_id, unsigned_events.drain(..));
+                self.coverage.lock().add_checkpoint(signer, time_ms);
+                last_checkpoint = Some((signer, time_ms));
                 if let Some(segment) = segments.last_mut() {
                     segment.first_checkpoint.get_or_insert((signer, time_ms));
                 }
             }
             LogEntry::Start(start) => {
+                self.coverage.lock().file_starts.insert(start);
                 let directory = directory.to_owned();
                 segments.push(Segment { directory, start, first_checkpoint: None });
             }
-            LogEntry::FileEnd(end) => self.coverage.lock().file_ends.extend([end]),
+            LogEntry::FileEnd(end) => {
+                let mut coverage = self.coverage.lock();
+                coverage.file_ends.insert(end);
+                coverage.file_starts.extend(last_file_end.replace(end));
+            }
             LogEntry::Error(error) => {
                 unsigned_events.clear();
                 self.add_problem(describe_error(error));
             }
         });
+        let mut coverage = self.coverage.lock();
+        coverage.closed_ends.extend(last_file_end.zip(last_checkpoint).filter(|_| is_closed));
         // Each further segment follows an error.
-        self.coverage.lock().segments.extend(segments.into_iter().take(1));
+        coverage.segments.extend(segments.into_iter().take(1));
     }
 
     /// Returns the event in `text` if it belongs to a row.

@@ -1,0 +1,18 @@
+# `audit query` took a destroyed node's archive for its whole log
+
+**Found by** a model review, and reproduced by the test below. With the archives of 3 replaced nodes, the query exited with 0, although the
+files that were open on their disks were lost.
+
+**Cause.** One checkpoint of an incarnation counted as its log. And only a directory's first checkpoint counted, so a replacement that continued
+its predecessor's log counted as absent.
+
+**Fix.** A node compresses only a file that has a successor. So a log that ends with a compressed file, which no directory continues, counts as
+absent from its last checkpoint on. All checkpoints of a directory count.
+
+**Rejected.** Counting every former log only up to its last checkpoint. The complete log of a node that crashed has no final line either, so no
+set of files could then give exit code 0. An outdated or decompressed copy therefore looks like such a log, as any truncation of the tail does.
+
+**Test.** `query_reports_three_replaced_nodes_whose_archives_lack_the_open_file`.
+
+The same review suspected that a repeated request ID hides a signature. It does not: only identical items share a row
+(`repeated_request_id_hides_no_other_key_payload_or_path`).
