@@ -11,7 +11,7 @@
 
 The order comes from the submitters' clocks. A record that can only follow the restriction ends it whatever its time. My first version took any record with the next sequence number
 for that successor, and no other. A model tester showed both errors: an unrelated revocation hid the loss, and a schedule from a slow clock caused a false report.
-A restriction from a clock that is behind the earlier change is still missed. A repeated disabling and its enabling from a slow clock cause a false report.
+[Two histories](bug-sync-reported-an-ended-disabling.md) still depend on the clocks.
 
 Sequence numbers from the clock would let the restriction win instead. But a disabling would then [outrank a destruction](bug-disablings-outranked-a-destruction.md) again.
 

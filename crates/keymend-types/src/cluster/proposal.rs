@@ -185,15 +185,17 @@ impl ClusterState {
 }
 
 impl Record {
-    /// Returns whether this record can be the one that ends a revocation or a disabling of its subject
+    /// Returns whether this record can directly follow a revocation or a disabling of its subject
     /// that has the number `sequence`.
-    pub fn can_end_restriction(&self, sequence: u64) -> bool {
+    pub fn can_follow_restriction(&self, sequence: u64) -> bool {
         let (own_sequence, step) = match self {
-            Self::Client(client) if !client.grants.is_empty() => (client.sequence, 1),
+            Self::Client(client) if client.grants.is_empty() => (client.sequence, RESTRICTION_STEP),
+            Self::Client(client) => (client.sequence, 1),
             Self::KeyStatus(key) => match key.status {
                 KeyStatus::Enabled => (key.sequence, 1),
                 KeyStatus::PendingDestruction { .. } => (key.sequence, SCHEDULE_STEP),
-                KeyStatus::Disabled | KeyStatus::Destroyed => return false,
+                KeyStatus::Disabled => (key.sequence, RESTRICTION_STEP),
+                KeyStatus::Destroyed => return false,
             },
             _ => return false,
         };

@@ -59,11 +59,17 @@ pub fn check_outranked_restrictions(state: &ClusterState) -> Result<()> {
 
 /// Returns the last record of one subject's `history`, if that is a restriction that nobody ended.
 fn find_last_restriction(history: &[SubmittedRecord]) -> Option<&Record> {
-    let last = history.iter().max_by_key(|entry| (entry.submitted_at_ms, entry.sequence))?;
-    // A record that can have no other predecessor is later, whatever its submitter's clock said.
-    let is_ended = history.iter().filter(|entry| entry.sequence == last.sequence).count() == 1
-        && history.iter().any(|entry| entry.record.can_end_restriction(last.sequence));
-    (last.is_restriction && !is_ended).then_some(&last.record)
+    let get_order = |entry: &&SubmittedRecord| (entry.submitted_at_ms, entry.sequence);
+    let mut last = history.iter().max_by_key(get_order)?;
+    while last.is_restriction {
+        // A record that can have no other predecessor is later, whatever its submitter's clock said.
+        let is_unique = history.iter().filter(|entry| entry.sequence == last.sequence).count() == 1;
+        let successors = (history.iter())
+            .filter(|entry| is_unique && entry.record.can_follow_restriction(last.sequence));
+        let Some(successor) = successors.max_by_key(get_order) else { return Some(&last.record) };
+        last = successor;
+    }
+    None
 }
 
 #[cfg(test)]
@@ -72,14 +78,17 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn successor_from_a_slow_clock_ends_a_disabling() {
-        let build_entry = |sequence, status, time_ms| SubmittedRecord {
+    fn build_entry(sequence: u64, status: KeyStatus, time_ms: u64) -> SubmittedRecord {
+        SubmittedRecord {
             record: Record::KeyStatus(KeyStatusRecord { key_id: KeyId::MIN, sequence, status }),
             sequence,
             submitted_at_ms: Some(time_ms),
             is_restriction: status == KeyStatus::Disabled,
-        };
+        }
+    }
+
+    #[test]
+    fn successor_from_a_slow_clock_ends_a_disabling() {
         let schedule = KeyStatus::PendingDestruction { not_before_ms: 0 };
         for (sequence, status, is_ended) in [
             (1_000_001, KeyStatus::Enabled, true),
@@ -89,6 +98,50 @@ mod tests {
             let history =
                 [build_entry(1_000_000, KeyStatus::Disabled, 2), build_entry(sequence, status, 1)];
             assert_eq!(find_last_restriction(&history).is_none(), is_ended, "sequence {sequence}");
+        }
+    }
+
+    #[test]
+    fn repeated_disabling_from_a_slow_clock_is_the_last_one_until_its_end() {
+        let mut history = vec![build_entry(1_000_000, KeyStatus::Disabled, 9)];
+        for count in 2..=3 {
+            history.push(build_entry(count * 1_000_000, KeyStatus::Disabled, count));
+        }
+        history.push(build_entry(3_000_001, KeyStatus::Enabled, 4));
+        assert_eq!(find_last_restriction(&history), None);
+        assert_eq!(find_last_restriction(&history[..3]), Some(&history[2].record));
+    }
+
+    mod known_issues {
+        use super::*;
+
+        /// The disabling was made last, without the other two records.
+        #[test]
+        #[should_panic(expected = "known issue: a slow clock hides an outranked disabling")]
+        fn outranked_disabling_from_a_slow_clock_is_found() {
+            let history = [
+                build_entry(1_000_000_000, KeyStatus::PendingDestruction { not_before_ms: 0 }, 2),
+                build_entry(1_000_000_001, KeyStatus::Enabled, 3),
+                build_entry(1_000_000, KeyStatus::Disabled, 1),
+            ];
+            assert!(
+                find_last_restriction(&history).is_some(),
+                "known issue: a slow clock hides an outranked disabling"
+            );
+        }
+
+        #[test]
+        #[should_panic(expected = "known issue: a slow clock hides the end of two disablings")]
+        fn enabling_from_a_slow_clock_ends_concurrent_disablings() {
+            let history = [
+                build_entry(1_000_000, KeyStatus::Disabled, 2),
+                build_entry(1_000_000, KeyStatus::Disabled, 3),
+                build_entry(1_000_001, KeyStatus::Enabled, 1),
+            ];
+            assert!(
+                find_last_restriction(&history).is_none(),
+                "known issue: a slow clock hides the end of two disablings"
+            );
         }
     }
 }
