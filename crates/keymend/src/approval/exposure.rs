@@ -25,6 +25,9 @@ pub struct Exposure {
     node_ids: BTreeSet<NodeId>,
     /// The estimated fraction of all keys that have 3 holders among `node_ids`.
     key_fraction: f64,
+    /// Whether the change restricts only exports.
+    #[serde(skip)]
+    is_export_restriction: bool,
 }
 
 impl Exposure {
@@ -39,8 +42,9 @@ impl Exposure {
         previous: &ClusterState,
         lacking: &BTreeSet<NodeId>,
     ) -> Option<Self> {
-        let Change::Records { records, .. } = change else { return None };
-        let (mut key_ids, mut concerns_all_keys) = (Vec::new(), false);
+        let (records, mut key_ids) = (change.get_records(), Vec::new());
+        // T6: a node without a rotation obeys the retired operators.
+        let mut concerns_all_keys = matches!(change, Change::Rotation { .. });
         for record in records {
             match record {
                 Record::KeyStatus(key) if key.status != KeyStatus::Enabled => {
@@ -77,7 +81,12 @@ impl Exposure {
             layouts.flat_map(|placement| list_possible_signers(placement, lacking)).collect();
         let seeds = (0..SAMPLE_COUNT).map(|index| Seed(index.to_be_bytes()));
         let exposed_count = seeds.filter(|seed| !node_ids.is_empty() && is_exposed(*seed)).count();
-        Some(Self { key_ids, node_ids, key_fraction: exposed_count as f64 / SAMPLE_COUNT as f64 })
+        Some(Self {
+            key_ids,
+            node_ids,
+            key_fraction: exposed_count as f64 / SAMPLE_COUNT as f64,
+            is_export_restriction: matches!(records, [Record::RecoverySet(_)]),
+        })
     }
 }
 
@@ -95,6 +104,7 @@ fn restricts_all_keys(record: &Record, previous: &ClusterState) -> bool {
         Record::Incarnation(incarnation) => incarnation.number > 1,
         Record::Node(node) => node.removed,
         Record::Freeze(_) => true,
+        Record::RecoverySet(set) => set.sequence > 1,
         Record::Policy(policy) => policy.cosigners.is_some(),
         _ => false,
     }
@@ -117,7 +127,11 @@ impl fmt::Display for Exposure {
         if self.is_empty() {
             return write!(formatter, "No key that the change concerns has 3 holders among them.");
         }
-        write!(formatter, "If they are running, they ignore the change and can still sign with:")?;
+        let operation = if self.is_export_restriction { "export" } else { "sign with" };
+        write!(
+            formatter,
+            "If they are running, they ignore the change and can still {operation}:"
+        )?;
         self.key_ids.iter().try_for_each(|key_id| write!(formatter, "\n  {key_id}"))?;
         if !self.node_ids.is_empty() {
             write!(

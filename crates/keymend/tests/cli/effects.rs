@@ -146,6 +146,24 @@ async fn freeze_is_incomplete_while_three_drained_holders_lack_it() {
     workspace.expect_error(4, "freeze cluster --operator-key operator-1.key", "nodes 7, 8, 9");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn end_of_exports_and_rotation_are_incomplete_while_drained_holders_lack_them() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(9).await;
+    let generate_custodian = |index| {
+        format!(" --custodian {}", workspace.run_command(&format!("backup keygen {index}.key")))
+    };
+    let custodians: String = (1..=5).map(generate_custodian).collect();
+    workspace.run_command(&format!("layout drain 7,8,9 {APPROVAL}"));
+    for node_id in 7..=9 {
+        cluster.kill_node(NodeId(node_id)).await.unwrap();
+    }
+    workspace.run_command(&format!("backup enable{custodians} {APPROVAL}"));
+    let exit_codes = [format!("backup disable {APPROVAL}"), build_rotation(&workspace)]
+        .map(|command| workspace.build_command(&command).output().unwrap().status.code());
+    assert_eq!(exit_codes, [Some(4); 2]);
+}
+
 #[test]
 fn client_rotation_is_refused_if_its_old_key_was_frozen_since_the_proposal() {
     let workspace = Workspace::new();
