@@ -62,7 +62,7 @@ pub struct ApprovalArguments {
     operator_key: Vec<PathBuf>,
     /// Write the change to a new proposal file instead of submitting it
     #[arg(long, value_name = "FILE")]
-    propose: Option<PathBuf>,
+    pub propose: Option<PathBuf>,
     /// The time within which the change must be submitted [default: 7d]
     #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
     expires_in: Option<Duration>,

@@ -478,16 +478,22 @@ async fn waiting_proposal_adds_no_policy_after_another_change_of_it() {
     new.expect_error(1, submission, "again");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn key_is_not_enabled_after_the_destruction_of_its_duplicate() {
-    let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
+/// Restores 2 keys, one of which `new` already has under another name. Returns the ID of that duplicate.
+fn restore_beside_duplicate(old: &Workspace, new: &Workspace) -> String {
     old.import_secrets(0, &[1, 2], |secret| format!("key-{secret}"));
     old.export_keys();
     new.import_secrets(0, &[1], |_| "duplicate".into());
-    let duplicate_id = get_key_id(&new, "duplicate");
+    let duplicate_id = get_key_id(new, "duplicate");
     new.run_command(&new.prepare_restore(old.get_directory()));
     new.deal_plan(old.get_directory());
     new.run_command("backup restore run --plan plan 1 2 5");
+    duplicate_id
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn key_is_not_enabled_after_the_destruction_of_its_duplicate() {
+    let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
+    let duplicate_id = restore_beside_duplicate(&old, &new);
     new.destroy_keys(&duplicate_id);
     new.expect_error(4, &format!("backup restore enable --plan plan {APPROVAL}"), &duplicate_id);
     assert_eq!(new.run_json("backup restore run --plan plan")["signed_count"], 1);
@@ -547,4 +553,37 @@ async fn approvers_see_no_removal_of_a_policy_in_a_restore() {
     }
     let history = new.run_command("cluster history");
     assert!(history.contains("co-signers") && !history.contains("REMOVE"), "{history}");
+}
+
+/// Restricts a duplicate of a restored key while the proposal of `restore enable` waits, and returns
+/// whether its submission succeeds.
+async fn submit_waiting_enabling(build_command: fn(&str) -> String) -> bool {
+    let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
+    let duplicate_id = restore_beside_duplicate(&old, &new);
+    new.run_command(&format!("backup restore enable --plan plan --propose enabling {APPROVAL}"));
+    new.run_command(&build_command(&duplicate_id));
+    let mut submission =
+        new.build_command("proposal submit enabling --operator-key operator-1.key");
+    submission.output().unwrap().status.success()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn waiting_enabling_is_refused_after_the_disabling_of_a_duplicate() {
+    assert!(submit_waiting_enabling(|key_id| format!("key show {key_id}")).await);
+    assert!(!submit_waiting_enabling(|key_id| format!("key disable {key_id} {APPROVAL}")).await);
+}
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: a waiting enabling ignores the freeze of a duplicate")]
+    async fn waiting_enabling_is_refused_after_the_freeze_of_a_duplicate() {
+        let build_freeze =
+            |key_id: &str| format!("freeze key {key_id} --operator-key operator-1.key");
+        assert!(
+            !submit_waiting_enabling(build_freeze).await,
+            "known issue: a waiting enabling ignores the freeze of a duplicate"
+        );
+    }
 }

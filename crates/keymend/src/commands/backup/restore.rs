@@ -1,6 +1,6 @@
 //! `keymend backup restore`: an import whose dealers are 3 custodians (X3).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context as _, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
@@ -265,6 +265,7 @@ async fn enable_keys(context: &Context, plan: &Plan, approval: &ApprovalArgument
     let (mut records, mut unfinished, mut disabled) = (Vec::new(), Vec::new(), Vec::new());
     let keys = plan.entries.iter().zip(&plan.details);
     let (index, mut restricted) = (RestrictionIndex::new(&state), Vec::new());
+    let mut duplicate_ids = BTreeSet::new();
     for (entry, details) in keys.filter(|(_, details)| details.awaits_enabling) {
         let key_id = &entry.key_id;
         if !disablings
@@ -278,8 +279,16 @@ async fn enable_keys(context: &Context, plan: &Plan, approval: &ApprovalArgument
             restricted.push(format!("{key_id} (key_id {other})"));
         } else if details.is_finished {
             records.push(state.propose_key_status(*key_id, KeyStatus::Enabled));
+            let duplicates = plan.remarks.duplicates.get(key_id).into_iter().flatten();
+            duplicate_ids.extend(duplicates.map(|(other, _)| *other));
         } else {
             unfinished.push(key_id);
+        }
+    }
+    // These records repeat a status, so that a later disabling of a duplicate outdates the proposal.
+    for key_id in duplicate_ids.into_iter().filter(|_| approval.propose.is_some()) {
+        if state.get_key_status(&key_id) == KeyStatus::Enabled {
+            records.push(state.propose_key_status(key_id, KeyStatus::Enabled));
         }
     }
     if !disabled.is_empty() {
