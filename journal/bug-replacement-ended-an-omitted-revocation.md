@@ -8,6 +8,6 @@
 
 **Cost.** In a cell with many replaced nodes, a provisional restriction lasts until the node restarts or the operators lift it.
 
-**Limit.** A later start can still find a majority among the replacement and the nodes that never stored the change.
+A later start had [the same mistake](bug-start-counted-a-replacement.md).
 
 **Test.** `replacement_does_not_end_the_restriction_of_a_needed_peer`.

@@ -386,23 +386,45 @@ pub(crate) fn get_startup_status(context: &Context) -> Option<StartupStatus> {
 }
 
 /// T3: only an authenticated link counts, and only once all of its state is merged.
+fn list_merged_nodes(
+    context: &Context,
+    is_merged: impl Fn(&PeerOmissions, &Context) -> bool,
+) -> BTreeSet<NodeId> {
+    let links = context.links.links.values().filter(|Link { sync, .. }| {
+        sync.is_current(&context.gossip) && is_merged(&sync.omissions, context)
+    });
+    links.filter_map(Link::get_sender).chain([context.id]).collect()
+}
+
 fn count_merges(
     context: &Context,
     is_merged: impl Fn(&PeerOmissions, &Context) -> bool,
 ) -> Vec<CellMerge> {
-    let links = context.links.links.values().filter(|Link { sync, .. }| {
-        sync.is_current(&context.gossip) && is_merged(&sync.omissions, context)
-    });
-    let merged_peers = links.filter_map(Link::get_sender).collect();
-    startup::count_merges(&context.cluster, context.id, &merged_peers)
+    startup::count_merges(&context.cluster, context.id, &list_merged_nodes(context, is_merged))
 }
 
 /// T3: returns whether this node and the merged peers that meet `is_counted` are a majority of each cell.
-pub(super) fn has_majorities_of(
+fn has_majorities_of(
     context: &Context,
     is_counted: impl Fn(&PeerOmissions, &Context) -> bool,
 ) -> bool {
     startup::has_majorities(&count_merges(context, is_counted))
+}
+
+/// T6: like [`has_majorities_of`], but counts no replaced node.
+pub(super) fn has_unreplaced_majorities_of(
+    context: &Context,
+    is_counted: impl Fn(&PeerOmissions, &Context) -> bool,
+) -> bool {
+    let node_ids = list_merged_nodes(context, is_counted);
+    startup::has_unreplaced_majorities(&context.cluster, context.id, &node_ids)
+}
+
+/// T6: returns whether this node starts, and has its majorities only together with replaced nodes.
+pub(super) fn needs_replaced_nodes(context: &Context) -> bool {
+    context.state == NodeState::Merging
+        && has_majorities_of(context, PeerOmissions::are_merged)
+        && !has_unreplaced_majorities_of(context, PeerOmissions::are_merged)
 }
 
 /// T3: returns the peers of the cells whose majority lacks only the omitted restrictions of its members.

@@ -12,7 +12,8 @@ use keymend_crypto::THRESHOLD;
 
 use super::dial::keep_on_demand_link;
 use super::gossip::{
-    apply_cluster_state, has_majorities_of, list_needed_peers, persist_cluster_state,
+    apply_cluster_state, has_unreplaced_majorities_of, list_needed_peers, needs_replaced_nodes,
+    persist_cluster_state,
 };
 use super::{HEARTBEAT_INTERVAL, Heartbeat, Link, LinkMessage, UNRESPONSIVE_AFTER};
 use crate::cluster::{Change, ClusterState, Record, SignedChange, Witnesses, count_placeable};
@@ -39,8 +40,6 @@ pub(super) struct PeerOmissions {
     missing: BTreeMap<ChangeDigest, Option<Requirement>>,
     /// Of the latest heartbeat. A peer that lacks a rotation does not announce what that omits.
     state_tag: Option<u64>,
-    /// Whether the peer has never been replaced. A predecessor can have stored what it lacks.
-    is_first_incarnation: bool,
     /// Those of the latest heartbeat, until they are requested.
     unrequested: Vec<ChangeDigest>,
     total_count: usize,
@@ -155,9 +154,6 @@ pub(super) fn handle_announcement(
     state_tag: u64,
     heartbeat: &Heartbeat,
 ) {
-    let is_first_incarnation = (context.links.links.get(&link_id).and_then(Link::get_sender))
-        .and_then(|peer| context.cluster.get_current_incarnation(peer))
-        .is_some_and(|(incarnation, _)| incarnation.number == 1);
     let Some(Link { sync, is_authenticated, .. }) = context.links.links.get_mut(&link_id) else {
         return;
     };
@@ -177,7 +173,6 @@ pub(super) fn handle_announcement(
     peer.received_count += digests.len();
     peer.unrequested = digests.copied().filter(is_missing).collect();
     peer.state_tag = Some(state_tag);
-    peer.is_first_incarnation = is_first_incarnation;
     for digest in &peer.unrequested {
         peer.missing.entry(*digest).or_default();
     }
@@ -288,9 +283,8 @@ pub(super) fn handle_changes(
 /// Stores each provisional change that has got its witnesses, and drops each that a majority lacks.
 pub(super) fn review_provisional_changes(context: &mut Context) {
     let is_refuted = |digest: &ChangeDigest| {
-        has_majorities_of(context, |peer, context| {
+        has_unreplaced_majorities_of(context, |peer, context| {
             peer.state_tag == Some(context.gossip.get_tag())
-                && peer.is_first_incarnation
                 && peer.received_count >= peer.total_count
                 && !peer.missing.contains_key(digest)
         })
@@ -362,6 +356,8 @@ pub(super) fn is_change_expected(context: &Context, majority_at: Instant) -> boo
 /// Returns whether this node lacks the omission `digest`, and its announcers meet `requirement`.
 ///
 /// T3: a majority can have stored a restriction of which only `needed_peers` can tell this node.
+/// Beside replaced nodes, that is true of any cell peer. It suffices for no freeze, which one retired
+/// key can sign.
 fn is_confirmed(
     context: &Context,
     digest: &ChangeDigest,
@@ -371,7 +367,10 @@ fn is_confirmed(
     let peers = list_announcers(context, digest);
     !context.cluster.is_omission_known(digest)
         && (has_witnesses(context, &peers, requirement.witnesses)
-            || (requirement.is_signing_restriction && !peers.is_disjoint(needed_peers)))
+            || (requirement.is_signing_restriction && !peers.is_disjoint(needed_peers))
+            || (requirement.witnesses == Witnesses::ThreeNodes
+                && !peers.is_disjoint(&context.links.cell_peers)
+                && needs_replaced_nodes(context)))
 }
 
 fn list_announcers(context: &Context, digest: &ChangeDigest) -> BTreeSet<NodeId> {

@@ -54,6 +54,27 @@ pub(super) fn has_majorities(cells: &[CellMerge]) -> bool {
     !cells.is_empty() && cells.iter().all(|cell| cell.missing_count == 0)
 }
 
+/// Returns whether the nodes among `node_ids` that have never been replaced are a majority of each
+/// cell that `node_id` requires. A predecessor can have stored what a replacement lacks.
+pub(super) fn has_unreplaced_majorities(
+    cluster: &ClusterState,
+    node_id: NodeId,
+    node_ids: &BTreeSet<NodeId>,
+) -> bool {
+    let is_counted = |member: &NodeId| {
+        node_ids.contains(member)
+            && (cluster.get_current_incarnation(*member))
+                .is_some_and(|(incarnation, _)| incarnation.number == 1)
+    };
+    let cells = list_required_cells(cluster, node_id);
+    !cells.is_empty()
+        && cells.iter().all(|(_, cell)| {
+            let members = (cell.members.iter().map(|member| member.node_id))
+                .filter(|member| !cluster.is_removed(*member));
+            2 * members.clone().filter(is_counted).count() > members.count()
+        })
+}
+
 /// Returns the states that the current operators confirm in `signed` for one process.
 pub(super) fn list_confirmed_states(
     cluster: &ClusterState,

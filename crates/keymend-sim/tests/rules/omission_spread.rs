@@ -324,8 +324,65 @@ fn replacement_does_not_end_the_restriction_of_a_needed_peer() {
     assert_eq!([4, 5].map(|id| count_omissions(&cluster, id)), [1; 2]);
 }
 
+/// Replaces node 3 of the 3 nodes that have an omitted change, and then starts the other two.
+fn start_beside_replacement(
+    sign_changes: impl FnOnce(&mut Cluster) -> Vec<SignedChange>,
+) -> Cluster {
+    let mut cluster = Cluster::with_node_count(5);
+    let stopped = omit_changes(&mut cluster, &[1, 2, 3], 0, sign_changes);
+    cluster.destroy_node(NodeId(3));
+    cluster.replace_node(NodeId(3));
+    stopped.iter().for_each(|node_id| cluster.restart_node(*node_id));
+    cluster.run_for(10 * SECOND);
+    cluster
+}
+
+#[test]
+fn replacement_completes_no_majority_against_an_omitted_revocation() {
+    let mut cluster = start_beside_replacement(|cluster| vec![revoke_client(cluster)]);
+    for id in 3..=5 {
+        assert_informed_start(&mut cluster, &[NodeId(id)]);
+        cluster.run_for(10 * SECOND);
+        assert_eq!([3, 4, 5].map(|id| count_omissions(&cluster, id)), [1; 3]);
+    }
+}
+
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: a replacement hides a retired operator's freeze")]
+    fn replacement_completes_no_majority_against_an_omitted_freeze() {
+        let mut cluster = start_beside_replacement(|cluster| sign_freezes(cluster, 0, 1));
+        cluster.restart_node(NodeId(4));
+        cluster.run_for(10 * SECOND);
+        assert_eq!(
+            count_omissions(&cluster, 4),
+            1,
+            "known issue: a replacement hides a retired operator's freeze"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a cell that returns in a partition signs")]
+    fn returning_cell_in_a_partition_does_not_sign_for_a_revoked_client() {
+        let options = ClusterOptions { node_count: 10, cell_count: 2, ..Default::default() };
+        let mut cluster = Cluster::start(options);
+        let key = cluster.create_key(Scheme::Ed25519);
+        let holders = key.record.holders;
+        holders.iter().for_each(|node_id| cluster.crash_node(*node_id));
+        let other_id = cluster.list_nodes().into_iter().find(|id| !holders.contains(id)).unwrap();
+        let revocation = revoke_client(&mut cluster);
+        cluster.submit_changes(other_id, &[revocation]);
+        cluster.run_for(5 * SECOND);
+        cluster.partition_nodes(&holders);
+        holders.iter().for_each(|node_id| cluster.restart_node(*node_id));
+        cluster.run_for(2 * SECOND);
+        assert!(
+            cluster.sign_with_key(holders[0], &key).is_err(),
+            "known issue: a cell that returns in a partition signs"
+        );
+    }
 
     #[test]
     #[should_panic(expected = "known issue: a revocation by retired operators stays on 2 nodes")]
