@@ -6,7 +6,7 @@ A model review found it, and a second one rejected the [argument that no fix exi
 
 **Fix.** A holder that commits a refresh erases its seeds of that key's triples within 4 s. Each second it asks their owners for a replacement, until one arrives.
 An owner replaces only the seed that it has announced, so three members cause one replacement. A seed that was in transit during the refresh has signed nothing,
-and is unusable once its owner has erased it.
+and is unusable once its owner has [erased it](bug-undistributed-seed-outlived-a-refresh.md).
 
 **Argument.** Only lifetimes shrink. A replacement is an ordinary renewal, and no derivation or context changes. A signature reveals the key only with all 10 of its seeds.
 A signature from before the refresh used only seeds that are erased 4 s later. One from after it uses none of the stolen ones, because each holder refuses

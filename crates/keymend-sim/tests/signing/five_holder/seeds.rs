@@ -117,6 +117,46 @@ fn refreshed_key_uses_no_earlier_seed() {
     assert!(!new_ids.is_empty() && new_ids.iter().all(|seed_id| !old_ids.contains(seed_id)));
 }
 
+/// The first refresh starts a slow job for new seeds on their owner. The second commits during it.
+#[test]
+fn refresh_retires_seeds_that_are_not_yet_distributed() {
+    for job_time in [2, 7].map(Duration::from_secs) {
+        let mut cluster = Cluster::start(ClusterOptions { worker_count: 8, ..build_options() });
+        let (key, owner) = (cluster.create_key(Scheme::EcdsaSecp256k1), NodeId(1));
+        cluster.run_for(2 * DISTRIBUTION_TIME);
+        cluster.refresh_key(owner, key.record.key_id).unwrap();
+        cluster.set_job_time(owner, job_time);
+        cluster.run_for(Duration::from_millis(1300));
+        cluster.set_job_time(owner, Duration::ZERO);
+        cluster.refresh_key(owner, key.record.key_id).unwrap();
+        let observed = Rc::new(RefCell::new((BTreeSet::new(), BTreeSet::new())));
+        let recorder = Rc::clone(&observed);
+        cluster.set_frame_hook(move |sender, _, frame| {
+            let (seeds, proposed_ids) = &mut *recorder.borrow_mut();
+            match &frame.message {
+                Message::Sign(SignMessage::FiveHolder(FiveHolderMessage::SeedUpdate(update)))
+                    if sender == owner =>
+                {
+                    seeds.extend(update.seeds.iter().map(|sent| *sent.seed.expose_bytes()))
+                }
+                Message::Sign(SignMessage::FiveHolder(FiveHolderMessage::Start(start))) => {
+                    proposed_ids.insert(format!("{:?}", start.seed_ids));
+                }
+                _ => {}
+            }
+            Verdict::Deliver
+        });
+        for _ in 0..120 {
+            cluster.sign_with_key(owner, &key).unwrap();
+            cluster.run_for(Duration::from_millis(100));
+        }
+        // The owner has 6 triples. Only the replacements of the job's seeds are ever proposed.
+        let (seeds, proposed_ids) = observed.take();
+        assert_eq!((seeds.len(), proposed_ids.len()), (12, 1), "job_time {job_time:?}");
+        assert!(count_five_holder_signatures(&mut cluster, owner, &key) >= 9);
+    }
+}
+
 #[test]
 fn refresh_erases_seeds_whose_replacement_is_lost() {
     let mut fixture = create_fixture();

@@ -50,6 +50,8 @@ pub(super) struct Seeds {
     round: Vec<NodeId>,
     has_timer: bool,
     has_job: bool,
+    /// The first refresh during the current job, for each triple that this node owns.
+    refresh_times: BTreeMap<MemberPair, Instant>,
 }
 
 pub(super) fn build_process(node_id: NodeId, boot_id: BootId) -> Process {
@@ -128,9 +130,19 @@ impl Seeds {
 
     /// Erases the seeds of the holders of `record` shortly, and has them replaced until then.
     pub(super) fn retire_seeds(&mut self, context: &Context, record: &KeyRecord) {
-        self.refreshed_keys.insert(record.key_id, context.get_now() + RETIREMENT_DELAY);
-        for triple in Quorum::ALL {
-            self.table.retire_seeds(context.get_now(), record.get_members(triple));
+        let now = context.get_now();
+        self.refreshed_keys.insert(record.key_id, now + RETIREMENT_DELAY);
+        for mut triple in Quorum::ALL.map(|quorum| record.get_members(quorum)) {
+            self.table.retire_seeds(now, triple);
+            triple.sort_unstable();
+            let [owner, members @ ..] = triple;
+            // S8: the owner's memory has a seed before any table has it.
+            if owner == context.id {
+                self.publisher.record_refresh(members, now);
+                if self.has_job {
+                    self.refresh_times.entry(members).or_insert(now);
+                }
+            }
         }
     }
 
@@ -185,7 +197,20 @@ impl Seeds {
                 || (members.contains(&context.id) && members.iter().any(is_cell_peer))
         });
         let expires_at = context.get_now() + context.limits.triple_seed_lifetime;
+        let own_seeds = update.seeds.iter().filter(|_| sender == context.id);
+        let outdated: Vec<_> = own_seeds
+            .filter_map(|DeliveredSeed { members, .. }| {
+                Some((*members, self.publisher.find_refresh_time(*members)?))
+            })
+            .collect();
         self.table.apply_update((sender, boot_id), update, expires_at);
+        for &([first, second], refreshed_at) in &outdated {
+            self.table.retire_seeds(refreshed_at, [sender, first, second]);
+        }
+        if !outdated.is_empty() {
+            // After a slow job, `refreshed_keys` no longer protects the key.
+            self.table.erase_expired_seeds(context.get_now());
+        }
         self.send_cursor(context, sender, false);
     }
 
@@ -208,6 +233,9 @@ impl Seeds {
     pub(super) fn finish_generation(&mut self, context: &mut Context, seeds: Vec<NewSeed>) {
         self.has_job = false;
         self.publisher.add_seeds(seeds);
+        for (members, time) in std::mem::take(&mut self.refresh_times) {
+            self.publisher.record_refresh(members, time);
+        }
         self.start_timer(context, Duration::ZERO);
     }
 

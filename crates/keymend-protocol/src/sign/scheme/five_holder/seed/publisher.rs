@@ -11,7 +11,7 @@ use keymend_crypto::ecdsa::five_holder::{SeedId, TripleSeed};
 use rand::CryptoRng;
 
 use super::{DeliveredSeed, MemberPair, SeedCursor, SeedUpdate, compute_seed_id};
-use crate::{BootId, NodeId};
+use crate::{BootId, Instant, NodeId};
 
 /// The sending side of the distribution. The owner is one of its own subscribers.
 #[derive(Default)]
@@ -48,6 +48,8 @@ pub(crate) struct NewSeed {
     triple: [Member; 3],
     id: SeedId,
     delivered: DeliveredSeed,
+    /// The first commit of a refresh for this triple since the job that sampled the seed started.
+    refreshed_at: Option<Instant>,
 }
 
 impl NewSeed {
@@ -58,7 +60,8 @@ impl NewSeed {
             boot_ids: others.map(|member| member.boot_id),
             seed: Arc::new(TripleSeed::generate(rng)),
         };
-        Self { triple, id: compute_seed_id((owner.node_id, owner.boot_id), &delivered), delivered }
+        let id = compute_seed_id((owner.node_id, owner.boot_id), &delivered);
+        Self { triple, id, delivered, refreshed_at: None }
     }
 }
 
@@ -153,11 +156,25 @@ impl SeedPublisher {
         }
     }
 
+    /// Notes that the pending seed of `members`, if any, precedes a refresh at `time`.
+    pub(super) fn record_refresh(&mut self, members: MemberPair, time: Instant) {
+        if let Some((_, seed)) = self.pending.get_mut(&members) {
+            seed.refreshed_at.get_or_insert(time);
+        }
+    }
+
+    /// Returns the first time that [`Self::record_refresh`] got for the pending seed of `members`.
+    pub(super) fn find_refresh_time(&self, members: MemberPair) -> Option<Instant> {
+        self.pending.get(&members)?.1.refreshed_at
+    }
+
     /// Queues `seeds` for their members. It erases those for a subscription that has ended.
     pub(super) fn add_seeds(&mut self, seeds: Vec<NewSeed>) {
         self.generation += 1;
-        for seed in seeds {
+        for mut seed in seeds {
             if have_acknowledged(&self.subscribers, &seed.triple, 0) {
+                // The pending seed that this one replaces can still be in transit.
+                seed.refreshed_at = self.find_refresh_time(seed.delivered.members);
                 self.pending.insert(seed.delivered.members, (self.generation, seed));
             }
         }
