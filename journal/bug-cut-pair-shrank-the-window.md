@@ -8,4 +8,4 @@ A model tester found this regression of 413a09b. One key had 2 holders down and 
 
 **Test.** `isolation::timeouts_of_a_cut_pair_delay_no_other_key`.
 
-**Still open.** Signers that are saturated, not cut, shrink the window of all keys: `isolation::known_issues::saturated_signers_delay_no_other_key`. That needs a queue per set of signers, which was not tried.
+Saturated signers, and a late signature beside the cut, needed [a second window](bug-slow-pair-delayed-other-keys.md).

@@ -214,6 +214,15 @@ fn expedites_no_setup_while_three_ready_holders_are_congested() {
 /// One key has 2 holders down, `inject_fault` at its other two signers, and 50 requests per second.
 /// Returns the highest latency of a key that shares only the coordinator, from 5.5 s on.
 fn measure_other_key(inject_fault: fn(&mut Cluster, [NodeId; 2])) -> Duration {
+    measure_other_key_with(inject_fault, |_, _, _, _| Vec::new())
+}
+
+/// Also calls `run_step` with the step's index, the coordinator and the other key, every 20 ms, and
+/// measures the requests that it returns.
+fn measure_other_key_with(
+    inject_fault: fn(&mut Cluster, [NodeId; 2]),
+    run_step: fn(&mut Cluster, u32, NodeId, &CertifiedRecord) -> Vec<RequestHandle>,
+) -> Duration {
     let mut cluster =
         Cluster::start(ClusterOptions { node_count: 9, worker_count: 1, ..Default::default() });
     let mut keys: Vec<CertifiedRecord> = Vec::new();
@@ -237,6 +246,7 @@ fn measure_other_key(inject_fault: fn(&mut Cluster, [NodeId; 2])) -> Duration {
     let mut handles = Vec::new();
     for index in 0..500 {
         cluster.send_sign_request(coordinator, &stalled);
+        handles.extend(run_step(&mut cluster, index, coordinator, &healthy));
         if index >= 275 && index % 25 == 0 {
             handles.push(cluster.send_sign_request(coordinator, &healthy));
         }
@@ -246,31 +256,58 @@ fn measure_other_key(inject_fault: fn(&mut Cluster, [NodeId; 2])) -> Duration {
     replies.map(|reply| reply.result.map_or(Duration::MAX, |_| reply.latency)).max().unwrap()
 }
 
+fn cut_pair(cluster: &mut Cluster, [first, second]: [NodeId; 2]) {
+    cluster.block_direction(first, second);
+    cluster.block_direction(second, first);
+}
+
+fn saturate_pair(cluster: &mut Cluster, signers: [NodeId; 2]) {
+    signers.into_iter().for_each(|signer| cluster.set_job_time(signer, Duration::from_millis(80)));
+}
+
 #[test]
 fn timeouts_of_a_cut_pair_delay_no_other_key() {
-    let latency = measure_other_key(|cluster, [first, second]| {
-        cluster.block_direction(first, second);
-        cluster.block_direction(second, first);
+    let latency = measure_other_key(cut_pair);
+    assert!(latency < DEADLINE, "{latency:?}");
+}
+
+#[test]
+fn saturated_signers_delay_no_other_key() {
+    let latency = measure_other_key(saturate_pair);
+    assert!(latency < DEADLINE, "{latency:?}");
+}
+
+#[test]
+fn late_signature_beside_a_cut_pair_delays_no_later_request() {
+    let latency = measure_other_key_with(cut_pair, |cluster, index, coordinator, key| {
+        let peers = key.record.holders.into_iter().filter(|holder| *holder != coordinator);
+        if index == 250 {
+            peers.for_each(|peer| cluster.pause_node(peer));
+            cluster.send_sign_request(coordinator, key);
+        } else if index == 260 {
+            peers.for_each(|peer| cluster.resume_node(peer));
+        }
+        Vec::new()
     });
     assert!(latency < DEADLINE, "{latency:?}");
 }
 
+#[test]
+fn stalled_pair_delays_no_batch_for_another_key() {
+    for inject_fault in [cut_pair, saturate_pair] {
+        let latency = measure_other_key_with(inject_fault, |cluster, index, coordinator, key| {
+            let client = cluster.get_client_key().clone();
+            match index {
+                270 | 410 => send_batch(cluster, coordinator, &client, key, 100),
+                _ => Vec::new(),
+            }
+        });
+        assert!(latency < DEADLINE, "{latency:?}");
+    }
+}
+
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "known issue: saturated signers of one key delay other keys")]
-    fn saturated_signers_delay_no_other_key() {
-        let latency = measure_other_key(|cluster, signers| {
-            signers
-                .into_iter()
-                .for_each(|signer| cluster.set_job_time(signer, Duration::from_millis(80)));
-        });
-        assert!(
-            latency < DEADLINE,
-            "known issue: saturated signers of one key delay other keys: {latency:?}"
-        );
-    }
 
     /// Each coordinator fills its smallest window with a batch, and signers run their jobs in order.
     #[test]

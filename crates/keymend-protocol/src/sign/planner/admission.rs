@@ -8,8 +8,9 @@ use keymend_crypto::derivation::SigningTarget;
 
 use super::queue::{FairQueue, QueuedRequest, count_slots};
 use super::window::Window;
-use super::{Planner, Protocol};
+use super::{Planner, Protocol, QueueId};
 use crate::api::{ErrorCode, Request, RequestError};
+use crate::cluster::Holders;
 use crate::event::Event;
 use crate::key::KeyRecord;
 use crate::route::Requester;
@@ -21,7 +22,7 @@ use crate::{Context, Counter, DropCause, Instant, NodeId};
 const MAX_QUEUE_WAIT: Duration = Duration::from_secs(1);
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(25);
 
-/// The queue and the window of one protocol.
+/// The queue and the window of one [`QueueId`].
 pub(super) struct AdmissionQueue {
     pub(super) queue: FairQueue,
     pub(super) window: Window,
@@ -48,10 +49,12 @@ pub(super) struct AdmittedRequest {
     pub(super) requester: Requester,
     pub(super) request: Request,
     pub(super) admitted_at: Instant,
+    pub(super) queue_id: QueueId,
+    pub(super) holders: Holders,
 }
 
 /// The output of the job that checks a client's signature.
-pub(crate) struct VerifiedRequest(Protocol, AdmittedRequest, Result<SigningTarget, RequestError>);
+pub(crate) struct VerifiedRequest(AdmittedRequest, Result<SigningTarget, RequestError>);
 
 impl Planner {
     /// Signs as coordinator. The node has a signable version of the key, and has not yet authorized
@@ -67,18 +70,19 @@ impl Planner {
                 .emit_event(Event::RequestUnserved { requester, request: Box::new(request) });
         };
         let protocol = Protocol::from(record.descriptor.scheme);
+        let queue_id = self.slow_pairs.select_queue(context, protocol, &record.holders);
         let has_capacity = self.has_capacity(context);
-        let AdmissionQueue { queue, window } = &mut self.admission_queues[protocol as usize];
+        let AdmissionQueue { queue, window } = &mut self.admission_queues[queue_id.get_index()];
         let queued = QueuedRequest { requester, request };
         if has_capacity && window.has_free_slot() && queue.get_slot_count() == 0 {
-            self.activate_request(context, protocol, queued);
+            self.activate_request(context, queue_id, queued);
         } else if let Err(error) = context.admit_request(&queued.request) {
             // Only an enrolled client has a share of the queue.
             context.refuse_request(requester, &queued.request, error);
         } else if requester.call.hint.is_speculative {
             drop_request(context, queued, DropCause::Speculative);
         } else {
-            self.enqueue_request(context, protocol, queued);
+            self.enqueue_request(context, queue_id, queued);
         }
         self.handle_reports(context);
     }
@@ -87,11 +91,15 @@ impl Planner {
     pub(super) fn enqueue_request(
         &mut self,
         context: &mut Context,
-        protocol: Protocol,
+        queue_id: QueueId,
         queued: QueuedRequest,
     ) {
-        let queue = &mut self.admission_queues[protocol as usize].queue;
-        if let Some(refused) = queue.push_request(&context.limits, context.get_now(), queued) {
+        let other_id = QueueId { is_slow: !queue_id.is_slow, ..queue_id };
+        let other_slot_count = self.admission_queues[other_id.get_index()].queue.get_slot_count();
+        let queue = &mut self.admission_queues[queue_id.get_index()].queue;
+        if let Some(refused) =
+            queue.push_request(&context.limits, other_slot_count, context.get_now(), queued)
+        {
             drop_request(context, refused, DropCause::QueueFull);
         } else if !std::mem::replace(&mut self.has_queue_timer, true) {
             context.start_timer(EXPIRY_INTERVAL, SigningTimer::Queue);
@@ -102,12 +110,12 @@ impl Planner {
     pub(super) fn activate_requests(&mut self, context: &mut Context) {
         let mut has_activated = true;
         while std::mem::take(&mut has_activated) {
-            for protocol in Protocol::ALL {
+            for queue_id in QueueId::ALL {
                 if self.has_capacity(context)
                     && let Some(queued) =
-                        self.admission_queues[protocol as usize].pop_request(context)
+                        self.admission_queues[queue_id.get_index()].pop_request(context)
                 {
-                    self.activate_request(context, protocol, queued);
+                    self.activate_request(context, queue_id, queued);
                     has_activated = true;
                 }
             }
@@ -147,7 +155,7 @@ impl Planner {
     fn activate_request(
         &mut self,
         context: &mut Context,
-        protocol: Protocol,
+        queue_id: QueueId,
         queued: QueuedRequest,
     ) {
         let now = context.get_now();
@@ -159,6 +167,15 @@ impl Planner {
             return context
                 .emit_event(Event::RequestUnserved { requester, request: Box::new(request) });
         };
+        // The key's signers can have become slow during the wait.
+        let selected_id = self.slow_pairs.select_queue(context, queue_id.protocol, &record.holders);
+        if selected_id.is_slow && !queue_id.is_slow {
+            return self.enqueue_request(
+                context,
+                selected_id,
+                QueuedRequest { requester, request },
+            );
+        }
         // A caller without a deadline would rather wait.
         if requester.call.hint.remaining_ms.is_some() && needs_saturated_signer(context, &record) {
             return drop_request(
@@ -175,24 +192,30 @@ impl Planner {
             Counter::QueueMicroseconds,
             (now - requester.call.received_at).as_micros() as u64,
         );
-        self.admission_queues[protocol as usize].window.used_slot_count += count_slots(&request);
+        self.admission_queues[queue_id.get_index()].window.used_slot_count += count_slots(&request);
         self.budget.record_calls(1);
         self.schemes.start_signing_job(context, estimate_job_cost(&request), move || {
             let result = verify_request(&check, &request, &record.descriptor);
-            let admitted = AdmittedRequest { requester, request, admitted_at: now };
-            SigningResult::Verified(VerifiedRequest(protocol, admitted, result))
+            let admitted = AdmittedRequest {
+                requester,
+                request,
+                admitted_at: now,
+                queue_id,
+                holders: record.holders,
+            };
+            SigningResult::Verified(VerifiedRequest(admitted, result))
         });
     }
 
     pub(super) fn finish_verification(
         &mut self,
         context: &mut Context,
-        VerifiedRequest(protocol, admitted, result): VerifiedRequest,
+        VerifiedRequest(admitted, result): VerifiedRequest,
     ) {
         match result {
             Ok(target) => self.start_coordination(context, admitted, target),
             Err(error) => {
-                self.admission_queues[protocol as usize].window.used_slot_count -=
+                self.admission_queues[admitted.queue_id.get_index()].window.used_slot_count -=
                     count_slots(&admitted.request);
                 context.refuse_request(admitted.requester, &admitted.request, error);
             }

@@ -10,12 +10,13 @@ use super::attempt::{Attempt, Phase};
 use super::history::History;
 use super::queue::{QueuedRequest, count_slots};
 use super::selection::{Choice, Selection};
-use super::window::Window;
-use super::{Planner, Protocol};
+use super::window::{STARVATION_DELAY, Window};
+use super::{Planner, Protocol, QueueId};
 use crate::api::{
     ErrorCode, Request, RequestError, Response, SignatureOutput, WaitList, WaitReason,
 };
 use crate::attempts::{Cause, Situation, plan_attempts};
+use crate::cluster::Holders;
 use crate::event::Event;
 use crate::route::Requester;
 use crate::schedule::TimerId;
@@ -43,6 +44,9 @@ pub(super) struct SigningCoordination {
     pub(super) key_id: KeyId,
     pub(super) target: SigningTarget,
     pub(super) admitted_at: Instant,
+    pub(super) queue_id: QueueId,
+    /// Those of the signable version at `admitted_at`.
+    holders: Holders,
     /// How long the request's first job took, with its wait for this node's other jobs.
     pub(super) own_delay: Duration,
     pub(super) deadline: Instant,
@@ -149,7 +153,7 @@ impl Planner {
         admitted: AdmittedRequest,
         target: SigningTarget,
     ) {
-        let AdmittedRequest { requester, request, admitted_at } = admitted;
+        let AdmittedRequest { requester, request, admitted_at, queue_id, holders } = admitted;
         // The offset keeps a message for an earlier process from matching a request of this one.
         let offset = u64::from_le_bytes(std::array::from_fn(|index| context.boot_id.0[index]));
         let key_id =
@@ -171,6 +175,8 @@ impl Planner {
             request: Arc::new(request),
             target,
             admitted_at,
+            queue_id,
+            holders,
             own_delay: context.get_now() - admitted_at,
             deadline: requester.call.get_deadline().min(context.get_now() + SIGNING_TIMEOUT),
             timer: None,
@@ -192,7 +198,8 @@ impl Planner {
         let mut coordinations = self.coordinations.values();
         now - context.started_at < MAX_STARTUP_DURATION
             && coordinations.find(|coordination| coordination.has_slot).is_some_and(|oldest| {
-                let round_trip = self.admission_queues[Protocol::Ecdsa as usize].window.round_trip;
+                let round_trip =
+                    self.admission_queues[oldest.queue_id.get_index()].window.round_trip;
                 now - oldest.admitted_at > 2 * round_trip + context.limits.latency_target / 8
             })
     }
@@ -230,7 +237,9 @@ impl Planner {
         if now >= coordination.deadline {
             context.add_count(Counter::DroppedRequests(DropCause::Deadline), 1);
             if coordination.has_slot || !coordination.attempts.is_empty() {
-                self.record_session(context, coordination, now - coordination.admitted_at);
+                let delay = now - coordination.admitted_at;
+                self.record_slow_pairs(context, coordination, None, delay);
+                self.record_session(context, coordination, delay);
             }
             // S6: after `unavailable`, a client would repeat the request at once.
             coordination.is_overloaded |= coordination.has_slot
@@ -479,7 +488,36 @@ impl Planner {
     }
 
     pub(super) fn get_window(&mut self, coordination: &SigningCoordination) -> &mut Window {
-        &mut self.admission_queues[Protocol::from(coordination.target.get_scheme()) as usize].window
+        &mut self.admission_queues[coordination.queue_id.get_index()].window
+    }
+
+    /// S6: if a session's `duration` was close to its timeout, marks the pairs of `winner` and of its
+    /// open attempts, and moves the requests that depend on slow pairs to their window.
+    pub(super) fn record_slow_pairs(
+        &mut self,
+        context: &Context,
+        coordination: &mut SigningCoordination,
+        winner: Option<&Attempt>,
+        duration: Duration,
+    ) {
+        if duration <= STARVATION_DELAY {
+            return;
+        }
+        let (now, protocol) = (context.get_now(), coordination.queue_id.protocol);
+        let attempts = coordination.attempts.iter().chain(winner);
+        let mut has_new_pair = false;
+        for pair in attempts.filter_map(|attempt| attempt.peers[..].try_into().ok()) {
+            has_new_pair |= self.slow_pairs.add_pair(now, protocol, pair);
+        }
+        let others = self.coordinations.values_mut().take_while(|_| has_new_pair).map(Box::as_mut);
+        for open in others.chain([coordination]).filter(|open| !open.queue_id.is_slow) {
+            let new_id =
+                self.slow_pairs.select_queue(context, open.queue_id.protocol, &open.holders);
+            let old_id = std::mem::replace(&mut open.queue_id, new_id);
+            let slot_count = usize::from(open.has_slot) * count_slots(&open.request);
+            self.admission_queues[old_id.get_index()].window.used_slot_count -= slot_count;
+            self.admission_queues[new_id.get_index()].window.used_slot_count += slot_count;
+        }
     }
 
     /// S6: adapts the window to a session that took `delay` longer than its round trips.
@@ -492,6 +530,10 @@ impl Planner {
         let target = get_delay_target(context.limits.latency_target, coordination);
         let queue_delay =
             coordination.own_delay.max(self.common_delay.get_grace_period(context.get_now()));
+        if coordination.queue_id.is_slow && delay > target {
+            let protocol = coordination.queue_id.protocol;
+            self.slow_pairs.confirm_pairs(context.get_now(), protocol, &coordination.holders);
+        }
         let window = self.get_window(coordination);
         if queue_delay >= context.limits.latency_target / 3 {
             window.congested_at = Some(context.get_now());
@@ -508,7 +550,7 @@ impl Planner {
     fn acquire_slot(&mut self, context: &Context, coordination: &mut SigningCoordination) -> bool {
         let now = context.get_now();
         let AdmissionQueue { queue, window } =
-            &mut self.admission_queues[Protocol::from(coordination.target.get_scheme()) as usize];
+            &mut self.admission_queues[coordination.queue_id.get_index()];
         let has_room =
             match coordination.requester.call.get_age(now) < context.limits.latency_target {
                 true => window.can_resume_request(),
@@ -581,7 +623,7 @@ impl Planner {
             }
             Outcome::Requeued => {
                 let queued = QueuedRequest { requester, request: Arc::unwrap_or_clone(request) };
-                self.enqueue_request(context, coordination.target.get_scheme().into(), queued);
+                self.enqueue_request(context, coordination.queue_id, queued);
             }
             Outcome::Stale => {
                 context.emit_event(Event::KeyRequested { sender: context.id, key_id });

@@ -2,17 +2,17 @@
 
 use super::queue::count_slots;
 use super::quorum_loads::QuorumLoads;
-use super::{Planner, Protocol};
+use super::{Planner, QueueId};
 use crate::Context;
 use crate::invariant::{InvariantResult, require_at_most, require_equal};
 
 impl Planner {
     pub(crate) fn check_invariants(&self, context: &Context, has_jobs: bool) -> InvariantResult {
-        for (admission, protocol) in self.admission_queues.iter().zip(Protocol::ALL) {
-            let occupants = self.coordinations.values().filter(|coordination| {
-                coordination.has_slot
-                    && Protocol::from(coordination.target.get_scheme()) == protocol
-            });
+        for (admission, queue_id) in self.admission_queues.iter().zip(QueueId::ALL) {
+            let occupants = self
+                .coordinations
+                .values()
+                .filter(|coordination| coordination.has_slot && coordination.queue_id == queue_id);
             let slot_count = occupants.map(|coordination| count_slots(&coordination.request)).sum();
             admission.queue.check_invariants()?;
             // A request whose signature a job is verifying has its slots already.

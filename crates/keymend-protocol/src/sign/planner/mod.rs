@@ -13,6 +13,7 @@ mod queue;
 mod quorum_loads;
 mod result;
 mod selection;
+mod slow_pairs;
 mod turns;
 mod window;
 
@@ -26,6 +27,7 @@ pub(super) use self::admission::VerifiedRequest;
 use self::coordinator::SigningCoordination;
 use self::lost_keys::LostKeys;
 use self::quorum_loads::QuorumLoads;
+use self::slow_pairs::SlowPairs;
 use super::SignMessage;
 use super::input::{SigningResult, SigningTimer};
 use super::interface::{Report, SIGNING_TIMEOUT};
@@ -46,8 +48,9 @@ const MAX_REPORTED_QUEUE_LENGTH: usize = 64;
 /// A node's signing state.
 pub(crate) struct Planner {
     pub(super) schemes: Schemes,
-    /// By [`Protocol`].
-    admission_queues: [AdmissionQueue; 2],
+    /// By [`QueueId::get_index`].
+    admission_queues: [AdmissionQueue; QueueId::ALL.len()],
+    slow_pairs: SlowPairs,
     coordinations: BTreeMap<u64, Box<SigningCoordination>>,
     /// The slots that `coordinations` have released, because they wait for silent holders.
     released_slot_count: usize,
@@ -65,21 +68,40 @@ pub(crate) struct Planner {
 }
 
 /// The protocol that produces a scheme's signatures.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Protocol {
     Frost,
     Ecdsa,
 }
 
-impl Protocol {
-    const ALL: [Self; 2] = [Self::Frost, Self::Ecdsa];
+/// Identifies a queue and its window.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct QueueId {
+    protocol: Protocol,
+    /// Whether it serves the keys that depend on [`SlowPairs`].
+    is_slow: bool,
+}
+
+impl QueueId {
+    const ALL: [Self; 4] = [
+        Self { protocol: Protocol::Frost, is_slow: false },
+        Self { protocol: Protocol::Frost, is_slow: true },
+        Self { protocol: Protocol::Ecdsa, is_slow: false },
+        Self { protocol: Protocol::Ecdsa, is_slow: true },
+    ];
+
+    /// Returns the index in [`Self::ALL`].
+    fn get_index(self) -> usize {
+        2 * self.protocol as usize + usize::from(self.is_slow)
+    }
 }
 
 impl Default for Planner {
     fn default() -> Self {
         Self {
             schemes: Schemes::default(),
-            admission_queues: Protocol::ALL.map(AdmissionQueue::new),
+            admission_queues: QueueId::ALL.map(|queue_id| AdmissionQueue::new(queue_id.protocol)),
+            slow_pairs: SlowPairs::default(),
             coordinations: BTreeMap::new(),
             released_slot_count: 0,
             quorum_loads: QuorumLoads::default(),
@@ -215,17 +237,19 @@ impl Planner {
             .collect();
         round_trips.sort_unstable();
         let median = round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
-        for AdmissionQueue { window, .. } in &mut self.admission_queues {
+        for queue_id in QueueId::ALL {
+            let window = &mut self.admission_queues[queue_id.get_index()].window;
             if median < window.round_trip || !window.lacks_bandwidth(context.get_now()) {
                 window.round_trip = median;
             }
             window.congested_at.take_if(|time| context.get_now() - *time > 2 * SIGNING_TIMEOUT);
-            if self.coordinations.is_empty() {
+            if self.coordinations.values().all(|coordination| coordination.queue_id != queue_id) {
                 window.expire_starvation(context.get_now());
             }
         }
         self.budget.record_time(HEARTBEAT_INTERVAL);
         self.unlinked_pairs.remove_expired_entries(context.get_now());
+        self.slow_pairs.remove_expired_entries(context.get_now());
         self.late_holders.remove_expired_entries(context.get_now());
         self.lost_keys.remove_expired_entries(context.get_now());
         for peer_id in peer_ids.into_iter().chain([context.id]) {

@@ -72,9 +72,11 @@ impl FairQueue {
     /// Queues a request, or returns it if there is no room.
     ///
     /// A client can fill half of what the others have left, so a further client always finds room.
+    /// `other_slot_count` is what the protocol's other queue takes of their common limit.
     pub(super) fn push_request(
         &mut self,
         limits: &Limits,
+        other_slot_count: usize,
         now: Instant,
         queued: QueuedRequest,
     ) -> Option<QueuedRequest> {
@@ -83,7 +85,7 @@ impl FairQueue {
         let forwarded = queued
             .get_forwarder()
             .map(|node_id| self.forwarded_slot_counts.entry(node_id).or_default());
-        if client.slot_count + self.slot_count >= limits.queued_signing_items
+        if client.slot_count + self.slot_count + other_slot_count >= limits.queued_signing_items
             || forwarded.as_ref().is_some_and(|count| **count >= limits.forwarded_slots_per_peer)
         {
             return Some(queued);

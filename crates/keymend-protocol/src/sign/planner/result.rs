@@ -99,7 +99,7 @@ impl Planner {
         };
         let outcome = match result {
             Ok(Aggregate { signature, recovery_id, unrecorded_part }) => {
-                self.record_success(context, &coordination, &mut attempt);
+                self.record_success(context, &mut coordination, &mut attempt);
                 let recorded = unrecorded_part.map_or(Ok(()), |event| {
                     context.record_release(&coordination.request, &attempt.record, event)
                 });
@@ -150,7 +150,7 @@ impl Planner {
     fn record_success(
         &mut self,
         context: &mut Context,
-        coordination: &SigningCoordination,
+        coordination: &mut SigningCoordination,
         winner: &mut Attempt,
     ) {
         let now = context.get_now();
@@ -197,6 +197,7 @@ impl Planner {
             }
         }
         let duration = coordination.own_delay + (now - winner.created_at);
+        self.record_slow_pairs(context, coordination, Some(winner), duration);
         let (window, mut network_time) =
             (self.get_window(coordination), winner.bound_network_time(context));
         // With full pools, only its duration shows that a session queued behind their refills.

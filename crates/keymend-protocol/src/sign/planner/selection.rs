@@ -115,8 +115,7 @@ impl Planner {
             let pairs = (candidates.iter().enumerate()).flat_map(|(offset, first)| {
                 candidates[offset + 1..].iter().map(|second| [*first, *second])
             });
-            let protocol = Protocol::from(coordination.target.get_scheme());
-            let window = &self.admission_queues[protocol as usize].window;
+            let window = &self.admission_queues[coordination.queue_id.get_index()].window;
             let ranked_pairs = pairs.filter_map(|pair @ [first, second]| {
                 let quorum = history.find_quorum(&[first.node_id, second.node_id]);
                 if quorum.is_some_and(|quorum| quorum.is_unlinked) {

@@ -10,7 +10,7 @@ use crate::sign::interface::SIGNING_TIMEOUT;
 const MAX_TARGET_FACTOR: u32 = 4;
 
 /// Sessions with a longer delay are close to their timeout, which would waste their work.
-const STARVATION_DELAY: Duration = SIGNING_TIMEOUT.checked_div(2).unwrap();
+pub(super) const STARVATION_DELAY: Duration = SIGNING_TIMEOUT.checked_div(2).unwrap();
 
 /// A window that keeps the delay of sessions near a target, so that an overload waits in the
 /// coordinator's queue, where it can be ordered and refused, and not at the signers.
