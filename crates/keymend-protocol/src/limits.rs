@@ -68,7 +68,7 @@ pub struct Limits {
     pub coordinated_signatures: usize,
     /// ECDSA sessions that one peer can open here. The default exceeds a coordinator's window.
     pub ecdsa_sessions_per_peer: usize,
-    /// The burst of such sessions for requests that were proposed before. Covers two repeated batches.
+    /// The burst of such sessions beyond 3 per request. A coordinator allows itself half of it.
     pub ecdsa_repeats_per_peer: usize,
     /// ECDSA sessions of all coordinators.
     pub ecdsa_sessions: usize,

@@ -314,6 +314,24 @@ fn replayed_proposals_consume_a_bounded_number_of_voles() {
 }
 
 #[test]
+fn repeats_of_one_request_delay_no_retry_of_another() {
+    let limits = keymend_protocol::Limits { ecdsa_repeats_per_peer: 4, ..Default::default() };
+    let options = keymend_sim::ClusterOptions { limits, ..Default::default() };
+    let mut fixture = Fixture::with_options(Scheme::EcdsaSecp256k1, options);
+    fixture.keep_three_holders();
+    let repeated = fixture.create_request();
+    for _ in 0..30 {
+        fixture.start_request(repeated.clone());
+        fixture.cluster.run_for(Duration::from_millis(2));
+    }
+    fixture.lose_next_start();
+    let latency = fixture.sign_payload();
+    assert!(latency < DEADLINE, "{latency:?}");
+    let error = fixture.submit_request(repeated).unwrap_err();
+    assert_eq!(error.code, ErrorCode::Overloaded);
+}
+
+#[test]
 fn requests_for_a_lost_key_start_few_attempts() {
     let mut fixture = Fixture::new(Scheme::EcdsaSecp256k1);
     // Three holders answer as if they had lost their shares, and their repair has not failed yet.

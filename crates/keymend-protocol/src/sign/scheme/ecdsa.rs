@@ -239,10 +239,8 @@ impl Schemes {
         authorization: Authorization,
     ) {
         let request = &self.ecdsa_sessions[&id].proposal.request;
-        if id.coordinator != context.id
-            && !self.repeats.admit_request(context, id.coordinator, request)
-        {
-            return self.abort_session(context, id, Refusal::Busy);
+        if let Err(refusal) = self.repeats.admit_request(context, id, request) {
+            return self.abort_session(context, id, refusal);
         }
         let (record, peers) = (version.record.clone(), self.ecdsa_sessions[&id].peers);
         let voles =
