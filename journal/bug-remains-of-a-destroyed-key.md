@@ -10,6 +10,6 @@ With that confirmation it is not at risk either. No destroyed key is in the hold
 
 The first attempt exempted every blocked key that the node saw as destroyed. `minority_that_lacks_a_cancellation_reports_no_missing_share_recovered` rejected it.
 
-**Cost.** The guards do not protect a destroyed key whose cancellation only 1 or 2 unreachable nodes have.
+**This fix could [lose a key](bug-lost-share-counted-as-erased.md)** whose destruction was cancelled. Its condition is stricter now.
 
 **Test.** `remaining_share_of_a_destroyed_key_blocks_no_listing_and_is_not_at_risk`.

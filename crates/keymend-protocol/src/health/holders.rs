@@ -87,10 +87,6 @@ pub(crate) fn is_key_at_risk(
     excluded: &[NodeId],
     requirement: Requirement,
 ) -> bool {
-    // T7: other holders can have erased it already.
-    if context.has_destruction_quorum(key_id) {
-        return false;
-    }
     let Some(record) = find_current_record(context, reconciler, key_id) else {
         return reconciler.is_unrecoverable(key_id);
     };

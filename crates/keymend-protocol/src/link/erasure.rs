@@ -37,7 +37,7 @@ impl Context {
     }
 
     /// Returns whether all but 2 of the peers that an erasure needs have confirmed the destruction.
-    /// That permits no erasure, but the missing shares of the key are no longer a problem.
+    /// That neither permits an erasure nor shows that one has happened.
     pub(crate) fn has_destruction_quorum(&self, key_id: &KeyId) -> bool {
         self.is_key_destroyed(key_id)
             && self.list_erasure_blockers(key_id).len() <= HOLDER_COUNT - THRESHOLD

@@ -5,7 +5,7 @@ use std::time::Duration;
 use keymend_crypto::THRESHOLD;
 use rand::RngExt;
 
-use super::decide::{Decision, Outcome, RoundEvidence, classify_key};
+use super::decide::{DENIAL_COUNT, Decision, Outcome, RoundEvidence, classify_key};
 use super::follow_up::is_drained;
 use super::task::{Phase, Task};
 use super::view::View;
@@ -261,13 +261,16 @@ impl Reconciler {
             awaited_holder,
         });
         // T7: other holders can have erased the key already. The task stays, for a cancellation.
+        // P7: this node and one other can also have lost their shares, unless it has recovered since.
+        let min_empty_count =
+            if task.was_recovered && entry.versions.is_empty() { 1 } else { DENIAL_COUNT };
         let is_partly_erased = |(version, known): (&VersionId, &CertifiedRecord)| {
-            let has_erased = |holder: &NodeId| {
-                let view = task.views.get(holder).filter(|_| *holder != context.id);
+            let is_empty = |holder: &&NodeId| {
+                let view = task.views.get(holder).filter(|_| **holder != context.id);
                 view.is_some_and(|view| view.is_fresh && view.versions.is_empty())
             };
             task.count_shares(*version, known, &entry) < THRESHOLD
-                && known.record.holders.iter().any(has_erased)
+                && known.record.holders.iter().filter(is_empty).count() >= min_empty_count
         };
         let is_erased = match state {
             KeyState::Unrecoverable => context.is_key_destroyed(&key_id),

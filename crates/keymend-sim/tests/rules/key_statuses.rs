@@ -2,7 +2,7 @@
 
 use keymend_crypto::Scheme;
 use keymend_protocol::api::{ErrorCode, InspectFilter, KeyPresence, KeyState, Operation, Response};
-use keymend_protocol::cluster::KeyStatus;
+use keymend_protocol::cluster::{KeyStatus, SignedChange};
 use keymend_protocol::key::EffectiveStatus::{self, Enabled, Unrecoverable};
 use keymend_protocol::key::Stage;
 use keymend_protocol::list::{Holding, ListMessage};
@@ -382,6 +382,79 @@ fn remaining_share_of_a_destroyed_key_blocks_no_listing_and_is_not_at_risk() {
         });
         let response = cluster.execute_request(node_id, request).unwrap();
         assert!(matches!(&response, Response::Inspection(page) if page.keys.is_empty()));
+    }
+}
+
+/// Returns whether `node_id` reports a key with fewer than 3 shares outside `excluded`.
+fn has_key_with_few_shares(cluster: &mut Cluster, node_id: NodeId, excluded: NodeId) -> bool {
+    let (filter, cursor) = (InspectFilter::FewSharesWithout(vec![excluded]), Default::default());
+    let request =
+        cluster.create_request(Operation::InspectKeys { filter, cursor, limit: 10, salt: None });
+    match cluster.execute_request(node_id, request).unwrap() {
+        Response::Inspection(page) => !page.keys.is_empty(),
+        response => panic!("expected an inspection, got {response:?}"),
+    }
+}
+
+/// Leaves a key 3 shares, of which the silent last holder has one. The other holders have a
+/// destruction without its cancellation, and the first 2 have lost their shares.
+fn start_with_cancelled_destruction() -> (Cluster, KeyId, [NodeId; 5], SignedChange) {
+    let (mut cluster, _, key_id, holders @ [replaced, damaged, intact, _, silent]) =
+        start_with_key(5);
+    cluster.schedule_destruction(key_id);
+    let destruction = cluster.propose_destruction(key_id);
+    let record = cluster.get_cluster_state().propose_key_status(key_id, KeyStatus::Enabled);
+    [silent, damaged].into_iter().for_each(|holder| cluster.crash_node(holder));
+    cluster.corrupt_entry(damaged, key_id);
+    cluster.replace_node(replaced);
+    cluster.restart_node(damaged);
+    cluster.run_for(5 * SECOND);
+    let cancellation = cluster.sign_records(vec![record]);
+    cluster.submit_changes(intact, &[destruction]);
+    cluster.run_for(20 * SECOND);
+    let state = cluster.get_node(replaced).get_cluster_state();
+    assert_eq!(state.get_key_status(&key_id), KeyStatus::Destroyed);
+    (cluster, key_id, holders, cancellation)
+}
+
+/// P7, T7: no holder can have erased the key, because the silent one has confirmed nothing.
+#[test]
+fn lost_share_does_not_count_as_erased_while_a_destruction_can_be_cancelled() {
+    let (mut cluster, key_id, holders, cancellation) = start_with_cancelled_destruction();
+    for holder in &holders[..2] {
+        let state = get_key_state(&cluster, *holder, key_id);
+        assert!(matches!(state, KeyState::Blocked(_)), "node_id {holder} reports {state:?}");
+        assert!(!get_recovery(&cluster, *holder).is_complete);
+    }
+    cluster.submit_changes(holders[2], &[cancellation]);
+    cluster.restart_node(holders[4]);
+    cluster.wait_until("all holders have a share", |cluster| {
+        holders.iter().all(|holder| list_shares(cluster, *holder, key_id).len() == 1)
+    });
+}
+
+/// R10, T7
+#[test]
+fn key_is_at_risk_while_its_destruction_can_be_cancelled() {
+    let (mut cluster, _, holders, _) = start_with_cancelled_destruction();
+    assert!(has_key_with_few_shares(&mut cluster, holders[2], holders[3]));
+}
+
+/// T7: the 2 holders without a share have run since they erased it.
+#[test]
+fn two_remaining_shares_of_an_erased_key_block_no_listing_and_are_not_at_risk() {
+    let (mut cluster, _, key_id, [dead, first, second, ..]) = start_with_key(5);
+    let backups = [first, second].map(|holder| (holder, cluster.snapshot_disk(holder)));
+    cluster.schedule_destruction(key_id);
+    cluster.set_key_status(key_id, KeyStatus::Destroyed);
+    cluster.run_for(10 * SECOND);
+    cluster.destroy_node(dead);
+    backups.iter().for_each(|(holder, backup)| cluster.restore_disk(*holder, backup));
+    cluster.run_for(20 * SECOND);
+    for node_id in cluster.list_running_nodes() {
+        assert!(get_recovery(&cluster, node_id).is_complete);
+        assert_eq!(read_statuses(&mut cluster, node_id, build_listing()), Ok(vec![]));
+        assert!(!has_key_with_few_shares(&mut cluster, node_id, dead));
     }
 }
 
