@@ -6,6 +6,6 @@
 
 **Fix.** That evidence does not count while the node knows that the key is unrecoverable.
 
-**Limit.** A former holder compares no inventories for a key that has moved away, so it does not learn of such a loss.
+**Limit.** A former holder compares no inventories for a key that has moved away, so it does not learn of such a loss. The evidence therefore [expires](bug-damage-evidence-never-expired.md) too.
 
 **Test.** `earlier_quorum_does_not_make_the_damage_of_a_lost_key_erasable`.

@@ -115,8 +115,9 @@ pub(crate) struct Reconciler {
     /// The lifted layouts in which peers have listed versions.
     ignored_layouts: BTreeSet<LayoutId>,
     round_count: u64,
-    /// D1: for the keys with a damaged record, the settled version that permits its erasure (V1).
-    damaged_key_quorums: BTreeMap<KeyId, VersionId>,
+    /// D1: for the keys with a damaged record, the settled version that permits its erasure (V1),
+    /// and when a round has shown that.
+    damaged_key_quorums: BTreeMap<KeyId, Option<(VersionId, Instant)>>,
     /// D1: whether the store retains damage, or has not been examined yet.
     pub(crate) may_have_damage: bool,
     /// The keys with a version that has not settled.

@@ -72,6 +72,24 @@ fn earlier_quorum_does_not_make_the_damage_of_a_lost_key_erasable() {
     assert!(!query_damage(&mut cluster, holders[4], key_id));
 }
 
+/// V1: nothing tells the node of the loss.
+#[test]
+fn earlier_quorum_expires_if_the_key_has_moved_or_its_lost_holders_are_down() {
+    for has_moved in [false, true] {
+        let (mut cluster, _, key_id, [damaged, ..]) = start_with_key(7);
+        if has_moved {
+            cluster.change_layout(&[], &[damaged]);
+            cluster.run_for(20 * SECOND);
+        }
+        assert!(query_damage(&mut cluster, damaged, key_id));
+        let others = cluster.get_holders(key_id).into_iter().filter(|holder| *holder != damaged);
+        others.take(3).for_each(|holder| cluster.destroy_node(holder));
+        cluster.run_for(10 * SECOND);
+        assert!(!cluster.get_node(damaged).can_erase_damage(&key_id), "has_moved {has_moved}");
+        assert!(!query_damage(&mut cluster, damaged, key_id), "has_moved {has_moved}");
+    }
+}
+
 /// V1: the damaged record may be a share of the old version, so all 5 new holders must confirm the move.
 #[test]
 fn damage_of_a_key_that_has_moved_away_is_erasable() {

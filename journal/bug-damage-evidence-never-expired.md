@@ -1,0 +1,11 @@
+# The evidence for erasing a damaged record never expired (V1, D1)
+
+**Found by** a model review of [the previous fix](bug-outdated-quorum-erased-damage.md), by reading. It reproduces in the simulator.
+
+**Cause.** A process kept a round's result until it knew the key as unrecoverable. It never learns that if the lost holders stay down, or if the key has moved away. A record that was damaged days later was erased at once.
+
+**Fix.** Only the latest round counts, for 6 s. The store then causes a new one. It asks about 2,048 keys a second, so each key about which it has asked adds 1 ms. Otherwise a large set-aside file would never be erased.
+
+**Limit.** As for any erasure, the holders can lose their disks just after their answers.
+
+**Test.** `damage::earlier_quorum_expires_if_the_key_has_moved_or_its_lost_holders_are_down`.
