@@ -27,8 +27,7 @@ salvaged refresh was undone (`salvage_keeps_the_time_at_which_a_refresh_settled`
 A restored node queries the holders of a key whose outdated resharing it has, instead of repairing it from their listings.
 
 **Limits.** The old version signs until all 5 holders are up for the dealing. The time between the two versions must exceed the offset of the holders' clocks, and one holder of the old version must have the refresh settled.
-A refresh of an earlier release has no time, so its holder's disk equals an old backup (`refresh_of_an_earlier_release_outlasts_settled_backups`). A former holder does not object, because
-it may not start that dealing (`refresh_outlasts_a_restored_move`). Both are expected failures.
+A second reader [refuted this version too](bug-repaired-holders-undid-a-refresh.md); that page has the present rule.
 
 **Tests.** In `mixed_backups`: `settled_version_from_backups_does_not_undo_a_refresh` and `salvaged_settled_version_does_not_undo_a_refresh`.
 `restore_of_an_earlier_refresh_causes_no_dealing` and `salvage_of_the_current_version_causes_no_dealing` cover the ordinary cases.

@@ -15,14 +15,11 @@ use crate::event::Event;
 use crate::health::ProbeWrite;
 use crate::key::{HeldVersion, KeyEntry, Stage, VersionId};
 use crate::lifecycle::LifecycleWrite;
-use crate::reconcile::{RecoveryWrite, compute_start_time_ms};
+use crate::reconcile::RecoveryWrite;
 use crate::{Action, AuditEvent, Context, Instant, KeyId, Seed, StateDigest, WriteId};
 
 /// S6: bounds the size of an entry. Only repeated attempts to import or move an unsettled key add more than one.
 const MAX_RELEASED_VERSIONS: usize = 8;
-
-/// Exceeds the jitter of the start time, which is computed from two clocks.
-const START_TIME_MARGIN_MS: u64 = 250;
 
 /// Who learns whether a write is durable, after the events of the write have been dispatched (R7).
 pub(crate) enum WriteOwner {
@@ -63,7 +60,7 @@ pub(crate) struct Keyring {
     /// until a settle certificate appears.
     pub(crate) released: BTreeMap<KeyId, Vec<HeldVersion>>,
     /// V1: the unsettled versions that were on the disk at the start. If that disk is a backup, they
-    /// can have settled since.
+    /// can have settled since. V7: so can the unsettled resharings that a repair adds here.
     pub(crate) loaded_unsettled_versions: BTreeSet<VersionId>,
     write_count: u64,
     held_count: usize,
@@ -187,15 +184,15 @@ impl Context {
 
     /// V7: returns the value of [`KeyEntry::settled_at_ms`] for the new settled version of `entry`.
     ///
-    /// A version that was repaired, or was on the disk at the start, can come from a backup. It counts
-    /// as stored before the start, so that this node would deal its replacement.
+    /// A version that was repaired, or was on the disk at the start, can come from a backup, so its time
+    /// is unknown.
     fn compute_settlement_time_ms(&self, entry: &KeyEntry) -> u64 {
         let Some(held) = entry.get_settled().filter(|held| held.id.number > 1) else { return 0 };
         let previous = self.keys.get_latest(&held.record.key_id);
         let was_held = previous.is_some_and(|entry| entry.find_version(&held.id.digest).is_some());
         match was_held && !self.keys.loaded_unsettled_versions.contains(&held.id) {
             true => self.time.unix_ms,
-            false => compute_start_time_ms(self).saturating_sub(START_TIME_MARGIN_MS),
+            false => 0,
         }
     }
 

@@ -27,8 +27,8 @@ pub struct KeyEntry {
     pub has_confirmed_creation: bool,
     /// V7: whether a repair or a salvage has left a version above a resharing, which it may predate.
     pub has_repaired_rival: bool,
-    /// V7: the Unix time at which this node stored its settled version. It is 0 for a creation and
-    /// for the entries of earlier releases.
+    /// V7: the Unix time at which this node stored its settled version. It is 0 for a creation, and
+    /// if it is unknown: after a repair, after a restart during the dealing, and for earlier releases.
     pub settled_at_ms: u64,
     /// V3: unsettled versions that no longer reserve the seed. Only the store's copy of an entry has them.
     pub released: Vec<HeldVersion>,

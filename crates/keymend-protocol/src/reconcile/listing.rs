@@ -214,7 +214,7 @@ impl Reconciler {
         let entry = context.keys.get_latest(key_id);
         if entry.is_some_and(|entry| {
             // V7: only a query shows whether the version predates a resharing here.
-            entry.settled_at_ms > 0
+            entry.get_settled().is_some_and(|held| held.id.number > 1)
                 || entry.get_floor() >= Some(version)
                 || entry.versions.iter().any(|held| held.id >= version)
         }) {

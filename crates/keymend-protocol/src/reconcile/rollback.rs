@@ -32,16 +32,28 @@ impl Task {
         views.filter(|(_, view)| !view.can_replace_settled).map(|(holder, _)| *holder)
     }
 
+    /// Returns whether 3 holders, and so a correct one, have shown that `version` settled after the
+    /// settled version of `entry`. An unknown time shows nothing.
+    fn is_proved_later(&self, entry: &KeyEntry, version: VersionId) -> bool {
+        let is_later = |view: &&View| {
+            view.successor.is_none()
+                && view.get_floor() == Some(version)
+                && (!view.can_replace_settled
+                    || (1..=view.settled_at_ms).contains(&entry.settled_at_ms))
+        };
+        self.views.values().filter(is_later).count() >= THRESHOLD
+    }
+
     /// Returns whether `update` is settled, may predate a resharing that it would erase from `entry`,
     /// and can be replaced.
     pub(super) fn is_rollback(&self, entry: &KeyEntry, update: &HeldVersion) -> bool {
-        let is_earlier = |(_, view): (_, &View)| view.settled_at_ms < entry.settled_at_ms;
         update.get_stage() == Stage::Settled
             && Some(update.id) >= entry.get_floor()
             && entry.has_resharing_below(update.id)
             && (entry.has_repaired_rival
                 || (entry.find_version(&update.id.digest).is_none()
-                    && self.list_settled_views(update.id).any(is_earlier)))
+                    && entry.get_settled().is_some_and(|held| held.id.number > 1)
+                    && !self.is_proved_later(entry, update.id)))
             && self.list_refusing_dealers(update.id).count() < THRESHOLD
     }
 }

@@ -132,6 +132,10 @@ impl Reconciler {
         task.has_unused_rate_unit = false;
         task.repairs.reserve_exact(1);
         task.repairs.push((version, result.clone()));
+        let is_unsettled = result.as_ref().is_ok_and(|held| held.get_stage() != Stage::Settled);
+        if is_unsettled && version.number > 1 {
+            context.keys.loaded_unsettled_versions.insert(version);
+        }
         match (&task.phase, result) {
             (Phase::RepairingListed(_), Ok(repaired)) if repaired.get_stage() == Stage::Settled => {
                 self.store_round(context, key_id, vec![repaired], None, RoundKind::Listed)

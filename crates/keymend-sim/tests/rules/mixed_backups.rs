@@ -443,9 +443,77 @@ fn settled_version_from_backups_does_not_undo_a_refresh() {
     }
 }
 
+/// V7: no holder of version 3 knows when it settled.
+#[test]
+fn repaired_version_from_backups_does_not_undo_a_refresh() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let (backups, outdated) = refresh_after_rollback(&mut cluster, key_id);
+    holders.iter().for_each(|holder| cluster.crash_node(*holder));
+    backups[..4].iter().for_each(|(node_id, backup)| cluster.restore_disk(*node_id, backup));
+    for holder in &holders[..4] {
+        cluster.run_for(10 * SECOND);
+        cluster.replace_node(*holder);
+        cluster.wait_until("the holder has repaired version 3", |cluster| {
+            list_versions(cluster, *holder, key_id) == [(3, Settled)]
+        });
+    }
+    cluster.restart_node(holders[4]);
+    assert!(is_replaced(&mut cluster, &outdated));
+}
+
 /// V7: three holders store the settle certificate of version 3 only after their restore.
 #[test]
 fn backups_from_the_last_round_of_a_dealing_do_not_undo_a_refresh() {
+    let (mut cluster, outdated) = restore_backups_from_the_last_round(Duration::ZERO);
+    cluster.restart_node(outdated.record.holders[4]);
+    assert!(is_replaced(&mut cluster, &outdated));
+}
+
+/// V7: the only holder that knows when version 3 settled is down when the refresh returns.
+#[test]
+fn backups_without_a_settlement_time_do_not_undo_a_refresh() {
+    let (mut cluster, outdated) = restore_backups_from_the_last_round(SECOND);
+    let [first, .., last] = outdated.record.holders;
+    cluster.crash_node(first);
+    cluster.restart_node(last);
+    cluster.run_for(10 * SECOND);
+    cluster.restart_node(first);
+    assert!(is_replaced(&mut cluster, &outdated));
+}
+
+/// V7: three holders repair version 3 before a restore brings its settle certificate.
+#[test]
+fn version_that_is_repaired_before_its_certificate_does_not_undo_a_refresh() {
+    let (mut cluster, backups, outdated) = refresh_after_backups_from_the_last_round();
+    let (key_id, holders) = (outdated.record.key_id, outdated.record.holders);
+    holders.iter().for_each(|holder| cluster.crash_node(*holder));
+    backups[..3].iter().for_each(|(node_id, backup)| cluster.restore_disk(*node_id, backup));
+    for holder in &holders[..4] {
+        cluster.crash_node(*holder);
+        cluster.corrupt_entry(*holder, key_id);
+        cluster.restart_node(*holder);
+        cluster.run_for(10 * SECOND);
+        assert!(list_versions(&cluster, *holder, key_id).contains(&(3, Committed)));
+    }
+    cluster.restore_disk(holders[0], &backups[3].1);
+    cluster.run_for(10 * SECOND);
+    cluster.restart_node(holders[4]);
+    assert!(is_replaced(&mut cluster, &outdated));
+}
+
+/// Restores the backups of 4 holders. The last holder keeps the refresh, and is down. Returns version 3.
+fn restore_backups_from_the_last_round(refresh_age: Duration) -> (Cluster, CertifiedRecord) {
+    let (mut cluster, backups, outdated) = refresh_after_backups_from_the_last_round();
+    cluster.run_for(refresh_age);
+    restore_disks(&mut cluster, &backups);
+    cluster.crash_node(outdated.record.holders[4]);
+    cluster.run_for(8 * SECOND);
+    (cluster, outdated)
+}
+
+/// Like [`refresh_after_rollback`], with 3 backups that have version 3 as committed, and then the
+/// first holder's, which has it as settled.
+fn refresh_after_backups_from_the_last_round() -> (Cluster, Vec<(NodeId, Disk)>, CertifiedRecord) {
     let (mut cluster, _, key_id, holders) = start_with_key(5);
     cluster.wait_until("the key has settled", |cluster| has_converged(cluster, key_id));
     let older = take_backups(&cluster, &holders);
@@ -462,11 +530,7 @@ fn backups_from_the_last_round_of_a_dealing_do_not_undo_a_refresh() {
     restore_disks(&mut cluster, &older);
     cluster.wait_until_ready();
     refresh_and_settle(&mut cluster, key_id);
-    restore_disks(&mut cluster, &newer);
-    cluster.crash_node(holders[4]);
-    cluster.run_for(8 * SECOND);
-    cluster.restart_node(holders[4]);
-    assert!(is_replaced(&mut cluster, &outdated));
+    (cluster, newer, outdated)
 }
 
 /// V1: the holders in the retired layout compare no inventories.
@@ -498,6 +562,19 @@ fn released_third_share_returns_in_a_retired_layout() {
     entry.released = std::mem::take(&mut entry.versions);
     restore_in_two_steps(&mut cluster, &backups);
     cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
+}
+
+/// V7: an entry of an earlier release has no time to compare.
+#[test]
+fn refresh_of_an_earlier_release_outlasts_settled_backups() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let (mut backups, outdated) = refresh_after_rollback(&mut cluster, key_id);
+    backups.splice(3.., take_backups(&cluster, &holders[3..]));
+    for (_, disk) in &mut backups {
+        Arc::make_mut(disk.entries.get_mut(&key_id).unwrap()).settled_at_ms = 0;
+    }
+    restore_disks(&mut cluster, &backups);
+    assert!(is_replaced(&mut cluster, &outdated), "backups undo a refresh of an earlier release");
 }
 
 /// V7, T8
@@ -603,20 +680,39 @@ fn restored_former_holder_erases_the_only_share_of_a_higher_version() {
 mod known_issues {
     use super::*;
 
-    /// V7: an entry of an earlier release has no time to compare.
+    /// V7: the holders' clocks date the refresh before version 3.
     #[test]
-    #[should_panic(expected = "known issue: backups undo a refresh of an earlier release")]
-    fn refresh_of_an_earlier_release_outlasts_settled_backups() {
-        let (mut cluster, _, key_id, holders) = start_with_key(5);
+    #[should_panic(expected = "known issue: backups undo a refresh that a wrong clock has dated")]
+    fn refresh_with_a_wrong_time_outlasts_settled_backups() {
+        let (mut cluster, _, key_id, _) = start_with_key(5);
         let (mut backups, outdated) = refresh_after_rollback(&mut cluster, key_id);
-        backups.splice(3.., take_backups(&cluster, &holders[3..]));
         for (_, disk) in &mut backups {
-            Arc::make_mut(disk.entries.get_mut(&key_id).unwrap()).settled_at_ms = 0;
+            Arc::make_mut(disk.entries.get_mut(&key_id).unwrap()).settled_at_ms += 3_600_000;
         }
+        restore_disks(&mut cluster, &backups[..3]);
+        assert!(
+            is_replaced(&mut cluster, &outdated),
+            "known issue: backups undo a refresh that a wrong clock has dated"
+        );
+    }
+
+    /// V7: the last holder has missed the settle certificate of the confirmed refresh.
+    #[test]
+    #[should_panic(expected = "known issue: backups undo a refresh that is only committed")]
+    fn committed_refresh_outlasts_settled_backups() {
+        let (mut cluster, key, key_id, holders) = start_with_key(5);
+        cluster.wait_until_settled(&key);
+        let older = take_backups(&cluster, &holders);
+        refresh_and_settle(&mut cluster, key_id);
+        let outdated = refresh_and_settle(&mut cluster, key_id);
+        let mut backups = take_backups(&cluster, &holders[..4]);
+        restore_disks(&mut cluster, &older);
+        cluster.wait_until_ready();
+        backups.extend(back_up_during_refresh(&mut cluster, key_id, &holders[4..], Committed));
         restore_disks(&mut cluster, &backups);
         assert!(
             is_replaced(&mut cluster, &outdated),
-            "known issue: backups undo a refresh of an earlier release"
+            "known issue: backups undo a refresh that is only committed"
         );
     }
 
