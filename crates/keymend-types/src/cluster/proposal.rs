@@ -128,6 +128,14 @@ impl ClusterState {
             .map(Record::Layout)
     }
 
+    /// X3: returns the number of the layout that an import of lost keys adds. It skips the lifted
+    /// layouts, whose versions the holders keep, but none after a gap, which retired keys can choose.
+    pub fn compute_restore_layout_number(&self) -> u32 {
+        let next = self.get_newest_layout().map_or(0, |layout| layout.get_id().number) + 1;
+        let lifted_ids = self.records.lifted_layouts.iter();
+        lifted_ids.fold(next, |number, lifted| number + u32::from(lifted.number == number))
+    }
+
     /// Returns the record that replaces the grants of the client `public_key`, and keeps its expiry.
     pub fn propose_client(
         &self,

@@ -162,14 +162,16 @@ fn find_problem(record: &Record, records: &[Record], state: &ClusterState) -> Op
             "an operator's name".into(),
         ),
         Record::Layout(layout) => {
-            let newest_number =
-                state.get_newest_layout().map_or(0, |layout| layout.get_id().number);
+            let expected_number = match records.first() {
+                Some(Record::Import(_)) => state.compute_restore_layout_number(),
+                _ => state.get_newest_layout().map_or(0, |layout| layout.get_id().number) + 1,
+            };
             // A retirement keeps the newest number, but it removes nodes and adds a target (L2).
             let is_removed = |member: &Member| {
                 let is_readmission = |other: &Record| matches!(other, Record::Node(node) if node.node_id == member.node_id && !node.removed);
                 state.is_removed(member.node_id) && !records.iter().any(is_readmission)
             };
-            let is_stale = layout.number != newest_number + 1
+            let is_stale = layout.number != expected_number
                 || layout.cells.iter().flat_map(|cell| &cell.members).any(is_removed)
                 || !state
                     .attach_retirements(record.clone())

@@ -8,6 +8,7 @@ use keymend_protocol::NodeId;
 use keymend_testbed::LocalCluster;
 use serde_json::Value;
 
+use crate::effects::build_rotation;
 use crate::import::{ECDSA, compute_point, format_scalar};
 use crate::support::{APPROVAL, TIMEOUT, Workspace, wait_until};
 
@@ -360,6 +361,27 @@ async fn archive_keeps_the_approvals_and_restrictions_that_a_rotation_omits() {
     assert_eq!([&report["signed_count"], &report["disabled_count"]], [1, 1]);
 }
 
+/// X3
+#[tokio::test(flavor = "multi_thread")]
+async fn one_restore_brings_back_the_keys_of_lifted_layouts() {
+    let (workspace, _cluster) = Workspace::start_with_backup(7).await;
+    let key_ids = workspace.create_keys("--count 8");
+    workspace.export_keys();
+    workspace.run_command(&format!("{} --propose rotation", build_rotation(&workspace)));
+    let drains = [7, 6].map(|node_id| {
+        let report = workspace.run_json(&format!("layout drain {node_id} {APPROVAL}"));
+        workspace.run_command("layout status --watch");
+        report["digest"].as_str().unwrap().to_owned()
+    });
+    workspace
+        .run_command("proposal submit rotation --allow-omissions --operator-key operator-1.key");
+    for digest in drains {
+        workspace.run_command(&format!("operator lift --accept-key-loss {digest} {APPROVAL}"));
+    }
+    workspace.restore_archive(&workspace);
+    workspace.assert_keys_sign(&key_ids);
+}
+
 /// P10
 #[tokio::test(flavor = "multi_thread")]
 async fn second_plan_restricts_the_keys_that_an_outdated_copy_has_restored() {
@@ -402,7 +424,7 @@ async fn own_cluster_must_decide_on_an_omitted_change_that_only_the_archive_has(
     let cluster_file = workspace.read_file("cluster.json");
     let disabling = cluster.sign_records(vec![record]).await.unwrap();
     workspace.write_file("cluster.json", cluster_file);
-    workspace.run_command(&crate::effects::build_rotation(&workspace));
+    workspace.run_command(&build_rotation(&workspace));
     workspace.export_keys();
     // As after the replacement of all nodes that had it.
     let (path, digest) = ("archive/omitted-changes.json", disabling.compute_digest());

@@ -94,7 +94,8 @@ fn list_predecessors(
     // A layout is retired after the adoption of its successor.
     for (digest, number) in retirements {
         let layouts = histories.get(&Subject::Layout);
-        let successors = layouts.and_then(|layouts| layouts.get(&(u64::from(number) + 1)));
+        let successors =
+            layouts.and_then(|layouts| Some(layouts.range(u64::from(number) + 1..).next()?.1));
         predecessors.entry(digest).or_default().extend(successors.into_iter().flatten());
     }
     predecessors

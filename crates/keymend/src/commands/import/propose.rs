@@ -186,7 +186,7 @@ impl ProposalArguments {
             let state = session.get_state();
             let newest =
                 state.get_newest_layout().context("the cluster has no layout")?.get_layout();
-            let layout = Layout { number: newest.number + 1, ..newest.clone() };
+            let layout = Layout { number: state.compute_restore_layout_number(), ..newest.clone() };
             plan.import.layout = Placement::new(layout.clone())?.get_id();
             records.splice(..0, state.attach_retirements(Record::Layout(layout)));
         }
