@@ -12,6 +12,6 @@ would have had if it had found the key first. Repeated verdicts on one key do no
 
 **Cost.** A replacement that inherited its inventory and later finds an unrecoverable key also counts as possibly overlooking keys while a peer is unheard.
 
-**Open, by reading.** A later successful repair does not clear the flag, and peers keep the claims that they have already compared.
+**Open, by reading.** A later successful repair does not clear the flag. Claims that peers had already compared have [their own fix](bug-withdrawn-claims-denied-a-key.md).
 
 **Test.** `restored_holders_that_later_find_an_unrecoverable_key_omit_no_key`. Without the fix, the listing succeeds with 89 of 90 keys.

@@ -14,7 +14,7 @@ peers, so 4 restored holders denied a key. And it never ended, so earlier repair
 
 **Open.** Backups that lack no share of a running node leave no such sign, for example 3 of one instant in a cell of 5. Their disks are then exactly those after a power loss
 from which 2 nodes do not return. Either both listings fail or both succeed, and `listing_succeeds_after_a_power_loss_from_which_one_zone_does_not_return` requires the second.
-A restart also forgets the sign, and the guards of retirements and fencings do not see it (`four_restored_holders_permit_no_retirement_of_the_silent_fifth`, expected to fail).
+Restarts, retirements and fencings have [their own fix](bug-restored-holders-permitted-a-retirement.md).
 File times would show a copied directory, but not a volume snapshot.
 
 **Tests.** `restored_holders_that_lacked_a_share_omit_no_key_of_two_silent_ones`, `restored_replacement_that_lacked_a_share_omits_no_key`,

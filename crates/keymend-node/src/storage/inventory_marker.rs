@@ -1,5 +1,5 @@
-//! R8: records across restarts that a node has lost its share file, and that it has learned all of
-//! its keys since that loss or its replacement.
+//! R8: records across restarts that a node's share file was lost or outdated, and that it has learned
+//! all of its keys since that loss or its replacement.
 
 use std::fs::{self, File};
 use std::ops::Range;
@@ -9,7 +9,7 @@ use std::{io, thread};
 
 use keymend_protocol::api::NodeStatus;
 use keymend_store::{SHARE_FILE_NAME, ShareStore};
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{AtFlags, Mode, OFlags};
 
 const FILE_NAME: &str = "inventory-complete";
 const LOSS_FILE_NAME: &str = "store-lost";
@@ -18,6 +18,9 @@ const LOSS_FILE_NAME: &str = "store-lost";
 pub(crate) struct InventoryMarker {
     data_directory: PathBuf,
     is_set: bool,
+    is_loss_recorded: bool,
+    /// The thread of the latest write, which the next one awaits.
+    writer: Option<thread::JoinHandle<()>>,
     /// The device of `data_directory` at the start.
     device: Option<u64>,
 }
@@ -27,13 +30,15 @@ fn create_marker(directory: &File, name: &str) -> io::Result<()> {
     Ok(rustix::fs::openat(directory, name, flags, Mode::RUSR | Mode::WUSR).map(drop)?)
 }
 
+fn write_loss_marker(directory: &File) -> io::Result<()> {
+    let _ = rustix::fs::unlinkat(directory, FILE_NAME, AtFlags::empty());
+    create_marker(directory, LOSS_FILE_NAME).and_then(|()| directory.sync_all())
+}
+
 impl InventoryMarker {
     /// Durably replaces the marker by one for the loss of the share file.
     pub fn record_loss(data_directory: &Path) {
-        let _ = fs::remove_file(data_directory.join(FILE_NAME));
-        let result = File::open(data_directory).and_then(|directory| {
-            create_marker(&directory, LOSS_FILE_NAME).and_then(|()| directory.sync_all())
-        });
+        let result = File::open(data_directory).and_then(|directory| write_loss_marker(&directory));
         if let Err(error) = result {
             tracing::error!(%error, "cannot record the loss of the share file");
         }
@@ -74,6 +79,8 @@ impl InventoryMarker {
         Self {
             data_directory: data_directory.to_owned(),
             is_set: data_directory.join(FILE_NAME).exists(),
+            is_loss_recorded: Self::is_loss_recorded(data_directory),
+            writer: None,
             device: fs::metadata(data_directory).ok().map(|metadata| metadata.dev()),
         }
     }
@@ -83,30 +90,46 @@ impl InventoryMarker {
     }
 
     /// Sets the marker once a replacement has repaired every key that any cell peer lists for it, and
-    /// no silent peer can have another.
+    /// no silent peer can have another. Until then, records the loss of an outdated store, of which
+    /// its repairs leave no sign for the next process.
     pub fn update_marker(&mut self, status: &NodeStatus) {
         let recovery = &status.recovery;
         // Nothing of an unrecoverable key is stored, so a restarted node can overlook it.
         let has_all_keys = recovery.is_complete
-            && (recovery.unheard_peers.is_empty() || status.has_complete_inventory)
+            && (recovery.unheard_peers.is_empty()
+                || status.has_complete_inventory
+                || status.has_original_store())
             && recovery.unrecoverable == 0;
-        if self.is_set || !has_all_keys || status.has_original_store() {
-            return;
+        let has_repaired_loss =
+            status.has_lost_store && !status.has_complete_inventory && recovery.repaired > 0;
+        if has_all_keys {
+            if !self.is_set && (self.is_loss_recorded || !status.has_original_store()) {
+                self.is_set = true;
+                self.start_write(|directory| create_marker(directory, FILE_NAME));
+            }
+        } else if has_repaired_loss && (self.is_set || !self.is_loss_recorded) {
+            (self.is_set, self.is_loss_recorded) = (false, true);
+            self.start_write(write_loss_marker);
         }
-        self.is_set = true;
+    }
+
+    /// A stalled volume must block neither the event loop nor the exit.
+    fn start_write(&mut self, write_marker: fn(&File) -> io::Result<()>) {
         let (path, device) = (self.data_directory.clone(), self.device);
-        // A stalled volume must block neither the event loop nor the exit.
-        let _ = thread::Builder::new().spawn(move || {
+        let previous = self.writer.take();
+        let writer = thread::Builder::new().spawn(move || {
+            previous.map(thread::JoinHandle::join);
             let result = File::open(&path).and_then(|directory| {
                 // D2: the volume can have been unmounted.
                 match Some(directory.metadata()?.dev()) == device {
-                    true => create_marker(&directory, FILE_NAME),
+                    true => write_marker(&directory),
                     false => Err(io::ErrorKind::CrossesDevices.into()),
                 }
             });
             if let Err(error) = result {
-                tracing::warn!(?path, %error, "cannot create the inventory marker");
+                tracing::warn!(?path, %error, "cannot write the inventory marker");
             }
         });
+        self.writer = writer.ok();
     }
 }

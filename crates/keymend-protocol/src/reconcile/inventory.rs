@@ -264,6 +264,11 @@ impl Reconciler {
         !self.knows_all_keys(context) && self.list_unheard_peers(context).next().is_some()
     }
 
+    /// R8: returns whether this node may overlook keys only because its store has lacked a share.
+    pub(crate) fn has_outdated_store(&self, context: &Context) -> bool {
+        has_learned_all_keys(context) && self.may_overlook_keys(context)
+    }
+
     /// R8: a store that lacked a share is outdated, so this process must learn its keys like a replacement.
     fn knows_all_keys(&self, context: &Context) -> bool {
         has_learned_all_keys(context) && (self.has_checked_inventory || !self.has_lacked_share())
@@ -276,12 +281,16 @@ impl Reconciler {
                 && !self.has_covered(*holder, key_id)
                 && !context.cluster.is_removed(*holder)
         };
+        // A holder withdraws its claim when it finds that its own store is outdated.
+        let lacks_claim = |holder: &NodeId| {
+            self.is_uninformed(holder) || !self.inventories[holder].has_complete_inventory
+        };
         let layouts = context.cluster.get_active_layouts();
         !self.knows_all_keys(context)
             && layouts.map(|placement| placement.select_holders(key_id.get_seed())).any(|holders| {
                 holders.contains(&context.id)
                     && holders.iter().any(is_unheard)
-                    && holders.iter().all(|holder| self.is_uninformed(holder))
+                    && holders.iter().all(lacks_claim)
             })
     }
 

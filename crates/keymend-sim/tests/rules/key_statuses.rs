@@ -607,6 +607,46 @@ fn four_restored_holders_that_lacked_a_share_deny_no_key() {
     }
 }
 
+/// L4
+#[test]
+fn four_restored_holders_permit_no_retirement_of_the_silent_fifth() {
+    for has_replacement in [false, true] {
+        let (mut cluster, _, silent) = start_with_outdated_holders(4, has_replacement);
+        cluster.change_layout(&[], &[silent]);
+        assert!(
+            !cluster.run_until(60 * SECOND, crate::retirement::can_retire),
+            "has_replacement {has_replacement}"
+        );
+    }
+}
+
+/// R8: the restored holders have compared each other's claims before they withdraw them.
+#[test]
+fn withdrawn_claims_of_a_complete_inventory_deny_no_key() {
+    let (mut cluster, _, hidden_id, holders) = start_with_key(6);
+    let survivor = find_outsider(&cluster, &holders);
+    let mut keys = std::iter::repeat_with(|| cluster.create_key(Scheme::Ed25519).record);
+    let lost = keys.find(|key| key.holders.contains(&survivor)).unwrap();
+    let restored = Vec::from_iter(lost.holders.into_iter().filter(|id| *id != survivor));
+    cluster.run_for(5 * SECOND);
+    cluster.list_nodes().into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    for node_id in &restored {
+        let mut backup = cluster.snapshot_disk(*node_id);
+        backup.entries.retain(|key_id, _| ![hidden_id, lost.key_id].contains(key_id));
+        cluster.restore_disk(*node_id, &backup);
+    }
+    drop_messages(&mut cluster, move |sender, _, message| {
+        sender == survivor && matches!(message, Message::Reconcile(_))
+    });
+    cluster.restart_node(survivor);
+    cluster.run_for(10 * SECOND);
+    drop_messages(&mut cluster, |_, _, _| false);
+    cluster.run_for(30 * SECOND);
+    assert!(restored.iter().all(|node_id| get_recovery(&cluster, *node_id).unrecoverable > 0));
+    let statuses = read_statuses(&mut cluster, restored[0], Operation::GetKey(hidden_id));
+    assert_eq!(statuses, Err(ErrorCode::Unavailable));
+}
+
 /// R8: the restored holders inherit each other's inventories before they find that they lack a share.
 #[test]
 fn restored_holders_that_later_find_an_unrecoverable_key_omit_no_key() {
@@ -716,14 +756,19 @@ mod known_issues {
         assert!(statuses.is_ok(), "known issue: a key with an undecided status fails the listing");
     }
 
-    /// T8: a node's status does not say that its store was outdated.
+    /// L4: the disks equal those after a power loss from which one node does not return.
     #[test]
     #[should_panic(
         expected = "known issue: restored holders permit the retirement of the last one"
     )]
-    fn four_restored_holders_permit_no_retirement_of_the_silent_fifth() {
-        let (mut cluster, _, silent) = start_with_outdated_holders(4, false);
-        cluster.change_layout(&[], &[silent]);
+    fn four_restored_holders_that_lack_no_other_share_permit_no_retirement() {
+        let (mut cluster, _, _, [restored @ .., silent]) = start_with_key(5);
+        let backups = restored.map(|node_id| (node_id, cluster.snapshot_disk(node_id)));
+        cluster.create_key(Scheme::Ed25519);
+        cluster.list_nodes().into_iter().for_each(|node_id| cluster.crash_node(node_id));
+        backups.iter().for_each(|(node_id, backup)| cluster.restore_disk(*node_id, backup));
+        let added = cluster.add_node();
+        cluster.change_layout(&[added], &[silent]);
         assert!(
             !cluster.run_until(60 * SECOND, crate::retirement::can_retire),
             "known issue: restored holders permit the retirement of the last one"

@@ -75,10 +75,10 @@ pub struct NodeStatus {
     /// The damaged records, blocks and files that the store has not erased (D1).
     #[serde(default)]
     pub retained_damage: usize,
-    /// Whether this replacement has ever learned and repaired all its keys (R8).
+    /// Whether this replacement has learned and repaired all its keys (R8).
     #[serde(default)]
     pub has_complete_inventory: bool,
-    /// Whether this incarnation has ever lost its share file, and so counts as a replacement (R8).
+    /// Whether this incarnation counts as a replacement, because its share file was lost or outdated (R8).
     #[serde(default)]
     pub has_lost_store: bool,
     /// Milliseconds since the latest alarm.

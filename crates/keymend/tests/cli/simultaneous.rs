@@ -120,6 +120,50 @@ async fn node_that_was_down_during_any_number_of_recoveries_needs_no_client_key(
     workspace.run_command(&format!("{} --client-key absent", build_approval(&workspace, &[6])));
 }
 
+/// L4, T8: node 5 can have the last share of a key that the backups of nodes 1 to 4 lack.
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_nodes_permit_no_removal_of_a_silent_node_even_after_a_restart() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(8).await;
+    let get_path = |node_id: u32, name: &str| {
+        workspace.get_directory().join(format!("node-{node_id}/data/{name}"))
+    };
+    let kill_nodes = async |node_ids: &[u32]| {
+        for node_id in node_ids {
+            cluster.kill_node(NodeId(*node_id)).await.unwrap();
+        }
+    };
+    kill_nodes(&[5, 1, 2, 3, 4]).await;
+    let backups = [1, 2, 3, 4].map(|node_id| std::fs::read(get_path(node_id, "shares")).unwrap());
+    for holders in [[1, 2], [3, 4]] {
+        for node_id in holders {
+            restart_node(&workspace, &cluster, node_id).await;
+        }
+        workspace.run_command("key create --scheme ed25519 --timeout 2m");
+        kill_nodes(&holders).await;
+    }
+    for (node_id, backup) in (1..).zip(backups) {
+        std::fs::write(get_path(node_id, "shares"), backup).unwrap();
+        restart_node(&workspace, &cluster, node_id).await;
+    }
+    let have_marker = |name| (1..=4).all(|node_id| get_path(node_id, name).exists());
+    wait_until("the restored nodes have recorded their loss", || have_marker("store-lost"));
+    kill_nodes(&[1]).await;
+    restart_node(&workspace, &cluster, 1).await;
+    wait_until("node 1 has its shares", || has_settled_shares(&workspace, 1));
+    let approval = build_approval(&workspace, &[5]);
+    workspace.expect_error(1, &approval, "keys that no live node knows may be lost");
+    workspace.run_command(&format!("layout drain 5 {APPROVAL}"));
+    wait_until("only node 5 blocks the retirement", || {
+        let output =
+            workspace.build_command(&format!("layout retire {APPROVAL}")).output().unwrap();
+        assert_eq!(output.status.code(), Some(1));
+        String::from_utf8_lossy(&output.stderr).contains("may have the last shares")
+    });
+    restart_node(&workspace, &cluster, 5).await;
+    wait_until("the restored nodes know all their keys", || have_marker("inventory-complete"));
+}
+
 fn has_settled_shares(workspace: &Workspace, node_id: u32) -> bool {
     has_status_flag(workspace, node_id, "has_settled_shares")
 }
