@@ -6,8 +6,9 @@
 
 **Cause**, by reading. `node approve` waits for nodes that started recently. Node 3 had already run for that long, but only to await its own approval.
 
-**Fix.** A node also counts as starting if its incarnation was proposed recently.
+**Fix.** A node also counts as starting if the change that approves its incarnation was submitted recently. The first version used the time of the proposal,
+which can be days earlier.
 
-**Limit.** That does not cover a proposal that was submitted long after it was made.
+**Limit.** The time is that of the submitter's clock, and an `--offline` submission can reach the nodes later. The command then does not wait, and counts the node's shares as missing.
 
-**Test.** `documented_commands_deploy_and_recover_a_cluster`, which depends on timing and failed once.
+**Test.** `replacement_is_awaited_after_the_submission_of_an_old_proposal`.

@@ -117,6 +117,23 @@ pub(super) fn list_fenced_nodes(records: &[Record], state: &ClusterState) -> BTr
     records.iter().filter_map(find_fenced_node).collect()
 }
 
+/// Returns whether the node may lack a share, and its start or its approval was within `timeout` of `now_ms`.
+fn is_starting(status: &NodeStatus, state: &ClusterState, now_ms: u64, timeout: Duration) -> bool {
+    let is_recent = |age_ms| Duration::from_millis(age_ms) < timeout;
+    // The uptime of a replacement includes its wait for the approval.
+    let is_recently_approved = |(incarnation, _)| {
+        let approval = Record::Incarnation(incarnation);
+        state.get_changes().values().any(|change| {
+            let submitted_at_ms = change.submission.map_or(0, |signed| signed.submitted_at_ms);
+            is_recent(now_ms.saturating_sub(submitted_at_ms))
+                && change.parse_body().is_ok_and(|body| body.get_records().contains(&approval))
+        })
+    };
+    !status.recovery.has_settled_shares
+        && (is_recent(status.recovery.uptime_ms)
+            || state.get_current_incarnation(status.node_id).is_some_and(is_recently_approved))
+}
+
 impl Session<'_> {
     /// Returns the records of `--accept-key-loss` for the approvals among `records`. They accept the
     /// present risk and no more, or any risk if that is unknown.
@@ -146,16 +163,10 @@ impl Session<'_> {
         timeout: Duration,
     ) -> Vec<NodeId> {
         let state = self.get_state();
-        let is_starting = |NodeStatus { node_id, recovery, .. }: &&NodeStatus| {
-            // The uptime of a replacement includes its wait for the approval.
-            let proposed_at_ms = state
-                .get_current_incarnation(*node_id)
-                .map_or(0, |(incarnation, _)| incarnation.proposed_at_ms);
-            let age_ms = recovery.uptime_ms.min(get_unix_time_ms().saturating_sub(proposed_at_ms));
-            !recovery.has_settled_shares && Duration::from_millis(age_ms) < timeout
-        };
+        let now_ms = get_unix_time_ms();
         let statuses = self.cluster_status.iter().flat_map(|status| status.statuses.values());
-        let node_ids: Vec<_> = statuses.filter(is_starting).map(|status| status.node_id).collect();
+        let starting = statuses.filter(|status| is_starting(status, &state, now_ms, timeout));
+        let node_ids: Vec<_> = starting.map(|status| status.node_id).collect();
         let fenced = list_fenced_nodes(records, &state);
         let needs_no_wait = node_ids.is_empty()
             || fenced.is_empty()
@@ -184,5 +195,36 @@ impl Session<'_> {
         });
         self.assessments.borrow_mut().insert(node_ids.clone(), result.clone());
         result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keymend_crypto::identity::SigningKey;
+
+    use super::*;
+    use crate::risk::{build_cluster_status, register_nodes};
+
+    #[test]
+    fn replacement_is_awaited_after_the_submission_of_an_old_proposal() {
+        const DAY_MS: u64 = 86_400_000;
+        let (mut operators, node_id, now_ms) = (register_nodes(), NodeId(1), get_unix_time_ms());
+        let key = SigningKey::generate(&mut rand::rng()).get_public_key();
+        let approval = operators.get_state().propose_incarnation(node_id, key, now_ms - DAY_MS);
+        operators.sign_records(vec![approval]).unwrap();
+        let state = operators.get_state();
+        for (node_id, uptime_ms, delay_ms, has_settled_shares, expected) in [
+            (node_id, DAY_MS, 0, false, true),
+            (node_id, DAY_MS, 0, true, false),
+            (node_id, DAY_MS, DAY_MS, false, false),
+            (node_id, 0, DAY_MS, false, true),
+            (NodeId(2), DAY_MS, 0, false, false),
+        ] {
+            let mut status = build_cluster_status(state).statuses.remove(&node_id).unwrap();
+            status.recovery.uptime_ms = uptime_ms;
+            status.recovery.has_settled_shares = has_settled_shares;
+            let actual = is_starting(&status, state, now_ms + delay_ms, Duration::from_secs(10));
+            assert_eq!(actual, expected, "delay_ms {delay_ms}, {status:?}");
+        }
     }
 }

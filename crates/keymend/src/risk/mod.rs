@@ -3,7 +3,7 @@
 mod shares;
 
 #[cfg(test)]
-pub(crate) use shares::tests::{build_cluster_status, build_state};
+pub(crate) use shares::tests::{build_cluster_status, build_state, register_nodes};
 
 use std::collections::BTreeSet;
 

@@ -12,7 +12,7 @@ pub(crate) fn build_state() -> ClusterState {
     register_nodes().get_state().clone()
 }
 
-fn register_nodes() -> Operators {
+pub(crate) fn register_nodes() -> Operators {
     let build_node = |id: u32| NodeRecord {
         node_id: NodeId(id),
         sequence: 1,
