@@ -1,5 +1,6 @@
 //! Bulk key creation.
 
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use keymend_crypto::Scheme;
@@ -46,6 +47,26 @@ impl Window {
         let is_queued = duration > TARGET_BATCH_DURATION.max(self.min_duration * 3 / 2);
         let batch_count = if is_queued { self.batch_count - 1 } else { self.batch_count + 1 };
         self.batch_count = batch_count.clamp(1, self.max_batch_count);
+    }
+}
+
+/// Decides how long a request ID is retried.
+#[derive(Default)]
+struct RetryTimer {
+    /// The end of the first call, which alone can take longer than the retry period.
+    failed_at: Option<Instant>,
+    /// Since when every call has ended with a reported fault.
+    fault_reported_at: Option<Instant>,
+}
+
+impl RetryTimer {
+    /// Records that a call ended with `error` at `now`, and returns whether another should follow.
+    fn record_failure(&mut self, error: &Error, now: Instant) -> bool {
+        let is_fault = matches!(error, Error::CannotDeal(_) | Error::LinkDown(..));
+        self.fault_reported_at = is_fault.then(|| self.fault_reported_at.unwrap_or(now));
+        error.is_retryable()
+            && now - *self.failed_at.get_or_insert(now) < RETRY_PERIOD
+            && self.fault_reported_at.is_none_or(|start| now - start < FAULT_RETRY_PERIOD)
     }
 }
 
@@ -145,20 +166,16 @@ async fn create_batch(
             }
             Err(error) => return (keys, Some(error)),
         };
-        let (mut retry_start, mut is_refused) = (None, false);
+        let (mut timers, mut is_refused) = (HashMap::<_, RetryTimer>::new(), false);
         loop {
             let results = client.create_keys_with_ids(namespace, scheme, &request_ids).await;
-            // The first call alone can take longer than the retry period.
-            let started = *retry_start.get_or_insert_with(Instant::now);
+            let now = Instant::now();
             for (request_id, result) in std::mem::take(&mut request_ids).into_iter().zip(results) {
                 match result {
                     Ok(key) => keys.push(key),
                     Err(error) => {
-                        let retry_period = match error {
-                            Error::CannotDeal(_) | Error::LinkDown(..) => FAULT_RETRY_PERIOD,
-                            _ => RETRY_PERIOD,
-                        };
-                        let is_retried = error.is_retryable() && started.elapsed() < retry_period;
+                        let is_retried =
+                            timers.entry(request_id).or_default().record_failure(&error, now);
                         request_ids.extend(is_retried.then_some(request_id));
                         is_refused |= !error.is_retryable()
                             && error.get_code() != Some(ErrorCode::CreationConflict);
@@ -184,6 +201,7 @@ async fn create_batch(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::NodeId;
 
     #[test]
     fn window_settles_where_batches_start_to_queue() {
@@ -196,6 +214,22 @@ mod tests {
                 ));
             }
             assert!(expected.contains(&window.batch_count), "{}", window.batch_count);
+        }
+    }
+
+    #[test]
+    fn request_id_is_abandoned_after_two_seconds_of_a_fault_or_twenty_of_silence() {
+        let (silence, fault) = (&Error::Unreachable(NodeId(1)), &Error::CannotDeal(NodeId(1)));
+        let start = Instant::now();
+        for failures in [
+            [(0, silence), (5, fault), (6, fault), (7, fault)],
+            [(0, fault), (1, silence), (19, fault), (20, silence)],
+        ] {
+            let mut timer = RetryTimer::default();
+            let retries = failures.map(|(seconds, error)| {
+                timer.record_failure(error, start + Duration::from_secs(seconds))
+            });
+            assert_eq!(retries, [true, true, true, false]);
         }
     }
 
