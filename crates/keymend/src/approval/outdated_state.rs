@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use keymend_protocol::NodeId;
+use keymend_protocol::api::NodeState;
 use keymend_protocol::cluster::{Change, ClusterState, Incarnation, KeyStatus, NodeRecord, Record};
 
 use super::fencing::list_fenced_nodes;
@@ -64,7 +65,8 @@ pub(super) fn check_permission_change(
     } else if !list_unassessed_nodes(records, state).is_empty() {
         "a layout with keys on these node IDs; wait for a majority, or pass --accept-key-loss"
     } else if lacks_member_majority(records, cluster_status) {
-        "a later layout; wait for a majority of all nodes, or of those in the new layout"
+        "a later layout; wait until a majority of all nodes answers, or a majority of those in \
+         the new layout serves, if necessary after `keymend node confirm`"
     } else {
         return Ok(());
     };
@@ -77,15 +79,18 @@ pub(super) fn check_permission_change(
     Ok(())
 }
 
-/// Returns whether `records` add a layout of which at most half of the members answer, and neither
+/// Returns whether `records` add a layout of which at most half of the members serve, and neither
 /// adopt it nor accept a risk. A drain of dead nodes needs no answer from those.
+///
+/// T3: a node that does not serve yet can run from an outdated disk.
 fn lacks_member_majority(records: &[Record], cluster_status: &ClusterStatus) -> bool {
     let lacks_majority = |record: &Record| {
         let Record::Layout(layout) = record else { return false };
         let members = layout.cells.iter().flat_map(|cell| &cell.members);
-        let answering =
-            members.clone().filter(|member| cluster_status.statuses.contains_key(&member.node_id));
-        2 * answering.count() <= members.count()
+        let members = members.map(|member| member.node_id).collect();
+        let serving =
+            cluster_status.select_nodes(&members, |status| status.state == NodeState::Serving);
+        2 * serving.len() <= members.len()
     };
     records.iter().any(lacks_majority)
         && !records

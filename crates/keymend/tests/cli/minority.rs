@@ -139,6 +139,25 @@ async fn drain_needs_a_majority_of_all_nodes_or_of_the_remaining_ones() {
     workspace.run_with_code(4, &format!("layout drain 6 {APPROVAL}"));
 }
 
+/// T3: nodes that have not merged with a majority since their start can all be outdated.
+#[tokio::test(flavor = "multi_thread")]
+async fn merging_nodes_are_no_majority_of_the_remaining_ones() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(6).await;
+    for node_id in cluster.get_node_ids() {
+        cluster.kill_node(node_id).await.unwrap();
+    }
+    for node_id in 1..=3 {
+        crate::fencing::restart_node(&workspace, &cluster, node_id).await;
+    }
+    workspace.expect_error(1, &format!("layout drain 6 {APPROVAL}"), "only 3 of 6");
+    workspace.run_command(&format!("node confirm {APPROVAL}"));
+    wait_until("the confirmed nodes accept the drain", || {
+        let output = workspace.build_command(&format!("layout drain 6 {APPROVAL}")).output();
+        output.unwrap().status.code() == Some(4)
+    });
+}
+
 mod known_issues {
     use super::*;
 
