@@ -10,4 +10,13 @@ Otherwise the nodes refuse, so a client that is enrolled as documented needs nei
 **Cost.** A client with wider grants needs `read` for `Sign`, and up to 20 MB for the cache. A `bip340` key of the gateway's own namespace
 can still be refused after it has signed.
 
+**Open.** A key ID is a hash over the scheme and the public key, so it shows no scheme. A client with only `sign` receives the descriptor only with a signature.
+`test_known_issues_gateway_without_read_refuses_a_key_before_signing` is expected to fail. Three fixes were weighed, and none was built:
+
+| Option | Objection |
+|---|---|
+| An expected scheme in the signed request | It changes the request and peer formats |
+| A mandatory `read` | It stops the gateways that are enrolled as documented |
+| An invalid request, whose refusal names the scheme | It parses the unauthenticated text of an error, and logs a refusal for each key |
+
 **Test.** `test_cluster_signs_nothing_with_a_refused_key`.

@@ -73,6 +73,8 @@ struct Health {
     /// Includes the node's scheduling delay, so that a busy node is not mistaken for a silent one.
     smoothed_round_trip: Option<Duration>,
     min_round_trip: Option<Duration>,
+    /// The shortest handshake or exchange. Unlike a TCP handshake, it includes the link behind a proxy.
+    min_response_time: Option<Duration>,
     sample_count: u64,
     penalty_end: Option<Instant>,
     /// The node is less preferred until a response after this time lacks [`WARM_UP_HEADER`].
@@ -110,6 +112,7 @@ impl Drop for Reservation {
 impl Health {
     fn get_reachability(&self, now: Instant) -> Reachability {
         let round_trip = self.smoothed_round_trip.unwrap_or(INITIAL_ROUND_TRIP);
+        let round_trip = round_trip.max(self.min_response_time.unwrap_or_default());
         let silence = self.probed_at.map(|probed_at| now - probed_at).unwrap_or_default();
         if self.failure.is_some() || silence > REACHABILITY_TIMEOUT + 4 * round_trip {
             Reachability::Unreachable
@@ -143,8 +146,13 @@ impl Health {
         (self.last_answer, self.probed_at, self.failure) = (Some(now), None, None);
     }
 
-    fn record_response(&mut self, response: &HttpResponse) {
+    fn record_response(&mut self, response: &HttpResponse, duration: Duration) {
         self.record_answer(response.headers().contains_key(WARM_UP_HEADER));
+        self.record_response_time(duration);
+    }
+
+    fn record_response_time(&mut self, sample: Duration) {
+        self.min_response_time = Some(self.min_response_time.unwrap_or(sample).min(sample));
     }
 
     /// One sample after a pause must not make the next silence hard to detect, so it is capped.
@@ -260,10 +268,11 @@ impl Endpoint {
         self: &Arc<Self>,
         request: HttpRequest,
     ) -> Result<HttpResponse> {
+        let started = Instant::now();
         let result = self.wait_for_connection().await?.send_request(request).await;
         let mut health = self.health.lock();
         match &result {
-            Ok(response) => health.record_response(response),
+            Ok(response) => health.record_response(response, started.elapsed()),
             Err(_) => self.start_probe(&mut health),
         }
         result
@@ -280,7 +289,12 @@ impl Endpoint {
                 return Ok(response);
             }
         }
-        self.open_connection().await?.send_request(request).await
+        let replaced = self.health.lock().get_open_connection();
+        let connection = self.open_connection().await?;
+        if let Some(replaced) = replaced.filter(|replaced| Arc::strong_count(replaced) > 1) {
+            tokio::spawn(close_dead_connection(replaced));
+        }
+        connection.send_request(request).await
     }
 
     /// Like [`Self::send_direct`], but fails once the response stalls, however large it is.
@@ -356,6 +370,7 @@ impl Endpoint {
         // A node that needs a second connection may have restarted. Its next response tells.
         let is_reconnection = health.last_answer.is_some();
         health.record_answer(is_reconnection);
+        health.record_response_time(connection.handshake_duration - connection.round_trip);
         self.probe_progress.notify_waiters();
         Ok(connection)
     }
@@ -382,7 +397,12 @@ impl Endpoint {
     async fn run_probe(&self) {
         let mut attempts = FuturesUnordered::new();
         for attempt_index in 0..REDIAL_COUNT {
-            attempts.push(timeout(DIAL_TIMEOUT, self.run_probe_attempt(attempt_index == 0)));
+            // The first redial lasts as long as the probe, so that a slow link can finish its handshakes.
+            let dial_timeout = match attempt_index {
+                1 => Duration::MAX,
+                _ => DIAL_TIMEOUT + self.health.lock().min_response_time.unwrap_or_default(),
+            };
+            attempts.push(timeout(dial_timeout, self.run_probe_attempt(attempt_index == 0)));
             let mut interval = std::pin::pin!(sleep(REDIAL_INTERVAL));
             loop {
                 let failure = tokio::select! {
@@ -418,13 +438,23 @@ impl Endpoint {
         {
             let mut health = self.health.lock();
             health.record_round_trip(started.elapsed());
-            health.record_response(&response);
+            health.record_response(&response, started.elapsed());
             return Ok(());
         }
         self.open_connection().await?;
         // The node looks responsive again, so nothing else would end an attempt on a dead connection.
         connection.inspect(|replaced| replaced.close_when_stalled(started));
         Ok(())
+    }
+}
+
+/// Fails the requests on a replaced `connection`, unless it answers a probe. Its node looks
+/// responsive again, so they would otherwise wait until their deadlines.
+async fn close_dead_connection(connection: Arc<Connection>) {
+    let started = Instant::now();
+    let probe = connection.send_request(HttpRequest::from_path("/livez"));
+    if timeout(REDIAL_INTERVAL + connection.handshake_duration, probe).await.is_err() {
+        connection.close_when_stalled(started);
     }
 }
 
@@ -440,10 +470,32 @@ mod tests {
         client.connect_all().await;
         let endpoint = client.shared.cluster.get_view().endpoints[&NodeId(1)].clone();
         let response = http::Response::builder().header(WARM_UP_HEADER, "1").body(Vec::new());
-        endpoint.health.lock().record_response(&response.unwrap());
+        endpoint.health.lock().record_response(&response.unwrap(), Duration::ZERO);
         let is_avoided = || endpoint.compute_rank(Instant::now()).1 >= PENALTY_COST_US;
         assert!(is_avoided());
         wait_until(async || !is_avoided()).await;
+    }
+
+    /// L2: a creation whose holder counts as unreachable is abandoned, and leaves a surplus key.
+    #[tokio::test]
+    async fn reachability_timeout_follows_the_round_trip_behind_a_proxy() {
+        let cluster = MockCluster::start().await;
+        cluster.set_delay(Some(Duration::from_millis(600)));
+        let client = cluster.create_client();
+        let endpoint = client.shared.cluster.get_view().endpoints[&NodeId(1)].clone();
+        endpoint.ensure_connected().await.unwrap();
+        let is_unreachable_after_one_second = || {
+            let (mut health, now) = (endpoint.health.lock(), Instant::now());
+            health.probed_at = Some(now);
+            health.get_reachability(now + Duration::from_secs(1)) == Reachability::Unreachable
+        };
+        assert!(!is_unreachable_after_one_second());
+        cluster.set_delay(None);
+        wait_until(async || {
+            endpoint.run_probe_attempt(true).await.unwrap();
+            is_unreachable_after_one_second()
+        })
+        .await;
     }
 
     #[tokio::test]

@@ -8,7 +8,8 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
 
 use super::fixture::*;
-use super::mock::MockCluster;
+use super::mock::{MockCluster, pace_paused_clock};
+use crate::connection::HttpRequest;
 use crate::{Client, ClientOptions, NodeId};
 
 /// Returns a client that knows the nodes by name. `edit_addresses` runs in each lookup.
@@ -61,4 +62,40 @@ async fn signs_although_the_first_address_drops_packets() {
     let client =
         create_named_client(&cluster, move |addresses| addresses.insert(0, silent_address));
     client.sign(cluster.build_arguments(1, b"message").0).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn signs_although_every_handshake_outlasts_the_dial_timeout() {
+    pace_paused_clock();
+    let cluster = MockCluster::start().await;
+    cluster.set_delay(Some(Duration::from_millis(3100)));
+    let client = cluster.create_client();
+    client.sign(cluster.build_arguments(1, b"message").0).await.unwrap();
+    let endpoint = &client.shared.cluster.get_view().endpoints[&cluster.get_log()[0].0];
+    assert!(endpoint.confirm_reachable(Duration::ZERO).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn direct_request_closes_the_replaced_connection_only_if_it_is_dead() {
+    pace_paused_clock();
+    for is_dead in [false, true] {
+        let cluster = MockCluster::start().await;
+        let client = cluster.create_client();
+        let endpoint = client.shared.cluster.get_view().endpoints[&NodeId(1)].clone();
+        endpoint.ensure_connected().await.unwrap();
+        if is_dead {
+            cluster.shared.firewall_reset.notify_waiters();
+        }
+        cluster.set_delay(Some(Duration::from_millis(200)));
+        let request = endpoint.send_request(HttpRequest::from_path("/livez"));
+        let replace_connection = async {
+            endpoint.check_reachability(Duration::ZERO);
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            cluster.set_delay(None);
+            endpoint.ensure_connected().await.unwrap();
+        };
+        let (result, ()) =
+            tokio::join!(timeout(Duration::from_secs(5), request), replace_connection);
+        assert_eq!(result.expect("the request should end").is_err(), is_dead);
+    }
 }

@@ -29,7 +29,7 @@ use rustls::pki_types::PrivatePkcs8KeyDer;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::TcpListener;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
 use super::fixture::*;
@@ -76,6 +76,10 @@ pub(super) struct Shared {
     pub(super) hints: Mutex<Vec<AttemptHint>>,
     /// Nodes that keep their connections open and answer nothing.
     pub(super) paused: watch::Sender<Vec<NodeId>>,
+    /// The delay of every TLS handshake and every response.
+    delay: Mutex<Option<Duration>>,
+    /// Makes the established connections silent for good, as a firewall that loses its state does.
+    pub(super) firewall_reset: Notify,
     script: Mutex<Script>,
 }
 
@@ -101,6 +105,8 @@ impl MockCluster {
             log: Mutex::default(),
             hints: Mutex::default(),
             paused: watch::Sender::default(),
+            delay: Mutex::default(),
+            firewall_reset: Notify::new(),
             script: Mutex::new(Box::new(|_, _, response| Reply::Answer(response))),
         });
         let mut cluster = Self { shared, addresses, servers: BTreeMap::new() };
@@ -125,6 +131,11 @@ impl MockCluster {
     ) {
         self.shared.log.lock().clear();
         *self.shared.script.lock() = Box::new(script);
+    }
+
+    /// Simulates a link with the round trip `delay` behind a nearby TCP proxy.
+    pub(crate) fn set_delay(&self, delay: Option<Duration>) {
+        *self.shared.delay.lock() = delay;
     }
 
     pub(super) fn get_log(&self) -> Vec<(NodeId, Request)> {
@@ -162,10 +173,7 @@ impl MockCluster {
     fn spawn_server(&mut self, node_id: NodeId, incarnation: u64, listener: TcpListener) {
         let acceptor = create_acceptor(&derive_node_key(node_id, incarnation));
         let router = Router::new()
-            .route(
-                "/livez",
-                get(async |node: MockNode| node.0.1.wait_until_resumed(node.0.0).await),
-            )
+            .route("/livez", get(async |node: MockNode| node.0.1.delay_response(node.0.0).await))
             .route("/v1/cluster", get(get_cluster).post(merge_changes))
             .route("/v1/cluster/omitted", get(get_omitted_changes))
             .route("/v1/keys", get(list_keys))
@@ -175,7 +183,7 @@ impl MockCluster {
             .route("/v1/create", post(execute_batch::<CreateKeyBody, KeyBody>))
             .route("/v1/refresh", post(execute_batch::<RefreshKeyBody, KeyBody>))
             .fallback(async |node: MockNode| {
-                node.0.1.wait_until_resumed(node.0.0).await;
+                node.0.1.delay_response(node.0.0).await;
                 StatusCode::NOT_FOUND
             })
             .with_state((node_id, self.shared.clone()));
@@ -187,12 +195,19 @@ impl MockCluster {
                 socket.set_nodelay(true).unwrap();
                 let (acceptor, service) =
                     (acceptor.clone(), TowerToHyperService::new(router.clone()));
+                let shared = shared.clone();
                 connections.spawn(async move {
+                    shared.wait_for_link().await;
                     let stream = TokioIo::new(acceptor.accept(socket).await.ok()?);
                     let mut builder =
                         hyper::server::conn::http2::Builder::new(TokioExecutor::new());
                     builder.max_concurrent_streams(None).max_pending_accept_reset_streams(4096);
-                    builder.serve_connection(stream, service).await.ok()
+                    let mut connection = std::pin::pin!(builder.serve_connection(stream, service));
+                    tokio::select! {
+                        biased;
+                        () = shared.firewall_reset.notified() => std::future::pending().await,
+                        result = &mut connection => result.ok(),
+                    }
                 });
             }
         });
@@ -200,6 +215,16 @@ impl MockCluster {
 }
 
 impl Shared {
+    async fn delay_response(&self, node_id: NodeId) {
+        self.wait_for_link().await;
+        self.wait_until_resumed(node_id).await;
+    }
+
+    async fn wait_for_link(&self) {
+        let Some(delay) = *self.delay.lock() else { return };
+        tokio::time::sleep(delay).await;
+    }
+
     async fn wait_until_resumed(&self, node_id: NodeId) {
         self.paused.subscribe().wait_for(|paused| !paused.contains(&node_id)).await.unwrap();
     }
@@ -247,7 +272,7 @@ impl Shared {
             log.push((node_id, request.clone()));
             log.len() - 1
         };
-        self.wait_until_resumed(node_id).await;
+        self.delay_response(node_id).await;
         let reply = self.script.lock()(arrival_index, &request, self.compute_response(&request));
         match reply {
             Reply::Answer(response) => T::from_response(&request.item.operation, response),
@@ -322,7 +347,7 @@ async fn execute_read<T: ResponseBody + Serialize>(
 }
 
 async fn get_cluster(State((node_id, shared)): MockNode, headers: HeaderMap) -> Vec<u8> {
-    shared.wait_until_resumed(node_id).await;
+    shared.delay_response(node_id).await;
     let outdated_state = shared.outdated_states.lock().get(&node_id).cloned();
     let state = outdated_state.unwrap_or_else(|| shared.state.lock().clone());
     let tag = keymend_api::format_entity_tag(state.get_digest());
