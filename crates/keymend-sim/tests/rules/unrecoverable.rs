@@ -161,16 +161,22 @@ fn holder_that_is_removed_during_a_round_makes_no_key_unrecoverable() {
     }
 }
 
-/// L4: even if the dead holder had a share, there would be only 2. It is removed after the retirement.
-#[test]
-fn creation_with_one_share_and_one_dead_holder_does_not_block_a_retirement() {
+/// Returns 5 nodes that exchange neither settlements nor inventories, after a failed creation.
+fn start_with_unsettled_creation(coordinator: NodeId) -> Cluster {
     let mut cluster = Cluster::with_node_count(5);
-    let (survivor, dead) = (NodeId(1), NodeId(5));
     drop_messages(&mut cluster, |_, _, message| {
         matches!(message, Message::Settle(_) | Message::Reconcile(_))
     });
     let request = cluster.create_key_request(Scheme::Ed25519);
-    assert!(cluster.execute_request(survivor, request).is_err());
+    assert!(cluster.execute_request(coordinator, request).is_err());
+    cluster
+}
+
+/// L4: even if the dead holder had a share, there would be only 2. It is removed after the retirement.
+#[test]
+fn creation_with_one_share_and_one_dead_holder_does_not_block_a_retirement() {
+    let (survivor, dead) = (NodeId(1), NodeId(5));
+    let mut cluster = start_with_unsettled_creation(survivor);
     let key_id = *cluster.get_disk(survivor).entries.keys().next().unwrap();
     cluster.wait_until("only the coordinator has a share", |cluster| {
         (2..5).all(|node_id| list_versions(cluster, NodeId(node_id), key_id).is_empty())
@@ -190,13 +196,8 @@ fn creation_with_one_share_and_one_dead_holder_does_not_block_a_retirement() {
 /// L4: the holder dies first, so the others keep their prepared shares until it is drained.
 #[test]
 fn creation_that_waits_for_a_dead_holder_does_not_block_a_retirement() {
-    let mut cluster = Cluster::with_node_count(5);
     let (survivor, dead) = (NodeId(1), NodeId(5));
-    drop_messages(&mut cluster, |_, _, message| {
-        matches!(message, Message::Settle(_) | Message::Reconcile(_))
-    });
-    let request = cluster.create_key_request(Scheme::Ed25519);
-    assert!(cluster.execute_request(survivor, request).is_err());
+    let mut cluster = start_with_unsettled_creation(survivor);
     cluster.destroy_node(dead);
     cluster.run_for(70 * SECOND);
     cluster.clear_frame_hook();

@@ -230,6 +230,17 @@ pub async fn back_up_and_refresh_key(workspace: &Workspace, cluster: &LocalClust
     cluster.kill_node(NodeId(1)).await.unwrap();
 }
 
+/// Returns the floor of `key_id` in the store of the stopped node 1.
+fn read_floor(
+    workspace: &Workspace,
+    cluster: &LocalCluster,
+    key_id: &str,
+) -> Option<keymend_protocol::key::VersionId> {
+    let entries = read_entries(cluster, 1).1;
+    workspace.wait_for_unlock(1);
+    BTreeMap::from_iter(entries)[&key_id.parse::<KeyId>().unwrap().0].get_floor()
+}
+
 /// D1: the record of the refreshed share is damaged during the first salvage only.
 #[tokio::test(flavor = "multi_thread")]
 async fn salvaged_share_does_not_erase_a_newer_one_that_is_damaged() {
@@ -237,12 +248,7 @@ async fn salvaged_share_does_not_erase_a_newer_one_that_is_damaged() {
     let (cluster, key_id) = start_populated_cluster(&workspace).await;
     back_up_and_refresh_key(&workspace, &cluster, &key_id).await;
     let key = key_id.parse::<KeyId>().unwrap().0;
-    let read_floor = || {
-        let entries = read_entries(&cluster, 1).1;
-        workspace.wait_for_unlock(1);
-        BTreeMap::from_iter(entries)[&key].get_floor()
-    };
-    let expected_floor = read_floor();
+    let expected_floor = read_floor(&workspace, &cluster, &key_id);
     let path = workspace.get_path("node-1/data/shares");
     let (bytes, file) = (fs::read(&path).unwrap(), File::options().write(true).open(path).unwrap());
     let offsets = (0..bytes.len() - key.len()).filter(|offset| bytes[*offset..].starts_with(&key));
@@ -254,10 +260,10 @@ async fn salvaged_share_does_not_erase_a_newer_one_that_is_damaged() {
     write_key_bytes(!key[0]);
     let report = workspace.run_json("node salvage backup --config node-1/node.toml");
     assert_eq!(report["salvaged_key_count"], 1);
-    assert!(read_floor() < expected_floor);
+    assert!(read_floor(&workspace, &cluster, &key_id) < expected_floor);
     write_key_bytes(key[0]);
     workspace.run_command("node salvage node-1/data --config node-1/node.toml");
-    assert_eq!(read_floor(), expected_floor);
+    assert_eq!(read_floor(&workspace, &cluster, &key_id), expected_floor);
     assert_eq!(read_entries(&cluster, 1).1.len(), KEY_COUNT);
 }
 
@@ -362,12 +368,7 @@ async fn salvaged_share_does_not_erase_a_newer_one_that_reads_as_zeros() {
     let (cluster, key_id) = start_populated_cluster(&workspace).await;
     back_up_and_refresh_key(&workspace, &cluster, &key_id).await;
     let key = key_id.parse::<KeyId>().unwrap().0;
-    let read_floor = || {
-        let entries = read_entries(&cluster, 1).1;
-        workspace.wait_for_unlock(1);
-        BTreeMap::from_iter(entries)[&key].get_floor()
-    };
-    let expected_floor = read_floor();
+    let expected_floor = read_floor(&workspace, &cluster, &key_id);
     let path = workspace.get_path("node-1/data/shares");
     let (bytes, file) = (fs::read(&path).unwrap(), File::options().write(true).open(path).unwrap());
     let mut pages = (0..).step_by(4096).zip(bytes.chunks(4096));
@@ -376,12 +377,12 @@ async fn salvaged_share_does_not_erase_a_newer_one_that_reads_as_zeros() {
 
     file.write_all_at(&[0; 4096], offset).unwrap();
     workspace.run_command("node salvage backup --config node-1/node.toml");
-    assert!(read_floor() < expected_floor);
+    assert!(read_floor(&workspace, &cluster, &key_id) < expected_floor);
     let salvage = "node salvage node-1/data --config node-1/node.toml";
     let zeros_result = workspace.build_command(salvage).output().unwrap();
     file.write_all_at(page, offset).unwrap();
     workspace.run_command(salvage);
-    assert_eq!(read_floor(), expected_floor);
+    assert_eq!(read_floor(&workspace, &cluster, &key_id), expected_floor);
     assert_eq!(zeros_result.status.code(), Some(4));
 }
 
