@@ -13,8 +13,4 @@ itself is hidden by socket buffers and proxies.
 
 **Test.** `large_message_on_a_slow_link_is_uploaded_once`.
 
-**Open.** A model review found 2 faults. Each has an expected-failure test.
-
-- The wait also applies to each silent holder without a connection, so 2 of them cost up to 2 s (`large_message_is_hedged_once_an_unconnected_holder_is_silent`).
-  Skipping it is not enough: after slow handshakes, all attempts would upload together. The unconnected attempt must also be cancelled.
-- The estimate counts one item, and not its batch or the client's other uploads (`batch_of_large_messages_on_a_slow_link_is_uploaded_once`).
+The fix had two faults, with [silent holders](bug-large-message-waited-for-silent-holders.md) and with [batches](bug-batch-of-large-messages-was-hedged.md).

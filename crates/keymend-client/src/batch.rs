@@ -95,12 +95,18 @@ impl Client {
         let grouped: Vec<_> = members.iter().map(|(index, _)| requests[*index].clone()).collect();
         let (senders, receivers): (Vec<_>, Vec<_>) =
             members.iter().map(|_| oneshot::channel()).unzip();
-        let started = Instant::now();
-        let send_group = async {
-            let response = endpoint
+        let (started, upload) = (Instant::now(), self.register_upload(&grouped));
+        let send_body = async {
+            if let Some(upload) = &upload {
+                self.check_upload_target(upload, &endpoint, &grouped[0], &[]).await?;
+            }
+            endpoint
                 .send_request(encode_requests(&grouped, &build_first_hint(started, deadline)))
-                .await;
-            let results = response
+                .await
+        };
+        let send_group = async {
+            let results = send_body
+                .await
                 .and_then(|response| decode_results(&grouped, &response))
                 .unwrap_or_else(|error| vec![Err(error); grouped.len()]);
             // An item that a hedge has finished no longer listens.
@@ -115,8 +121,8 @@ impl Client {
         let (client, requests, node_id) = (&self, &requests, endpoint.node_id);
         let dispatches = members.into_iter().zip(receivers).map(|((index, node), receiver)| {
             let result = receiver.map(move |sent| sent.unwrap_or(Err(Error::Unreachable(node_id))));
-            let attempt =
-                Some(SentAttempt { node, started, result: result.boxed(), is_combined: false });
+            let (result, upload) = (result.boxed(), upload.clone());
+            let attempt = Some(SentAttempt { node, started, result, is_combined: false, upload });
             client
                 .dispatch_request(&requests[index], attempt, deadline)
                 .map(move |result| (index, result))

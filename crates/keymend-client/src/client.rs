@@ -24,6 +24,7 @@ use crate::cluster::Cluster;
 use crate::combining::WaitingCall;
 use crate::dealing_reports::DealingReports;
 use crate::pacing::Pacing;
+use crate::upload::UploadTraffic;
 use crate::{Error, Key, Result};
 
 /// A longer call would outlive the latest expiry that nodes accept.
@@ -48,6 +49,7 @@ pub(crate) struct Shared {
     pub(crate) dealing_reports: DealingReports,
     pub(crate) options: ClientOptions,
     pub(crate) pacing: Mutex<Pacing>,
+    pub(crate) upload_traffic: Arc<Mutex<UploadTraffic>>,
     /// Collects the calls that will be combined next.
     pub(crate) call_queue: Mutex<Option<UnboundedSender<WaitingCall>>>,
     pub(crate) incarnation_keys: Mutex<BTreeMap<PublicKey, Arc<PreparedPublicKey>>>,
@@ -110,6 +112,7 @@ impl Client {
             dealing_reports: DealingReports::default(),
             options,
             pacing: Mutex::new(Pacing::new(Instant::now())),
+            upload_traffic: Arc::default(),
             call_queue: Mutex::default(),
             incarnation_keys: Mutex::default(),
             signing_key,

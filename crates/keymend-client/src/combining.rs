@@ -128,7 +128,8 @@ impl Client {
             if let Some(failure) = (&mut result).now_or_never() {
                 result = std::future::ready(failure).boxed();
             }
-            drop(reply.send((request, SentAttempt { node, started, result, is_combined: true })));
+            let attempt = SentAttempt { node, started, result, is_combined: true, upload: None };
+            drop(reply.send((request, attempt)));
         }
     }
 }

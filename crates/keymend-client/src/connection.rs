@@ -30,7 +30,9 @@ const MAX_RESET_STREAM_COUNT: usize = 4096;
 /// A response of which nothing has arrived for this long has stalled.
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time that a byte may take on a slow link.
-pub(crate) const TIME_PER_BYTE: Duration = Duration::from_micros(10);
+pub(crate) const TIME_PER_BYTE: Duration = Duration::from_micros(20);
+/// Even a slow link carries several shorter bodies within the latency target.
+pub(crate) const LARGE_BODY_BYTES: u64 = 8 << 10;
 
 type BoxError = Box<dyn StdError + Send + Sync>;
 
@@ -57,6 +59,29 @@ struct Transfers {
     read_at: Option<Instant>,
     /// When the request bodies have crossed a slow link.
     uploaded_at: Option<Instant>,
+    /// The total length of the large request bodies whose streams are open.
+    open_body_bytes: u64,
+}
+
+/// Counts a length in [`Transfers::open_body_bytes`] until it is dropped.
+struct OpenBody<'a>(&'a Mutex<Transfers>, u64);
+
+impl<'a> OpenBody<'a> {
+    /// Also postpones [`Transfers::uploaded_at`]. The body shares the link with the open ones.
+    fn new(transfers: &'a Mutex<Transfers>, body_bytes: u64) -> Self {
+        let mut locked = transfers.lock();
+        let duration = TIME_PER_BYTE.mul_f64((locked.open_body_bytes + body_bytes) as f64);
+        locked.uploaded_at = locked.uploaded_at.max(Some(Instant::now() + duration));
+        let counted_bytes = if body_bytes > LARGE_BODY_BYTES { body_bytes } else { 0 };
+        locked.open_body_bytes += counted_bytes;
+        Self(transfers, counted_bytes)
+    }
+}
+
+impl Drop for OpenBody<'_> {
+    fn drop(&mut self) {
+        self.0.lock().open_body_bytes -= self.1;
+    }
 }
 
 impl Transfers {
@@ -173,11 +198,10 @@ impl Connection {
         head.headers_mut().extend(request.headers);
         let mut sender = self.sender.clone().ready().await?;
         let (response, mut upload) = sender.send_request(head, request.body.is_none())?;
+        let _open_body =
+            request.body.as_ref().map(|body| OpenBody::new(&self.transfers, body.len() as u64));
         if let Some(body) = request.body {
-            let uploaded_at = Instant::now() + TIME_PER_BYTE * body.len() as u32;
             upload.send_data(body, true)?;
-            let mut transfers = self.transfers.lock();
-            transfers.uploaded_at = transfers.uploaded_at.max(Some(uploaded_at));
         }
         let (head, mut download) = response.await?.into_parts();
         let length = head.headers.get(http::header::CONTENT_LENGTH);

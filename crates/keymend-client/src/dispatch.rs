@@ -20,10 +20,11 @@ use crate::connection::STALL_TIMEOUT;
 use crate::endpoint::{Endpoint, PACKET_COST_US, Reachability, Reservation};
 use crate::exchange::{decode_results, encode_requests};
 use crate::key_votes::KeyVotes;
+use crate::upload::Upload;
 use crate::{Client, Error, Key, Result};
 
 /// A request in flight probes its node after this long without any answer from that node.
-const CHECK_INTERVAL: Duration = Duration::from_millis(15);
+pub(crate) const CHECK_INTERVAL: Duration = Duration::from_millis(15);
 /// The same for a request that is not hedged or is already late. Under overload, frequent checks of
 /// all the late requests would exhaust the client's CPU.
 const SLOW_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -47,12 +48,14 @@ pub(crate) struct SentAttempt {
     /// It is not verified.
     pub(crate) result: BoxFuture<'static, Result<Response>>,
     pub(crate) is_combined: bool,
+    pub(crate) upload: Option<Arc<Upload>>,
 }
 
 struct OpenAttempt {
     node: Reservation,
     started: Instant,
     token: Option<Token>,
+    upload: Option<Arc<Upload>>,
 }
 
 /// The state of one request from its first attempt to its result.
@@ -99,8 +102,8 @@ impl Client {
         let is_combined = first_attempt.as_ref().is_some_and(|attempt| attempt.is_combined);
         let mut dispatch = Dispatch::new(self, request, is_combined, started, deadline);
         match first_attempt {
-            Some(SentAttempt { node, result, .. }) => {
-                dispatch.track_attempt(OpenAttempt { node, started, token: None }, result)
+            Some(SentAttempt { node, result, upload, .. }) => {
+                dispatch.track_attempt(OpenAttempt { node, started, token: None, upload }, result)
             }
             None if request.item.operation.is_key_read() => {
                 (0..THRESHOLD).try_for_each(|_| dispatch.start_retry(started))?
@@ -229,17 +232,16 @@ impl<'a> Dispatch<'a> {
         self.client.check_creation_holders(self.request, now - self.started, &self.failed)?;
         let check = |open: &OpenAttempt| open.node.0.check_reachability(interval);
         let Some(best) = self.in_flight.iter().map(check).min() else { return Ok(()) };
-        // A probe waits behind a large body, and a hedge would share the client's link with it.
-        let mut upload_duration = self
-            .client
-            .shared
-            .pacing
-            .lock()
-            .estimate_upload_duration(count_body_bytes(self.request));
-        if best == Reachability::Unreachable {
-            upload_duration = upload_duration.min(STALL_TIMEOUT);
-        }
-        if self.in_flight.iter().any(|open| now - open.started < upload_duration) {
+        let is_uploading = |open: &OpenAttempt| {
+            let Some(upload) = &open.upload else { return false };
+            let max_duration = match best {
+                Reachability::Unreachable if !upload.is_target_confirmed() => STALL_TIMEOUT,
+                // Leaves time for a hedge.
+                _ => (self.deadline - open.started) * 3 / 4,
+            };
+            now - open.started < upload.estimate_duration().min(max_duration)
+        };
+        if self.in_flight.iter().any(is_uploading) {
             return Ok(());
         }
         if self.is_hedged && best != Reachability::Responsive {
@@ -360,12 +362,19 @@ impl<'a> Dispatch<'a> {
             ..build_first_hint(now, self.deadline)
         };
         let (request, node) = (self.request, Reservation::new(endpoint.clone()));
+        let (client, requests) = (self.client, std::slice::from_ref(request));
+        let upload = client.register_upload(requests);
+        // After a backoff, even a node that answers probes late gets the body.
+        let check = upload.clone().filter(|_| self.delay_count == 0);
+        let check = check.map(|upload| (upload, self.tried.clone()));
         let result = async move {
-            let requests = std::slice::from_ref(request);
+            if let Some((upload, tried)) = check {
+                client.check_upload_target(&upload, &endpoint, request, &tried).boxed().await?;
+            }
             let response = endpoint.send_request(encode_requests(requests, &hint)).await?;
             decode_results(requests, &response)?.swap_remove(0)
         };
-        self.track_attempt(OpenAttempt { node, started: now, token }, result);
+        self.track_attempt(OpenAttempt { node, started: now, token, upload }, result);
     }
 
     /// Logs a signing request that has failed or, unless it is a batch item, was late.
@@ -451,7 +460,7 @@ impl<'a> Dispatch<'a> {
     ) -> Result<Option<Response>> {
         let now = Instant::now();
         let index = self.in_flight.iter().position(|open| open.node.0.node_id == node_id);
-        let OpenAttempt { node, started, token } =
+        let OpenAttempt { node, started, token, upload } =
             self.in_flight.swap_remove(index.expect("every result has an attempt in flight"));
         let error = match result {
             Ok(response) => {
@@ -460,7 +469,7 @@ impl<'a> Dispatch<'a> {
                     pacing.record_latency(
                         (now - started) / get_batch_factor(self.request, self.is_combined),
                     );
-                    pacing.record_upload(count_body_bytes(self.request), now - started);
+                    upload.inspect(|upload| upload.record_success(self.request, now - started));
                     token.into_iter().for_each(|token| pacing.budget.refund_token(token));
                 }
                 // A node that withholds its answers must not keep attracting requests.
@@ -516,14 +525,6 @@ impl<'a> Dispatch<'a> {
 /// Creations and refreshes are never hedged (L2); listings are too costly to duplicate.
 fn is_hedged(request: &Request) -> bool {
     matches!(request.item.operation, Operation::Sign(_)) || request.item.operation.is_key_read()
-}
-
-/// Returns the length of the request's payload in hex.
-fn count_body_bytes(request: &Request) -> u32 {
-    match &request.item.operation {
-        Operation::Sign(arguments) => 2 * arguments.payload.as_bytes().len() as u32,
-        _ => 0,
-    }
 }
 
 /// Returns how many times longer than a single request the batch of `request` may take.
@@ -659,39 +660,5 @@ mod tests {
         assert!(dispatch.refusers.len() >= THRESHOLD && !dispatch.is_refusal_final(code));
         dispatch.refusers.insert(holders[2], code);
         assert!(dispatch.is_refusal_final(code));
-    }
-
-    mod known_issues {
-        use super::*;
-
-        /// S5: no body is in transit to a node that has not completed its handshake.
-        #[tokio::test]
-        #[should_panic(expected = "known issue: a large message waits for an unconnected holder")]
-        async fn large_message_is_hedged_once_an_unconnected_holder_is_silent() {
-            let cluster = MockCluster::start().await;
-            let count_attempts = |message: &[u8]| {
-                let client = cluster.create_client();
-                let item = build_item(Operation::Sign(cluster.build_arguments(1, message).0));
-                let (requests, now) = (client.sign_items(vec![item]).unwrap(), Instant::now());
-                let mut dispatch =
-                    Dispatch::new(&client, &requests[0], false, now, client.compute_deadline());
-                dispatch.start_retry(now).unwrap();
-                let endpoint = dispatch.in_flight[0].node.0.clone();
-                // This blocks the runtime's only thread, so the handshake cannot complete.
-                while endpoint.check_reachability(CHECK_INTERVAL) == Reachability::Responsive {
-                    std::thread::sleep(CHECK_INTERVAL);
-                }
-                // A scheduling delay must not count as upload time.
-                dispatch.started = Instant::now();
-                dispatch.in_flight[0].started = dispatch.started;
-                dispatch.check_attempts(CHECK_INTERVAL).unwrap();
-                dispatch.tried.len()
-            };
-            assert!(count_attempts(b"message") > 1);
-            assert!(
-                count_attempts(&[7; 64 << 10]) > 1,
-                "known issue: a large message waits for an unconnected holder"
-            );
-        }
     }
 }

@@ -47,6 +47,7 @@ mod task;
 mod tests;
 mod tls;
 mod transfer;
+mod upload;
 mod verify;
 
 pub use client::{Client, ClientOptions};

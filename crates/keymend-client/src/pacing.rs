@@ -7,16 +7,12 @@ use keymend_types::attempts::AttemptBudget;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
-use crate::connection::TIME_PER_BYTE;
-
 /// One client can have as many open calls as this many coordinators.
 const BUDGET_SCALE: u32 = 8;
 /// The requests that may wait for an overload to end. It is the largest burst that loses none.
 const MAX_WAITING_COUNT: usize = 8192;
 /// The late requests that may retry at once. It paces their backlog after an outage or an overload.
 pub(crate) const MAX_LATE_RETRY_COUNT: usize = 64;
-/// Even a slow link carries several shorter bodies within the latency target.
-const LARGE_BODY_BYTES: u32 = 8 << 10;
 const LOG_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The recent traffic of a client.
@@ -25,8 +21,6 @@ pub(crate) struct Pacing {
     refilled_at: Instant,
     smoothed_latency: Duration,
     latency_deviation: Duration,
-    /// The time per byte that a large body may take, given the latest one.
-    upload_time_per_byte: Duration,
     waiting_permits: Arc<Semaphore>,
     late_permits: Arc<Semaphore>,
     next_log_at: Instant,
@@ -39,7 +33,6 @@ impl Pacing {
             refilled_at: now,
             smoothed_latency: Duration::ZERO,
             latency_deviation: Duration::ZERO,
-            upload_time_per_byte: TIME_PER_BYTE,
             waiting_permits: Arc::new(Semaphore::new(MAX_WAITING_COUNT)),
             late_permits: Arc::new(Semaphore::new(MAX_LATE_RETRY_COUNT)),
             next_log_at: now,
@@ -85,18 +78,6 @@ impl Pacing {
         let deviation = latency.abs_diff(self.smoothed_latency);
         self.latency_deviation = (3 * self.latency_deviation + deviation) / 4;
         self.smoothed_latency = (7 * self.smoothed_latency + latency) / 8;
-    }
-
-    /// Returns how long a large body of `body_bytes` may be in transit, or zero for a short one.
-    pub(crate) fn estimate_upload_duration(&self, body_bytes: u32) -> Duration {
-        self.upload_time_per_byte * body_bytes * u32::from(body_bytes > LARGE_BODY_BYTES)
-    }
-
-    /// Records the `latency` of a successful attempt with a body of `body_bytes`.
-    pub(crate) fn record_upload(&mut self, body_bytes: u32, latency: Duration) {
-        if body_bytes > LARGE_BODY_BYTES {
-            self.upload_time_per_byte = TIME_PER_BYTE.min(2 * latency / body_bytes);
-        }
     }
 
     /// S6: lets one more request wait for an overload to end, unless too many do.

@@ -290,24 +290,62 @@ async fn bulk_creation_retries_its_request_id_after_a_long_timeout() {
     assert!(log.iter().all(|(_, request)| request.item.request_id == log[0].1.item.request_id));
 }
 
-mod known_issues {
-    use super::*;
+/// S5: the estimate of an upload's duration counts every item of the body.
+#[tokio::test(start_paused = true)]
+async fn batch_of_large_messages_on_a_slow_link_is_uploaded_once() {
+    static MESSAGE: [u8; 16 << 10] = [7; 16 << 10];
+    const ITEM_COUNT: usize = 16;
+    let cluster = MockCluster::start().await;
+    let total_bytes = limit_rate(&cluster, 4000, Duration::from_millis(25), true).await;
+    let client = cluster.create_client();
+    assert_eq!(client.connect_all().await, []);
+    let batch = [(); ITEM_COUNT].map(|()| cluster.build_arguments(1, &MESSAGE).0);
+    let are_all_signed = client.sign_batch(batch.into()).await.iter().all(Result::is_ok);
+    assert!(
+        are_all_signed && total_bytes.load(Ordering::Relaxed) < 3 * ITEM_COUNT * MESSAGE.len(),
+        "a batch is hedged during its upload: total_bytes {total_bytes:?}"
+    );
+}
 
-    /// S5: the estimate of an upload's duration counts only one item of the body.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue: a batch is hedged during its upload")]
-    async fn batch_of_large_messages_on_a_slow_link_is_uploaded_once() {
-        static MESSAGE: [u8; 16 << 10] = [7; 16 << 10];
-        const ITEM_COUNT: usize = 16;
-        let cluster = MockCluster::start().await;
-        let total_bytes = limit_rate(&cluster, 4000, Duration::from_millis(25), true).await;
+/// S5: the uploads of concurrent calls share the client's link.
+#[tokio::test(start_paused = true)]
+async fn concurrent_large_messages_on_a_slow_link_are_uploaded_once() {
+    static MESSAGE: [u8; 16 << 10] = [7; 16 << 10];
+    const CALL_COUNT: usize = 24;
+    let cluster = MockCluster::start().await;
+    let total_bytes = limit_rate(&cluster, 4000, Duration::from_millis(25), true).await;
+    let client = cluster.create_client();
+    assert_eq!(client.connect_all().await, []);
+    let calls = (0..CALL_COUNT).map(|_| client.sign(cluster.build_arguments(1, &MESSAGE).0));
+    futures_util::future::try_join_all(calls).await.unwrap();
+    let max_bytes = CALL_COUNT * MESSAGE.len() * 9 / 4;
+    assert!(total_bytes.load(Ordering::Relaxed) < max_bytes, "{total_bytes:?}");
+}
+
+/// S5: the client has a connection to the paused holders, or has none.
+#[tokio::test(start_paused = true)]
+async fn large_messages_are_on_time_beside_two_paused_holders() {
+    static MESSAGE: [u8; 64 << 10] = [7; 64 << 10];
+    pace_paused_clock();
+    let cluster = MockCluster::start().await;
+    let (arguments, holders) = cluster.build_arguments(1, &MESSAGE);
+    for (is_connected, item_count) in [(false, 1), (true, 1), (false, 3), (true, 3)] {
         let client = cluster.create_client();
-        assert_eq!(client.connect_all().await, []);
-        let batch = [(); ITEM_COUNT].map(|()| cluster.build_arguments(1, &MESSAGE).0);
-        let are_all_signed = client.sign_batch(batch.into()).await.iter().all(Result::is_ok);
+        cluster.shared.paused.send_replace(Vec::new());
+        if is_connected {
+            assert_eq!(client.connect_all().await, []);
+        }
+        cluster.shared.paused.send_replace(holders[..2].to_vec());
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        // The penalty makes the paused holders the first choices.
+        let view = client.shared.cluster.get_view();
+        holders[2..].iter().for_each(|holder| view.endpoints[holder].apply_penalty());
+        let started_at = tokio::time::Instant::now();
+        let results = client.sign_batch(vec![arguments.clone(); item_count]).await;
+        let latency = started_at.elapsed();
         assert!(
-            are_all_signed && total_bytes.load(Ordering::Relaxed) < 3 * ITEM_COUNT * MESSAGE.len(),
-            "known issue: a batch is hedged during its upload: total_bytes {total_bytes:?}"
+            results.iter().all(Result::is_ok) && latency < client.latency_target,
+            "is_connected {is_connected}, item_count {item_count}: {latency:?}"
         );
     }
 }
