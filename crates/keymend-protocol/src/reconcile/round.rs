@@ -284,11 +284,14 @@ impl Reconciler {
             _ => false,
         };
         // L4: drained holders may never answer, and the retirement that ends the wait needs this node.
+        // D3: a node that holds no known version of the key would be complete without this task.
+        let holds_no_version = block_reason.is_none() && entry.versions.is_empty();
         let is_uncompared = matches!(state, KeyState::Blocked(_))
             && !has_heard_holders
             && entry.get_floor().is_some_and(|floor| !task.knows_version_above(floor))
-            && (self.list_possible_holders(context, &key_id).into_iter())
-                .all(|holder| has_answered(holder) || is_drained(context, holder));
+            && (holds_no_version
+                || (self.list_possible_holders(context, &key_id).into_iter())
+                    .all(|holder| has_answered(holder) || is_drained(context, holder)));
         let state = match state {
             _ if is_erased => KeyState::Moved,
             _ if is_uncompared => KeyState::Uncompared,

@@ -359,6 +359,29 @@ fn node_that_is_added_after_a_restart_without_two_nodes_completes() {
     assert!(status.recovery.is_complete && status.is_ready, "{:?}", status.recovery);
 }
 
+/// D3: a request makes the added node query a key whose new holders include both silent nodes.
+#[test]
+fn added_node_that_queries_unmoved_keys_completes_without_two_nodes() {
+    let mut cluster = Cluster::with_node_count(6);
+    let key_ids = [(); 30].map(|()| cluster.create_key(Scheme::Ed25519).record.key_id);
+    cluster.run_for(5 * SECOND);
+    [1, 2].into_iter().for_each(|id| cluster.crash_node(NodeId(id)));
+    let added = cluster.add_node();
+    drop_messages(&mut cluster, move |_, recipient, message| {
+        recipient == added && matches!(message, Message::Reconcile(ReconcileMessage::Page(_)))
+    });
+    cluster.change_layout(&[added], &[]);
+    cluster.run_for(5 * SECOND);
+    for key_id in key_ids {
+        assert!(cluster.inject_message(NodeId(3), added, ReconcileMessage::Changed(key_id)));
+    }
+    cluster.run_for(5 * SECOND);
+    cluster.clear_frame_hook();
+    cluster.run_for(30 * SECOND);
+    let status = cluster.get_node(added).get_status();
+    assert!(status.recovery.is_complete && status.is_ready, "{:?}", status.recovery);
+}
+
 /// D3: each survivor has unsettled versions, which it cannot compare with 3 other holders.
 #[test]
 fn first_replacement_completes_after_a_zone_is_lost_during_refreshes() {
