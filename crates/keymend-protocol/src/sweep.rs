@@ -140,7 +140,7 @@ impl Sweep {
     ///
     /// Returns `None` while the count is unknown. A count of 0 proves nothing before the node knows
     /// all its keys, except those that only silent, drained nodes could show.
-    /// An abandoned creation is not counted, since it never moves.
+    /// An abandoned creation or a partly erased key is not counted, since it never moves.
     pub(crate) fn count_awaiting_move(
         &self,
         context: &Context,
@@ -153,9 +153,12 @@ impl Sweep {
         let abandoned = (reconciler.list_unsettled_keys()).filter(|key_id| {
             durable.contains(key_id) && reconciler.is_abandoned_in_present_state(context, key_id)
         });
+        let erased = context.cluster.get_key_statuses().keys().filter(|key_id| {
+            reconciler.is_partly_erased(context, key_id) && durable.contains(key_id)
+        });
         // A status names the stored state, and a rotation in memory can have omitted its layout.
         let is_state_stored = context.gossip.get_stored_digest() == context.cluster.get_digest();
-        Some(durable.len() + staged.count() - abandoned.count()).filter(|count| {
+        Some(durable.len() + staged.count() - abandoned.count() - erased.count()).filter(|count| {
             *count > 0
                 || (is_state_stored
                     && (reconciler.is_recovery_complete(context)
@@ -221,7 +224,10 @@ impl Sweep {
                 health::list_verified_holders(context, reconciler, settled).collect();
             pass.counts.awaiting_move += 1;
             // L4: the other holders in a retired layout may compare no inventories with this node.
-            if !self.active_layouts.contains(&settled.id.layout) {
+            // T7: only a query shows that other holders have erased the key.
+            if !self.active_layouts.contains(&settled.id.layout)
+                || context.is_key_destroyed(&key_id)
+            {
                 context.emit_event(Event::KeySuspected { sender: context.id, key_id });
             }
             let is_stalled = self.finished.layout == pass.counts.layout

@@ -276,9 +276,11 @@ impl Reconciler {
             task.count_shares(*version, known, &entry) < THRESHOLD
                 && known.record.holders.iter().filter(is_empty).count() >= min_empty_count
         };
+        let awaits_move = |held: &HeldVersion| context.needs_move(&held.record);
         let is_erased = match state {
             KeyState::Unrecoverable => context.is_key_destroyed(&key_id),
-            KeyState::Blocked(_) => {
+            KeyState::Recovered if !entry.get_settled().is_some_and(awaits_move) => false,
+            KeyState::Recovered | KeyState::Blocked(_) => {
                 context.has_destruction_quorum(&key_id) && task.records.iter().all(is_partly_erased)
             }
             _ => false,

@@ -409,7 +409,7 @@ fn start_with_cancelled_destruction() -> (Cluster, KeyId, [NodeId; 5], SignedCha
     cluster.replace_node(replaced);
     cluster.restart_node(damaged);
     cluster.run_for(5 * SECOND);
-    let cancellation = cluster.sign_records(vec![record]);
+    let cancellation = cluster.approve_records(vec![record]);
     cluster.submit_changes(intact, &[destruction]);
     cluster.run_for(20 * SECOND);
     let state = cluster.get_node(replaced).get_cluster_state();
@@ -431,6 +431,18 @@ fn lost_share_does_not_count_as_erased_while_a_destruction_can_be_cancelled() {
     cluster.wait_until("all holders have a share", |cluster| {
         holders.iter().all(|holder| list_shares(cluster, *holder, key_id).len() == 1)
     });
+}
+
+/// L4, T7: the silent holder has the third share.
+#[test]
+fn key_blocks_a_retirement_while_its_destruction_can_be_cancelled() {
+    let (mut cluster, key_id, holders, _) = start_with_cancelled_destruction();
+    let added = cluster.add_node();
+    cluster.change_layout(&[added], &holders[4..]);
+    cluster.run_for(30 * SECOND);
+    let state = cluster.get_node(holders[2]).get_cluster_state();
+    assert_eq!(state.get_key_status(&key_id), KeyStatus::Destroyed);
+    assert!(!crate::retirement::can_retire(&cluster));
 }
 
 /// R10, T7

@@ -2,7 +2,7 @@
 
 use keymend_crypto::Scheme;
 use keymend_protocol::api::Response;
-use keymend_protocol::cluster::{Cell, Layout, Record};
+use keymend_protocol::cluster::{Cell, KeyStatus, Layout, Record};
 use keymend_protocol::deal::{DealMessage, Purpose};
 use keymend_protocol::key::Claim;
 use keymend_protocol::key::Stage::{Committed, Prepared};
@@ -53,6 +53,30 @@ fn successive_replacements_permit_the_retirement_of_a_dead_fifth_holder() {
     let added = cluster.add_node();
     cluster.change_layout(&[added], &[dead]);
     cluster.wait_until("nothing blocks the retirement", can_retire);
+}
+
+/// T7: the last shares can neither move nor be erased before the dead holder is removed.
+#[test]
+fn partly_erased_key_permits_the_retirement_of_a_dead_holder() {
+    for remaining_count in 1..=3 {
+        let (mut cluster, _, key_id, holders @ [.., dead]) = start_with_key(7);
+        let backups = holders.map(|holder| (holder, cluster.snapshot_disk(holder)));
+        cluster.schedule_destruction(key_id);
+        cluster.set_key_status(key_id, KeyStatus::Destroyed);
+        cluster.run_for(10 * SECOND);
+        cluster.destroy_node(dead);
+        for (holder, backup) in &backups[..remaining_count] {
+            cluster.restore_disk(*holder, backup);
+        }
+        cluster.run_for(10 * SECOND);
+        cluster.change_layout(&[], &[dead]);
+        cluster.wait_until(&format!("{remaining_count} shares block no retirement"), can_retire);
+        cluster.retire_old_layouts();
+        cluster.wait_until("the key is erased", |cluster| {
+            let mut node_ids = cluster.list_running_nodes().into_iter();
+            node_ids.all(|node_id| list_shares(cluster, node_id, key_id).is_empty())
+        });
+    }
 }
 
 /// T8: every key that a running node knows has moved, whether or not the silent node has another.
