@@ -178,8 +178,12 @@ impl Reconciler {
     ) {
         let entry = context.keys.get_entry(&key_id).cloned().unwrap_or_default();
         // A record has the key's chain code, from which all its addresses follow.
-        let layouts =
-            context.cluster.get_active_layouts().chain(context.cluster.get_retired_layouts());
+        // X3: a holder in a lifted layout must learn of the restored version that replaces its own.
+        let floor_layout = entry.get_floor().map(|floor| floor.layout);
+        let lifted = context.cluster.get_lifted_layouts();
+        let layouts = (context.cluster.get_active_layouts())
+            .chain(context.cluster.get_retired_layouts())
+            .chain(lifted.filter(|layout| Some(layout.get_id()) < floor_layout));
         let is_holder = (list_certified(&entry).map(|certified| certified.record.holders))
             .chain(layouts.map(|placement| placement.select_holders(key_id.get_seed())))
             .any(|holders| holders.contains(&sender));

@@ -132,7 +132,7 @@ impl ClusterState {
     /// layouts, whose versions the holders keep, but none after a gap, which retired keys can choose.
     pub fn compute_restore_layout_number(&self) -> u32 {
         let next = self.get_newest_layout().map_or(0, |layout| layout.get_id().number) + 1;
-        let lifted_ids = self.records.lifted_layouts.iter();
+        let lifted_ids = self.records.lifted_layouts.keys();
         lifted_ids.fold(next, |number, lifted| number + u32::from(lifted.number == number))
     }
 

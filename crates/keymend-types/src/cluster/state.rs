@@ -355,7 +355,12 @@ impl ClusterState {
 
     /// T6: returns whether the operators have discarded `layout_id`, and with it its key versions.
     pub fn is_layout_lifted(&self, layout_id: LayoutId) -> bool {
-        self.records.lifted_layouts.contains(&layout_id)
+        self.records.lifted_layouts.contains_key(&layout_id)
+    }
+
+    /// T6: returns the layouts that the operators have discarded.
+    pub fn get_lifted_layouts(&self) -> impl Iterator<Item = &Arc<Placement>> {
+        self.records.lifted_layouts.values()
     }
 
     /// Returns what a node stores: the valid changes and the omitted ones.

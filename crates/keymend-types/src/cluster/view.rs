@@ -54,7 +54,7 @@ pub(super) struct RecordView {
     /// T6: the omitted changes that the operators have adopted or lifted.
     pub(super) resolved_changes: BTreeSet<ChangeDigest>,
     /// The layouts in the lifted changes.
-    pub(super) lifted_layouts: BTreeSet<LayoutId>,
+    pub(super) lifted_layouts: BTreeMap<LayoutId, Arc<Placement>>,
     /// L2: the keys that the lifted changes destroy. Their shares may be erased.
     pub(super) lifted_destructions: BTreeSet<KeyId>,
 }
@@ -162,7 +162,7 @@ impl RecordView {
                 _ => None,
             }));
             let placements = build_placements(&records).flatten();
-            self.lifted_layouts.extend(placements.map(|placement| placement.get_id()));
+            self.lifted_layouts.extend(placements.map(|layout| (layout.get_id(), layout.into())));
         }
     }
 

@@ -380,6 +380,11 @@ async fn one_restore_brings_back_the_keys_of_lifted_layouts() {
     }
     workspace.restore_archive(&workspace);
     workspace.assert_keys_sign(&key_ids);
+    for command in ["key list", &format!("layout retire {APPROVAL}")] {
+        wait_until("no share of a lifted layout fails the command", || {
+            workspace.build_command(command).output().unwrap().status.success()
+        });
+    }
 }
 
 /// P10
