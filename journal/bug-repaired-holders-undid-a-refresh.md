@@ -22,8 +22,8 @@ condition then holds, if the clocks are right to within that interval. The rule 
 **Cost.** A restore or a return of a holder with an outdated resharing now causes a needless dealing if fewer than 3 other holders have run since the current version, and its own time or 2 of theirs are unknown or unheard.
 The holder keeps its outdated share until all 5 are up for that dealing. A blank replacement never causes one.
 
-**Open, each with an expected failure.** A wrong clock (`refresh_with_a_wrong_time_outlasts_settled_backups`): the disks then equal those after an ordinary restore. A refresh that only former holders have
-(`refresh_outlasts_a_restored_move`). A refresh that its last holder has only committed (`committed_refresh_outlasts_settled_backups`): a commit has no time. Objecting there too was built
+**Open, each with an expected failure.** A wrong clock (`refresh_with_a_wrong_time_outlasts_settled_backups`): the disks then equal those after an ordinary restore.
+A refresh that its last holder has only committed (`committed_refresh_outlasts_settled_backups`): a commit has no time. Objecting there too was built
 and undone, because every restore of a backup from the middle of a dealing then caused a dealing (P5).
 
 **Tests.** In `mixed_backups`: `repaired_version_from_backups_does_not_undo_a_refresh`, `backups_without_a_settlement_time_do_not_undo_a_refresh`,

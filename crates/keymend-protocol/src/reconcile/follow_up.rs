@@ -258,12 +258,14 @@ impl Reconciler {
         entry: &KeyEntry,
     ) -> bool {
         let Some(task) = self.tasks.get(&key_id) else { return false };
-        let Some((&top_id, top)) =
-            task.records.last_key_value().filter(|(version, _)| entry.can_supersede(**version))
+        let has_objection = task.has_objection(context, entry);
+        let Some((&top_id, top)) = (task.records.last_key_value())
+            .filter(|(id, _)| has_objection || entry.can_supersede(**id))
         else {
             return false;
         };
         let top = top.clone();
+        let has_objection = has_objection && entry.get_floor() == Some(top_id);
         // A holder that has only prepared a version can help with it once it has the certificate.
         let uncertified: Vec<_> = (task.records.iter())
             .flat_map(|(version, known)| {
@@ -287,7 +289,7 @@ impl Reconciler {
             let mut dealers = task.list_helpers(*version, certified);
             dealers.extend(held.map(|_| context.id));
             dealers.retain(|dealer| context.is_reachable(*dealer));
-            if entry.has_rollback() {
+            if has_objection || entry.has_rollback() {
                 dealers = &dealers - &task.list_refusing_dealers(top_id).collect();
             }
             (dealers.len() >= THRESHOLD).then(|| (certified.clone(), dealers, index))
@@ -304,7 +306,7 @@ impl Reconciler {
         };
         if let Some((parent, dealers, _)) = parent.filter(is_turn) {
             let source = ResharingSource { parent, highest: top, candidates: dealers };
-            if !self.can_settle(context, &key_id, &source.highest) {
+            if has_objection || !self.can_settle(context, &key_id, &source.highest) {
                 context.emit_event(Event::VersionStalled(Stall::Unsettleable(source)));
             } else if entry.find_committed(&top_id.digest).is_some() {
                 context.emit_event(Event::VersionStalled(Stall::Committed(source)));

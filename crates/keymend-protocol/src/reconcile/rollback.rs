@@ -18,7 +18,39 @@ impl Context {
     }
 }
 
+/// Returns whether a holder's settled version may predate a resharing with `resharing_time_ms`.
+fn may_predate(can_replace_settled: bool, settled_at_ms: u64, resharing_time_ms: u64) -> bool {
+    can_replace_settled && !(1..=settled_at_ms).contains(&resharing_time_ms)
+}
+
 impl Task {
+    /// Counts this round's answers by which `version` may predate a resharing with `resharing_time_ms`.
+    fn count_earlier_views(&self, version: VersionId, resharing_time_ms: u64) -> usize {
+        let is_earlier = |(_, view): &(_, &View)| {
+            may_predate(view.can_replace_settled, view.settled_at_ms, resharing_time_ms)
+        };
+        self.list_settled_views(version).filter(is_earlier).count()
+    }
+
+    /// Returns whether a former holder keeps the resharing in `entry` until `successor` is replaced.
+    pub(super) fn objects_to_successor(&self, entry: &KeyEntry, successor: VersionId) -> bool {
+        entry.get_settled().is_some_and(|held| held.id.number > 1)
+            && self.count_earlier_views(successor, entry.settled_at_ms) >= THRESHOLD
+    }
+
+    /// Returns whether a former holder objects to the settled version of `entry`, also by this
+    /// node's answer.
+    pub(super) fn has_objection(&self, context: &Context, entry: &KeyEntry) -> bool {
+        let Some(held) = entry.get_settled() else { return false };
+        let can_replace_settled = context.can_replace_settled(entry);
+        let resharings = self.records.keys().filter(|id| id.number > 1 && **id < held.id);
+        resharings.flat_map(|id| self.list_settled_views(*id)).any(|(holder, view)| {
+            !held.record.holders.contains(holder)
+                && may_predate(can_replace_settled, entry.settled_at_ms, view.settled_at_ms)
+                && self.count_earlier_views(held.id, view.settled_at_ms) + 1 >= THRESHOLD
+        })
+    }
+
     /// Returns this round's answers whose settled version is `version`.
     fn list_settled_views(&self, version: VersionId) -> impl Iterator<Item = (&NodeId, &View)> {
         self.views.iter().filter(move |(_, view)| {
@@ -38,8 +70,7 @@ impl Task {
         let is_later = |view: &&View| {
             view.successor.is_none()
                 && view.get_floor() == Some(version)
-                && (!view.can_replace_settled
-                    || (1..=view.settled_at_ms).contains(&entry.settled_at_ms))
+                && !may_predate(view.can_replace_settled, view.settled_at_ms, entry.settled_at_ms)
         };
         self.views.values().filter(is_later).count() >= THRESHOLD
     }

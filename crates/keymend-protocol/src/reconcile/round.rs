@@ -9,7 +9,7 @@ use super::decide::{DENIAL_COUNT, Decision, Outcome, RoundEvidence, classify_key
 use super::follow_up::is_drained;
 use super::task::{Phase, Task};
 use super::view::View;
-use super::{Reconciler, RecoveryTimer, RecoveryWrite, Release};
+use super::{ReconcileMessage, Reconciler, RecoveryTimer, RecoveryWrite, Release};
 use crate::api::{BlockReason, KeyState, NodeState};
 use crate::event::Event;
 use crate::key::{CertifiedRecord, HeldVersion, KeyEntry, Stage, VersionId};
@@ -75,7 +75,14 @@ impl Reconciler {
             return self.store_round(context, key_id, released, None, RoundKind::Queried(None));
         }
         let mut decision = task.decide_next_step(context.id, &entry);
-        if let Decision::Finish(Outcome { updates, .. }) = &mut decision {
+        if let Decision::Finish(Outcome { updates, successor, .. }) = &mut decision {
+            // V7: the new holders see the objection when they query this node.
+            let refused = successor.take_if(|known| {
+                task.objects_to_successor(&entry, known.record.compute_version_id())
+            });
+            for holder in refused.into_iter().flat_map(|known| known.record.holders) {
+                context.send_message(holder, ReconcileMessage::Changed(key_id));
+            }
             // V7: storing a rollback again would change nothing.
             updates.retain(|held| {
                 Some(held.id) != entry.get_floor() || !task.is_rollback(&entry, held)

@@ -577,6 +577,42 @@ fn refresh_of_an_earlier_release_outlasts_settled_backups() {
     assert!(is_replaced(&mut cluster, &outdated), "backups undo a refresh of an earlier release");
 }
 
+/// V7: the backups bring back a layout in which no holder has the refresh.
+#[test]
+fn refresh_outlasts_a_restored_move() {
+    let options = ClusterOptions { node_count: 12, cell_count: 2, ..Default::default() };
+    let mut cluster = Cluster::start(options);
+    let key = cluster.create_key(Scheme::Ed25519);
+    cluster.wait_until_settled(&key);
+    let (key_id, older) = (key.record.key_id, take_backups(&cluster, &cluster.list_nodes()));
+    swap_cells(&mut cluster);
+    cluster.wait_until("the key has moved", |cluster| has_converged(cluster, key_id));
+    let newer = take_backups(&cluster, &cluster.get_holders(key_id));
+    let outdated = newer[0].1.entries[&key_id].versions[0].to_certified().unwrap();
+    restore_disks(&mut cluster, &older);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(
+        cluster.refresh_key(key.record.holders[0], key_id).unwrap().record.layout,
+        key.record.layout
+    );
+    cluster.run_for(SECOND);
+    restore_disks(&mut cluster, &newer);
+    assert!(is_replaced(&mut cluster, &outdated), "a restored move undoes a refresh");
+}
+
+/// P5: the drained holder returns after all others have restarted.
+#[test]
+fn return_of_a_former_holder_causes_no_dealing() {
+    let (mut cluster, _, key_id, [former, ..]) = start_with_key(7);
+    refresh_and_settle(&mut cluster, key_id);
+    cluster.crash_node(former);
+    cluster.change_layout(&[], &[former]);
+    cluster.run_for(20 * SECOND);
+    let current = cluster.get_key(cluster.get_holders(key_id)[0], key_id).unwrap();
+    restore_disks(&mut cluster, &[]);
+    assert!(!is_replaced(&mut cluster, &current));
+}
+
 /// V7, T8
 #[test]
 fn salvaged_settled_version_does_not_undo_a_refresh() {
@@ -713,33 +749,6 @@ mod known_issues {
         assert!(
             is_replaced(&mut cluster, &outdated),
             "known issue: backups undo a refresh that is only committed"
-        );
-    }
-
-    /// V7: the backups bring back a layout in which no holder has the refresh.
-    #[test]
-    #[should_panic(expected = "known issue: a restored move undoes a refresh")]
-    fn refresh_outlasts_a_restored_move() {
-        let options = ClusterOptions { node_count: 12, cell_count: 2, ..Default::default() };
-        let mut cluster = Cluster::start(options);
-        let key = cluster.create_key(Scheme::Ed25519);
-        cluster.wait_until_settled(&key);
-        let (key_id, older) = (key.record.key_id, take_backups(&cluster, &cluster.list_nodes()));
-        swap_cells(&mut cluster);
-        cluster.wait_until("the key has moved", |cluster| has_converged(cluster, key_id));
-        let newer = take_backups(&cluster, &cluster.get_holders(key_id));
-        let outdated = newer[0].1.entries[&key_id].versions[0].to_certified().unwrap();
-        restore_disks(&mut cluster, &older);
-        cluster.run_for(10 * SECOND);
-        assert_eq!(
-            cluster.refresh_key(key.record.holders[0], key_id).unwrap().record.layout,
-            key.record.layout
-        );
-        cluster.run_for(SECOND);
-        restore_disks(&mut cluster, &newer);
-        assert!(
-            is_replaced(&mut cluster, &outdated),
-            "known issue: a restored move undoes a refresh"
         );
     }
 
