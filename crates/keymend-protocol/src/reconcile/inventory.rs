@@ -270,7 +270,7 @@ impl Reconciler {
     }
 
     /// R8: a store that lacked a share is outdated, so this process must learn its keys like a replacement.
-    fn knows_all_keys(&self, context: &Context) -> bool {
+    pub(super) fn knows_all_keys(&self, context: &Context) -> bool {
         has_learned_all_keys(context) && (self.has_checked_inventory || !self.has_lacked_share())
     }
 

@@ -236,19 +236,32 @@ impl Reconciler {
     /// The task stays open, because the key's own state still needs 3 answers (R6).
     pub(super) fn refute_listings(&mut self, context: &mut Context, key_id: KeyId) {
         let Some(task) = self.tasks.get(&key_id) else { return };
-        let is_disproved = |version: VersionId| {
-            let lacks_version = |holder: &NodeId| {
-                task.views
-                    .get(holder)
-                    .is_some_and(|view| view.is_fresh && view.get_stage(version).is_none())
+        let find_answer = |holder: &NodeId| task.views.get(holder).filter(|view| view.is_fresh);
+        let is_disproved =
+            |&InventoryClaim { peer, highest_version: version, .. }: &InventoryClaim| {
+                // Replacements that have lost the same key must not outvote its silent survivor.
+                let counts_any_answer =
+                    find_answer(&peer).is_some() || self.knows_all_keys(context);
+                let lacks_version = |holder: &NodeId| {
+                    let inventory = self.inventories.get(holder);
+                    find_answer(holder).is_some_and(|view| {
+                        view.get_stage(version).is_none()
+                            && (counts_any_answer
+                                || !view.versions.is_empty()
+                                || inventory
+                                    .is_some_and(|inventory| inventory.has_complete_inventory))
+                    })
+                };
+                task.records.range(version..).next().is_none()
+                    && self.select_version_holders(context, &key_id, version).is_some_and(
+                        |holders| {
+                            holders.into_iter().filter(lacks_version).count()
+                                >= REFUTING_HOLDER_COUNT
+                        },
+                    )
             };
-            task.records.range(version..).next().is_none()
-                && self.select_version_holders(context, &key_id, version).is_some_and(|holders| {
-                    holders.into_iter().filter(lacks_version).count() >= REFUTING_HOLDER_COUNT
-                })
-        };
         let peers: Vec<_> = (task.listings.iter())
-            .filter(|listing| !listing.is_refuted && is_disproved(listing.highest_version))
+            .filter(|listing| !listing.is_refuted && is_disproved(listing))
             .map(|listing| listing.peer)
             .collect();
         for peer in peers {

@@ -7,6 +7,7 @@ use keymend_protocol::key::{EffectiveStatus, Stage};
 use keymend_protocol::link::LinkMessage;
 use keymend_protocol::list::ListMessage;
 use keymend_protocol::message::Message;
+use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_protocol::route::{Answer, RouteMessage};
 use keymend_protocol::{KeyId, NodeId};
 use keymend_sim::Cluster;
@@ -205,4 +206,48 @@ fn creation_that_waits_for_a_dead_holder_does_not_block_a_retirement() {
     cluster.change_layout(&[added], &[dead]);
     assert!(cluster.run_until(20 * SECOND, crate::retirement::can_retire));
     assert!(get_recovery(&cluster, survivor).is_complete);
+}
+
+/// Replaces 3 holders of 12 keys, or restores them to disks without keys. The 2 survivors list the
+/// keys, and at first answer no query. Returns whether a recovery was complete meanwhile.
+fn completes_beside_silent_survivors(is_restored: bool) -> bool {
+    let mut cluster = Cluster::with_node_count(5);
+    let backups = [1, 2, 3].map(NodeId).map(|node_id| (node_id, cluster.snapshot_disk(node_id)));
+    (0..12).for_each(|_| drop(cluster.create_key(Scheme::Ed25519)));
+    cluster.run_for(SECOND);
+    drop_messages(&mut cluster, |sender, _, message| {
+        sender.0 > 3 && matches!(message, Message::Reconcile(ReconcileMessage::View(_)))
+    });
+    for (node_id, backup) in &backups {
+        match is_restored {
+            true => cluster.restore_disk(*node_id, backup),
+            false => cluster.replace_node(*node_id),
+        }
+    }
+    let was_complete =
+        cluster.run_until(20 * SECOND, |cluster| get_recovery(cluster, NodeId(1)).is_complete);
+    cluster.clear_frame_hook();
+    cluster.wait_until("every key is unrecoverable", |cluster| {
+        let recovery = get_recovery(cluster, NodeId(1));
+        recovery.is_complete && recovery.unrecoverable == 12
+    });
+    was_complete
+}
+
+/// R8
+#[test]
+fn replacements_do_not_refute_the_listings_of_silent_survivors() {
+    assert!(!completes_beside_silent_survivors(false));
+}
+
+mod known_issues {
+    use super::*;
+
+    /// R8: the restored holders see what 3 correct nodes see beside 2 that invent keys.
+    #[test]
+    #[should_panic(expected = "known issue: restored holders complete beside silent survivors")]
+    fn restored_holders_do_not_refute_the_listings_of_silent_survivors() {
+        let was_complete = completes_beside_silent_survivors(true);
+        assert!(!was_complete, "known issue: restored holders complete beside silent survivors");
+    }
 }
