@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use keymend_crypto::Scheme;
 use keymend_protocol::EcdsaMode;
+use keymend_protocol::api::{AttemptHint, ErrorCode};
 use keymend_protocol::sign::SignMessage;
 use keymend_sim::ClusterOptions;
 
@@ -75,4 +76,25 @@ fn busy_signers_that_cannot_reach_each_other_rank_lower() {
     }
     let attempt_count = fixture.count_attempts();
     assert!(attempt_count <= REQUEST_COUNT * 3 / 2, "{attempt_count} attempts");
+}
+
+/// P4
+#[test]
+fn isolated_coordinator_leaves_time_for_another() {
+    for scheme in [Scheme::Bip340, Scheme::EcdsaSecp256k1] {
+        let mut fixture = Fixture::with_options(scheme, Default::default());
+        fixture.cluster.partition_nodes(&[fixture.coordinator, fixture.peers[0]]);
+        let hint = AttemptHint { remaining_ms: Some(1500), ..Default::default() };
+        for max_latency_ms in [750, 50] {
+            let arguments = (0..200).map(|_| fixture.create_arguments()).collect();
+            let requests = fixture.authorize_batch(arguments).into_iter();
+            let handles: Vec<_> =
+                requests.map(|request| fixture.start_hinted_request(request, hint)).collect();
+            for handle in handles {
+                let (result, latency) = fixture.wait_for_result(handle);
+                assert!(latency.as_millis() < max_latency_ms, "{scheme}: {latency:?}");
+                assert_eq!(result.unwrap_err().code, ErrorCode::Unavailable);
+            }
+        }
+    }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use keymend_crypto::THRESHOLD;
 use keymend_crypto::derivation::SigningTarget;
 
 use super::admission::{AdmissionQueue, AdmittedRequest};
@@ -97,6 +98,20 @@ impl SigningCoordination {
             && !call.hint.is_speculative
             && (now - call.received_at < SIGNING_TIMEOUT
                 || (self.attempt_count == 0 && call.is_batch(&self.request)))
+    }
+
+    /// P4: returns whether the key has lacked a quorum for a third of a short timeout of the caller.
+    /// This node may be isolated, so the caller needs the remaining time for another coordinator.
+    fn has_silence_timed_out(&self, context: &Context) -> bool {
+        let call = &self.requester.call;
+        let timeout =
+            ((call.get_deadline() - call.received_at) / 3).max(context.limits.latency_target);
+        let may_answer = |holder: &&NodeId| {
+            let health = context.peer_health.get(holder).filter(|_| **holder != context.id);
+            context.has_link(**holder)
+                && health.is_none_or(|health| health.get_silence(context.get_now()) < timeout)
+        };
+        timeout < SIGNING_TIMEOUT && self.holders.iter().filter(may_answer).count() < THRESHOLD
     }
 
     /// Returns why the request needs another attempt, given that no open one is on time.
@@ -375,6 +390,9 @@ impl Planner {
                 }
                 Selection::Silent if self.is_version_outdated(context, coordination) => {
                     return Err(Outcome::Stale);
+                }
+                Selection::Silent if coordination.has_silence_timed_out(context) => {
+                    return Err(Outcome::Failed(self.describe_failure(context, coordination)));
                 }
                 Selection::Silent => {
                     // Requests for a key without a quorum must not block the other keys. But while
