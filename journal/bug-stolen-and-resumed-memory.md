@@ -28,4 +28,4 @@ fresh entropy or an honest peer.
 - Deterministic nonces with proofs of their derivation resist this, but are another protocol.
 
 **Model review.** The argument on snapshots holds. That on triple seeds excludes a fix only against an active thief. A thief who also records the traffic still reads the refresh
-itself (`links::known_issues::refresh_uses_no_earlier_tls_session`). Excluding that one needs 10 handshakes before each refresh, which was not tried.
+itself (`links::known_issues::refresh_uses_no_earlier_tls_session`). Excluding that one needs 10 handshakes before each refresh, which [failed](bug-tls-sessions-outlive-a-refresh.md).
