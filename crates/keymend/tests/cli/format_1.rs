@@ -218,6 +218,29 @@ fn names_restrictions_and_archive_of_format_3_stay_usable() {
     workspace.run_command("backup verify --archive archive --recovery-key recovery-3.key");
 }
 
+fn copy_backup(workspace: &Workspace) {
+    let mut copy = Command::new("cp");
+    copy.args(["-R", &format!("{DIRECTORY}/backup-1")]).arg(workspace.get_directory());
+    assert!(copy.status().unwrap().success());
+}
+
+/// X3: a disabling by a plan of 0.2.0-alpha.2 can be an archived restriction, so no new plan ends it.
+#[test]
+fn new_plan_names_the_plan_of_format_3_that_keeps_its_key_disabled() {
+    let workspace = copy_fixture("format-3");
+    let _nodes = start_nodes(&workspace);
+    copy_backup(&workspace);
+    let directory = workspace.get_path("backup-1");
+    workspace.run_command(&workspace.prepare_restore(&directory));
+    workspace.deal_plan(&directory);
+    workspace.run_command("backup restore run --plan plan 1 2 5");
+    let enabling = format!("backup restore enable {APPROVAL} --plan");
+    workspace.expect_error(0, &format!("{enabling} plan"), "earlier restores");
+    workspace.run_command("backup restore run --plan restore.plan");
+    workspace.run_command(&format!("{enabling} restore.plan"));
+    assert_eq!(workspace.run_json("backup restore run --plan plan")["signed_count"], 4);
+}
+
 #[test]
 fn plans_of_format_3_can_be_finished() {
     let workspace = copy_fixture("format-3");
@@ -231,9 +254,7 @@ fn plans_of_format_3_can_be_finished() {
     let report = workspace.run_json("import run --plan import-2.plan import-2.dealings");
     assert_eq!(report["signed_count"], 1);
 
-    let mut copy = Command::new("cp");
-    copy.args(["-R", &format!("{DIRECTORY}/backup-1")]).arg(workspace.get_directory());
-    assert!(copy.status().unwrap().success());
+    copy_backup(&workspace);
     let files = "--archive backup-1/archive --plan restore.plan";
     workspace.run_command(&format!("backup restore open {files}"));
     for number in [1, 2, 5] {

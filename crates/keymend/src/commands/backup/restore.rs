@@ -8,8 +8,8 @@ use keymend_crypto::Quorum;
 use keymend_crypto::transfer::{combine_backup, encode_identifier};
 use keymend_types::cluster::{Change, ClusterState, KeyStatus, Record, SignedChange};
 use keymend_types::key::{CertifiedRecord, KeyRecord};
-use keymend_types::transfer::ImportEntry;
-use keymend_types::{ClusterId, Namespace};
+use keymend_types::transfer::{ImportEntry, RestoreDisabling};
+use keymend_types::{ClusterId, KeyId, Namespace};
 use rayon::prelude::*;
 
 use super::archive::{Archive, ArchiveArguments, ArchivedKey, OMISSION_FILE_NAME};
@@ -291,6 +291,7 @@ async fn enable_keys(context: &Context, plan: &Plan, approval: &ApprovalArgument
             records.push(state.propose_key_status(key_id, KeyStatus::Enabled));
         }
     }
+    warn_of_earlier_restores(plan, &disablings);
     if !disabled.is_empty() {
         let key_ids = format_list(&disabled);
         print_diagnostic(format_args!(
@@ -319,6 +320,30 @@ async fn enable_keys(context: &Context, plan: &Plan, approval: &ApprovalArgument
     approval.apply_change(&session, session.build_change(records)).await?;
     ensure!(unfinished.is_empty() && restricted.is_empty(), Failure::Incomplete(message));
     Ok(())
+}
+
+/// Names the other restores whose disablings `plan` has not taken over, because they can be restrictions.
+fn warn_of_earlier_restores(plan: &Plan, disablings: &BTreeMap<KeyId, RestoreDisabling>) {
+    let import_id = plan.import.compute_id();
+    let (mut key_ids, mut import_ids) = (Vec::new(), BTreeSet::new());
+    for (entry, details) in plan.entries.iter().zip(&plan.details) {
+        if let Some(disabling) = disablings.get(&entry.key_id)
+            && !details.awaits_enabling
+            && !disabling.is_hold
+            && !disabling.import_ids.contains(&import_id)
+        {
+            key_ids.push(entry.key_id);
+            import_ids.extend(disabling.import_ids.iter().copied());
+        }
+    }
+    if !key_ids.is_empty() {
+        print_diagnostic(format_args!(
+            "warning: the earlier restores with import_id {} keep these keys disabled: {}. Repeat \
+             `restore run` and `restore enable` with their plan files, or use `keymend key enable`",
+            format_list(import_ids),
+            format_list(key_ids)
+        ));
+    }
 }
 
 /// The custodian's share of a key is one point of a polynomial that exists for this archive only.
