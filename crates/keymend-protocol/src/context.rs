@@ -17,7 +17,7 @@ use crate::health::Condition;
 use crate::keyring::Keyring;
 use crate::link::{Gossip, Links, ProcessKey};
 use crate::message::{Load, Message};
-use crate::peer_health::PeerHealth;
+use crate::peer_health::{DelayEstimate, PeerHealth};
 use crate::schedule::Timers;
 use crate::{
     Action, Alarm, AuditEvent, BootId, IncarnationDigest, Instant, Limits, NodeConfig, NodeId, Time,
@@ -69,6 +69,8 @@ pub(crate) struct Context {
     pub(crate) served_routes: std::collections::BTreeSet<(NodeId, u64)>,
     pub(crate) links: Links,
     pub(crate) peer_health: BTreeMap<NodeId, PeerHealth>,
+    /// How long this node's recent releases have waited for its audit log (T4).
+    pub(crate) audit_delay: DelayEstimate,
     /// The delay that new signing work would meet here. Every frame carries it.
     pub(crate) load: Load,
     pub(crate) counters: Counters,
@@ -114,6 +116,7 @@ impl Context {
             served_routes: Default::default(),
             links: Links::default(),
             peer_health: BTreeMap::new(),
+            audit_delay: DelayEstimate::default(),
             load: Load::default(),
             counters: Counters::default(),
             gossip: Gossip::new(&cluster),

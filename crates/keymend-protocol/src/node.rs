@@ -294,6 +294,12 @@ impl Node {
         self.health.set_audit_stalled(&mut self.context, &self.reconciler, is_stalled);
     }
 
+    /// S5: notes that the audit event of a release became durable after `delay`.
+    pub fn record_audit_delay(&mut self, delay: Duration) {
+        let now = self.context.get_now();
+        self.context.audit_delay.record_sample(now, delay);
+    }
+
     /// R8: notes that this replacement has once learned and repaired all its keys.
     /// The driver stores that across restarts.
     pub fn mark_inventory_complete(&mut self) {

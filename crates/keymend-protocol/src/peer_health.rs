@@ -255,7 +255,7 @@ impl DelayEstimate {
         (8 * self.get_delay(now).saturating_sub(MAX_UNCONGESTED_DELAY)).min(MAX_GRACE_PERIOD)
     }
 
-    fn get_delay(&self, now: Instant) -> Duration {
+    pub(crate) fn get_delay(&self, now: Instant) -> Duration {
         apply_decay(self.delay, now - self.updated_at, DELAY_HALF_LIFE)
     }
 }

@@ -292,6 +292,9 @@ impl Driver {
         while let Some(action) = self.releases.pop_output(counts, now) {
             self.execute_action(action);
         }
+        if let Some(delay) = self.releases.take_sync_delay() {
+            self.node.record_audit_delay(delay);
+        }
     }
 
     fn execute_action(&mut self, action: Action) {

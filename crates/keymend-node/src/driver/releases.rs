@@ -27,12 +27,17 @@ struct PendingBatches {
     /// For each batch, the number of release events up to its end, and its deadline.
     batches: VecDeque<(u64, Instant)>,
     warned_at: Option<Instant>,
+    /// The longest wait of the batches that have finished since this was taken.
+    max_delay: Option<Duration>,
 }
 
 impl PendingBatches {
     fn update_counts(&mut self, recorded_count: u64, finished_count: u64, now: Instant) {
         self.finished_count = finished_count;
-        while self.batches.pop_front_if(|(count, _)| *count <= finished_count).is_some() {}
+        while let Some((_, deadline)) = self.batches.pop_front_if(|batch| batch.0 <= finished_count)
+        {
+            self.max_delay = self.max_delay.max(Some(now + WRITE_TIMEOUT - deadline));
+        }
         if recorded_count > self.batches.back().map_or(finished_count, |(count, _)| *count) {
             self.batches.push_back((recorded_count, now + WRITE_TIMEOUT));
         }
@@ -73,6 +78,11 @@ impl<T> ReleaseQueue<T> {
         self.outputs.pop_front().map(|(_, output)| output)
     }
 
+    /// Returns the longest wait of the events that have become durable since the last call.
+    pub fn take_sync_delay(&mut self) -> Option<Duration> {
+        self.syncs.max_delay.take()
+    }
+
     /// Returns when the first output is due without its events, if it has to wait for any.
     pub fn get_deadline(&self) -> Option<Instant> {
         let event_count = self.outputs.front()?.0;
@@ -83,6 +93,18 @@ impl<T> ReleaseQueue<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn reports_the_longest_wait_of_each_sync_once() {
+        let (mut queue, start) = (ReleaseQueue::<()>::new(), Instant::now());
+        for (time_ms, recorded, durable, expected_ms) in
+            [(0, 1, 0, None), (10, 2, 0, None), (30, 3, 2, Some(30)), (40, 3, 2, None)]
+        {
+            let counts = ReleaseCounts { recorded, written: recorded, durable };
+            queue.pop_output(counts, start + Duration::from_millis(time_ms));
+            assert_eq!(queue.take_sync_delay(), expected_ms.map(Duration::from_millis));
+        }
+    }
 
     #[test]
     fn outputs_wait_for_their_events_unless_the_oldest_write_is_overdue() {

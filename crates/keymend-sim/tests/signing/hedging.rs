@@ -19,6 +19,8 @@ struct Case {
     round_trip_ms: u64,
     /// Each frame is delayed by up to this long, as on a machine with a long run queue.
     max_jitter_ms: u64,
+    /// How long each part of a signature waits for its signer's audit log.
+    audit_delay_ms: u64,
     /// The nodes that are paused in the middle of the run.
     paused_nodes: &'static [NodeId],
     max_latency_ms: u128,
@@ -36,8 +38,14 @@ fn bounds_latency_and_attempts() {
         (150, 2, &[], 315, 0),
         (1, 25, &[], 150, 30),
     ] {
-        let case =
-            Case { round_trip_ms, max_jitter_ms, paused_nodes, max_latency_ms, max_hedge_count };
+        let case = Case {
+            round_trip_ms,
+            max_jitter_ms,
+            audit_delay_ms: 0,
+            paused_nodes,
+            max_latency_ms,
+            max_hedge_count,
+        };
         // The choice of signers before a fault depends on the seed.
         let (case, seed_count) = (&case, if paused_nodes.is_empty() { 1 } else { 5 });
         std::thread::scope(|scope| {
@@ -55,6 +63,26 @@ fn bounds_latency_and_attempts() {
             EcdsaMode::default(),
             0,
         );
+    }
+}
+
+/// `node preflight` accepts a volume whose syncs take 50 ms.
+#[test]
+fn slow_audit_volumes_cause_no_hedges() {
+    for (ecdsa_mode, audit_delay_ms, paused_nodes, max_latency_ms, max_hedge_count) in [
+        (EcdsaMode::Baseline, 30, &[][..], 50, 0),
+        (EcdsaMode::default(), 30, &[], 50, 0),
+        (EcdsaMode::default(), 80, &[NodeId(4), NodeId(5)], 220, 100),
+    ] {
+        let case = Case {
+            round_trip_ms: 1,
+            max_jitter_ms: 0,
+            audit_delay_ms,
+            paused_nodes,
+            max_latency_ms,
+            max_hedge_count,
+        };
+        check_case(&case, Scheme::EcdsaSecp256k1, ecdsa_mode, 0);
     }
 }
 
@@ -80,12 +108,20 @@ fn check_case(case: &Case, scheme: Scheme, ecdsa_mode: EcdsaMode, seed: u64) {
     cluster.run_for(Duration::from_secs(5));
     let attempts = Rc::new(RefCell::new(BTreeSet::new()));
     let recorded_attempts = Rc::clone(&attempts);
+    let audit_delay = Duration::from_millis(case.audit_delay_ms);
     cluster.set_frame_hook(move |sender, _, frame| {
         let attempt_id = match &frame.message {
             Message::Sign(SignMessage::FrostStart(start)) => start.proposal.attempt_id,
             Message::Sign(SignMessage::EcdsaStart { proposal, .. }) => proposal.attempt_id,
             Message::Sign(SignMessage::FiveHolder(FiveHolderMessage::Start(start))) => {
                 start.proposal.attempt_id
+            }
+            Message::Sign(
+                SignMessage::FrostShare { .. }
+                | SignMessage::EcdsaFragment { .. }
+                | SignMessage::FiveHolder(FiveHolderMessage::Fragment { .. }),
+            ) if !audit_delay.is_zero() => {
+                return keymend_sim::Verdict::Delay(audit_delay);
             }
             _ => return keymend_sim::Verdict::Deliver,
         };
@@ -97,7 +133,11 @@ fn check_case(case: &Case, scheme: Scheme, ecdsa_mode: EcdsaMode, seed: u64) {
         if index == REQUEST_COUNT / 2 {
             case.paused_nodes.iter().for_each(|node_id| cluster.pause_node(*node_id));
         }
-        handles.push(cluster.send_sign_request(NodeId(1 + index % 3), &key));
+        let node_id = NodeId(1 + index % 3);
+        if !audit_delay.is_zero() {
+            cluster.with_node(node_id, |node| node.record_audit_delay(audit_delay));
+        }
+        handles.push(cluster.send_sign_request(node_id, &key));
         cluster.run_for(Duration::from_millis(2));
     }
     let wait_for_latency = |handle| {

@@ -66,7 +66,11 @@ impl Attempt {
             Phase::Proposed(since) => {
                 Some(since + self.unresponsive_peers.iter().map(get_timeout).min()?)
             }
-            Phase::Acknowledged(since) => Some(since + self.peers.iter().map(get_timeout).max()?),
+            // T4: a fragment waits for its signer's audit log, unlike the responses that set the timeout.
+            Phase::Acknowledged(since) => {
+                let audit_delay = context.audit_delay.get_delay(context.get_now());
+                Some(since + audit_delay + self.peers.iter().map(get_timeout).max()?)
+            }
         }
     }
 
