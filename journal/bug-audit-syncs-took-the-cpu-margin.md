@@ -16,4 +16,4 @@ took as little CPU time as at b1e4f9b (2,725 and 2,770 µs, one run each). With 
 
 **Cost.** A signature waits up to 10 ms longer at its signers, and again at its coordinator. An idle node does not wait.
 
-**Test.** `steady_events_are_written_in_at_most_100_batches_per_second`.
+**Undone.** The change is b561619. A [comparison](cost-of-signing-fixes.md#with-and-without-the-batches) showed more late requests with it.

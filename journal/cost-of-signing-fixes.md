@@ -54,3 +54,20 @@ A further series has the median, the p99 and the maximum in ms. The host's CPU t
 | `brief` | 3/21/37; 3/21/36; 3/9/21 | 19/28/44; 20/29/46; 20/30/55 |
 | `hot-key` | 26/45/122; **27/350/1938**; 24/43/130 | 43/69/163; 45/102/282; 44/67/148 |
 | `zone-loss` | 66/102/218; 68/110/227; 68/109/230 | 81/124/246; 79/120/280; 80/125/241 |
+
+## With and without the batches
+
+Three rounds of `zone-rebuild-burst` on the same kind of machine, each in the order of the rows. The last two rows are one binary with a switch: 002d7cd with
+[the timeout that allows for audit syncs](bug-audit-syncs-caused-hedges.md). All 9 runs failed the scenario.
+
+| | Late | Failed | Median outside the recovery, ms | CPU per signature, µs | Longest rebuild, s | ECDSA requests, % | Hedges of ECDSA |
+|---|---|---|---|---|---|---|---|
+| b1e4f9b | 3,054; 173; 614 | 0 | 43; 42; 42 | 3,981; 3,461; 3,468 | 6.1; 3.3; 3.4 | 63; 56; 58 | 883; 216; 342 |
+| With batches | 11,492; 4,331; 6,400 | 3; 0; 0 | 56; 53; 52 | 4,605; 4,225; 3,964 | 9.8; 7.0; 6.6 | 66; 54; 51 | 1,420; 1,043; 1,149 |
+| Without | 9,630; 2,760; 5,365 | 0 | 45; 45; 44 | 4,958; 4,701; 4,676 | 10.2; 8.0; 7.8 | 55; 57; 52 | 1,522; 646; 1,144 |
+
+The batches save 7 to 15% of the CPU time, but each round had more late requests with them, by less than the spread between rounds. They also add 8 ms to the median,
+and a coordinator takes such a steady delay for congestion: in the simulator, a wait of 15 ms raised the Ed25519 latency after two holders' pause from at most 50 to 156 ms.
+So the batches were undone.
+
+Hedges and retries are at most 2% of the attempts, and no request was late outside the recovery.

@@ -43,9 +43,6 @@ use crate::{Config, NodeError};
 
 /// The time between two attempts of a failing write.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-/// The minimum time between two batches. The context switches of a write and a sync for each event
-/// would take a fifth of a loaded node's CPU time.
-const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(10);
 /// The log is signed and synced after this time or [`CHECKPOINT_BYTES`]. A release is synced at once.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 const CHECKPOINT_BYTES: usize = 2 << 20;
@@ -324,8 +321,6 @@ impl AuditThread {
                     Input::Stop => is_stopping = true,
                 }
             }
-            let next_batch_at =
-                (!self.unwritten_lines.is_empty()).then(|| Instant::now() + MIN_BATCH_INTERVAL);
             let is_final = is_stopping && self.pending_sync.is_none();
             let needs_checkpoint = is_final || has_failed || sync_result.is_err();
             let write_result = self.write_lines(needs_checkpoint, is_final);
@@ -351,9 +346,6 @@ impl AuditThread {
             self.set_pending_since(None);
             if is_final {
                 return;
-            }
-            if let Some(next_batch_at) = next_batch_at {
-                thread::sleep(next_batch_at.saturating_duration_since(Instant::now()));
             }
             timeout = if has_failed { RETRY_DELAY } else { CHECKPOINT_INTERVAL / 5 };
         }

@@ -3,44 +3,6 @@ use std::path::Path;
 use keymend_protocol::{KeyId, NodeId};
 
 use super::*;
-use crate::SealingKeySource;
-
-#[test]
-fn steady_events_are_written_in_at_most_100_batches_per_second() {
-    let (directory, address) = (tempfile::tempdir().unwrap(), ([127, 0, 0, 1], 0).into());
-    let sealing_key = SealingKeySource::File(PathBuf::new());
-    let config = Config::new(
-        NodeId(1),
-        PathBuf::new(),
-        directory.path().into(),
-        address,
-        address,
-        sealing_key,
-    );
-    let (key, (events, _receiver)) =
-        (SigningKey::from_seed(&[1; 32]), EventSender::create_channel());
-    let mut writer =
-        AuditWriter::start_thread(&config, key, events, Arc::new(Metrics::new())).unwrap();
-    let count_events = || {
-        let files = keymend_store::audit::list_log_files(&config.get_audit_directory());
-        let texts =
-            files.into_iter().flatten().flat_map(|file| std::fs::read_to_string(file.get_path()));
-        texts.map(|text| text.matches("erased").count()).sum::<usize>()
-    };
-    let mut write_event = |expected_count| {
-        writer.record_event(0, AuditEvent::Erased { key_id: KeyId::MIN });
-        writer.submit_events();
-        let deadline = Instant::now() + Duration::from_secs(60);
-        while count_events() < expected_count {
-            assert!(Instant::now() < deadline, "event {expected_count} is not written");
-            thread::sleep(Duration::from_micros(200));
-        }
-    };
-    write_event(1);
-    let start = Instant::now();
-    (2..=52).for_each(write_event);
-    assert!(start.elapsed() >= Duration::from_millis(500), "51 batches in {:?}", start.elapsed());
-}
 
 fn open_audit_thread(directory: &Path, max_file_size: u64) -> AuditThread {
     let mut thread = AuditThread::new(
