@@ -74,6 +74,7 @@ class EntryDecoder(io.BytesIO):
         versions = [self.read_held_version() for _ in range(self.read_integer())]
         if self.read_integer():
             versions.append({**self.read_record(), "stage": "settled", "share": b""})
+            self.read_certificate_stage()
         if format_version == 2:
             _has_confirmed_creation, _has_repaired_rival, released_count = self.read(3)
             versions.extend(self.read_held_version() for _ in range(released_count))
