@@ -314,6 +314,16 @@ pub(super) mod tests {
         );
     }
 
+    /// Their frames have another encoding.
+    #[tokio::test]
+    async fn has_no_link_with_formats_4_and_5() {
+        let (current, earlier) = (create_connector(2), create_release(4..=5));
+        for (client, server) in [(&current, &earlier), (&earlier, &current)] {
+            let (dialed, accepted) = connect_pair(client, server).await;
+            assert!(dialed.is_err() && accepted.is_err());
+        }
+    }
+
     #[tokio::test]
     async fn dials_after_a_lookup_that_exceeds_the_timeouts_and_while_the_next_one_hangs() {
         let listener = TcpListener::bind((LOOPBACK, 0)).await.unwrap();
