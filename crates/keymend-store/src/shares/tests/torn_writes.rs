@@ -54,6 +54,59 @@ fn power_loss_at_every_operation_of_successive_batches_leaves_no_damage() {
     }
 }
 
+/// No peer replaces a new key's record. The records have up to 4 pages.
+#[test]
+fn power_loss_while_new_and_long_records_are_written_or_erased_leaves_no_damage() {
+    let mut power_rng = StdRng::seed_from_u64(1);
+    for first_failure in 0.. {
+        let (file, mut store, _) = create_populated_store();
+        let operation_count = file.lock_state().operation_count;
+        file.lock_state().failing_operations = operation_count + first_failure..usize::MAX;
+        file.lock_state().is_failure_fatal = true;
+        let lengths = [[900, 600, 1500], [4500, 100, 9000], [13_000, 5000, 900], [100; 3]];
+        let mut batches = lengths.into_iter().map(|lengths| {
+            (7..)
+                .zip(lengths)
+                .map(|(byte, length)| ([byte; 40], Some(vec![byte; length])))
+                .collect()
+        });
+        if batches.all(|batch| write_batch(&mut store, &batch).is_ok())
+            && store.sync_erasures().is_ok()
+        {
+            break;
+        }
+        for _ in 0..32 {
+            let mut store = open_store(&file.simulate_sector_loss(&mut power_rng, 0.0)).0;
+            let evidence = store.examine_quarantine().unwrap();
+            let contents = Vec::from_iter(evidence.iter().map(|item| item.content));
+            let is_erasable = |content: &Content| match content {
+                Content::Record(key) => store.index.contains_key(key),
+                content => *content == Content::Remnant,
+            };
+            assert!(
+                contents.iter().all(is_erasable),
+                "first_failure {first_failure}: {contents:?}"
+            );
+        }
+    }
+}
+
+/// A longer length includes the free blocks after the record, as that of a torn record does.
+#[test]
+fn record_with_a_misread_length_is_retained() {
+    for length in [600, 920, 921, 927, 928] {
+        let (file, mut store, _) = create_populated_store();
+        write_batch(&mut store, &vec![([7; 40], Some(vec![7; length]))]).unwrap();
+        let offset = list_record_sectors(&store, 7).first().unwrap() * BLOCK_SIZE;
+        let mut bytes = file.lock_state().durable_bytes.clone();
+        bytes[offset + 5] ^= 8;
+        let (mut store, ..) = open_store(&FaultyFile::from_bytes(bytes));
+        let evidence = store.examine_quarantine().unwrap();
+        let contents = Vec::from_iter(evidence.iter().map(|item| item.content));
+        assert_eq!(contents, [Content::Record([7; 40])], "length {length}");
+    }
+}
+
 #[test]
 fn full_disk_reuses_the_pages_that_the_previous_batch_has_erased() {
     let file = FaultyFile::from_bytes([vec![0; BLOCK_SIZE], FREE_BLOCK.repeat(15)].concat());
