@@ -4,11 +4,11 @@
 
 **Cause.** Only a holder of both versions [objected](bug-repaired-holders-undid-a-refresh.md), because only a holder may start the replacement.
 
-**Fix.** A former holder keeps its settled resharing while 3 new holders would replace their version and do not show it to be later. It suggests the key to them. They query it, find the same condition, and deal.
+**Fix.** A former holder keeps its settled resharing while 3 new holders would replace their version, and its earliest time is unknown or before the known time of the resharing. It suggests the key to them. They query it, find the same condition, and deal.
 
-**Argument.** A former holder erases only after all 5 new holders have answered. If the version is from before the refresh, the 3 correct ones meet the condition, by the argument for holders.
+**Argument.** A former holder erases only after all 5 new holders have answered. If the version is from backups that precede the refresh, the condition holds, by the argument for holders and with its open cases.
 The kept resharing is the only state, so restarts lose nothing. The same 3 can deal. Their replacement has a time since their start, which ends the objection. The rule only erases later, so V1 holds.
 
-**Cost.** A former holder that returns with a resharing causes one dealing if 3 new holders have restarted since the move, and its time or theirs are unknown. A corrupt former holder can cause that dealing too (T4).
+**Cost.** A former holder that returns with a resharing causes one dealing if no new holder knows the time of its version. A corrupt former holder can cause one after 3 of them have restarted (T4).
 
 **Tests.** In `mixed_backups`: `refresh_outlasts_a_restored_move` and `return_of_a_former_holder_causes_no_dealing`.

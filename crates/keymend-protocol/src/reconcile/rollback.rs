@@ -18,37 +18,42 @@ impl Context {
     }
 }
 
-/// Returns whether a holder's settled version may predate a resharing with `resharing_time_ms`.
-fn may_predate(can_replace_settled: bool, settled_at_ms: u64, resharing_time_ms: u64) -> bool {
-    can_replace_settled && !(1..=settled_at_ms).contains(&resharing_time_ms)
+/// Returns whether a version with `settled_at_ms` counts as older than a resharing with
+/// `resharing_time_ms`. P5: if the latter is unknown, an ordinary restore is far more likely.
+fn may_predate(settled_at_ms: Option<u64>, resharing_time_ms: u64) -> bool {
+    settled_at_ms.unwrap_or(0) < resharing_time_ms
 }
 
 impl Task {
-    /// Counts this round's answers by which `version` may predate a resharing with `resharing_time_ms`.
-    fn count_earlier_views(&self, version: VersionId, resharing_time_ms: u64) -> usize {
-        let is_earlier = |(_, view): &(_, &View)| {
-            may_predate(view.can_replace_settled, view.settled_at_ms, resharing_time_ms)
-        };
-        self.list_settled_views(version).filter(is_earlier).count()
+    /// Returns the earliest time that a holder has given for the settlement of `version`.
+    fn find_settlement_time_ms(&self, version: VersionId) -> Option<u64> {
+        let views = self.views.values().filter(|view| view.get_floor() == Some(version));
+        views.map(|view| view.settled_at_ms).filter(|time_ms| *time_ms > 0).min()
+    }
+
+    /// Counts the holders that would deal a replacement of the settled `version`.
+    fn count_agreeing_dealers(&self, version: VersionId) -> usize {
+        self.list_settled_views(version).filter(|(_, view)| view.can_replace_settled).count()
     }
 
     /// Returns whether a former holder keeps the resharing in `entry` until `successor` is replaced.
     pub(super) fn objects_to_successor(&self, entry: &KeyEntry, successor: VersionId) -> bool {
-        entry.get_settled().is_some_and(|held| held.id.number > 1)
-            && self.count_earlier_views(successor, entry.settled_at_ms) >= THRESHOLD
+        may_predate(self.find_settlement_time_ms(successor), entry.settled_at_ms)
+            && self.count_agreeing_dealers(successor) >= THRESHOLD
     }
 
-    /// Returns whether a former holder objects to the settled version of `entry`, also by this
-    /// node's answer.
+    /// Returns whether a former holder objects to the settled version of `entry`, and this node
+    /// would deal its replacement.
     pub(super) fn has_objection(&self, context: &Context, entry: &KeyEntry) -> bool {
         let Some(held) = entry.get_settled() else { return false };
-        let can_replace_settled = context.can_replace_settled(entry);
+        let own_time_ms = Some(entry.settled_at_ms).filter(|time_ms| *time_ms > 0);
+        let time_ms = self.find_settlement_time_ms(held.id).into_iter().chain(own_time_ms).min();
         let resharings = self.records.keys().filter(|id| id.number > 1 && **id < held.id);
-        resharings.flat_map(|id| self.list_settled_views(*id)).any(|(holder, view)| {
-            !held.record.holders.contains(holder)
-                && may_predate(can_replace_settled, entry.settled_at_ms, view.settled_at_ms)
-                && self.count_earlier_views(held.id, view.settled_at_ms) + 1 >= THRESHOLD
-        })
+        context.can_replace_settled(entry)
+            && self.count_agreeing_dealers(held.id) + 1 >= THRESHOLD
+            && resharings.flat_map(|id| self.list_settled_views(*id)).any(|(holder, view)| {
+                !held.record.holders.contains(holder) && may_predate(time_ms, view.settled_at_ms)
+            })
     }
 
     /// Returns this round's answers whose settled version is `version`.
@@ -64,27 +69,22 @@ impl Task {
         views.filter(|(_, view)| !view.can_replace_settled).map(|(holder, _)| *holder)
     }
 
-    /// Returns whether 3 holders, and so a correct one, have shown that `version` settled after the
-    /// settled version of `entry`. An unknown time shows nothing.
-    fn is_proved_later(&self, entry: &KeyEntry, version: VersionId) -> bool {
-        let is_later = |view: &&View| {
-            view.successor.is_none()
-                && view.get_floor() == Some(version)
-                && !may_predate(view.can_replace_settled, view.settled_at_ms, entry.settled_at_ms)
-        };
-        self.views.values().filter(is_later).count() >= THRESHOLD
-    }
-
     /// Returns whether `update` is settled, may predate a resharing that it would erase from `entry`,
     /// and can be replaced.
     pub(super) fn is_rollback(&self, entry: &KeyEntry, update: &HeldVersion) -> bool {
+        let time_ms = self.find_settlement_time_ms(update.id);
+        let is_earlier = match entry.settled_at_ms {
+            // A replacement has repaired the resharing since its approval.
+            0 => time_ms.is_some_and(|time_ms| time_ms < self.approved_at_ms),
+            resharing_time_ms => may_predate(time_ms, resharing_time_ms),
+        };
         update.get_stage() == Stage::Settled
             && Some(update.id) >= entry.get_floor()
             && entry.has_resharing_below(update.id)
             && (entry.has_repaired_rival
                 || (entry.find_version(&update.id.digest).is_none()
                     && entry.get_settled().is_some_and(|held| held.id.number > 1)
-                    && !self.is_proved_later(entry, update.id)))
+                    && is_earlier))
             && self.list_refusing_dealers(update.id).count() < THRESHOLD
     }
 }

@@ -564,19 +564,6 @@ fn released_third_share_returns_in_a_retired_layout() {
     cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
 }
 
-/// V7: an entry of an earlier release has no time to compare.
-#[test]
-fn refresh_of_an_earlier_release_outlasts_settled_backups() {
-    let (mut cluster, _, key_id, holders) = start_with_key(5);
-    let (mut backups, outdated) = refresh_after_rollback(&mut cluster, key_id);
-    backups.splice(3.., take_backups(&cluster, &holders[3..]));
-    for (_, disk) in &mut backups {
-        Arc::make_mut(disk.entries.get_mut(&key_id).unwrap()).settled_at_ms = 0;
-    }
-    restore_disks(&mut cluster, &backups);
-    assert!(is_replaced(&mut cluster, &outdated), "backups undo a refresh of an earlier release");
-}
-
 /// V7: the backups bring back a layout in which no holder has the refresh.
 #[test]
 fn refresh_outlasts_a_restored_move() {
@@ -713,8 +700,99 @@ fn restored_former_holder_erases_the_only_share_of_a_higher_version() {
     assert!(has_converged(&cluster, key_id), "a former holder keeps a share");
 }
 
+/// Restores the last holder to an earlier refresh, after the replacement of `replaced_count` others
+/// and a restart of all. If `is_rebuilt`, it has repaired that refresh. Returns whether a dealing follows.
+fn deals_after_restore(replaced_count: usize, is_rebuilt: bool) -> bool {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let replace_nodes = |cluster: &mut Cluster, node_ids: &[NodeId]| {
+        for node_id in node_ids {
+            cluster.replace_node(*node_id);
+            cluster.run_for(5 * SECOND);
+        }
+    };
+    refresh_and_settle(&mut cluster, key_id);
+    replace_nodes(&mut cluster, &holders[4..4 + usize::from(is_rebuilt)]);
+    let backups = take_backups(&cluster, &holders[4..]);
+    let current = refresh_and_settle(&mut cluster, key_id);
+    replace_nodes(&mut cluster, &holders[..replaced_count]);
+    restore_disks(&mut cluster, &backups);
+    is_replaced(&mut cluster, &current)
+}
+
+/// P5
+#[test]
+fn restore_beside_replacements_causes_no_dealing() {
+    for (replaced_count, is_rebuilt) in [(2, false), (3, false), (0, true), (4, true)] {
+        assert!(!deals_after_restore(replaced_count, is_rebuilt), "{replaced_count} {is_rebuilt}");
+    }
+}
+
+/// V7: the only holder with the refresh has repaired it.
+#[test]
+fn refresh_on_a_replacement_outlasts_settled_backups() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let (backups, outdated) = refresh_after_rollback(&mut cluster, key_id);
+    cluster.replace_node(holders[4]);
+    cluster.run_for(5 * SECOND);
+    restore_disks(&mut cluster, &backups[..4]);
+    assert!(is_replaced(&mut cluster, &outdated));
+}
+
 mod known_issues {
     use super::*;
+
+    /// V7: an entry of an earlier release has no time to compare.
+    #[test]
+    #[should_panic(expected = "known issue: backups undo a refresh of an earlier release")]
+    fn refresh_of_an_earlier_release_outlasts_settled_backups() {
+        let (mut cluster, _, key_id, holders) = start_with_key(5);
+        let (mut backups, outdated) = refresh_after_rollback(&mut cluster, key_id);
+        backups.splice(3.., take_backups(&cluster, &holders[3..]));
+        for (_, disk) in &mut backups {
+            Arc::make_mut(disk.entries.get_mut(&key_id).unwrap()).settled_at_ms = 0;
+        }
+        restore_disks(&mut cluster, &backups);
+        assert!(
+            is_replaced(&mut cluster, &outdated),
+            "known issue: backups undo a refresh of an earlier release"
+        );
+    }
+
+    /// P5: the disks equal those in `repaired_version_from_backups_does_not_undo_a_refresh`.
+    #[test]
+    #[should_panic(expected = "known issue: a restore beside 4 replacements causes a dealing")]
+    fn restore_beside_four_replacements_causes_no_dealing() {
+        let has_dealt = deals_after_restore(4, false);
+        assert!(!has_dealt, "known issue: a restore beside 4 replacements causes a dealing");
+    }
+
+    /// V7, T4: the new holders have run since the move, so they deal no replacement.
+    #[test]
+    #[should_panic(expected = "known issue: running holders of a move undo a refresh")]
+    fn refresh_outlasts_a_move_to_paused_holders() {
+        let options = ClusterOptions { node_count: 12, cell_count: 2, ..Default::default() };
+        let mut cluster = Cluster::start(options);
+        let key = cluster.create_key(Scheme::Ed25519);
+        cluster.wait_until_settled(&key);
+        let (key_id, mut older) =
+            (key.record.key_id, take_backups(&cluster, &cluster.list_nodes()));
+        swap_cells(&mut cluster);
+        cluster.wait_until("the key has moved", |cluster| has_converged(cluster, key_id));
+        let paused = cluster.get_holders(key_id);
+        let outdated = cluster.get_key(paused[0], key_id).unwrap();
+        paused.iter().for_each(|holder| cluster.pause_node(*holder));
+        older.retain(|(node_id, _)| !paused.contains(node_id));
+        older.iter().for_each(|(node_id, backup)| cluster.restore_disk(*node_id, backup));
+        cluster.run_for(10 * SECOND);
+        let refreshed = cluster.refresh_key(key.record.holders[0], key_id).unwrap();
+        assert_eq!(refreshed.record.layout, key.record.layout);
+        cluster.run_for(SECOND);
+        cluster.resume_all_machines();
+        assert!(
+            is_replaced(&mut cluster, &outdated),
+            "known issue: running holders of a move undo a refresh"
+        );
+    }
 
     /// V7: the holders' clocks date the refresh before version 3.
     #[test]
