@@ -15,7 +15,8 @@ If the process had recovered the key, the node was not in the budget, and only a
 **Wrong guess.** The seed was first described as a loss during a creation. The creation had settled long before.
 
 **Cost.** If exactly 2 holders still have a share of an erased key, a third is down, and a fourth restarts, that one stays `recovering` until the third returns or is replaced. It cannot tell this from the seed's state.
-If the fifth restarts too, listings fail until then, and the replacement needs `--accept-key-loss`.
+If the fifth restarts too, `can-stop` fails and the replacement needs `--accept-key-loss` (expected failure: `erased_key_is_not_at_risk_after_a_restart`). A durable trace of the erasure would need a new format.
+A model review reached that state by one power loss, and found the nodes unready and listings failing too. Both now ignore a destroyed key (`holders_that_restart_after_an_erasure_are_ready_and_list`).
 
 **Tests.** In `key_statuses`: `lost_share_does_not_count_as_erased_while_a_destruction_can_be_cancelled` and `key_is_at_risk_while_its_destruction_can_be_cancelled`.
 `two_remaining_shares_of_an_erased_key_block_no_listing_and_are_not_at_risk` covers the earlier bug.

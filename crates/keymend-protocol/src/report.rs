@@ -169,7 +169,9 @@ impl NodeView<'_> {
             |time: crate::Instant| (time - self.context.started_at).as_millis() as u64;
         let mut status = RecoveryStatus {
             is_complete: self.reconciler.is_recovery_complete(self.context),
-            has_settled_shares: health::has_settled_shares(self.context, self.reconciler),
+            // T7: the guards read this, and a destruction can still be cancelled.
+            has_settled_shares: health::has_settled_shares(self.context, self.reconciler)
+                && self.reconciler.list_missing_shares(self.context).next().is_none(),
             repaired: self.reconciler.repaired_keys.len(),
             pending: self.reconciler.count_pending_range_keys(self.context),
             unheard_peers: self.reconciler.list_unheard_peers(self.context).collect(),

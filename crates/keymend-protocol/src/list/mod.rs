@@ -457,7 +457,9 @@ fn scan_keys(
     let start = cursor.after.map_or(Bound::Unbounded, Bound::Excluded);
     let mut keys = Vec::new();
     for (scanned_count, key_id) in (1..).zip(reconciler.list_known_keys(context, start)) {
-        if reconciler.may_have_lost_certificate(context, &key_id) {
+        if reconciler.may_have_lost_certificate(context, &key_id)
+            && !context.has_destruction_quorum(&key_id)
+        {
             return None;
         }
         let key = (context.keys.get_entry(&key_id).and_then(find_settled_record))

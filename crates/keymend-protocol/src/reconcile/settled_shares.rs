@@ -10,15 +10,28 @@ use crate::{Context, KeyId};
 
 impl Reconciler {
     /// Returns whether the node may lack the highest settled version of a key that it has heard of.
+    /// A destroyed key does not count, because no request needs it.
     ///
     /// This examines tasks only while none is pending, and stops at the first missing share.
     pub(crate) fn may_lack_settled_share(&self, context: &Context) -> bool {
-        self.is_blank
+        let awaits_only_destroyed_keys = || {
+            self.list_unheard_peers(context).nth(1).is_none()
+                && self.unreported_ranges.is_empty()
+                && self.tasks.iter().all(|(key_id, task)| {
+                    !matches!(task.get_category(), (KeyState::Pending | KeyState::Blocked(_), true))
+                        || context.has_destruction_quorum(key_id)
+                })
+        };
+        (self.is_blank && !awaits_only_destroyed_keys())
             || self.has_pending_keys()
-            || self
-                .tasks
-                .iter()
-                .any(|(key_id, task)| task.is_blocked_without_share(context, key_id))
+            || self.list_missing_shares(context).any(|id| !context.has_destruction_quorum(id))
+    }
+
+    /// Returns the blocked keys whose highest settled version this node may lack, destroyed or not.
+    pub(crate) fn list_missing_shares(&self, context: &Context) -> impl Iterator<Item = &KeyId> {
+        (self.tasks.iter())
+            .filter(|(key_id, task)| task.is_blocked_without_share(context, key_id))
+            .map(|(key_id, _)| key_id)
     }
 
     /// R8: returns whether a key is unrecovered for another reason than that too few holders answer.

@@ -424,7 +424,8 @@ fn lost_share_does_not_count_as_erased_while_a_destruction_can_be_cancelled() {
     for holder in &holders[..2] {
         let state = get_key_state(&cluster, *holder, key_id);
         assert!(matches!(state, KeyState::Blocked(_)), "node_id {holder} reports {state:?}");
-        assert!(!get_recovery(&cluster, *holder).is_complete);
+        let recovery = get_recovery(&cluster, *holder);
+        assert!(!recovery.is_complete && !recovery.has_settled_shares);
     }
     cluster.submit_changes(holders[2], &[cancellation]);
     cluster.restart_node(holders[4]);
@@ -452,10 +453,29 @@ fn key_is_at_risk_while_its_destruction_can_be_cancelled() {
     assert!(has_key_with_few_shares(&mut cluster, holders[2], holders[3]));
 }
 
-/// T7: the 2 holders without a share have run since they erased it.
+/// Erases a key, destroys its first holder, restores the next 2, and restarts the last 2.
+fn restart_beside_two_remaining_shares() -> (Cluster, [NodeId; 5]) {
+    let (mut cluster, holders) = start_with_two_remaining_shares();
+    for holder in &holders[3..] {
+        cluster.crash_node(*holder);
+        cluster.restart_node(*holder);
+    }
+    cluster.run_for(20 * SECOND);
+    (cluster, holders)
+}
+
+/// T7, D3
 #[test]
-fn two_remaining_shares_of_an_erased_key_block_no_listing_and_are_not_at_risk() {
-    let (mut cluster, _, key_id, [dead, first, second, ..]) = start_with_key(5);
+fn holders_that_restart_after_an_erasure_are_ready_and_list() {
+    let (mut cluster, _) = restart_beside_two_remaining_shares();
+    for node_id in cluster.list_running_nodes() {
+        assert!(cluster.get_node(node_id).get_status().is_ready);
+        assert_eq!(read_statuses(&mut cluster, node_id, build_listing()), Ok(vec![]));
+    }
+}
+
+fn start_with_two_remaining_shares() -> (Cluster, [NodeId; 5]) {
+    let (mut cluster, _, key_id, holders @ [dead, first, second, ..]) = start_with_key(5);
     let backups = [first, second].map(|holder| (holder, cluster.snapshot_disk(holder)));
     cluster.schedule_destruction(key_id);
     cluster.set_key_status(key_id, KeyStatus::Destroyed);
@@ -463,6 +483,13 @@ fn two_remaining_shares_of_an_erased_key_block_no_listing_and_are_not_at_risk() 
     cluster.destroy_node(dead);
     backups.iter().for_each(|(holder, backup)| cluster.restore_disk(*holder, backup));
     cluster.run_for(20 * SECOND);
+    (cluster, holders)
+}
+
+/// T7: the 2 holders without a share have run since they erased it.
+#[test]
+fn two_remaining_shares_of_an_erased_key_block_no_listing_and_are_not_at_risk() {
+    let (mut cluster, [dead, ..]) = start_with_two_remaining_shares();
     for node_id in cluster.list_running_nodes() {
         assert!(get_recovery(&cluster, node_id).is_complete);
         assert_eq!(read_statuses(&mut cluster, node_id, build_listing()), Ok(vec![]));
@@ -735,6 +762,15 @@ fn listing_omits_a_key_of_a_lifted_layout_only_after_its_destruction() {
 
 mod known_issues {
     use super::*;
+
+    /// T7: an erasure leaves no trace, so the disks equal those after 2 losses and a cancellation.
+    #[test]
+    #[should_panic(expected = "known issue: the guards count an erased key")]
+    fn erased_key_is_not_at_risk_after_a_restart() {
+        let (mut cluster, [dead, restored, ..]) = restart_beside_two_remaining_shares();
+        let is_at_risk = has_key_with_few_shares(&mut cluster, restored, dead);
+        assert!(!is_at_risk, "known issue: the guards count an erased key");
+    }
 
     /// Neither a node nor a client can verify the key's record.
     #[test]
