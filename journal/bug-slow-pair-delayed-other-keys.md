@@ -10,6 +10,9 @@ Both windows follow the same rules, so a coordinator whose signers are all slow 
 
 **Cost.** A coordinator with both kinds of keys can have two windows in progress. A queued request that changes its queue can wait 1 s in each.
 
-**Limit.** Until the first such session ends, within 2 s of the fault, all keys share the ordinary window.
+**Wrong guess.** At first a session marked its pairs only at its end. Requests for other keys then still failed in the first 2 s.
+
+**Still open.** In the first second all keys share the ordinary window, so they can be late: `isolation::known_issues::newly_saturated_signers_delay_no_other_key`.
+An earlier mark would double the load in every ordinary overload.
 
 **Tests.** `isolation::saturated_signers_delay_no_other_key`, `isolation::late_signature_beside_a_cut_pair_delays_no_later_request`, `isolation::stalled_pair_delays_no_batch_for_another_key`.

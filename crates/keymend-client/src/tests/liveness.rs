@@ -349,3 +349,24 @@ async fn large_messages_are_on_time_beside_two_paused_holders() {
         );
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    /// S5: each connection carries 20 KB/s, so the upload needs 2.5 s.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: a very slow upload is hedged")]
+    async fn large_message_on_a_very_slow_link_is_uploaded_once() {
+        static MESSAGE: [u8; 24 << 10] = [7; 24 << 10];
+        let cluster = MockCluster::start().await;
+        let total_bytes = limit_rate(&cluster, 200, Duration::from_millis(10), true).await;
+        let client = cluster.create_client();
+        assert_eq!(client.connect_all().await, []);
+        let client = client.with_timeout(Duration::from_secs(4));
+        let is_signed = client.sign(cluster.build_arguments(1, &MESSAGE).0).await.is_ok();
+        assert!(
+            is_signed && total_bytes.load(Ordering::Relaxed) < 3 * MESSAGE.len(),
+            "known issue: a very slow upload is hedged: total_bytes {total_bytes:?}"
+        );
+    }
+}

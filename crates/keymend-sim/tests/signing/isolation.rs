@@ -49,14 +49,19 @@ fn send_batch(
     requests.into_iter().map(|request| cluster.send_request(node_id, request)).collect()
 }
 
+fn enroll_second_client(cluster: &mut Cluster) -> SigningKey {
+    let client = SigningKey::generate(cluster.get_rng());
+    let mut record = cluster.get_cluster_state().get_clients().values().next().unwrap().clone();
+    record.public_key = client.get_public_key();
+    cluster.publish_records(vec![Record::Client(record)]);
+    client
+}
+
 #[test]
 fn serves_a_second_client_of_an_overloaded_key() {
     let Fixture { mut cluster, key, coordinator, .. } =
         Fixture::with_job_time(Scheme::EcdsaSecp256k1, JOB_TIME);
-    let victim = SigningKey::generate(cluster.get_rng());
-    let mut record = cluster.get_cluster_state().get_clients().values().next().unwrap().clone();
-    record.public_key = victim.get_public_key();
-    cluster.publish_records(vec![Record::Client(record)]);
+    let victim = enroll_second_client(&mut cluster);
     check_victim(
         &mut cluster,
         |cluster| (0..3).for_each(|_| _ = cluster.send_sign_request(coordinator, &key)),
@@ -325,6 +330,50 @@ mod known_issues {
         assert!(
             latency < DEADLINE,
             "known issue: batches make single requests late on slow signers: {latency:?}"
+        );
+    }
+
+    /// The first windows of the batches hold more work than the signers finish within a timeout.
+    #[test]
+    #[should_panic(expected = "known issue: batches make another client's requests fail")]
+    fn second_client_gets_its_signatures_beside_batches_with_far_too_little_cpu() {
+        let count_failures = |item_count| {
+            let mut fixture = Fixture::with_job_time(Scheme::EcdsaSecp256k1, 40 * JOB_TIME);
+            fixture.keep_three_holders();
+            let Fixture { cluster, key, .. } = &mut fixture;
+            let bulk_client = enroll_second_client(cluster);
+            for node_id in cluster.list_running_nodes() {
+                send_batch(cluster, node_id, &bulk_client, key, item_count);
+            }
+            let mut handles = Vec::new();
+            for _ in 0..10 {
+                fixture.cluster.run_for(Duration::from_millis(500));
+                handles.extend(fixture.start_requests(1));
+            }
+            handles.into_iter().filter(|handle| fixture.wait_for_result(*handle).0.is_err()).count()
+        };
+        assert_eq!(count_failures(2), 0);
+        assert_eq!(
+            count_failures(200),
+            0,
+            "known issue: batches make another client's requests fail"
+        );
+    }
+
+    /// A pair counts as slow only after 1 s.
+    #[test]
+    #[should_panic(expected = "known issue: newly saturated signers delay other keys")]
+    fn newly_saturated_signers_delay_no_other_key() {
+        let latency = measure_other_key_with(saturate_pair, |cluster, index, coordinator, key| {
+            Vec::from_iter(
+                (index < 200 && index % 10 == 0)
+                    .then(|| cluster.send_sign_request(coordinator, key)),
+            )
+        });
+        assert!(latency < Duration::from_secs(1), "a request has failed: {latency:?}");
+        assert!(
+            latency < DEADLINE,
+            "known issue: newly saturated signers delay other keys: {latency:?}"
         );
     }
 }

@@ -249,12 +249,15 @@ impl Planner {
         coordination: &mut SigningCoordination,
     ) -> Result<Instant, Outcome> {
         let now = context.get_now();
+        // A request that has waited for silent holders says nothing yet about its new attempt.
+        let open_attempt = coordination.attempts.first().filter(|_| now < coordination.deadline);
+        let started_at =
+            open_attempt.map_or(coordination.admitted_at, |attempt| attempt.created_at);
+        self.record_slow_pairs(context, coordination, None, now - started_at);
         if now >= coordination.deadline {
             context.add_count(Counter::DroppedRequests(DropCause::Deadline), 1);
             if coordination.has_slot || !coordination.attempts.is_empty() {
-                let delay = now - coordination.admitted_at;
-                self.record_slow_pairs(context, coordination, None, delay);
-                self.record_session(context, coordination, delay);
+                self.record_session(context, coordination, now - coordination.admitted_at);
             }
             // S6: after `unavailable`, a client would repeat the request at once.
             coordination.is_overloaded |= coordination.has_slot
@@ -509,7 +512,7 @@ impl Planner {
         &mut self.admission_queues[coordination.queue_id.get_index()].window
     }
 
-    /// S6: if a session's `duration` was close to its timeout, marks the pairs of `winner` and of its
+    /// S6: if a session's `duration` is close to its timeout, marks the pairs of `winner` and of its
     /// open attempts, and moves the requests that depend on slow pairs to their window.
     pub(super) fn record_slow_pairs(
         &mut self,
