@@ -12,6 +12,7 @@ beside 3 concurrent commands of another client, in one run each:
 
 **Cause.** Each coordinator keeps at least 16 ECDSA sessions open, and signers run their jobs in order.
 
-**Tried.** A minimum of 4 passes the test below, but nodes with a constant delay then refuse 129 of 1,000 requests. A separate minimum for batch items was not tried. **The bug is open.**
+**Tried.** A minimum of 4 passes the test below, but nodes with a constant delay then refuse 129 of 1,000 requests. Admitting batch items only up to a quarter of the minimum window passes it too, but 4 open single requests would then starve every batch.
+It also does not help signers with 24 ms per job, where 4 of 10 requests of another client fail beside the batches. **The bug is open.**
 
-**Test.** `isolation::known_issues::single_request_is_on_time_beside_batches_on_three_slow_holders`.
+**Tests.** In `isolation::known_issues`: `single_request_is_on_time_beside_batches_on_three_slow_holders`, `second_client_gets_its_signatures_beside_batches_with_far_too_little_cpu`.

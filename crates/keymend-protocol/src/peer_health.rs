@@ -49,6 +49,8 @@ pub(crate) struct PeerHealth {
     load: (Duration, Instant),
     /// When the requests were sent that no signing message from the peer has followed, oldest first.
     unanswered: VecDeque<Instant>,
+    /// The end and the duration of the latest silence of at least [`MIN_OUTAGE`].
+    last_outage: (Instant, Duration),
     next_probe_at: Instant,
     avoided_until: Instant,
     suspected_until: Instant,
@@ -73,6 +75,7 @@ impl PeerHealth {
     /// it, so those stay unanswered.
     pub(crate) fn record_message(&mut self, now: Instant) {
         if self.get_silence(now) >= MIN_OUTAGE {
+            self.last_outage = (now, self.get_silence(now));
             self.record_return(now);
         }
         let transit = (self.get_round_trip() * 7 / 8).saturating_sub(REQUEST_TIME_RESOLUTION);
@@ -191,6 +194,12 @@ impl PeerHealth {
     pub(crate) fn get_silence(&self, now: Instant) -> Duration {
         let elapsed = self.unanswered.front().map_or(Duration::ZERO, |since| now - *since);
         elapsed.saturating_sub(self.get_round_trip())
+    }
+
+    /// Returns the current silence, or that of the latest outage after `start` if it was longer.
+    pub(crate) fn get_silence_since(&self, start: Instant, now: Instant) -> Duration {
+        let (ended_at, duration) = self.last_outage;
+        self.get_silence(now).max(if ended_at > start { duration } else { Duration::ZERO })
     }
 
     pub(crate) fn is_silent(&self, now: Instant) -> bool {

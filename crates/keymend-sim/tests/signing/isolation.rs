@@ -311,8 +311,53 @@ fn stalled_pair_delays_no_batch_for_another_key() {
     }
 }
 
+/// The other key has 3 live holders too. `set_fault` stalls its signers for 1.2 s, until 5.2 s.
+fn interrupt_other_key(
+    cluster: &mut Cluster,
+    index: u32,
+    (coordinator, key): (NodeId, &CertifiedRecord),
+    set_fault: fn(&mut Cluster, [NodeId; 2], bool),
+) -> Vec<RequestHandle> {
+    let peers = Vec::from_iter(key.record.holders.into_iter().filter(|id| *id != coordinator));
+    match index {
+        0 => peers[2..].iter().for_each(|peer| cluster.crash_node(*peer)),
+        200 | 260 => {
+            set_fault(cluster, [peers[0], peers[1]], index == 200);
+            cluster.send_sign_request(coordinator, key);
+        }
+        _ => {}
+    }
+    Vec::new()
+}
+
+#[test]
+fn key_is_on_time_after_a_pause_beside_saturated_signers() {
+    let latency = measure_other_key_with(saturate_pair, |cluster, index, coordinator, key| {
+        interrupt_other_key(cluster, index, (coordinator, key), |cluster, pair, is_active| {
+            let change_node = if is_active { Cluster::pause_node } else { Cluster::resume_node };
+            pair.into_iter().for_each(|peer| change_node(cluster, peer));
+        })
+    });
+    assert!(latency < DEADLINE, "{latency:?}");
+}
+
 mod known_issues {
     use super::*;
+
+    /// A pair counts as slow for 4 s after its cut, and all slow keys share one window.
+    #[test]
+    #[should_panic(expected = "known issue: a healed pair waits behind saturated signers")]
+    fn key_is_on_time_after_a_cut_beside_saturated_signers() {
+        let latency = measure_other_key_with(saturate_pair, |cluster, index, coordinator, key| {
+            interrupt_other_key(cluster, index, (coordinator, key), |cluster, pair, is_active| {
+                if is_active { cut_pair(cluster, pair) } else { cluster.heal_partitions() }
+            })
+        });
+        assert!(
+            latency < DEADLINE,
+            "known issue: a healed pair waits behind saturated signers: {latency:?}"
+        );
+    }
 
     /// Each coordinator fills its smallest window with a batch, and signers run their jobs in order.
     #[test]

@@ -525,7 +525,13 @@ impl Planner {
             return;
         }
         let (now, protocol) = (context.get_now(), coordination.queue_id.protocol);
+        // A signer that was paused is not slow afterwards.
+        let was_paused = |peer: &NodeId| {
+            context.peer_health[peer].get_silence_since(coordination.admitted_at, now)
+                > duration / 2
+        };
         let attempts = coordination.attempts.iter().chain(winner);
+        let attempts = attempts.filter(|attempt| !attempt.peers.iter().any(was_paused));
         let mut has_new_pair = false;
         for pair in attempts.filter_map(|attempt| attempt.peers[..].try_into().ok()) {
             has_new_pair |= self.slow_pairs.add_pair(now, protocol, pair);
