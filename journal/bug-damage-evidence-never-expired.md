@@ -6,6 +6,9 @@
 
 **Fix.** Only the latest round counts, for 6 s. The store then causes a new one. It asks about 2,048 keys a second, so each key about which it has asked adds 1 ms. Otherwise a large set-aside file would never be erased.
 
-**Limit.** As for any erasure, the holders can lose their disks just after their answers.
+A second model review showed that a set-aside file kept each answer until its last key was replaced. After a pause of over 10 s between answers, the store now needs them all again
+(`set_aside_file_needs_all_its_keys_again_after_a_pause`). A limit on the total time would keep the file for good on a slow link.
+
+**Limit.** The holders can lose their disks just after their answers, or while the answers for a file's other keys keep arriving.
 
 **Test.** `damage::earlier_quorum_expires_if_the_key_has_moved_or_its_lost_holders_are_down`.

@@ -68,6 +68,23 @@ fn erase_damage(store: &mut ShareStore, indexes: &[u8]) -> DamageReport {
     store.report_damage()
 }
 
+/// V1: key 0 can have lost its other shares while key 1 kept the file.
+#[test]
+fn set_aside_file_needs_all_its_keys_again_after_a_pause() {
+    let (path, directory, share_path) = create_populated_directory();
+    let (mut store, _) = open_store(&directory);
+    store.write_batch(&[create_put(1, b"second share")]).unwrap();
+    let set_aside_path = path.path().join("shares.replaced-0");
+    fs::copy(share_path, &set_aside_path).unwrap();
+    erase_damage(&mut store, &[0]);
+    (0..20).for_each(|_| store.erase_superseded_damage(&[].into()).unwrap());
+    store.erase_superseded_damage(&[[1; 40]].into()).unwrap();
+    assert_eq!(store.list_retained_keys(), [[0; 40]]);
+    assert!(set_aside_path.exists());
+    store.erase_superseded_damage(&[[0; 40]].into()).unwrap();
+    assert!(!set_aside_path.exists());
+}
+
 #[test]
 fn sealing_key_parses_file_variants_and_names_errors() {
     let key = SealingKey::generate();

@@ -85,6 +85,11 @@ impl Evidence {
     }
 }
 
+/// After more calls without a replaced key, every key of a set-aside file must be named again.
+const MAX_IDLE_CALLS: usize = 10;
+/// Extends that limit, because the node asks about only 2,048 keys per call.
+const RECORDS_PER_IDLE_CALL: usize = 1024;
+
 impl ShareStore {
     /// Reads the damaged blocks and the set-aside files again, which can take seconds per bad
     /// sector. The other methods on damage act on what the last call found.
@@ -128,6 +133,15 @@ impl ShareStore {
         &mut self,
         replaced_keys: &BTreeSet<RecordKey>,
     ) -> Result<(), StoreError> {
+        // V1: a file keeps its replaced records, whose keys can have lost shares during a pause.
+        if replaced_keys.is_empty() {
+            self.idle_call_count += 1;
+        } else if std::mem::take(&mut self.idle_call_count)
+            > MAX_IDLE_CALLS + self.evidence.len() / RECORDS_PER_IDLE_CALL
+            && !self.set_aside_paths.is_empty()
+        {
+            self.examine_damage()?;
+        }
         self.erase_evidence(|evidence| evidence.is_superseded(replaced_keys))
     }
 

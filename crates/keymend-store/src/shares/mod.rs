@@ -62,6 +62,8 @@ pub struct ShareStore {
     evidence: Vec<Evidence>,
     /// The examined set-aside files, by the index that `evidence` uses.
     set_aside_paths: BTreeMap<usize, PathBuf>,
+    /// The consecutive calls of [`Self::erase_superseded_damage`] that named no key.
+    idle_call_count: usize,
     _directory_lock: Arc<File>,
 }
 
@@ -115,6 +117,7 @@ impl ShareStore {
             header: directory.header,
             evidence: Vec::new(),
             set_aside_paths: BTreeMap::new(),
+            idle_call_count: 0,
             _directory_lock: Arc::clone(&directory.lock),
         };
         Ok((store, report))
