@@ -9,5 +9,6 @@
 **Argument.** If those 2 have lost their shares instead, and a cancellation exists, [they stay blocked](bug-lost-share-counted-as-erased.md). Their incomplete recovery prevents the retirement.
 
 **Limit.** A holder that has erased the key and then restarted behaves like those 2, if exactly 2 shares remain. The dead node must then be replaced.
+A model review showed the same with 2 dead holders and 2 remaining shares, without a restart. No fix was tried. Expected failure: `partly_erased_key_permits_the_retirement_of_two_dead_holders`.
 
 **Test.** `retirement::partly_erased_key_permits_the_retirement_of_a_dead_holder`.

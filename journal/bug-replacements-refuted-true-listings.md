@@ -9,6 +9,7 @@
 **Argument.** The rule refutes less, so no completion is earlier. Beside one replacement and one corrupt holder, the 3 other holders apply the old rule, complete, and then count.
 
 **Limit.** Three holders that are restored to disks without the key see what 3 correct nodes see beside 2 corrupt ones that invent it. They still complete, until the survivors answer.
-Expected failure: `restored_holders_do_not_refute_the_listings_of_silent_survivors`.
+Expected failure: `restored_holders_do_not_refute_the_listings_of_silent_survivors`. A model review showed that one restored holder beside 2 replacements completes too.
+It could tell the difference, but no fix was tried (`restored_holder_is_incomplete_beside_replacements_and_silent_survivors`).
 
 **Test.** `unrecoverable::replacements_do_not_refute_the_listings_of_silent_survivors`.

@@ -31,14 +31,23 @@ impl Task {
         views.map(|view| view.settled_at_ms).filter(|time_ms| *time_ms > 0).min()
     }
 
-    /// Counts the holders that would deal a replacement of the settled `version`.
+    /// Counts the holders that would deal a replacement of the settled `version`. Answers of earlier
+    /// rounds count, as they do for the erasure.
     fn count_agreeing_dealers(&self, version: VersionId) -> usize {
-        self.list_settled_views(version).filter(|(_, view)| view.can_replace_settled).count()
+        let agreeing = self.views.values().filter(|view| view.can_replace_settled);
+        agreeing.filter(|view| view.get_floor() == Some(version)).count()
     }
 
     /// Returns whether a former holder keeps the resharing in `entry` until `successor` is replaced.
-    pub(super) fn objects_to_successor(&self, entry: &KeyEntry, successor: VersionId) -> bool {
-        may_predate(self.find_settlement_time_ms(successor), entry.settled_at_ms)
+    pub(super) fn objects_to_successor(
+        &self,
+        context: &Context,
+        entry: &KeyEntry,
+        successor: VersionId,
+    ) -> bool {
+        // T6: the new holders can verify no version of a lifted layout, so none would deal.
+        entry.get_floor().is_some_and(|floor| context.cluster.get_layout(floor.layout).is_some())
+            && may_predate(self.find_settlement_time_ms(successor), entry.settled_at_ms)
             && self.count_agreeing_dealers(successor) >= THRESHOLD
     }
 

@@ -78,7 +78,7 @@ impl Reconciler {
         if let Decision::Finish(Outcome { updates, successor, .. }) = &mut decision {
             // V7: the new holders see the objection when they query this node.
             let refused = successor.take_if(|known| {
-                task.objects_to_successor(&entry, known.record.compute_version_id())
+                task.objects_to_successor(context, &entry, known.record.compute_version_id())
             });
             for holder in refused.into_iter().flat_map(|known| known.record.holders) {
                 context.send_message(holder, ReconcileMessage::Changed(key_id));

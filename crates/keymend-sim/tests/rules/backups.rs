@@ -255,6 +255,36 @@ fn each_export_is_a_fresh_signed_dealing_that_contains_no_share() {
     }
 }
 
+/// T6, V7: no holder knows the time of the restored version.
+#[test]
+fn holder_in_a_lifted_layout_does_not_object_to_a_restore() {
+    let (mut cluster, key, key_id, holders) = start_with_key(6);
+    let mut source = prepare_restore(&mut cluster, &key);
+    let (rotation, outsider) = (cluster.propose_rotation(), find_outsider(&cluster, &holders));
+    cluster.change_layout(&[], &holders[..1]);
+    cluster.run_for(20 * SECOND);
+    cluster.publish_rotation(rotation);
+    cluster.run_for(2 * SECOND);
+    cluster.lift_omitted_changes();
+    (0..2).for_each(|_| cluster.change_layout(&[], &[]));
+    cluster.run_for(10 * SECOND);
+    cluster.crash_node(outsider);
+    assert_eq!(list_shares(&cluster, outsider, key_id).len(), 1);
+    source.import.layout = cluster.get_cluster_state().get_newest_layout().unwrap().get_id();
+    cluster.set_key_status(key_id, KeyStatus::Disabled);
+    cluster.approve_import(&source);
+    let arguments = open_and_deal(&mut cluster, &source);
+    import_key(&mut cluster, &arguments).unwrap();
+    for holder in holders {
+        cluster.run_for(10 * SECOND);
+        cluster.replace_node(holder);
+    }
+    cluster.restart_node(outsider);
+    cluster.wait_until("the lifted share is erased", |cluster| {
+        list_shares(cluster, outsider, key_id).is_empty()
+    });
+}
+
 /// X3, P9, V7
 #[test]
 fn restore_brings_a_key_back_under_its_id_after_three_to_five_lost_disks() {

@@ -763,6 +763,20 @@ fn listing_omits_a_key_of_a_lifted_layout_only_after_its_destruction() {
 mod known_issues {
     use super::*;
 
+    /// L4, T7: one answer without a share can also come from a lost disk.
+    #[test]
+    #[should_panic(expected = "known issue: an erased key blocks the retirement of 2 holders")]
+    fn partly_erased_key_permits_the_retirement_of_two_dead_holders() {
+        let (mut cluster, [first, .., second]) = start_with_two_remaining_shares();
+        cluster.destroy_node(second);
+        let added = [(); 2].map(|()| cluster.add_node());
+        cluster.change_layout(&added, &[first, second]);
+        assert!(
+            cluster.run_until(60 * SECOND, crate::retirement::can_retire),
+            "known issue: an erased key blocks the retirement of 2 holders"
+        );
+    }
+
     /// T7: an erasure leaves no trace, so the disks equal those after 2 losses and a cancellation.
     #[test]
     #[should_panic(expected = "known issue: the guards count an erased key")]

@@ -13,7 +13,7 @@ use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_protocol::settle::{SettleMessage, Step};
 use keymend_protocol::{KeyId, NodeId};
-use keymend_sim::{Cluster, ClusterOptions, Disk};
+use keymend_sim::{Cluster, ClusterOptions, Disk, Verdict};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -564,9 +564,8 @@ fn released_third_share_returns_in_a_retired_layout() {
     cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
 }
 
-/// V7: the backups bring back a layout in which no holder has the refresh.
-#[test]
-fn refresh_outlasts_a_restored_move() {
+/// Restores a layout in which no holder has the latest refresh. Returns the version in that layout.
+fn restore_earlier_move() -> (Cluster, CertifiedRecord) {
     let options = ClusterOptions { node_count: 12, cell_count: 2, ..Default::default() };
     let mut cluster = Cluster::start(options);
     let key = cluster.create_key(Scheme::Ed25519);
@@ -584,7 +583,35 @@ fn refresh_outlasts_a_restored_move() {
     );
     cluster.run_for(SECOND);
     restore_disks(&mut cluster, &newer);
+    (cluster, outdated)
+}
+
+/// V7
+#[test]
+fn refresh_outlasts_a_restored_move() {
+    let (mut cluster, outdated) = restore_earlier_move();
     assert!(is_replaced(&mut cluster, &outdated), "a restored move undoes a refresh");
+}
+
+/// V7: only 3 new holders would deal, and no round of a former holder hears all of those.
+#[test]
+fn refresh_outlasts_a_restored_move_whose_holders_answer_in_turn() {
+    let (mut cluster, outdated) = restore_earlier_move();
+    let holders = outdated.record.holders;
+    for silent in [holders[0], holders[1]] {
+        cluster.set_frame_hook(move |sender, _, frame| {
+            if let Message::Reconcile(ReconcileMessage::View(view)) = &mut frame.message {
+                view.can_replace_settled &= !holders[3..].contains(&sender);
+                if sender == silent {
+                    return Verdict::Drop;
+                }
+            }
+            Verdict::Deliver
+        });
+        cluster.run_for(60 * SECOND);
+    }
+    cluster.clear_frame_hook();
+    assert!(is_replaced(&mut cluster, &outdated));
 }
 
 /// P5: the drained holder returns after all others have restarted.

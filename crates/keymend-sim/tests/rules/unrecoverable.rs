@@ -208,9 +208,10 @@ fn creation_that_waits_for_a_dead_holder_does_not_block_a_retirement() {
     assert!(get_recovery(&cluster, survivor).is_complete);
 }
 
-/// Replaces 3 holders of 12 keys, or restores them to disks without keys. The 2 survivors list the
+/// Restores `restored_count` of 3 holders to disks without the 12 keys, and replaces the rest.
+/// The 2 survivors list the
 /// keys, and at first answer no query. Returns whether a recovery was complete meanwhile.
-fn completes_beside_silent_survivors(is_restored: bool) -> bool {
+fn completes_beside_silent_survivors(restored_count: u32) -> bool {
     let mut cluster = Cluster::with_node_count(5);
     let backups = [1, 2, 3].map(NodeId).map(|node_id| (node_id, cluster.snapshot_disk(node_id)));
     (0..12).for_each(|_| drop(cluster.create_key(Scheme::Ed25519)));
@@ -219,7 +220,7 @@ fn completes_beside_silent_survivors(is_restored: bool) -> bool {
         sender.0 > 3 && matches!(message, Message::Reconcile(ReconcileMessage::View(_)))
     });
     for (node_id, backup) in &backups {
-        match is_restored {
+        match node_id.0 <= restored_count {
             true => cluster.restore_disk(*node_id, backup),
             false => cluster.replace_node(*node_id),
         }
@@ -237,17 +238,25 @@ fn completes_beside_silent_survivors(is_restored: bool) -> bool {
 /// R8
 #[test]
 fn replacements_do_not_refute_the_listings_of_silent_survivors() {
-    assert!(!completes_beside_silent_survivors(false));
+    assert!(!completes_beside_silent_survivors(0));
 }
 
 mod known_issues {
     use super::*;
 
+    /// R8: the restored holder takes the word of 2 replacements.
+    #[test]
+    #[should_panic(expected = "known issue: a restored holder completes beside 2 replacements")]
+    fn restored_holder_is_incomplete_beside_replacements_and_silent_survivors() {
+        let was_complete = completes_beside_silent_survivors(1);
+        assert!(!was_complete, "known issue: a restored holder completes beside 2 replacements");
+    }
+
     /// R8: the restored holders see what 3 correct nodes see beside 2 that invent keys.
     #[test]
     #[should_panic(expected = "known issue: restored holders complete beside silent survivors")]
     fn restored_holders_do_not_refute_the_listings_of_silent_survivors() {
-        let was_complete = completes_beside_silent_survivors(true);
+        let was_complete = completes_beside_silent_survivors(3);
         assert!(!was_complete, "known issue: restored holders complete beside silent survivors");
     }
 }
