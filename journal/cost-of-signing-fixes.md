@@ -70,4 +70,20 @@ The batches save 7 to 15% of the CPU time, but each round had more late requests
 and a coordinator takes such a steady delay for congestion: in the simulator, a wait of 15 ms raised the Ed25519 latency after two holders' pause from at most 50 to 156 ms.
 So the batches were undone.
 
-Hedges and retries are at most 2% of the attempts, and no request was late outside the recovery.
+Hedges and retries are at most 2% of the coordinators' attempts, and no request was late outside the recovery.
+
+## After undoing the batches
+
+Three alternating runs, all of which passed. A cell has the median, the p99 and the maximum in ms. The quiet rebuild is a copy of `zone-rebuild-burst` that lasts 14 s, with
+100 to 110 requests/s.
+
+| Scenario | b1e4f9b | 6e42d8a | Nodes' CPU time at b1e4f9b, s | At 6e42d8a, s |
+|---|---|---|---|---|
+| Quiet rebuild | 41/99/171; 41/97/168; 40/96/164 | 50/99/145; 44/101/142; 43/96/138 | 78; 77; 75 | 71; 79; 71 |
+| `brief` | 3/8/20; 3/12/23; 3/8/15 | 13/40/115; 8/31/87; 7/23/85 | 196; 196; 181 | 316; 312; 301 |
+| `hot-key` | 27/46/160; 27/54/128; 25/46/117 | 34/54/152; 33/52/158; 30/49/123 | 255; 261; 229 | 283; 265; 241 |
+
+The quiet rebuild took 1.4 to 1.6 s with both commits, so the fixes added no work to it. But signing on 48 nodes takes 60% more CPU time, and `zone-rebuild-burst` already
+saturated this machine. The syncs are the likely cause: `hot-key`, whose requests share them, rose by only 1 to 11%. `brief` was not compared with and without the batches.
+
+fa02c90 remains untested. It needs idle nodes with two cores each.
