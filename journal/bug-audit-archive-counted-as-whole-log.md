@@ -16,3 +16,7 @@ set of files could then give exit code 0. An outdated or decompressed copy there
 
 The same review suspected that a repeated request ID hides a signature. It does not: only identical items share a row
 (`repeated_request_id_hides_no_other_key_payload_or_path`).
+
+A model tester then lost the open files of 3 nodes without a replacement, by restoring backups: the query had 121 of 150 signatures and exited with 0. A later
+checkpoint of the same incarnation now ends such a gap as a replacement does. Finding it reads the logs a second time. The test is
+`query_reports_three_archives_whose_nodes_have_started_another_log`. Without an archive, nothing shows that loss.

@@ -332,6 +332,32 @@ async fn query_reports_three_replaced_nodes_whose_archives_lack_the_open_file() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn query_reports_three_archives_whose_nodes_have_started_another_log() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    cluster.kill_all_nodes();
+    for name in ["archive", "current"] {
+        // The times of the two logs' checkpoints must differ.
+        tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+        for node_id in 1..=3 {
+            let key =
+                SigningKey::from_seed(open_directory(&cluster, node_id).get_incarnation_seed());
+            let directory = workspace.get_path(&format!("{name}/{node_id}"));
+            fs::create_dir_all(&directory).unwrap();
+            extend_log(&directory, key);
+        }
+    }
+    workspace.run_command("audit query --logs archive current");
+    for node_id in 1..=3 {
+        let files = list_log_files(&workspace.get_path(&format!("archive/{node_id}"))).unwrap();
+        files.last().unwrap().remove().unwrap();
+    }
+    let (_, message) = workspace.run_with_code(4, "audit query --logs archive current");
+    let since = message.split_once("--since ").unwrap().1.split(' ').next().unwrap();
+    workspace.run_command(&format!("audit query --logs archive current --since {since}"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn repeated_request_id_hides_no_other_key_payload_or_path() {
     let workspace = Workspace::new();
     let cluster = workspace.start_cluster(5).await;

@@ -29,22 +29,35 @@ pub struct LogCoverage {
     /// compresses only a file that has a successor.
     pub closed_ends: BTreeMap<ChainHead, (PublicKey, u64)>,
     first_checkpoints_ms: BTreeMap<PublicKey, u64>,
+    last_checkpoints_ms: BTreeMap<PublicKey, u64>,
+    /// The time of the signer's next checkpoint, by each result of `list_uncontinued_ends`.
+    resumptions_ms: BTreeMap<(PublicKey, u64), u64>,
 }
 
 impl LogCoverage {
     pub fn add_checkpoint(&mut self, signer: PublicKey, time_ms: u64) {
         let first_ms = self.first_checkpoints_ms.entry(signer).or_insert(time_ms);
         *first_ms = time_ms.min(*first_ms);
+        let last_ms = self.last_checkpoints_ms.entry(signer).or_default();
+        *last_ms = time_ms.max(*last_ms);
+        for (_, next_ms) in self.resumptions_ms.range_mut((signer, 0)..(signer, time_ms)) {
+            *next_ms = time_ms.min(*next_ms);
+        }
     }
 
-    /// Returns whether the log of `public_key` is absent, or lacks its newest file before `until_ms`.
-    fn is_log_incomplete(&self, public_key: &PublicKey, until_ms: Option<u64>) -> bool {
-        !self.first_checkpoints_ms.contains_key(public_key)
-            || self.closed_ends.iter().any(|(end, (signer, time_ms))| {
-                signer == public_key
-                    && !self.file_starts.contains(end)
-                    && until_ms.is_none_or(|until_ms| *time_ms < until_ms)
-            })
+    /// Returns the last checkpoint before each absent successor of a compressed file.
+    fn list_uncontinued_ends(&self) -> impl Iterator<Item = (PublicKey, u64)> {
+        let ends = self.closed_ends.iter().filter(|(end, _)| !self.file_starts.contains(end));
+        ends.map(|(_, checkpoint)| *checkpoint)
+    }
+
+    /// Notes each such end whose signer has a later checkpoint, as after a restore from a backup.
+    /// Returns whether there is one. Adding all checkpoints again then finds the earliest.
+    pub fn find_resumed_logs(&mut self) -> bool {
+        let ends = self.list_uncontinued_ends();
+        let resumptions = ends.map(|end| (end, self.last_checkpoints_ms[&end.0]));
+        self.resumptions_ms = resumptions.filter(|(end, last_ms)| end.1 < *last_ms).collect();
+        !self.resumptions_ms.is_empty()
     }
 
     /// Returns when each former incarnation was replaced or removed, or 0 if nothing shows that time.
@@ -80,7 +93,7 @@ impl LogCoverage {
         end_times
     }
 
-    /// T4: describes the absent logs since `since_ms`, if one is of a former incarnation and they can be
+    /// T4: describes the absent logs since `since_ms`, if one precedes a replacement or a restore and they can be
     /// those of all 3 signers of a signature.
     pub fn describe_absent_logs(
         &self,
@@ -91,10 +104,15 @@ impl LogCoverage {
         let end_times = self.list_end_times(state);
         let (mut node_ids, mut last_end_ms) = (BTreeSet::new(), None);
         for Incarnation { node_id, public_key, .. } in state.get_incarnations().values() {
-            let end_ms = end_times.get(public_key).copied();
-            if self.is_log_incomplete(public_key, until_ms)
-                && end_ms.is_none_or(|end_ms| end_ms >= since_ms)
-            {
+            let replaced_at_ms = end_times.get(public_key).copied();
+            let is_absent = !self.first_checkpoints_ms.contains_key(public_key);
+            let gap_ends_ms = (self.list_uncontinued_ends())
+                .filter(|(signer, time_ms)| {
+                    signer == public_key && *time_ms < until_ms.unwrap_or(u64::MAX)
+                })
+                .map(|end| self.resumptions_ms.get(&end).copied().or(replaced_at_ms))
+                .chain(is_absent.then_some(replaced_at_ms));
+            for end_ms in gap_ends_ms.filter(|end_ms| end_ms.unwrap_or(u64::MAX) >= since_ms) {
                 node_ids.insert(*node_id);
                 last_end_ms = last_end_ms.max(end_ms);
             }
@@ -103,7 +121,7 @@ impl LogCoverage {
         (node_ids.len() >= THRESHOLD).then(|| {
             format!(
                 "logs of nodes {} are absent or lack their newest file, some of them from before a \
-                 replacement or removal; add their files, or pass --since {since} or later",
+                 replacement, removal or restore; add their files, or pass --since {since} or later",
                 format_list(&node_ids)
             )
         })

@@ -11,7 +11,7 @@ use keymend_api::parse_derivation_path;
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::api::{LoggedPayload, Payload};
 use keymend_protocol::cluster::{ClusterState, Record};
-use keymend_protocol::{KeyId, RequestId};
+use keymend_protocol::{KeyId, NodeId, RequestId};
 use keymend_store::audit::{AuditFile, LogEntry, VerifyError, list_log_files, read_log};
 use parking_lot::Mutex;
 
@@ -100,6 +100,10 @@ impl Arguments {
             read_in_parallel(&directories, |_, directory| query.exclude_items(directory));
         }
         read_in_parallel(&directories, |index, directory| query.read_directory(index, directory));
+        let has_resumed_log = query.coverage.lock().find_resumed_logs();
+        if has_resumed_log {
+            read_in_parallel(&directories, |_, directory| query.add_checkpoints(directory));
+        }
         let (rows, mut problems) = (query.rows.into_inner(), query.problems.into_inner());
         let (coverage, since_ms) = (query.coverage.into_inner(), self.since.unwrap_or(0));
         problems.extend(coverage.describe_gaps(since_ms));
@@ -155,16 +159,32 @@ impl Query<'_> {
         );
     }
 
-    /// Adds the selected events of one log. Each counts as a node's once its checkpoint follows.
-    fn read_directory(&self, index: usize, directory: &Path) {
-        let (mut unsigned_events, mut segments) = (Vec::new(), Vec::<Segment>::new());
+    fn read_signed_log(
+        &self,
+        directory: &Path,
+        on_entry: impl FnMut(LogEntry<'_, (NodeId, PublicKey)>),
+    ) {
         let find_signer = |key: &[u8; 32], message: &[u8], signature: &_| {
             Some((find_checkpoint_signer(self.state, key, message, signature)?, PublicKey(*key)))
         };
+        read_log(directory, find_signer, on_entry);
+    }
+
+    fn add_checkpoints(&self, directory: &Path) {
+        self.read_signed_log(directory, |entry| {
+            if let LogEntry::Checkpoint((_, signer), time_ms) = entry {
+                self.coverage.lock().add_checkpoint(signer, time_ms);
+            }
+        });
+    }
+
+    /// Adds the selected events of one log. Each counts as a node's once its checkpoint follows.
+    fn read_directory(&self, index: usize, directory: &Path) {
+        let (mut unsigned_events, mut segments) = (Vec::new(), Vec::<Segment>::new());
         let (mut is_full, mut last_checkpoint, mut last_file_end) = (false, None, None);
         let is_closed = list_log_files(directory)
             .is_ok_and(|files| files.last().is_some_and(AuditFile::is_compressed));
-        read_log(directory, find_signer, |entry| match entry {
+        self.read_signed_log(directory, |entry| match entry {
             LogEntry::Event(_) | LogEntry::UnchainedEvent(_) if is_full => {}
             LogEntry::Event(text) | LogEntry::UnchainedEvent(text) => {
                 if let Some((event, verification)) = self.select_event(directory, text) {
