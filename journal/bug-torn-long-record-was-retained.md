@@ -4,8 +4,7 @@
 
 **Cause.** An entry with about 5 versions continues in a second page. If only the first was free afterwards, the rest looked like a destroyed page of other records.
 
-**Fix.** No content tells the two apart, so the store avoids that state. It syncs a record's pages in ascending order, and their erasure in descending order.
+**Attempt, undone.** No content tells the two apart, so 6e42d8a synced a record's pages in ascending order, and their erasure in descending order. A model tester showed that
+a kill between those syncs then tore the record too. The node recorded a lost store, and listings failed with 2 nodes down. Kills are more common than power losses.
 
-**Cost.** One more sync per further page, for each run of pages that is written and for each erasure. Shorter records take none. It was not measured.
-
-**Test.** `power_loss_while_new_and_long_records_are_written_or_erased_leaves_no_damage`.
+**Test.** `torn_long_record_leaves_no_damage`, an expected failure.

@@ -4,9 +4,7 @@
 
 **Cause.** Only the header's sector was durable. A damaged record is erased once its key is recovered, which never happens for such a key.
 
-**Fix.** A record with a free block was never acknowledged, or was being erased, so it needs no replacement. A misread length can also include free blocks. Such a record
-is still retained, because it ends before them: at another header, with padding, or where it authenticates.
+**Attempt, undone.** 6e42d8a erased each record with a free block, as one that was never acknowledged. A model tester let 3 holders misread the second block of
+confirmed records as free, and 20 of 20 keys were lost. A safe fix must first learn from the other holders that the key never settled.
 
-**Cost.** A device that returns the earlier content of any block of a record, in two reads, now loses that record. Before, that held only for the first block.
-
-**Tests.** `power_loss_while_new_and_long_records_are_written_or_erased_leaves_no_damage` and `record_with_a_misread_length_is_retained`.
+**Test.** `torn_record_of_a_new_key_leaves_no_damage`, an expected failure.

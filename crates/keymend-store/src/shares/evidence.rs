@@ -66,7 +66,7 @@ pub(super) enum Content {
     Record(RecordKey),
     /// An intact record of the share file that is newer than what was loaded for its key.
     UnloadedRecord,
-    /// See [`ExtentContent::Remnant`] and [`RecordHeader::is_torn`].
+    /// See [`ExtentContent::Remnant`].
     Remnant,
     Unidentified,
     ForeignFile,
@@ -256,9 +256,7 @@ fn identify_blocks(
             }
             ExtentContent::Damaged(Some(header)) => {
                 damaged_record_end = extent.first_block + header.count_blocks();
-                let is_torn = scanner.is_record_torn(extent.first_block, &header)?;
-                let content = if is_torn { Content::Remnant } else { Content::Record(header.key) };
-                items.push((extent, Some(content)));
+                items.push((extent, Some(Content::Record(header.key))));
             }
             ExtentContent::Remnant => items.push((extent, Some(Content::Remnant))),
             ExtentContent::Damaged(None) | ExtentContent::Zeros | ExtentContent::Free => {

@@ -37,15 +37,6 @@ impl Extent {
         Self { first_block, block_count: end_block.saturating_sub(first_block) }
     }
 
-    /// Returns the part of this extent in the page at `index` among its pages.
-    pub(super) fn find_page_part(self, index: u32) -> Option<Self> {
-        let page_start = self.align_outward().first_block + index * PAGE_BLOCK_COUNT;
-        let first_block = page_start.max(self.first_block);
-        let end_block = (page_start + PAGE_BLOCK_COUNT).min(self.get_end_block());
-        (first_block < end_block)
-            .then(|| Self { first_block, block_count: end_block - first_block })
-    }
-
     pub(crate) fn get_blocks(self) -> Range<u32> {
         self.first_block..self.get_end_block()
     }

@@ -4,7 +4,6 @@ mod evidence;
 pub(crate) mod extent;
 pub(crate) mod length;
 mod load;
-mod long_records;
 mod misread;
 mod record;
 mod relocation;
@@ -123,8 +122,8 @@ impl ShareStore {
         Ok((store, report))
     }
 
-    /// Applies `operations` durably with one `fdatasync`, and more if the file grows or a record
-    /// exceeds a page. The last operation on a key wins.
+    /// Applies `operations` durably with one `fdatasync`, and one more if the file grows. The last
+    /// operation on a key wins.
     ///
     /// Each operation is atomic; the batch is not. After an error the store holds its previous
     /// values and accepts further batches, but a crash before the next successful one may apply

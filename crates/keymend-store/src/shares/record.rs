@@ -2,7 +2,7 @@
 
 use zeroize::Zeroizing;
 
-use super::extent::{BLOCK_SIZE, FREE_BLOCK};
+use super::extent::BLOCK_SIZE;
 use super::{MAX_VALUE_LENGTH, RecordKey};
 use crate::cipher::{Cipher, SEAL_OVERHEAD};
 
@@ -10,8 +10,6 @@ const MAGIC: &[u8; 4] = b"kmsr";
 const RECORD_HEADER_LENGTH: usize = 56;
 /// The value length that marks a tombstone.
 const TOMBSTONE_LENGTH: u32 = u32::MAX;
-/// So many zeros at the end of a block are padding, and not ciphertext.
-const MIN_EVIDENT_PADDING_LENGTH: usize = 8;
 
 /// The unencrypted start of a record, which is also its associated data.
 #[derive(Clone, Copy)]
@@ -69,22 +67,6 @@ impl RecordHeader {
         blocks: &[u8],
     ) -> Option<Zeroizing<Vec<u8>>> {
         cipher.unseal_message(&blocks[..RECORD_HEADER_LENGTH], self.get_sealed_message(blocks))
-    }
-
-    /// D1: returns whether one of the record's `blocks` is free, as an interrupted write or erasure
-    /// leaves it. A record that ends before that block has a misread length instead.
-    pub(super) fn is_torn(&self, cipher: &Cipher, blocks: &[u8]) -> bool {
-        let later_blocks = blocks.chunks(BLOCK_SIZE).skip(1);
-        let mut own_blocks = later_blocks.take_while(|block| Self::decode(block).is_none());
-        let Some(index) = own_blocks.position(|block| block == FREE_BLOCK) else { return false };
-        let bytes = &blocks[..(index + 1) * BLOCK_SIZE];
-        let zero_count = bytes.iter().rev().take_while(|byte| **byte == 0).count();
-        let is_intact = |padding_length| {
-            let length = bytes.len() - padding_length - RECORD_HEADER_LENGTH - SEAL_OVERHEAD;
-            let bytes = [MAGIC, &(length as u32).to_le_bytes(), &bytes[8..]].concat();
-            Self::decode(&bytes).is_some_and(|header| header.unseal_value(cipher, &bytes).is_some())
-        };
-        zero_count < MIN_EVIDENT_PADDING_LENGTH && !(0..=zero_count).any(is_intact)
     }
 
     pub(crate) fn get_sealed_message<'a>(&self, blocks: &'a [u8]) -> &'a [u8] {

@@ -105,16 +105,6 @@ impl<'a> Scanner<'a> {
         Ok(Some((extent, content)))
     }
 
-    /// See [`RecordHeader::is_torn`].
-    pub(super) fn is_record_torn(
-        &mut self,
-        first_block: u32,
-        header: &RecordHeader,
-    ) -> io::Result<bool> {
-        let extent = Extent { first_block, block_count: header.count_blocks() };
-        Ok(header.is_torn(self.cipher, self.read_blocks(extent)?))
-    }
-
     /// Returns the bytes of `extent`. A block that the device cannot read is filled with `0xff`.
     pub(crate) fn read_blocks(&mut self, extent: Extent) -> io::Result<&[u8]> {
         let Extent { first_block, block_count } = extent;

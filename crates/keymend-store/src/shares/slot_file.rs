@@ -60,8 +60,6 @@ pub(super) struct SlotFile {
     /// The blocks of those that the running batch has taken out of `free_space`. A power loss could
     /// mix the old and the new records of a reused page, which no scan can tell from damage (D1).
     withheld_blocks: Vec<Extent>,
-    /// The pending erasures of several pages whose later pages are not erased yet.
-    pub(super) long_erasures: Vec<Extent>,
     /// Whether all of `pending_erasures` have been overwritten since the last failure.
     are_erasures_written: bool,
 }
@@ -88,7 +86,6 @@ impl SlotFile {
             scrub_position: FIRST_RECORD_BLOCK,
             pending_erasures: Vec::new(),
             withheld_blocks: Vec::new(),
-            long_erasures: Vec::new(),
             are_erasures_written: true,
         }
     }
@@ -146,7 +143,6 @@ impl SlotFile {
     fn discard_extent(&mut self, extent: Extent) {
         self.free_space.release_extent(extent);
         self.pending_erasures.push(extent);
-        self.long_erasures.extend(extent.find_page_part(1).map(|_| extent));
         self.are_erasures_written = false;
     }
 
@@ -201,19 +197,18 @@ impl SlotFile {
     ) -> io::Result<()> {
         let mut chunk_offset = get_block_offset(extents[0].first_block);
         buffer.clear();
-        let mut first_index = 0;
-        for (index, ((header, value), extent)) in records.iter().zip(extents).enumerate() {
+        for ((header, value), extent) in records.iter().zip(extents) {
             let offset = get_block_offset(extent.first_block);
             buffer.resize((offset - chunk_offset) as usize, FREE_BLOCK[0]);
             if buffer.len() >= CHUNK_LENGTH && extent.first_block.is_multiple_of(PAGE_BLOCK_COUNT) {
-                self.write_chunk(chunk_offset, buffer, &extents[first_index..index])?;
+                self.file.write_bytes(chunk_offset, buffer)?;
                 self.file.start_writeback(chunk_offset..offset);
-                (chunk_offset, first_index) = (offset, index);
+                chunk_offset = offset;
                 buffer.clear();
             }
             header.append_record(&self.cipher, value, buffer);
         }
-        self.write_chunk(chunk_offset, buffer, &extents[first_index..])
+        self.file.write_bytes(chunk_offset, buffer)
     }
 
     /// Updates the index after a successful sync, which also made the pending erasures durable.
@@ -312,9 +307,6 @@ impl SlotFile {
 
     fn write_erasures(&mut self) -> io::Result<()> {
         if !self.are_erasures_written {
-            // V5: the order must not prevent the erasure, which writes the same blocks again.
-            let _ = self.erase_later_pages();
-            self.long_erasures.clear();
             self.pending_erasures.sort_unstable();
             for extent in mem::take(&mut self.pending_erasures) {
                 append_extent(&mut self.pending_erasures, extent);
@@ -348,7 +340,7 @@ impl SlotFile {
         }
     }
 
-    pub(super) fn write_free_blocks(&self, extent: Extent) -> io::Result<()> {
+    fn write_free_blocks(&self, extent: Extent) -> io::Result<()> {
         let mut offset = get_block_offset(extent.first_block);
         let end_offset = get_block_offset(extent.get_end_block());
         while offset < end_offset {

@@ -54,9 +54,10 @@ fn power_loss_at_every_operation_of_successive_batches_leaves_no_damage() {
     }
 }
 
-/// No peer replaces a new key's record. The records have up to 4 pages.
-#[test]
-fn power_loss_while_new_and_long_records_are_written_or_erased_leaves_no_damage() {
+/// Returns the damage that no loaded key supersedes, after a power loss at each operation of batches
+/// whose records have up to 4 pages.
+fn list_damage_of_new_and_long_records() -> Vec<Content> {
+    let mut retained = Vec::new();
     let mut power_rng = StdRng::seed_from_u64(1);
     for first_failure in 0.. {
         let (file, mut store, _) = create_populated_store();
@@ -77,18 +78,10 @@ fn power_loss_while_new_and_long_records_are_written_or_erased_leaves_no_damage(
         }
         for _ in 0..32 {
             let mut store = open_store(&file.simulate_sector_loss(&mut power_rng, 0.0)).0;
-            let evidence = store.examine_quarantine().unwrap();
-            let contents = Vec::from_iter(evidence.iter().map(|item| item.content));
-            let is_erasable = |content: &Content| match content {
-                Content::Record(key) => store.index.contains_key(key),
-                content => *content == Content::Remnant,
-            };
-            assert!(
-                contents.iter().all(is_erasable),
-                "first_failure {first_failure}: {contents:?}"
-            );
+            retained.extend(erase_superseded_damage(&mut store));
         }
     }
+    retained
 }
 
 /// A longer length includes the free blocks after the record, as that of a torn record does.
@@ -135,6 +128,26 @@ fn damaged_header_after_the_free_end_of_another_page_is_retained() {
 
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: the tail of a torn long record is retained")]
+    fn torn_long_record_leaves_no_damage() {
+        assert!(
+            !list_damage_of_new_and_long_records().contains(&Content::Unidentified),
+            "known issue: the tail of a torn long record is retained"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: the torn record of a new key is retained")]
+    fn torn_record_of_a_new_key_leaves_no_damage() {
+        assert!(
+            !list_damage_of_new_and_long_records()
+                .iter()
+                .any(|item| matches!(item, Content::Record(_))),
+            "known issue: the torn record of a new key is retained"
+        );
+    }
 
     #[test]
     #[should_panic(expected = "known issue: a destroyed page is retained")]
