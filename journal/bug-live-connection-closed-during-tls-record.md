@@ -17,3 +17,5 @@ The tests with a slow link now run on a paused clock that advances only while al
 Their rates, workloads and assertions are unchanged. Their proxy sets `TCP_NODELAY`, because a delayed ACK runs on real time.
 
 **Test.** `connection_stays_open_while_a_tls_record_arrives` fails without the fix.
+A model review found that the paused clock had ended the check of `has_unmerged_response`, because a verification takes no time on it.
+`node_is_not_replaced_while_its_page_waits_for_a_merge` restores that check.

@@ -125,6 +125,26 @@ async fn slow_pages_are_requested_from_at_most_five_nodes() {
     assert!(request_count <= 5, "{request_count} requests");
 }
 
+/// The first merge waits for a state download, which outlasts the delay of a hedge.
+#[tokio::test(start_paused = true)]
+async fn node_is_not_replaced_while_its_page_waits_for_a_merge() {
+    let cluster = MockCluster::start().await;
+    limit_response_rate(&cluster, 2000, Duration::from_millis(30)).await;
+    let client = cluster.create_client();
+    assert_eq!(client.connect_all().await, []);
+    disable_many_keys(&cluster);
+    cluster.set_script(|index, _, mut response| {
+        if let Response::KeyPage(page) = &mut response {
+            page.keys[index % 3].status = EffectiveStatus::Disabled;
+        }
+        Reply::Answer(response)
+    });
+    let started_at = tokio::time::Instant::now();
+    client.list_keys(None, Bytes::new(), 3).await.unwrap();
+    assert!(started_at.elapsed() > Duration::from_secs(2));
+    assert_eq!(cluster.get_log().len(), 3);
+}
+
 /// The answer to a probe waits behind the page, whose first TLS record takes 800 ms.
 #[tokio::test(start_paused = true)]
 async fn connection_stays_open_while_a_tls_record_arrives() {
