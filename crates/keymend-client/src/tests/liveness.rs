@@ -129,7 +129,7 @@ async fn slow_pages_are_requested_from_at_most_five_nodes() {
 #[tokio::test(start_paused = true)]
 async fn node_is_not_replaced_while_its_page_waits_for_a_merge() {
     let cluster = MockCluster::start().await;
-    limit_response_rate(&cluster, 2000, Duration::from_millis(30)).await;
+    throttle_responses(&cluster).await;
     let client = cluster.create_client();
     assert_eq!(client.connect_all().await, []);
     disable_many_keys(&cluster);

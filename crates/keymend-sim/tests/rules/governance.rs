@@ -611,11 +611,25 @@ fn changes_from_an_outdated_state_outrank_no_revocation_or_disabling() {
 /// T6, T7: the state digest does not cover the cancellation, so all nodes have the same one.
 #[test]
 fn holders_that_missed_an_omitted_cancellation_erase_nothing() {
+    check_omitted_cancellation(true);
+}
+
+/// T7: unlike a starting node, a serving one does not fetch the omitted change.
+#[test]
+fn serving_holders_that_missed_an_omitted_cancellation_erase_nothing() {
+    check_omitted_cancellation(false);
+}
+
+fn check_omitted_cancellation(is_restart: bool) {
     let (mut cluster, key, key_id, holders) = start_with_key(7);
     let shares = list_all_shares(&cluster, key_id);
     cluster.schedule_destruction(key_id);
     cluster.run_for(SECOND);
-    holders[..3].iter().for_each(|holder| cluster.crash_node(*holder));
+    if is_restart {
+        holders[..3].iter().for_each(|holder| cluster.crash_node(*holder));
+    } else {
+        cluster.partition_nodes(&holders[3..]);
+    }
     let record = cluster.get_cluster_state().propose_key_status(key_id, KeyStatus::Enabled);
     cluster.submit_changes(holders[4], &[cluster.approve_records(vec![record])]);
     cluster.run_for(SECOND);
@@ -624,7 +638,11 @@ fn holders_that_missed_an_omitted_cancellation_erase_nothing() {
     let rotation = cluster.propose_rotation();
     cluster.publish_rotation(rotation);
     cluster.run_for(SECOND);
-    holders[..3].iter().for_each(|holder| cluster.restart_node(*holder));
+    if is_restart {
+        holders[..3].iter().for_each(|holder| cluster.restart_node(*holder));
+    } else {
+        cluster.heal_partitions();
+    }
     cluster.run_for(60 * SECOND);
     assert_eq!(list_all_shares(&cluster, key_id), shares);
 
