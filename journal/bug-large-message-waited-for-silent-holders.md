@@ -8,6 +8,6 @@
 
 **Rejected.** Skipping the wait for unconnected nodes misses paused nodes with a connection, and after slow handshakes all attempts would upload together.
 
-**Cost.** One more round trip for a large body, unless its node has answered within 15 ms. A node that falls silent during an upload costs [its estimated duration](bug-batch-of-large-messages-was-hedged.md).
+**Cost.** One more round trip for a large body, unless its node has answered within 15 ms. A node that falls silent during an upload costs [about 1 s](bug-silence-during-an-upload.md).
 
 **Test.** `large_messages_are_on_time_beside_two_paused_holders`. It replaces an expected-failure test that counted hedges, which this fix does not use.

@@ -234,6 +234,9 @@ impl<'a> Dispatch<'a> {
         let Some(best) = self.in_flight.iter().map(check).min() else { return Ok(()) };
         let is_uploading = |open: &OpenAttempt| {
             let Some(upload) = &open.upload else { return false };
+            if best == Reachability::Unreachable {
+                self.client.start_link_check(upload, &open.node.0, self.request);
+            }
             let max_duration = match best {
                 Reachability::Unreachable if !upload.is_target_confirmed() => STALL_TIMEOUT,
                 // Leaves time for a hedge.

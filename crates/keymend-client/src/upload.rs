@@ -11,12 +11,15 @@ use futures_util::stream::FuturesUnordered;
 use keymend_types::NodeId;
 use keymend_types::api::{Operation, Request};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::connection::{LARGE_BODY_BYTES, TIME_PER_BYTE};
+use crate::connection::{LARGE_BODY_BYTES, STALL_TIMEOUT, TIME_PER_BYTE};
 use crate::dispatch::CHECK_INTERVAL;
 use crate::endpoint::{Endpoint, Reachability};
 use crate::{Client, Result};
+
+/// A probe takes longer than this on a link that an upload fills.
+const IDLE_LINK_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// The large bodies on a client's link.
 #[derive(Default)]
@@ -36,10 +39,11 @@ pub(crate) struct Upload {
     /// The highest `in_flight_bytes` seen. A body that has arrived has delayed this one too.
     peak_bytes: AtomicU64,
     is_target_confirmed: AtomicBool,
+    next_link_check_at: Mutex<Instant>,
 }
 
 impl Upload {
-    /// Returns whether the node answered just before the upload, which then explains its silence.
+    /// Returns whether the node answered just before the upload, which can explain its silence.
     pub(crate) fn is_target_confirmed(&self) -> bool {
         self.is_target_confirmed.load(Ordering::Relaxed)
     }
@@ -81,8 +85,56 @@ impl Client {
                 earlier_delivered_bytes: traffic.delivered_bytes,
                 peak_bytes: traffic.in_flight_bytes.into(),
                 is_target_confirmed: false.into(),
+                next_link_check_at: Instant::now().into(),
             })
         })
+    }
+
+    /// Revokes the confirmation of the unreachable `endpoint` if another holder answers promptly,
+    /// since `upload` then does not fill the link. Probes at most once per [`STALL_TIMEOUT`].
+    pub(crate) fn start_link_check(
+        &self,
+        upload: &Arc<Upload>,
+        endpoint: &Arc<Endpoint>,
+        request: &Request,
+    ) {
+        let (mut next_check_at, now) = (upload.next_link_check_at.lock(), Instant::now());
+        if now < *next_check_at || !upload.is_target_confirmed() {
+            return;
+        }
+        *next_check_at = now + STALL_TIMEOUT;
+        let probes = probe_endpoints(self.list_other_holders(endpoint, request, &[]));
+        let (upload, endpoint) = (Arc::downgrade(upload), endpoint.clone());
+        tokio::spawn(async move {
+            if timeout(IDLE_LINK_TIMEOUT, probes).await != Ok(true) {
+                return;
+            }
+            // On an idle link, a working node answers its next redial.
+            let end = Instant::now() + STALL_TIMEOUT / 2;
+            while endpoint.check_reachability(CHECK_INTERVAL) == Reachability::Unreachable
+                && let Some(upload) = upload.upgrade()
+            {
+                if Instant::now() >= end {
+                    return upload.is_target_confirmed.store(false, Ordering::Relaxed);
+                }
+                sleep(CHECK_INTERVAL).await;
+            }
+        });
+    }
+
+    /// Returns the holders of the key of `request`, except `endpoint` and `tried`.
+    fn list_other_holders(
+        &self,
+        endpoint: &Endpoint,
+        request: &Request,
+        tried: &[NodeId],
+    ) -> Vec<Arc<Endpoint>> {
+        let view = self.shared.cluster.get_view();
+        let placement = view.state.get_newest_layout().zip(request.get_placement_seed());
+        (placement.into_iter().flat_map(|(placement, seed)| placement.select_holders(seed)))
+            .filter(|node_id| *node_id != endpoint.node_id && !tried.contains(node_id))
+            .filter_map(|node_id| view.endpoints.get(&node_id).cloned())
+            .collect()
     }
 
     /// Waits for an answer of `endpoint`. Fails if it is silent while another holder of the key of
@@ -104,19 +156,7 @@ impl Client {
             while endpoint.check_reachability(CHECK_INTERVAL) == Reachability::Responsive {
                 sleep(CHECK_INTERVAL).await;
             }
-            let view = self.shared.cluster.get_view();
-            let probes = FuturesUnordered::new();
-            let placement = view.state.get_newest_layout().zip(request.get_placement_seed());
-            let holders = placement.map(|(placement, seed)| placement.select_holders(seed));
-            for node_id in holders.into_iter().flatten() {
-                if node_id != endpoint.node_id
-                    && !tried.contains(&node_id)
-                    && let Some(other) = view.endpoints.get(&node_id)
-                {
-                    probes.push(other.confirm_reachable(CHECK_INTERVAL));
-                }
-            }
-            match probes.any(ready).await {
+            match probe_endpoints(self.list_other_holders(endpoint, request, tried)).await {
                 true => Err(endpoint.describe_silence()),
                 false => Ok(()),
             }
@@ -127,6 +167,15 @@ impl Client {
             result = probe_other_holders => result,
         }
     }
+}
+
+/// Returns whether any of `endpoints` answers.
+async fn probe_endpoints(endpoints: Vec<Arc<Endpoint>>) -> bool {
+    let probes = FuturesUnordered::new();
+    for endpoint in &endpoints {
+        probes.push(endpoint.confirm_reachable(CHECK_INTERVAL));
+    }
+    probes.any(ready).await
 }
 
 /// Returns the length of the request's payload in hex.

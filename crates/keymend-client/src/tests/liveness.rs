@@ -327,19 +327,45 @@ async fn batch_of_large_messages_on_a_slow_link_is_uploaded_once() {
     );
 }
 
-/// S5: the uploads of concurrent calls share the client's link.
-#[tokio::test(start_paused = true)]
-async fn concurrent_large_messages_on_a_slow_link_are_uploaded_once() {
-    static MESSAGE: [u8; 16 << 10] = [7; 16 << 10];
-    const CALL_COUNT: usize = 24;
+/// Signs `message` in `call_count` concurrent calls, and returns whether each was uploaded once.
+async fn are_calls_uploaded_once(message: &[u8], call_count: usize) -> bool {
     let cluster = MockCluster::start().await;
     let total_bytes = limit_rate(&cluster, 4000, Duration::from_millis(25), true).await;
     let client = cluster.create_client();
     assert_eq!(client.connect_all().await, []);
-    let calls = (0..CALL_COUNT).map(|_| client.sign(cluster.build_arguments(1, &MESSAGE).0));
-    futures_util::future::try_join_all(calls).await.unwrap();
-    let max_bytes = CALL_COUNT * MESSAGE.len() * 9 / 4;
-    assert!(total_bytes.load(Ordering::Relaxed) < max_bytes, "{total_bytes:?}");
+    let calls = (0..call_count).map(|_| client.sign(cluster.build_arguments(1, message).0));
+    futures_util::future::try_join_all(calls).await.is_ok()
+        && total_bytes.load(Ordering::Relaxed) < call_count * message.len() * 9 / 4
+}
+
+/// S5: the uploads of concurrent calls share the client's link.
+#[tokio::test(start_paused = true)]
+async fn concurrent_large_messages_on_a_slow_link_are_uploaded_once() {
+    assert!(are_calls_uploaded_once(&[7; 16 << 10], 24).await);
+}
+
+/// Returns the latency of a message whose first holder falls silent. Its upload's estimate is 8 s.
+async fn measure_interrupted_upload(round_trip: Option<Duration>) -> Duration {
+    static MESSAGE: [u8; 200_000] = [7; 200_000];
+    pace_paused_clock();
+    let cluster = MockCluster::start().await;
+    cluster.set_delay(round_trip);
+    let shared = cluster.shared.clone();
+    cluster.set_script(move |index, _, response| {
+        shared.paused.send_replace(vec![shared.log.lock()[0].0]);
+        if index == 0 { Reply::Stall } else { Reply::Answer(response) }
+    });
+    let client = cluster.create_client();
+    let started_at = tokio::time::Instant::now();
+    client.sign(cluster.build_arguments(1, &MESSAGE).0).await.unwrap();
+    started_at.elapsed()
+}
+
+/// S5
+#[tokio::test(start_paused = true)]
+async fn large_message_is_hedged_if_its_holder_falls_silent_on_an_idle_link() {
+    let latency = measure_interrupted_upload(None).await;
+    assert!(latency < Duration::from_secs(2), "{latency:?}");
 }
 
 /// S5: the client has a connection to the paused holders, or has none.
@@ -372,6 +398,27 @@ async fn large_messages_are_on_time_beside_two_paused_holders() {
 
 mod known_issues {
     use super::*;
+
+    /// S5: bodies of up to 8 KiB count as no upload. That includes the retries of batch items.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: many short messages are hedged during their upload")]
+    async fn concurrent_short_messages_on_a_slow_link_are_uploaded_once() {
+        assert!(
+            are_calls_uploaded_once(&[7; 4 << 10], 48).await,
+            "known issue: many short messages are hedged during their upload"
+        );
+    }
+
+    /// S5: a long round trip looks like a link that the upload fills.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: a distant client waits for a silent holder")]
+    async fn distant_client_hedges_if_its_holder_falls_silent_during_an_upload() {
+        let latency = measure_interrupted_upload(Some(Duration::from_millis(150))).await;
+        assert!(
+            latency < Duration::from_secs(4),
+            "known issue: a distant client waits for a silent holder: {latency:?}"
+        );
+    }
 
     /// S5: each connection carries 20 KB/s, so the upload needs 2.5 s.
     #[tokio::test(start_paused = true)]
