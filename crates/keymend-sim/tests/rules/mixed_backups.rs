@@ -484,8 +484,13 @@ fn backups_without_a_settlement_time_do_not_undo_a_refresh() {
 /// V7: three holders repair version 3 before a restore brings its settle certificate.
 #[test]
 fn version_that_is_repaired_before_its_certificate_does_not_undo_a_refresh() {
-    let (mut cluster, backups, outdated) = refresh_after_backups_from_the_last_round();
+    let (mut cluster, mut backups, outdated) = refresh_after_backups_from_the_last_round();
     let (key_id, holders) = (outdated.record.key_id, outdated.record.holders);
+    // As on the new holders of a move. Above a resharing, the repair would also note a rival.
+    for (_, disk) in &mut backups {
+        let entry = Arc::make_mut(disk.entries.get_mut(&key_id).unwrap());
+        entry.versions.retain(|held| held.id.number == 3);
+    }
     holders.iter().for_each(|holder| cluster.crash_node(*holder));
     backups[..3].iter().for_each(|(node_id, backup)| cluster.restore_disk(*node_id, backup));
     for holder in &holders[..4] {
@@ -496,7 +501,9 @@ fn version_that_is_repaired_before_its_certificate_does_not_undo_a_refresh() {
         assert!(list_versions(&cluster, *holder, key_id).contains(&(3, Committed)));
     }
     cluster.restore_disk(holders[0], &backups[3].1);
-    cluster.run_for(10 * SECOND);
+    cluster.wait_until("4 holders have version 3 as settled", |cluster| {
+        holders[..4].iter().all(|holder| list_versions(cluster, *holder, key_id) == [(3, Settled)])
+    });
     cluster.restart_node(holders[4]);
     assert!(is_replaced(&mut cluster, &outdated));
 }
