@@ -58,8 +58,9 @@ pub(crate) fn select_handler(
         Operation::Sign(_) => None,
         Operation::ListKeys { .. } => return Handler::Listing,
         Operation::CreateKey { namespace, .. } | Operation::CreateNamedKey { namespace, .. } => {
-            can_coordinate_creation(context, reconciler, request)
-                .then_some(Service::Dealing(*namespace))
+            (can_coordinate_creation(context, reconciler, request)
+                && !has_forwarding_record(context, request))
+            .then_some(Service::Dealing(*namespace))
         }
         Operation::ImportKey(arguments) => can_coordinate_creation(context, reconciler, request)
             .then_some(Service::Dealing(arguments.entry.descriptor.namespace)),
@@ -111,6 +112,14 @@ fn can_coordinate_creation(context: &Context, reconciler: &Reconciler, request: 
     let newest = context.cluster.get_newest_layout();
     !is_repairing
         && newest.is_some_and(|placement| placement.select_holders(seed).contains(&context.id))
+}
+
+/// L4: a node with only a forwarding record cannot tell whether the key of `request` is lost.
+fn has_forwarding_record(context: &Context, request: &Request) -> bool {
+    let seed = request.get_placement_seed();
+    let key_id = seed.and_then(|seed| context.keys.find_by_seed(seed, None));
+    let entry = key_id.and_then(|key_id| context.keys.get_entry(&key_id));
+    entry.is_some_and(|entry| entry.successor.is_some() && entry.versions.is_empty())
 }
 
 impl Routes {

@@ -328,6 +328,25 @@ fn creation_request_of_a_lost_key_is_final_after_a_layout_change() {
     }
 }
 
+/// L4: the newest layout selects a node that has only a forwarding record of the key.
+#[test]
+fn creation_request_of_a_lost_key_is_final_beside_a_forwarding_record() {
+    let mut cluster = Cluster::with_node_count(6);
+    let key = create_named_key(&mut cluster);
+    let (key_id, former) = (key.record.key_id, key.record.holders[0]);
+    cluster.change_layout(&[], &[former]);
+    cluster.run_for(10 * SECOND);
+    let holders = cluster.get_holders(key_id);
+    replace_nodes(&mut cluster, &holders[..3]);
+    cluster.run_for(10 * SECOND);
+    cluster.change_layout(&[former], &holders[4..]);
+    cluster.run_for(10 * SECOND);
+    for node_id in cluster.list_nodes() {
+        let result = read_statuses(&mut cluster, node_id, build_creation(Scheme::Ed25519));
+        assert_eq!(result, Err(ErrorCode::KeyUnrecoverable), "node_id {node_id}");
+    }
+}
+
 /// R8: each replacement learns its keys from a peer that has all of its own.
 #[test]
 fn successive_replacements_list_their_keys_although_one_node_stays_down() {
@@ -689,6 +708,14 @@ fn withdrawn_claims_of_a_complete_inventory_deny_no_key() {
 /// R8: the restored holders inherit each other's inventories before they find that they lack a share.
 #[test]
 fn restored_holders_that_later_find_an_unrecoverable_key_omit_no_key() {
+    assert_eq!(count_keys_while_a_zone_returns(false), [Err(ErrorCode::Unavailable), Ok(90)]);
+}
+
+/// Restores the 3 common holders of 2 of 90 keys while a zone is down. Lists the keys after the other
+/// holders of the first key have returned, and then after those of the second.
+///
+/// With `has_replacement`, one holder of the second key is replaced before any returns.
+fn count_keys_while_a_zone_returns(has_replacement: bool) -> [Result<usize, ErrorCode>; 2] {
     let mut cluster = Cluster::with_node_count(12);
     let keys = [(); 90].map(|()| cluster.create_key(Scheme::Ed25519).record);
     let zone = [3, 6, 9, 12].map(NodeId);
@@ -706,15 +733,17 @@ fn restored_holders_that_later_find_an_unrecoverable_key_omit_no_key() {
         backup.entries.retain(|key_id, _| ![hidden.key_id, lost.key_id].contains(key_id));
         cluster.restore_disk(*node_id, &backup);
     }
+    let replaced = hidden.holders.into_iter().find(|id| has_replacement && zone.contains(id));
+    replace_nodes(&mut cluster, replaced.as_slice());
     cluster.run_for(10 * SECOND);
-    for (key, expected) in [(lost, Err(ErrorCode::Unavailable)), (hidden, Ok(keys.len()))] {
+    [lost, hidden].map(|key| {
         let returning = key.holders.into_iter().filter(|id| zone.contains(id));
         returning.for_each(|node_id| cluster.restart_node(node_id));
         cluster.run_for(30 * SECOND);
         assert!(restored.iter().all(|node_id| get_recovery(&cluster, *node_id).unrecoverable > 0));
         let statuses = read_statuses(&mut cluster, restored[0], build_listing());
-        assert_eq!(statuses.map(|statuses| statuses.len()), expected);
-    }
+        statuses.map(|statuses| statuses.len())
+    })
 }
 
 /// R8: the restored nodes have since heard every peer that can have one of their keys.
@@ -835,6 +864,26 @@ mod known_issues {
             !cluster.run_until(60 * SECOND, crate::retirement::can_retire),
             "known issue: restored holders permit the retirement of the last one"
         );
+    }
+
+    /// R6: a process does not store its verdict.
+    #[test]
+    #[should_panic(expected = "known issue: a key with an undecided status fails the listing")]
+    fn listing_succeeds_after_a_replacement_restarts_while_a_survivor_is_down() {
+        let (mut cluster, _, holders) = start_with_lost_key();
+        cluster.crash_node(holders[4]);
+        cluster.restart_node(holders[0]);
+        cluster.run_for(60 * SECOND);
+        let statuses = read_statuses(&mut cluster, holders[3], build_listing());
+        assert!(statuses.is_ok(), "known issue: a key with an undecided status fails the listing");
+    }
+
+    /// R8: nothing revokes an inventory that was inherited from holders which prove outdated later.
+    #[test]
+    #[should_panic(expected = "known issue: a replacement inherits an outdated inventory")]
+    fn replacement_beside_three_restored_holders_omits_no_key() {
+        let [key_count, _] = count_keys_while_a_zone_returns(true);
+        assert!(key_count.is_err(), "known issue: a replacement inherits an outdated inventory");
     }
 
     /// No certificate covers a status, so the answer of one node cannot prove it.
