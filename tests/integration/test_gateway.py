@@ -280,6 +280,16 @@ def test_gateway_keeps_signing_after_its_client_loses_the_permission_read(cluste
     assert response["KeyId"].endswith(key_id)
 
 
+def test_frozen_key_is_disabled_in_every_operation(cluster, kms):
+    key_id = create_key(kms)
+    operator_key = cluster.directory / "operator-1.key"
+    cluster.run_keymend("freeze", "key", key_id, "--operator-key", operator_key, "--reason=test")
+    assert capture_sign_error(kms, key_id) == "Disabled"
+    assert kms.describe_key(KeyId=key_id)["KeyMetadata"]["KeyState"] == "Disabled"
+    with pytest.raises(kms.exceptions.DisabledException):
+        kms.get_public_key(KeyId=key_id)
+
+
 def test_destroyed_key_is_not_found_before_the_periodic_merge(cluster, kms):
     for key_id in [create_key(kms) for _ in range(3)]:
         cluster.approve_change("key", "schedule-destruction", key_id, "--waiting-period=1s")

@@ -4,7 +4,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use keymend_api::quote_value;
 use keymend_client::{
-    Client, EffectiveStatus, KeyId, Namespace, RequestId, Scheme, SignArguments, Tweak,
+    Client, EffectiveStatus, ErrorCode, KeyId, Namespace, RequestId, Scheme, SignArguments, Tweak,
 };
 use keymend_crypto::derivation::{SigningTarget, derive_target};
 use keymend_crypto::ecdsa::encode_der;
@@ -104,15 +104,19 @@ impl Call<'_> {
         let output = match self.client.sign_with_id(self.request_id, arguments).await {
             Ok(output) => output,
             Err(error) => {
+                let is_frozen = error.get_code() == Some(ErrorCode::Frozen);
                 let error = KmsError::from_client(error, Exception::InvalidKeyUsage);
-                if error.exception == Exception::Disabled {
+                if is_frozen || error.exception == Exception::Disabled {
                     // The cluster has one error code for the states that KMS distinguishes.
                     // A read fetches the change that the gateway may still lack, unless it is refused.
                     if self.client.get_key(key_id).await.is_err() {
                         let _ = self.client.confirm_cluster_state().await;
                     }
-                    let status = self.client.get_cluster_state().get_key_status(&key_id);
-                    require_enabled(key_id, status.into())?;
+                    let state = self.client.get_cluster_state();
+                    require_enabled(key_id, state.get_key_status(&key_id).into())?;
+                    if state.find_key_freeze(&key_id, self.namespace).is_some() {
+                        return Err(Exception::Disabled.with_message(error.message));
+                    }
                 }
                 return Err(error);
             }
