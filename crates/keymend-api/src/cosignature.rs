@@ -1,10 +1,12 @@
 //! T9: the batch that a client shows to its co-signers, and the header that carries their answers.
 
+use std::time::UNIX_EPOCH;
+
 use keymend_crypto::identity::{PublicKey, Signature, SigningKey};
 use keymend_types::ClusterId;
 use keymend_types::api::{
-    Cosignature, ErrorCode, Item, MAX_BATCH_SIZE, MAX_COSIGNATURE_COUNT, Operation, RequestError,
-    SignArguments, build_cosigned_message,
+    Cosignature, ErrorCode, Item, MAX_BATCH_SIZE, MAX_COSIGNATURE_COUNT, MAX_EXPIRY_MS, Operation,
+    RequestError, SignArguments, build_cosigned_message,
 };
 use keymend_types::encoding::{hex_array, parse_hex_array};
 use serde::{Deserialize, Serialize};
@@ -18,6 +20,7 @@ pub const COSIGNATURE_HEADER: &str = "keymend-cosignatures";
 /// Signing requests whose IDs and expiry are fixed, so that co-signers can approve them.
 ///
 /// It lacks the client's signature, so it authorizes nothing. `docs/api.md` specifies its JSON form.
+/// Decoding fails if the expiry is more than 5 minutes ahead.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "PreparedBatchBody", into = "PreparedBatchBody")]
 pub struct PreparedBatch {
@@ -52,6 +55,12 @@ impl PreparedBatch {
             result.map_err(|error| reject(format!("items[{index}]: {error}")))?;
         }
         Ok(Self { cluster_id, client, expires_at_ms, items })
+    }
+
+    /// Like deserializing `text`, but an expiry that is too far ahead has [`ErrorCode::InvalidExpiry`].
+    pub fn parse_json(text: &str) -> Result<Self, RequestError> {
+        let body = serde_json::from_str::<PreparedBatchBody>(text);
+        body.map_err(|error| reject(error.to_string()))?.try_into()
     }
 
     /// Returns the items.
@@ -127,6 +136,16 @@ impl TryFrom<PreparedBatchBody> for PreparedBatch {
     type Error = RequestError;
 
     fn try_from(body: PreparedBatchBody) -> Result<Self, RequestError> {
+        // The client could otherwise collect co-signatures, and use them all later.
+        let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        if body.expires_at_ms > now_ms + MAX_EXPIRY_MS {
+            let message = format!(
+                "expires_at_ms {} is more than {MAX_EXPIRY_MS} ms ahead; check the clocks of this \
+                 machine and the client",
+                body.expires_at_ms
+            );
+            return Err(RequestError::new(ErrorCode::InvalidExpiry, message));
+        }
         let convert_item = |(index, body): (usize, SignBody)| match body.into_item(None) {
             Ok((item, None)) => Ok(item),
             // A proof stands for items that the co-signer cannot see.
@@ -165,4 +184,32 @@ pub fn parse_cosignatures(text: &str) -> Result<Vec<Cosignature>, RequestError> 
         }
     };
     elements.map(parse_element).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use keymend_types::api::Payload;
+    use keymend_types::{KeyId, RequestId};
+
+    use super::*;
+
+    #[test]
+    fn batch_with_a_distant_expiry_is_not_decoded() {
+        let operation = Operation::Sign(SignArguments {
+            key_id: KeyId([1; 40]),
+            payload: Payload::Digest([2; 32]),
+            derivation_path: Vec::new(),
+            tweak: keymend_crypto::derivation::Tweak::None,
+        });
+        let items = vec![Item { request_id: RequestId([3; 16]), operation }];
+        let mut batch =
+            PreparedBatch::new(ClusterId([4; 16]), PublicKey([5; 32]), 0, items).unwrap();
+        let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        for (lifetime_ms, expected) in [(240_000, true), (86_400_000, false)] {
+            batch.expires_at_ms = now_ms + lifetime_ms;
+            let result =
+                serde_json::from_str::<PreparedBatch>(&serde_json::to_string(&batch).unwrap());
+            assert_eq!(result.is_ok(), expected, "lifetime_ms {lifetime_ms}: {result:?}");
+        }
+    }
 }

@@ -3,10 +3,10 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use clap::Subcommand;
 use keymend_api::{PreparedBatch, format_cosignatures};
-use keymend_protocol::api::{Cosignature, MAX_EXPIRY_MS};
+use keymend_protocol::api::{Cosignature, ErrorCode};
 use serde_json::json;
 
 use super::operator::EncryptedKeygenArguments;
@@ -58,21 +58,17 @@ impl Command {
 /// Reads a batch that `keymend sign --prepare` wrote, and whose expiry the nodes accept now.
 pub fn read_prepared_batch(path: &Path) -> Result<PreparedBatch> {
     let text = fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
-    let batch: PreparedBatch = serde_json::from_str(text.trim_start_matches('\u{feff}'))
-        .with_context(|| format!("{path:?} is not a prepared batch"))?;
+    let batch = match PreparedBatch::parse_json(text.trim_start_matches('\u{feff}')) {
+        Err(error) if error.code == ErrorCode::InvalidExpiry => {
+            bail!(Failure::Refused(format!("{path:?}: {}", error.message)))
+        }
+        Err(error) => bail!("{path:?} is not a prepared batch: {}", error.message),
+        Ok(batch) => batch,
+    };
     ensure!(
         batch.expires_at_ms > get_unix_time_ms(),
         Failure::Refused(format!(
             "{path:?} expired at {}; run `keymend sign --prepare` again",
-            format_timestamp(batch.expires_at_ms)
-        ))
-    );
-    // The client could otherwise collect co-signatures, and use them all later.
-    ensure!(
-        batch.expires_at_ms <= get_unix_time_ms() + MAX_EXPIRY_MS,
-        Failure::Refused(format!(
-            "{path:?} expires at {}, which is more than {MAX_EXPIRY_MS} ms ahead; check the \
-             clocks of this machine and the client",
             format_timestamp(batch.expires_at_ms)
         ))
     );
