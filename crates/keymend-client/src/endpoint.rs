@@ -73,8 +73,11 @@ struct Health {
     /// Includes the node's scheduling delay, so that a busy node is not mistaken for a silent one.
     smoothed_round_trip: Option<Duration>,
     min_round_trip: Option<Duration>,
-    /// The shortest handshake or exchange. Unlike a TCP handshake, it includes the link behind a proxy.
+    /// The shortest handshake or exchange since the probe before the latest. Unlike a TCP handshake,
+    /// it includes the link behind a proxy.
     min_response_time: Option<Duration>,
+    /// The same since the latest probe.
+    recent_response_time: Option<Duration>,
     sample_count: u64,
     penalty_end: Option<Instant>,
     /// The node is less preferred until a response after this time lacks [`WARM_UP_HEADER`].
@@ -152,7 +155,9 @@ impl Health {
     }
 
     fn record_response_time(&mut self, sample: Duration) {
-        self.min_response_time = Some(self.min_response_time.unwrap_or(sample).min(sample));
+        for time in [&mut self.min_response_time, &mut self.recent_response_time] {
+            *time = Some(time.unwrap_or(sample).min(sample));
+        }
     }
 
     /// One sample after a pause must not make the next silence hard to detect, so it is capped.
@@ -161,6 +166,7 @@ impl Health {
         self.smoothed_round_trip = Some(self.smoothed_round_trip.map_or(sample, smooth));
         self.min_round_trip = Some(self.min_round_trip.map_or(sample, |old| old.min(sample)));
         self.sample_count += 1;
+        self.min_response_time = self.recent_response_time.take();
     }
 }
 
@@ -496,6 +502,11 @@ mod tests {
             is_unreachable_after_one_second()
         })
         .await;
+        cluster.set_delay(Some(Duration::from_millis(600)));
+        for expected in [true, false] {
+            endpoint.run_probe_attempt(true).await.unwrap();
+            assert_eq!(is_unreachable_after_one_second(), expected);
+        }
     }
 
     #[tokio::test]
