@@ -153,6 +153,11 @@ impl Client {
         Self { timeout: timeout.min(MAX_TIMEOUT), ..self.clone() }
     }
 
+    /// Returns the timeout of each call.
+    pub fn get_timeout(&self) -> Duration {
+        self.timeout
+    }
+
     /// Returns a clone that times its hedges for another latency than 300 ms.
     pub fn with_latency_target(&self, latency_target: Duration) -> Self {
         Self { latency_target: latency_target.min(MAX_TIMEOUT), ..self.clone() }

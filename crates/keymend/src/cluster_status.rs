@@ -24,6 +24,9 @@ const MAX_QUERY_COUNT: usize = 3;
 /// Bounds the wait for a silent node. A status needs no other node, so a live one answers at once.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// Bounds a second query, if the link may be too slow for any node to answer the first.
+const SLOW_STATUS_TIMEOUT: Duration = Duration::from_secs(12);
+
 /// Bounds the wait for an address that a status query has just found silent.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -107,12 +110,18 @@ impl ClusterStatus {
 
     async fn query_nodes(client: &Client, is_selected: impl Fn(NodeId) -> bool) -> Self {
         client.resolve_addresses().await;
-        let client = client.with_timeout(STATUS_TIMEOUT);
         let mut node_ids: Vec<_> =
             get_live_nodes(&client.get_cluster_state()).map(|node| node.node_id).collect();
         node_ids.retain(|node_id| is_selected(*node_id));
-        let results =
-            join_all(node_ids.iter().map(|node_id| client.get_node_status(*node_id))).await;
+        let query_statuses = async |timeout| {
+            let client = client.with_timeout(timeout);
+            join_all(node_ids.iter().map(|node_id| client.get_node_status(*node_id))).await
+        };
+        let mut results = query_statuses(STATUS_TIMEOUT).await;
+        let remaining = client.get_timeout().saturating_sub(STATUS_TIMEOUT);
+        if remaining > STATUS_TIMEOUT && results.iter().all(Result::is_err) {
+            results = query_statuses(remaining.min(SLOW_STATUS_TIMEOUT)).await;
+        }
         let mut cluster_status = Self::default();
         for (node_id, result) in node_ids.into_iter().zip(results) {
             match result {

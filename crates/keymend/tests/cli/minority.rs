@@ -158,6 +158,19 @@ async fn merging_nodes_are_no_majority_of_the_remaining_ones() {
     });
 }
 
+/// The pause stands for a link on which the handshakes and a status take over 3 s.
+#[tokio::test(flavor = "multi_thread")]
+async fn status_query_is_repeated_if_no_node_answers_in_time() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    cluster.get_node_ids().into_iter().for_each(|node_id| cluster.pause_node(node_id).unwrap());
+    let command = workspace.build_command("client list --timeout 1m").spawn().unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    cluster.get_node_ids().into_iter().for_each(|node_id| cluster.resume_node(node_id).unwrap());
+    let output = command.wait_with_output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
 mod known_issues {
     use super::*;
 
