@@ -9,10 +9,13 @@ that knew the key, without `--accept-key-loss`.
 [store was outdated](bug-outdated-stores-vouched-for-absence.md). A restart forgot that knowledge.
 
 **Fix.** While such a node may overlook keys, its status has `has_lost_store` and lacks `has_complete_inventory`, like that of a node with a truncated share file.
-If it has repaired a share, it writes the existing marker `store-lost`, and `inventory-complete` once it has learned all its keys. No format changes.
+It writes the existing marker `store-lost`, and `inventory-complete` once it has learned all its keys. No format changes.
 
 **Argument (R8).** The two fields only ever make a guard refuse. They return to their earlier values when the process has heard every peer or has inherited
 a complete inventory, which are the conditions under which a replacement is trusted. A later process reads the markers exactly as after a truncation.
+
+**Wrong first version.** A model review rejected that argument: an unrecoverable key counted only while it existed, and wrote no marker. Its destruction or a restart ended the refusals.
+A process now remembers that it lacked its own share of such a key, and writes the marker. A holder that has its share does neither (`withdrawn_claims_of_a_complete_inventory_deny_no_key`).
 
 **Cost.** After 4 restores in a cell with a dead node, its retirement or replacement needs `--accept-key-loss`. A restart no longer ends that, nor the retryable listings.
 

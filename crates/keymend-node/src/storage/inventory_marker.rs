@@ -91,7 +91,7 @@ impl InventoryMarker {
 
     /// Sets the marker once a replacement has repaired every key that any cell peer lists for it, and
     /// no silent peer can have another. Until then, records the loss of an outdated store, of which
-    /// its repairs leave no sign for the next process.
+    /// the next process may find no sign.
     pub fn update_marker(&mut self, status: &NodeStatus) {
         let recovery = &status.recovery;
         // Nothing of an unrecoverable key is stored, so a restarted node can overlook it.
@@ -100,14 +100,15 @@ impl InventoryMarker {
                 || status.has_complete_inventory
                 || status.has_original_store())
             && recovery.unrecoverable == 0;
-        let has_repaired_loss =
-            status.has_lost_store && !status.has_complete_inventory && recovery.repaired > 0;
+        let has_lacked_share = status.has_lost_store
+            && !status.has_complete_inventory
+            && recovery.repaired + recovery.unrecoverable > 0;
         if has_all_keys {
             if !self.is_set && (self.is_loss_recorded || !status.has_original_store()) {
                 self.is_set = true;
                 self.start_write(|directory| create_marker(directory, FILE_NAME));
             }
-        } else if has_repaired_loss && (self.is_set || !self.is_loss_recorded) {
+        } else if has_lacked_share && (self.is_set || !self.is_loss_recorded) {
             (self.is_set, self.is_loss_recorded) = (false, true);
             self.start_write(write_loss_marker);
         }

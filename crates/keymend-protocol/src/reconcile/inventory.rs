@@ -266,12 +266,15 @@ impl Reconciler {
 
     /// R8: returns whether this node may overlook keys only because its store has lacked a share.
     pub(crate) fn has_outdated_store(&self, context: &Context) -> bool {
-        has_learned_all_keys(context) && self.may_overlook_keys(context)
+        (self.has_lost_share || !self.repaired_keys.is_empty())
+            && has_learned_all_keys(context)
+            && self.may_overlook_keys(context)
     }
 
     /// R8: a store that lacked a share is outdated, so this process must learn its keys like a replacement.
     pub(super) fn knows_all_keys(&self, context: &Context) -> bool {
-        has_learned_all_keys(context) && (self.has_checked_inventory || !self.has_lacked_share())
+        has_learned_all_keys(context)
+            && (self.has_checked_inventory || !(self.has_lost_share || self.has_lacked_share()))
     }
 
     /// Like [`Self::may_overlook_keys`], for one key. Any holder with a complete inventory rules it out.
@@ -281,17 +284,18 @@ impl Reconciler {
                 && !self.has_covered(*holder, key_id)
                 && !context.cluster.is_removed(*holder)
         };
-        // A holder withdraws its claim when it finds that its own store is outdated.
-        let lacks_claim = |holder: &NodeId| {
-            self.is_uninformed(holder) || !self.inventories[holder].has_complete_inventory
-        };
         let layouts = context.cluster.get_active_layouts();
         !self.knows_all_keys(context)
             && layouts.map(|placement| placement.select_holders(key_id.get_seed())).any(|holders| {
                 holders.contains(&context.id)
                     && holders.iter().any(is_unheard)
-                    && holders.iter().all(lacks_claim)
+                    && holders.iter().all(|holder| self.lacks_current_claim(holder))
             })
+    }
+
+    /// A peer withdraws its claim of a complete inventory when it finds that its own store is outdated.
+    fn lacks_current_claim(&self, peer: &NodeId) -> bool {
+        self.is_uninformed(peer) || !self.inventories[peer].has_complete_inventory
     }
 
     /// Returns whether this node has compared no complete inventory of `peer`.
@@ -307,7 +311,10 @@ impl Reconciler {
         if !self.has_all_known_shares(context) {
             return false;
         }
-        let is_uninformed = |peer: &NodeId| self.is_uninformed(peer);
+        let is_uninformed = |peer: &NodeId| match self.has_lost_share {
+            true => self.lacks_current_claim(peer),
+            false => self.is_uninformed(peer),
+        };
         let peers = context.links.get_cell_peers().iter().copied().filter(is_uninformed).collect();
         let mut layouts = context.cluster.get_active_layouts();
         !layouts.any(|placement| placement.can_place_together(context.id, &peers))

@@ -11,6 +11,17 @@ use crate::key::{CertifiedRecord, KeyEntry, Stage};
 use crate::{Context, KeyId, NodeId, Seed};
 
 impl Task {
+    /// Returns whether this node is a holder of the highest settled version, and lacks its share.
+    pub(super) fn lacks_own_share(&self, context: &Context, key_id: &KeyId) -> bool {
+        let mut records = self.records.iter();
+        let settled = records.rfind(|(_, known)| known.certificate.get_stage() == Stage::Settled);
+        settled.is_some_and(|(version, known)| {
+            let entry = context.keys.get_entry(key_id);
+            known.record.holders.contains(&context.id)
+                && entry.is_none_or(|entry| entry.find_committed(&version.digest).is_none())
+        })
+    }
+
     /// R6: returns whether this round shows 3 holders without any share of this settled key, in each
     /// known version and each active layout. No answer of a silent holder can then complete a quorum.
     pub(super) fn has_three_empty_holders(

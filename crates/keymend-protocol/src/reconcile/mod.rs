@@ -137,6 +137,8 @@ pub(crate) struct Reconciler {
     /// R8: whether this process has heard every peer, or has inherited a complete inventory,
     /// since it last found a new unrecoverable key.
     has_checked_inventory: bool,
+    /// R8: whether this process has lacked its share of an unrecoverable key, even one destroyed since.
+    has_lost_share: bool,
     /// The value of `round_count` when a new process of a peer last connected.
     last_boot_round: u64,
     pub(crate) max_repair_rate: Option<u32>,

@@ -703,6 +703,20 @@ fn withdrawn_claims_of_a_complete_inventory_deny_no_key() {
     assert!(restored.iter().all(|node_id| get_recovery(&cluster, *node_id).unrecoverable > 0));
     let statuses = read_statuses(&mut cluster, restored[0], Operation::GetKey(hidden_id));
     assert_eq!(statuses, Err(ErrorCode::Unavailable));
+
+    // The destruction removes the only key that shows the outdated stores.
+    cluster.schedule_destruction(lost.key_id);
+    cluster.set_key_status(lost.key_id, KeyStatus::Destroyed);
+    cluster.run_for(60 * SECOND);
+    let statuses = read_statuses(&mut cluster, restored[0], Operation::GetKey(hidden_id));
+    assert_eq!(statuses, Err(ErrorCode::Unavailable));
+    for node_id in lost.holders {
+        let status = cluster.get_node(node_id).get_status();
+        assert_eq!(
+            (status.recovery.unrecoverable, status.has_lost_store),
+            (0, node_id != survivor)
+        );
+    }
 }
 
 /// R8: the restored holders inherit each other's inventories before they find that they lack a share.
