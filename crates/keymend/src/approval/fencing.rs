@@ -174,6 +174,15 @@ impl Session<'_> {
         if needs_no_wait { Vec::new() } else { node_ids }
     }
 
+    /// Returns whether `records` need an inspection that is impossible. Newer statuses may need none,
+    /// because a late answer or a key that is just being compared makes a healthy node doubtful.
+    pub(super) async fn is_fencing_risk_unknown(&self, records: &[Record]) -> bool {
+        let fenced = list_fenced_nodes(records, &self.get_state());
+        self.cluster_status.is_some()
+            && !fenced.iter().all(|node_id| records.contains(&Record::AcceptKeyLoss(*node_id)))
+            && self.assess_fencing(&fenced).await.is_err()
+    }
+
     async fn assess_fencing(&self, node_ids: &BTreeSet<NodeId>) -> Result<ShareRisk, String> {
         let cluster_status =
             self.cluster_status.as_ref().ok_or("--offline cannot ask the nodes")?;

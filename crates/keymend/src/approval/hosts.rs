@@ -19,7 +19,7 @@ use crate::output::format_list;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A starting node waits 2.5 s for silent peers, and then examines the dealings that it interrupted.
-const MIN_START_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const MIN_START_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The options that permit the replacement of a node for which no blank host waits.
 #[derive(Clone, Copy, Debug, Args)]
@@ -61,6 +61,11 @@ impl HostArguments {
                 None => {
                     let node_ids = session.list_awaited_nodes(&records, start_timeout).await;
                     if node_ids.is_empty() || start.elapsed() >= start_timeout {
+                        if session.is_fencing_risk_unknown(&records).await {
+                            session = session.wait_for_known_risk(&records).await?;
+                            self.check_hosts(&session, &session.build_change(records.clone()))
+                                .await?;
+                        }
                         return Ok((session, records));
                     }
                     if !std::mem::replace(&mut has_printed_note, true) {

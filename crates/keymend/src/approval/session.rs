@@ -9,6 +9,7 @@ use keymend_protocol::cluster::{Change, ClusterState, Record, SignedChange};
 
 use super::control::check_frozen_clients;
 use super::fencing::Assessments;
+use super::hosts::MIN_START_TIMEOUT;
 use super::preconditions::{check_against_nodes, check_against_state};
 use super::rotation::{check_reported_omissions, is_reported_adoption};
 use super::schedule::check_unreported_adoption;
@@ -63,6 +64,24 @@ impl<'a> Session<'a> {
             host_arguments: self.host_arguments,
             ..Self::query_nodes(self.context, self.client.clone()).await?
         }))
+    }
+
+    /// T8: repeats the status query while the risk of `records` is unknown, for [`MIN_START_TIMEOUT`].
+    pub(super) async fn wait_for_known_risk(mut self, records: &[Record]) -> Result<Self> {
+        let mut deadline = None;
+        while self.is_fencing_risk_unknown(records).await {
+            let deadline = *deadline.get_or_insert_with(|| {
+                let note = "Waiting for the other nodes to report their shares.";
+                self.context.output.print_note(format_args!("{note}"));
+                Instant::now() + MIN_START_TIMEOUT
+            });
+            if Instant::now() >= deadline {
+                break;
+            }
+            tokio::time::sleep(MAX_STATUS_AGE).await;
+            self = self.renew_status().await?.unwrap_or(self);
+        }
+        Ok(self)
     }
 
     async fn query_nodes(context: &'a Context, client: Client) -> Result<Self> {

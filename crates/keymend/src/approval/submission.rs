@@ -33,6 +33,7 @@ impl Session<'_> {
         let Some(session) = self.renew_status().await? else {
             return self.submit_signed_change(signed, &change).await;
         };
+        let session = session.wait_for_known_risk(change.get_records()).await?;
         if let Some(hosts) = session.host_arguments {
             hosts.check_hosts(&session, &change).await?;
         }

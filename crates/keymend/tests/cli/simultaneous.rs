@@ -1,5 +1,7 @@
 //! T8: fencings and disk losses that happen together.
 
+use std::io::{BufRead, BufReader};
+
 use keymend_protocol::NodeId;
 
 use crate::fencing::{restart_node, start_populated_cluster};
@@ -162,6 +164,22 @@ async fn restored_nodes_permit_no_removal_of_a_silent_node_even_after_a_restart(
     });
     restart_node(&workspace, &cluster, 5).await;
     wait_until("the restored nodes know all their keys", || have_marker("inventory-complete"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn late_statuses_of_two_healthy_nodes_need_no_client_key() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    cluster.kill_node(NodeId(5)).await.unwrap();
+    let late_ids = [1, 2].map(NodeId);
+    late_ids.iter().for_each(|node_id| cluster.pause_node(*node_id).unwrap());
+    let approval = format!("{} --client-key absent", build_approval(&workspace, &[5]));
+    let mut child = workspace.build_command(&approval).spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.starts_with("Waiting for the other nodes")));
+    late_ids.iter().for_each(|node_id| cluster.resume_node(*node_id).unwrap());
+    let remaining_lines = Vec::from_iter(lines);
+    assert!(child.wait().unwrap().success(), "{remaining_lines:?}");
 }
 
 fn has_settled_shares(workspace: &Workspace, node_id: u32) -> bool {
