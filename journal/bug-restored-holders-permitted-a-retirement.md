@@ -19,6 +19,9 @@ A process now remembers that it lacked its own share of such a key, and writes t
 
 **Cost.** After 4 restores in a cell with a dead node, its retirement or replacement needs `--accept-key-loss`. A restart no longer ends that, nor the retryable listings.
 
+**Simulation.** In 1 of 40,000 seeds, a dead node beside replacements and a restored node could no longer be retired. That refusal is this fix. The simulated operator therefore
+also passes `--accept-key-loss` beside nodes that have repaired a share without hearing the dead one. The checks for lost keys are unchanged.
+
 **Open.** Backups that lack no share of a running node leave no sign. The disks and messages then equal those after a power loss from which one node does not return,
 where that node must be drainable. `four_restored_holders_that_lack_no_other_share_permit_no_retirement` is expected to fail.
 The marker follows the first repair by up to 0.5 s, so a node that finishes all repairs and is killed within that time joins this case.

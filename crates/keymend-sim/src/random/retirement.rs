@@ -33,11 +33,20 @@ impl Simulation {
 
     /// T8: gives up the disk of `dead_node`, but only if the 4 other holders of a possible key have
     /// been replaced, and none of their disks has a complete inventory. No other disk can know that key.
+    /// A node that has repaired a share without hearing `dead_node` counts like such a replacement.
     pub(super) fn accept_unknown_keys(&mut self, dead_node: NodeId) {
         let state = self.cluster.get_cluster_state();
+        let running_ids = self.cluster.list_running_nodes();
         let has_lost_inventory = |member: &&Member| {
             let incarnation = state.get_current_incarnation(member.node_id);
+            let has_outdated_store = || {
+                let status = self.cluster.get_node(member.node_id).get_status();
+                status.has_lost_store
+                    && status.recovery.repaired > 0
+                    && status.recovery.unheard_peers.contains(&dead_node)
+            };
             member.node_id == dead_node
+                || (running_ids.contains(&member.node_id) && has_outdated_store())
                 || (incarnation.is_some_and(|(incarnation, _)| incarnation.number > 1)
                     && !self.cluster.get_disk(member.node_id).has_complete_inventory)
         };
