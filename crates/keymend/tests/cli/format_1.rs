@@ -235,7 +235,11 @@ fn new_plan_names_the_plan_of_format_3_that_keeps_its_key_disabled() {
     workspace.deal_plan(&directory);
     workspace.run_command("backup restore run --plan plan 1 2 5");
     let enabling = format!("backup restore enable {APPROVAL} --plan");
-    workspace.expect_error(0, &format!("{enabling} plan"), "earlier restores");
+    let (_, warnings) = workspace.run_with_code(0, &format!("{enabling} plan"));
+    assert!(
+        warnings.contains("earlier restores") && !warnings.contains("key enable"),
+        "{warnings}"
+    );
     workspace.run_command("backup restore run --plan restore.plan");
     workspace.run_command(&format!("{enabling} restore.plan"));
     assert_eq!(workspace.run_json("backup restore run --plan plan")["signed_count"], 4);

@@ -338,8 +338,9 @@ fn warn_of_earlier_restores(plan: &Plan, disablings: &BTreeMap<KeyId, RestoreDis
     }
     if !key_ids.is_empty() {
         print_diagnostic(format_args!(
-            "warning: the earlier restores with import_id {} keep these keys disabled: {}. Repeat \
-             `restore run` and `restore enable` with their plan files, or use `keymend key enable`",
+            "warning: the earlier restores with import_id {} keep these keys disabled: {}. \
+             `restore run` and `restore enable` with their plan files enable those that the \
+             operators have not restricted",
             format_list(import_ids),
             format_list(key_ids)
         ));
