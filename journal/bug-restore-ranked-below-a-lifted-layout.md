@@ -5,6 +5,7 @@
 **Cause.** The plan's copy of the layout had number 2. The holders keep their versions of layout 3, which ranked higher, so they answered with those.
 
 **Fix.** The copy skips the numbers of the lifted layouts. It skips only consecutive ones, so a lifted forgery with a huge number cannot use up the range.
+[An undecided layout](bug-restore-between-two-lifts.md) is such a gap.
 
 **The gap in the numbers.** `cluster history` now takes the next higher layout as a retirement's predecessor. Nodes infer a retirement's target from consecutive numbers too,
 but every retirement that can follow such a gap also names its target.

@@ -361,13 +361,12 @@ async fn archive_keeps_the_approvals_and_restrictions_that_a_rotation_omits() {
     assert_eq!([&report["signed_count"], &report["disabled_count"]], [1, 1]);
 }
 
-/// X3
-#[tokio::test(flavor = "multi_thread")]
-async fn one_restore_brings_back_the_keys_of_lifted_layouts() {
-    let (workspace, _cluster) = Workspace::start_with_backup(7).await;
+/// Archives 8 keys, and moves them through 2 layouts that a rotation then omits. Returns the key IDs
+/// and the commands that lift layouts 2 and 3.
+fn omit_two_layouts(workspace: &Workspace) -> (Vec<String>, [String; 2]) {
     let key_ids = workspace.create_keys("--count 8");
     workspace.export_keys();
-    workspace.run_command(&format!("{} --propose rotation", build_rotation(&workspace)));
+    workspace.run_command(&format!("{} --propose rotation", build_rotation(workspace)));
     let drains = [7, 6].map(|node_id| {
         let report = workspace.run_json(&format!("layout drain {node_id} {APPROVAL}"));
         workspace.run_command("layout status --watch");
@@ -375,8 +374,29 @@ async fn one_restore_brings_back_the_keys_of_lifted_layouts() {
     });
     workspace
         .run_command("proposal submit rotation --allow-omissions --operator-key operator-1.key");
-    for digest in drains {
-        workspace.run_command(&format!("operator lift --accept-key-loss {digest} {APPROVAL}"));
+    (key_ids, drains.map(|digest| format!("operator lift --accept-key-loss {digest} {APPROVAL}")))
+}
+
+/// X3
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_is_refused_between_the_lifts_of_two_layouts() {
+    let (workspace, _cluster) = Workspace::start_with_backup(7).await;
+    let (key_ids, lifts) = omit_two_layouts(&workspace);
+    workspace.run_command(&lifts[1]);
+    let proposal = workspace.prepare_restore(workspace.get_directory());
+    workspace.expect_error(1, &proposal, "has omitted a layout");
+    workspace.run_command(&lifts[0]);
+    workspace.restore_archive(&workspace);
+    workspace.assert_keys_sign(&key_ids);
+}
+
+/// X3
+#[tokio::test(flavor = "multi_thread")]
+async fn one_restore_brings_back_the_keys_of_lifted_layouts() {
+    let (workspace, _cluster) = Workspace::start_with_backup(7).await;
+    let (key_ids, lifts) = omit_two_layouts(&workspace);
+    for lift in lifts {
+        workspace.run_command(&lift);
     }
     workspace.restore_archive(&workspace);
     workspace.assert_keys_sign(&key_ids);

@@ -182,6 +182,10 @@ impl ProposalArguments {
         mut records: Vec<Record>,
     ) -> Result<()> {
         if plan.entries.iter().any(|entry| entry.original.is_some()) {
+            let message = "a rotation has omitted a layout that can hold these keys; first run `keymend \
+                           operator adopt` or `operator lift` for each one in `keymend cluster status`";
+            let has_omitted_layout = session.get_restricted_state().has_omitted_layout();
+            ensure!(!has_omitted_layout, Failure::Refused(message.into()));
             // X3: a copy of the layout moves no key, and ranks the new versions above all survivors.
             let state = session.get_state();
             let newest =
