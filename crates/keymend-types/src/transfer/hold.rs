@@ -35,6 +35,7 @@ impl ClusterState {
         {
             let Ok(Change::Records { records, .. }) = signed.parse_body() else { continue };
             let import_id = find_restore_id(&records);
+            let has_enabling = records.iter().any(Record::is_key_enabling);
             for record in &records {
                 let Record::KeyStatus(KeyStatusRecord { key_id, sequence, status }) = *record
                 else {
@@ -51,6 +52,8 @@ impl ClusterState {
                     }
                     _ if sequence < newest => {}
                     Some(id) => drop(disablings.entry(key_id).or_default().import_ids.insert(id)),
+                    // `restore enable --propose` repeats the holds of duplicates.
+                    None if has_enabling && status == KeyStatus::Disabled => {}
                     None => drop(other_key_ids.insert(key_id)),
                 }
             }
@@ -66,6 +69,13 @@ impl ClusterState {
     pub fn list_restore_holds(&self) -> BTreeSet<KeyId> {
         let disablings = self.list_restore_disablings().into_iter();
         disablings.filter(|(_, disabling)| disabling.is_hold).map(|(key_id, _)| key_id).collect()
+    }
+}
+
+impl Record {
+    /// Returns whether this record sets the status of a key to `Enabled`.
+    pub fn is_key_enabling(&self) -> bool {
+        matches!(self, Self::KeyStatus(key) if key.status == KeyStatus::Enabled)
     }
 }
 

@@ -19,7 +19,7 @@ use super::rotation::{find_adoption_problem, find_rotation_problem};
 use super::schedule::check_schedules;
 use super::transfer::{
     find_carryover_problem, find_import_problem, find_recovery_set_problem, is_carried_policy,
-    is_restore_hold,
+    is_repeated_hold, is_restore_hold,
 };
 use crate::cluster_status::ClusterStatus;
 use crate::failure::Failure;
@@ -147,6 +147,7 @@ fn find_problem(record: &Record, records: &[Record], state: &ClusterState) -> Op
             (state.propose_client_record(client.clone()), format!("client {:?}", client.name))
         }
         Record::KeyStatus(key) if is_restore_hold(key, records, state) => return None,
+        Record::KeyStatus(key) if is_repeated_hold(key, records, state) => return None,
         Record::KeyStatus(key) => {
             (state.propose_key_status(key.key_id, key.status), format!("key {}", key.key_id))
         }

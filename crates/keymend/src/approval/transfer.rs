@@ -130,6 +130,17 @@ pub(super) fn is_restore_hold(
         && state.propose_restore_hold(key.key_id) == Record::KeyStatus(*key)
 }
 
+/// P10: returns whether `key` only repeats its current disabling among `records` that enable other keys.
+pub(super) fn is_repeated_hold(
+    key: &KeyStatusRecord,
+    records: &[Record],
+    state: &ClusterState,
+) -> bool {
+    key.status == KeyStatus::Disabled
+        && state.find_status_record(&key.key_id) == Some(*key)
+        && records.iter().any(Record::is_key_enabling)
+}
+
 /// X1: a recovery key serves one set, so that its destruction ends only that set's archives.
 pub(super) fn find_recovery_set_problem(set: &RecoverySet, state: &ClusterState) -> Option<String> {
     if state.propose_recovery_set(set.clone()) != Record::RecoverySet(set.clone()) {

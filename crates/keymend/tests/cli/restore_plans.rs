@@ -3,6 +3,7 @@
 use keymend_api::ClusterFile;
 use keymend_protocol::cluster::{KeyStatus, PolicyScope, Record, SignedChange};
 use keymend_testbed::LocalCluster;
+use keymend_types::transfer::Import;
 
 use crate::import::{ECDSA, compute_point, format_scalar};
 use crate::support::{APPROVAL, Workspace};
@@ -571,6 +572,33 @@ async fn submit_waiting_enabling(build_command: fn(&str) -> String) -> bool {
 async fn waiting_enabling_is_refused_after_the_disabling_of_a_duplicate() {
     assert!(submit_waiting_enabling(|key_id| format!("key show {key_id}")).await);
     assert!(!submit_waiting_enabling(|key_id| format!("key disable {key_id} {APPROVAL}")).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn waiting_enabling_keeps_the_hold_of_a_duplicate_and_is_refused_after_its_disabling() {
+    for is_disabled in [false, true] {
+        let (old, _old_cluster, new, cluster) = start_clusters(5).await;
+        let duplicate_id = restore_beside_duplicate(&old, &new).parse().unwrap();
+        let load_state = || ClusterFile::load_state(new.get_path("cluster.json")).unwrap();
+        let mut import = Import::clone(load_state().get_imports().values().next().unwrap());
+        (import.is_restore, import.expires_at_ms) = (true, import.expires_at_ms + 1);
+        let hold = load_state().propose_restore_hold(duplicate_id);
+        let change = cluster.sign_records(vec![Record::Import(import.into()), hold]).await.unwrap();
+        cluster.create_client(Default::default()).submit_changes(vec![change]).await.unwrap();
+        new.run_command("cluster sync");
+        new.run_command(&format!(
+            "backup restore enable --plan plan --propose enabling {APPROVAL}"
+        ));
+        let submission = "proposal submit enabling --operator-key operator-1.key";
+        if is_disabled {
+            new.run_command(&format!("key disable {duplicate_id} {APPROVAL}"));
+            new.expect_error(1, submission, &format!("history of key {duplicate_id}"));
+        } else {
+            new.run_command(submission);
+            new.run_command("cluster sync");
+            assert_eq!(load_state().list_restore_holds(), [duplicate_id].into());
+        }
+    }
 }
 
 mod known_issues {

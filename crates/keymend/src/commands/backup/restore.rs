@@ -265,7 +265,7 @@ async fn enable_keys(context: &Context, plan: &Plan, approval: &ApprovalArgument
     let (mut records, mut unfinished, mut disabled) = (Vec::new(), Vec::new(), Vec::new());
     let keys = plan.entries.iter().zip(&plan.details);
     let (index, mut restricted) = (RestrictionIndex::new(&state), Vec::new());
-    let mut duplicate_ids = BTreeSet::new();
+    let (mut enabled_ids, mut duplicate_ids) = (BTreeSet::new(), BTreeSet::new());
     for (entry, details) in keys.filter(|(_, details)| details.awaits_enabling) {
         let key_id = &entry.key_id;
         if !disablings
@@ -279,6 +279,7 @@ async fn enable_keys(context: &Context, plan: &Plan, approval: &ApprovalArgument
             restricted.push(format!("{key_id} (key_id {other})"));
         } else if details.is_finished {
             records.push(state.propose_key_status(*key_id, KeyStatus::Enabled));
+            enabled_ids.insert(*key_id);
             let duplicates = plan.remarks.duplicates.get(key_id).into_iter().flatten();
             duplicate_ids.extend(duplicates.map(|(other, _)| *other));
         } else {
@@ -286,9 +287,11 @@ async fn enable_keys(context: &Context, plan: &Plan, approval: &ApprovalArgument
         }
     }
     // These records repeat a status, so that a later disabling of a duplicate outdates the proposal.
-    for key_id in duplicate_ids.into_iter().filter(|_| approval.propose.is_some()) {
+    for &key_id in duplicate_ids.difference(&enabled_ids).filter(|_| approval.propose.is_some()) {
         if state.get_key_status(&key_id) == KeyStatus::Enabled {
             records.push(state.propose_key_status(key_id, KeyStatus::Enabled));
+        } else if disablings.get(&key_id).is_some_and(|disabling| disabling.is_hold) {
+            records.extend(state.find_status_record(&key_id).map(Record::KeyStatus));
         }
     }
     warn_of_earlier_restores(plan, &disablings);
