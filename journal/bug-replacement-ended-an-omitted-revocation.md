@@ -6,8 +6,9 @@
 
 **Fix.** Only first incarnations count toward that majority.
 
-**Cost.** In a cell with many replaced nodes, a provisional restriction lasts until the node restarts or the operators lift it.
+**Cost.** In a cell with many replaced nodes, a provisional restriction lasts until the operators lift it, because a restarted node can take it again.
 
-A later start had [the same mistake](bug-start-counted-a-replacement.md).
+**Limit.** A later start can still find a majority among the replacement and the nodes that never stored the change.
+It then enforces the change [only if an announcer links before it serves](bug-start-counted-a-replacement.md).
 
 **Test.** `replacement_does_not_end_the_restriction_of_a_needed_peer`.

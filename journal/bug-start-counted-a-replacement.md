@@ -7,13 +7,19 @@ that a rotation omitted, and node 3 was replaced. Nodes 3 to 5 then started with
 
 **Fix.** If a starting node has its majority only together with replaced nodes, itself included, it provisionally enforces what any cell peer announces with a retired quorum's approval.
 
-**Argument.** A majority of first incarnations intersects the majority that stored the change, so only that can show that no majority did. The rule adds no wait:
-a start already waits up to 2.5 s for an announced change. A provisional change is neither stored nor announced, so it creates no witnesses.
+**Argument.** A majority of first incarnations intersects the majority that stored the change, so only that can show that no majority did. A start waits up to 2.5 s for an announced change,
+but not for an announcer without an authenticated link. A provisional change is neither stored nor announced, so it creates no witnesses.
 
-**Cost.** In a cell without a reachable majority of first incarnations, a retired quorum and one corrupt or outdated node can restrict signing on the nodes that start,
-with an alarm, until the operators lift the change. Those nodes receive the same bytes as in the case above.
+**Cost.** One corrupt or outdated node with a retired quorum's change can restrict signing on the nodes that start, with an alarm, until the operators lift the change.
+One retired key suffices if it completes a proposal that the rotation cancelled. This applies unless the reachable first incarnations other than the announcer are a majority.
+A replacement counts for good, so 2 old ones suffice among 5 nodes. The starting nodes receive the same bytes as in the case above.
+A second model review judged this less harmful than the bug. The expected failure is `revocation_of_retired_operators_stays_on_one_node_after_old_replacements`.
 
 **What stays open.** The rule excludes freezes, because [one retired key](bug-start-ignored-an-omitted-restriction.md) could otherwise stop such a cell.
 The expected failure is `replacement_completes_no_majority_against_an_omitted_freeze`.
+
+That review also showed that the rule ends when a node serves. If nodes 3 to 5 restart before nodes 1 and 2 link, they lose the revocation, and the client signs.
+Its idea, to keep the rule after the start, was not tried: it extends the cost to serving nodes, and the client would still sign while both announcers are away.
+The expected failure is `omitted_revocation_reaches_nodes_that_started_beside_a_replacement`.
 
 **Test.** `replacement_completes_no_majority_against_an_omitted_revocation`.

@@ -351,6 +351,45 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "known issue: a start before the announcers ends a revocation")]
+    fn omitted_revocation_reaches_nodes_that_started_beside_a_replacement() {
+        let mut cluster = start_beside_replacement(|cluster| vec![revoke_client(cluster)]);
+        (1..=5).for_each(|id| cluster.crash_node(NodeId(id)));
+        for node_ids in [3..=5, 1..=2] {
+            node_ids.for_each(|id| cluster.restart_node(NodeId(id)));
+            cluster.run_for(15 * SECOND);
+        }
+        assert_eq!(
+            [3, 4, 5].map(|id| count_omissions(&cluster, id)),
+            [1; 3],
+            "known issue: a start before the announcers ends a revocation"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: old replacements spread a revocation from one node")]
+    fn revocation_of_retired_operators_stays_on_one_node_after_old_replacements() {
+        let mut cluster = Cluster::with_node_count(5);
+        for node_id in [3, 4, 5].map(NodeId) {
+            cluster.destroy_node(node_id);
+            cluster.replace_node(node_id);
+            cluster.run_for(10 * SECOND);
+        }
+        let stopped = omit_changes(&mut cluster, &[1], 0, |cluster| vec![revoke_client(cluster)]);
+        // In the second round, each node has a majority without node 1.
+        for node_id in stopped.repeat(2) {
+            cluster.restart_node(node_id);
+            cluster.run_for(10 * SECOND);
+        }
+        assert_eq!(count_omissions(&cluster, 1), 1);
+        assert_eq!(
+            [2, 3, 4, 5].map(|id| count_omissions(&cluster, id)),
+            [0; 4],
+            "known issue: old replacements spread a revocation from one node"
+        );
+    }
+
+    #[test]
     #[should_panic(expected = "known issue: a replacement hides a retired operator's freeze")]
     fn replacement_completes_no_majority_against_an_omitted_freeze() {
         let mut cluster = start_beside_replacement(|cluster| sign_freezes(cluster, 0, 1));
