@@ -158,6 +158,10 @@ async fn live_blank_replacements_do_not_count_and_salvage_restores_their_keys() 
             command.output().unwrap().status.success()
         });
     }
+    wait_until("node 3 has left the state Merging", || {
+        let mut command = workspace.build_command("node status 3 --unrecovered");
+        command.output().unwrap().status.code() != Some(3)
+    });
     wait_until("the keys are unrecoverable", || {
         let status = workspace.run_command("node status 3 --unrecovered");
         status.lines().filter(|line| line.ends_with("unrecoverable")).count() >= KEY_COUNT
