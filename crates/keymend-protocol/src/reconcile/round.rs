@@ -303,6 +303,12 @@ impl Reconciler {
                     .all(|holder| has_answered(holder) || is_drained(context, holder)));
         let state = match state {
             _ if is_erased => KeyState::Moved,
+            // T3: a starting node does not know yet whether the destruction is cancelled.
+            KeyState::Unrecoverable
+                if context.cluster.is_key_destroyed(&key_id, context.time.unix_ms) =>
+            {
+                KeyState::Pending
+            }
             _ if is_uncompared => KeyState::Uncompared,
             state => state,
         };

@@ -483,6 +483,30 @@ fn restart_beside_two_remaining_shares() -> (Cluster, [NodeId; 5]) {
     (cluster, holders)
 }
 
+/// T3, T7: the replacement hears all holders, but no majority of its cell.
+#[test]
+fn starting_replacement_reports_no_destroyed_key_as_unrecoverable() {
+    let (mut cluster, _, key_id, holders @ [replaced, restored, ..]) = start_with_key(11);
+    let backup = cluster.snapshot_disk(restored);
+    cluster.schedule_destruction(key_id);
+    cluster.set_key_status(key_id, KeyStatus::Destroyed);
+    cluster.run_for(10 * SECOND);
+    cluster.destroy_node(replaced);
+    cluster.restore_disk(restored, &backup);
+    cluster.run_for(5 * SECOND);
+    let mut outsiders = cluster.list_nodes();
+    outsiders.retain(|node_id| !holders.contains(node_id));
+    outsiders.iter().for_each(|node_id| cluster.crash_node(*node_id));
+    cluster.replace_node(replaced);
+    let has_lost_key = |cluster: &Cluster| get_recovery(cluster, replaced).unrecoverable > 0;
+    assert!(!cluster.run_until(20 * SECOND, has_lost_key));
+    outsiders.iter().for_each(|node_id| cluster.restart_node(*node_id));
+    cluster.wait_until("the recovery is complete", |cluster| {
+        get_recovery(cluster, replaced).is_complete
+    });
+    assert!(!has_lost_key(&cluster));
+}
+
 /// T7, D3
 #[test]
 fn holders_that_restart_after_an_erasure_are_ready_and_list() {
