@@ -179,6 +179,27 @@ fn binds_nonce_to_version() {
     assert_eq!(expect_refusal(&mut fixture, signer, &message), expected);
 }
 
+/// S9: with a stolen nonce, a signature share reveals the refreshed share.
+#[test]
+fn nonce_does_not_sign_for_a_refreshed_key_an_hour_later() {
+    let mut fixture = Fixture::new(Scheme::Ed25519);
+    let (signer, mut message) = withhold_start(&mut fixture);
+    for _ in 0..60 {
+        fixture.cluster.run_for(Duration::from_secs(60));
+        fixture.take_messages();
+    }
+    fixture.sign_payload();
+    for (_, _, message) in fixture.take_messages() {
+        assert!(!matches!(message, SignMessage::Refusal { reason: Refusal::UnknownNonce, .. }));
+    }
+    fixture.key = fixture.cluster.refresh_key(signer, fixture.get_record().key_id).unwrap();
+    fixture.cluster.wait_until_settled(&fixture.key);
+    let proposal = &mut get_frost_start(&mut message).proposal;
+    proposal.version = fixture.key.record.compute_version_id().digest;
+    proposal.request = Arc::new(fixture.create_request());
+    assert_eq!(expect_refusal(&mut fixture, signer, &message), Refusal::UnknownNonce);
+}
+
 #[test]
 fn rejects_invalid_commitment_list() {
     let changes: [fn(&mut FrostStart, usize); 4] = [

@@ -89,6 +89,11 @@ impl Schemes {
         self.expire_ecdsa_sessions(context);
         self.repeats.handle_tick(context);
         self.renew_setups(context);
+        let now = context.get_now();
+        for process in self.peers.values_mut().map(|peer| &mut peer.process) {
+            process.nonces.iter_mut().for_each(|pool| pool.expire_nonces(now));
+            process.commitments.iter_mut().for_each(|pool| pool.expire_commitments(now));
+        }
     }
 
     /// Prepares what the first request with `peer_id` needs. Called after each tick and connection.

@@ -17,6 +17,25 @@ const MAX_COMMITMENT_COUNT: usize = 1024;
 const MAX_NONCE_COUNT: usize = 3 * MAX_COMMITMENT_COUNT;
 /// A pool holds what was used in 1 to 2 half-lives, which covers the round trip of a refill.
 const DEMAND_HALF_LIFE: Duration = Duration::from_millis(100);
+/// S9: a signer erases a nonce after 1 to 2 of these periods.
+const NONCE_PERIOD: Duration = Duration::from_secs(25 * 60);
+/// A coordinator drops a commitment after 1 to 2 of these, and so before its nonce expires.
+const COMMITMENT_PERIOD: Duration = Duration::from_secs(10 * 60);
+
+/// Every ID below `next_id` was issued before `time`.
+#[derive(Default)]
+struct Checkpoint {
+    time: Instant,
+    next_id: u64,
+}
+
+impl Checkpoint {
+    /// Once per `period`, takes a new checkpoint and returns the `next_id` of the previous one.
+    fn advance_period(&mut self, now: Instant, period: Duration, next_id: u64) -> Option<u64> {
+        (now - self.time >= period)
+            .then(|| std::mem::replace(self, Self { time: now, next_id }).next_id)
+    }
+}
 
 /// The signer's end: secret nonces, in memory only.
 #[derive(Default)]
@@ -25,6 +44,7 @@ pub(super) struct NoncePool {
     next_id: u64,
     /// Nonces with a lower ID may have been evicted.
     eviction_limit: u64,
+    checkpoint: Checkpoint,
     /// The nonces that jobs are generating.
     pub(super) pending_count: usize,
 }
@@ -60,6 +80,14 @@ impl NoncePool {
         first_id
     }
 
+    /// S9: erases the nonces that have been unused for a whole period.
+    pub(super) fn expire_nonces(&mut self, now: Instant) {
+        if let Some(limit) = self.checkpoint.advance_period(now, NONCE_PERIOD, self.next_id) {
+            self.nonces.retain(|id, _| *id >= limit);
+            self.eviction_limit = self.eviction_limit.max(limit);
+        }
+    }
+
     /// Erases every nonce. Their IDs are never issued again.
     pub(super) fn evict_nonces(&mut self) {
         self.nonces.clear();
@@ -89,6 +117,7 @@ pub(super) struct CommitmentPool {
     commitments: BTreeMap<u64, NonceCommitment>,
     /// Lower IDs are never accepted, so a duplicated message cannot restore a used commitment.
     next_usable_id: u64,
+    checkpoint: Checkpoint,
     requested_count: usize,
     /// When `requested_count` is presumed lost.
     request_deadline: Instant,
@@ -109,6 +138,14 @@ impl CommitmentPool {
         self.decay_demand(now);
         self.recent_use_count += 1;
         Some((id, commitment))
+    }
+
+    /// Forgets the commitments that have been unused for a whole period.
+    pub(super) fn expire_commitments(&mut self, now: Instant) {
+        let next_id = self.commitments.last_key_value().map_or(0, |(id, _)| id.saturating_add(1));
+        if let Some(limit) = self.checkpoint.advance_period(now, COMMITMENT_PERIOD, next_id) {
+            self.commitments.retain(|id, _| *id >= limit);
+        }
     }
 
     /// Forgets the commitments, which the signer no longer honours.
