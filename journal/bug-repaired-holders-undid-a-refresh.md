@@ -14,7 +14,8 @@ The other holders repaired that version, or got its certificate. On its return, 
 | Object unless the earliest known time is later | Chosen |
 
 **Fix.** A holder stores a time only for a version that its process has prepared in the dealing. Any other time is 0, which means unknown. A holder that repairs a settled version above a settled resharing
-keeps the resharing and deals again if an answer dates the version before the resharing, or no answer dates it. If its own time is unknown, it does so only if an answer dates the version before its own approval.
+keeps the resharing and deals again if an answer dates the version before the resharing, or no answer dates it. If its own time is unknown, it does so only if an answer dates the version before its own approval,
+or if both have one layout and number. A model review found that case (`refresh_without_a_time_outlasts_backups_with_the_same_number`).
 
 **Argument.** Let V be dealt before the refresh R, rank above it, and come back from backups. Let H hold both, and have R settled with its time. H dropped or never had V when it confirmed R, so it gets V
 by a repair or a salvage. A salvage, and a repair of an unsettled V, set `has_repaired_rival` as before. For a settled V, a correct holder's time is 0 or from V's own dealing, since no other path stores one.

@@ -82,7 +82,12 @@ impl Task {
     /// and can be replaced.
     pub(super) fn is_rollback(&self, entry: &KeyEntry, update: &HeldVersion) -> bool {
         let time_ms = self.find_settlement_time_ms(update.id);
+        let has_same_rank = entry.get_floor().is_some_and(|floor| {
+            (floor.layout, floor.number) == (update.id.layout, update.id.number)
+        });
         let is_earlier = match entry.settled_at_ms {
+            // A later dealing would have a higher number.
+            0 if has_same_rank => true,
             // A replacement has repaired the resharing since its approval.
             0 => time_ms.is_some_and(|time_ms| time_ms < self.approved_at_ms),
             resharing_time_ms => may_predate(time_ms, resharing_time_ms),

@@ -761,6 +761,30 @@ fn restore_beside_replacements_causes_no_dealing() {
     }
 }
 
+/// V7: the holders of the refresh have no time for it, as after a repair.
+#[test]
+fn refresh_without_a_time_outlasts_backups_with_the_same_number() {
+    let (mut cluster, key, key_id, holders) = start_with_key(5);
+    cluster.wait_until_settled(&key);
+    let older = take_backups(&cluster, &holders);
+    let outdated = refresh_and_settle(&mut cluster, key_id);
+    let mut backups = take_backups(&cluster, &holders[..3]);
+    loop {
+        restore_disks(&mut cluster, &older);
+        cluster.wait_until_ready();
+        let refreshed = refresh_and_settle(&mut cluster, key_id);
+        if refreshed.record.compute_version_id() < outdated.record.compute_version_id() {
+            break;
+        }
+    }
+    backups.extend(take_backups(&cluster, &holders[3..]));
+    for (_, disk) in &mut backups[3..] {
+        Arc::make_mut(disk.entries.get_mut(&key_id).unwrap()).settled_at_ms = 0;
+    }
+    restore_disks(&mut cluster, &backups);
+    assert!(is_replaced(&mut cluster, &outdated));
+}
+
 /// V7: the only holder with the refresh has repaired it.
 #[test]
 fn refresh_on_a_replacement_outlasts_settled_backups() {
