@@ -57,10 +57,10 @@ impl PreparedBatch {
         Ok(Self { cluster_id, client, expires_at_ms, items })
     }
 
-    /// Like deserializing `text`, but an expiry that is too far ahead has [`ErrorCode::InvalidExpiry`].
-    pub fn parse_json(text: &str) -> Result<Self, RequestError> {
-        let body = serde_json::from_str::<PreparedBatchBody>(text);
-        body.map_err(|error| reject(error.to_string()))?.try_into()
+    /// Like deserializing `text`, but separates malformed JSON from an invalid batch. An expiry that
+    /// is too far ahead has [`ErrorCode::InvalidExpiry`].
+    pub fn parse_json(text: &str) -> serde_json::Result<Result<Self, RequestError>> {
+        serde_json::from_str::<PreparedBatchBody>(text).map(Self::try_from)
     }
 
     /// Returns the items.

@@ -58,7 +58,8 @@ impl Command {
 /// Reads a batch that `keymend sign --prepare` wrote, and whose expiry the nodes accept now.
 pub fn read_prepared_batch(path: &Path) -> Result<PreparedBatch> {
     let text = fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
-    let batch = match PreparedBatch::parse_json(text.trim_start_matches('\u{feff}')) {
+    let result = PreparedBatch::parse_json(text.trim_start_matches('\u{feff}'));
+    let batch = match result.with_context(|| format!("{path:?} is not a prepared batch"))? {
         Err(error) if error.code == ErrorCode::InvalidExpiry => {
             bail!(Failure::Refused(format!("{path:?}: {}", error.message)))
         }
