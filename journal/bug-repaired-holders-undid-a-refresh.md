@@ -26,7 +26,7 @@ With right clocks that is before R, so H objects unless a corrupt holder gives t
 | Case | Result |
 |---|---|
 | A wrong clock, or a corrupt holder that gives the only time | The refresh is undone |
-| The refresh has no time: an earlier release stored it, or its holder was restored or restarted during the dealing | The refresh is undone |
+| The refresh has no time: an earlier release stored it, its holder repaired it (a regression of this fix), or restarted during the dealing | The refresh is undone |
 | Its last holder has only committed it | The refresh is undone |
 | One holder is restored to an earlier refresh, and all others that answer have repaired the current version | A needless dealing |
 | V is a move to 3 added holders that have run ever since, while the old holders were restored and refreshed | The refresh is undone |

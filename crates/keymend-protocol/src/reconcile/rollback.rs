@@ -86,7 +86,7 @@ impl Task {
             (floor.layout, floor.number) == (update.id.layout, update.id.number)
         });
         let is_earlier = match entry.settled_at_ms {
-            // A later dealing would have a higher number.
+            // A later dealing has a higher number, unless all holders were restored before it.
             0 if has_same_rank => true,
             // A replacement has repaired the resharing since its approval.
             0 => time_ms.is_some_and(|time_ms| time_ms < self.approved_at_ms),

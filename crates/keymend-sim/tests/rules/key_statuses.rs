@@ -853,6 +853,26 @@ mod known_issues {
         assert!(!is_at_risk, "known issue: the guards count an erased key");
     }
 
+    /// T7: a replacement repairs no destroyed key, and the erasure then lacks 2 confirmations.
+    #[test]
+    #[should_panic(expected = "known issue: a destroyed key makes a rebuilt node doubtful")]
+    fn rebuilt_node_stays_intact_if_two_holders_die_before_an_erasure() {
+        let (mut cluster, _, key_id, [rebuilt, first, second, ..]) = start_with_key(7);
+        cluster.schedule_destruction(key_id);
+        cluster.set_key_status(key_id, KeyStatus::Destroyed);
+        cluster.run_for(SECOND / 10);
+        replace_nodes(&mut cluster, &[rebuilt]);
+        cluster.wait_until("the recovery is complete", |cluster| {
+            get_recovery(cluster, rebuilt).is_complete
+        });
+        [first, second].into_iter().for_each(|node_id| cluster.destroy_node(node_id));
+        cluster.run_for(8 * SECOND);
+        assert!(
+            get_recovery(&cluster, rebuilt).has_settled_shares,
+            "known issue: a destroyed key makes a rebuilt node doubtful"
+        );
+    }
+
     /// Neither a node nor a client can verify the key's record.
     #[test]
     #[should_panic(expected = "known issue: a key of a lifted layout fails the listing")]
@@ -901,6 +921,43 @@ mod known_issues {
         assert!(
             !cluster.run_until(60 * SECOND, crate::retirement::can_retire),
             "known issue: restored holders permit the retirement of the last one"
+        );
+    }
+
+    /// R8: a blocked repair does not show a node that its store is outdated.
+    #[test]
+    #[should_panic(expected = "known issue: restored holders with blocked repairs deny a key")]
+    fn four_restored_holders_with_blocked_repairs_deny_no_key() {
+        let (mut cluster, _, _, [restored @ .., silent]) = start_with_key(8);
+        let backups = restored.map(|node_id| (node_id, cluster.snapshot_disk(node_id)));
+        let layout = cluster.get_cluster_state().get_newest_layout().unwrap().clone();
+        let [key_id, ..] = [&restored[..], &restored[..2], &restored[2..]].map(|expected| {
+            let has_expected_holders = |holders: [NodeId; 5]| {
+                holders.contains(&silent)
+                    && restored.iter().all(|id| holders.contains(id) == expected.contains(id))
+            };
+            let request = (0..10_000)
+                .map(|_| cluster.create_key_request(Scheme::Ed25519))
+                .find(|request| has_expected_holders(layout.select_holders(request.derive_seed())));
+            match cluster.execute_request(silent, request.unwrap()) {
+                Ok(Response::Key(key)) => key.record.key_id,
+                result => panic!("expected a key, got {result:?}"),
+            }
+        });
+        cluster.run_for(SECOND);
+        cluster.list_nodes().into_iter().for_each(|node_id| cluster.crash_node(node_id));
+        backups.iter().for_each(|(node_id, backup)| cluster.restore_disk(*node_id, backup));
+        for node_id in cluster.list_nodes() {
+            if node_id != silent && !restored.contains(&node_id) {
+                cluster.restart_node(node_id);
+            }
+        }
+        cluster.run_for(20 * SECOND);
+        assert_eq!(get_recovery(&cluster, restored[0]).blocked, 1);
+        assert!(
+            read_statuses(&mut cluster, restored[0], Operation::GetKey(key_id))
+                != Err(ErrorCode::KeyNotFound),
+            "known issue: restored holders with blocked repairs deny a key"
         );
     }
 

@@ -764,10 +764,18 @@ fn restore_beside_replacements_causes_no_dealing() {
 /// V7: the holders of the refresh have no time for it, as after a repair.
 #[test]
 fn refresh_without_a_time_outlasts_backups_with_the_same_number() {
+    assert!(is_refresh_without_a_time_kept(1));
+}
+
+/// The backups have the version after `refresh_count` earlier refreshes.
+fn is_refresh_without_a_time_kept(refresh_count: usize) -> bool {
     let (mut cluster, key, key_id, holders) = start_with_key(5);
     cluster.wait_until_settled(&key);
     let older = take_backups(&cluster, &holders);
-    let outdated = refresh_and_settle(&mut cluster, key_id);
+    let mut outdated = key;
+    for _ in 0..refresh_count {
+        outdated = refresh_and_settle(&mut cluster, key_id);
+    }
     let mut backups = take_backups(&cluster, &holders[..3]);
     loop {
         restore_disks(&mut cluster, &older);
@@ -782,7 +790,7 @@ fn refresh_without_a_time_outlasts_backups_with_the_same_number() {
         Arc::make_mut(disk.entries.get_mut(&key_id).unwrap()).settled_at_ms = 0;
     }
     restore_disks(&mut cluster, &backups);
-    assert!(is_replaced(&mut cluster, &outdated));
+    is_replaced(&mut cluster, &outdated)
 }
 
 /// V7: the only holder with the refresh has repaired it.
@@ -798,6 +806,16 @@ fn refresh_on_a_replacement_outlasts_settled_backups() {
 
 mod known_issues {
     use super::*;
+
+    /// V7: a repair stores no time, so a higher number can also be a later refresh.
+    #[test]
+    #[should_panic(expected = "known issue: a higher version undoes a repaired refresh")]
+    fn repaired_refresh_outlasts_backups_with_a_higher_number() {
+        assert!(
+            is_refresh_without_a_time_kept(2),
+            "known issue: a higher version undoes a repaired refresh"
+        );
+    }
 
     /// V7: an entry of an earlier release has no time to compare.
     #[test]
