@@ -6,7 +6,9 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use keymend_store::ClusterStatePart::Base;
 use keymend_store::inspect::DirectoryReader;
@@ -64,8 +66,32 @@ fn unseal_all_values(path: &TempDir) -> Vec<Vec<u8>> {
 /// Erases the damage that the keys with `indexes` supersede, and returns what is retained.
 fn erase_damage(store: &mut ShareStore, indexes: &[u8]) -> DamageReport {
     store.examine_damage().unwrap();
-    store.erase_superseded_damage(&indexes.iter().map(|index| [*index; 40]).collect()).unwrap();
+    erase_damage_at(store, indexes, 0);
     store.report_damage()
+}
+
+/// Names the keys of `indexes` as replaced, at second `time_s` of a simulated clock.
+fn erase_damage_at(store: &mut ShareStore, indexes: &[u8], time_s: u64) {
+    static START_TIME: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let keys = indexes.iter().map(|index| [*index; 40]).collect();
+    store.erase_superseded_damage(&keys, || *START_TIME + Duration::from_secs(time_s)).unwrap();
+}
+
+/// V1: a suspended process makes no calls, and its first answer afterwards can precede the pause.
+#[test]
+fn set_aside_file_needs_all_its_keys_again_after_a_process_suspension() {
+    let (path, directory, share_path) = create_populated_directory();
+    let (mut store, _) = open_store(&directory);
+    store.write_batch(&[create_put(1, b"second share")]).unwrap();
+    let set_aside_path = path.path().join("shares.replaced-0");
+    fs::copy(share_path, &set_aside_path).unwrap();
+    erase_damage(&mut store, &[0]);
+    erase_damage_at(&mut store, &[0, 1], 30);
+    assert!(set_aside_path.exists());
+    erase_damage_at(&mut store, &[1], 31);
+    assert_eq!(store.list_retained_keys(), [[0; 40]]);
+    erase_damage_at(&mut store, &[0], 32);
+    assert!(!set_aside_path.exists());
 }
 
 /// V1: key 0 can have lost its other shares while key 1 kept the file.
@@ -77,11 +103,11 @@ fn set_aside_file_needs_all_its_keys_again_after_a_pause() {
     let set_aside_path = path.path().join("shares.replaced-0");
     fs::copy(share_path, &set_aside_path).unwrap();
     erase_damage(&mut store, &[0]);
-    (0..20).for_each(|_| store.erase_superseded_damage(&[].into()).unwrap());
-    store.erase_superseded_damage(&[[1; 40]].into()).unwrap();
+    (0..20).for_each(|time_s| erase_damage_at(&mut store, &[], time_s));
+    erase_damage_at(&mut store, &[1], 20);
     assert_eq!(store.list_retained_keys(), [[0; 40]]);
     assert!(set_aside_path.exists());
-    store.erase_superseded_damage(&[[0; 40]].into()).unwrap();
+    erase_damage_at(&mut store, &[0], 21);
     assert!(!set_aside_path.exists());
 }
 

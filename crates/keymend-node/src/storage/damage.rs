@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::mpsc::{self, Receiver};
+use std::time::Instant;
 
 use keymend_protocol::KeyId;
 use keymend_store::{DamageReport, RecordKey, ShareStore, StoreError};
@@ -41,7 +42,7 @@ impl DamageTracker {
         }
         let key_ids = self.answer.take().and_then(|answer| answer.try_recv().ok());
         let replaced_keys: BTreeSet<_> = key_ids.iter().flatten().map(|key_id| key_id.0).collect();
-        let result = store.erase_superseded_damage(&replaced_keys);
+        let result = store.erase_superseded_damage(&replaced_keys, Instant::now);
         let report = store.report_damage();
         metrics.retained_damage.set(report.count_items() as i64);
         let is_intact = report.count_items() == 0;

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use serde::Serialize;
 
@@ -85,10 +86,10 @@ impl Evidence {
     }
 }
 
-/// After more calls without a replaced key, every key of a set-aside file must be named again.
-const MAX_IDLE_CALLS: usize = 10;
-/// Extends that limit, because the node asks about only 2,048 keys per call.
-const RECORDS_PER_IDLE_CALL: usize = 1024;
+/// After a longer time without a replaced key, every key of a set-aside file must be named again.
+const MAX_PAUSE: Duration = Duration::from_secs(10);
+/// Extends that limit, because the node asks about only 2,048 keys a second.
+const MAX_PAUSE_PER_RECORD: Duration = Duration::from_millis(1);
 
 impl ShareStore {
     /// Reads the damaged blocks and the set-aside files again, which can take seconds per bad
@@ -129,20 +130,29 @@ impl ShareStore {
 
     /// V5: erases the retained records of `replaced_keys`, and the set-aside files that hold nothing
     /// else. D1: each of these keys must be recovered on this node, destroyed or moved away.
+    /// They are ignored if the previous call ended more than 10 s ago by `get_time`.
     pub fn erase_superseded_damage(
         &mut self,
         replaced_keys: &BTreeSet<RecordKey>,
+        get_time: impl Fn() -> Instant,
     ) -> Result<(), StoreError> {
-        // V1: a file keeps its replaced records, whose keys can have lost shares during a pause.
-        if replaced_keys.is_empty() {
-            self.idle_call_count += 1;
-        } else if std::mem::take(&mut self.idle_call_count)
-            > MAX_IDLE_CALLS + self.evidence.len() / RECORDS_PER_IDLE_CALL
-            && !self.set_aside_paths.is_empty()
-        {
-            self.examine_damage()?;
+        let is_older =
+            |time: Option<Instant>, age| time.is_some_and(|time| get_time() - time > age);
+        // V1: `replaced_keys` can be as old as the previous call.
+        let is_outdated = is_older(self.last_call_time, MAX_PAUSE);
+        let replaced_keys = if is_outdated { &BTreeSet::new() } else { replaced_keys };
+        if !replaced_keys.is_empty() {
+            // V1: a file keeps its replaced records, whose keys can have lost shares during a pause.
+            let max_pause = MAX_PAUSE + MAX_PAUSE_PER_RECORD * self.evidence.len() as u32;
+            if is_older(self.last_answer_time, max_pause) && !self.set_aside_paths.is_empty() {
+                self.examine_damage()?;
+            }
+            // The time is read again, so that a slow examination does not cause the next one.
+            self.last_answer_time = Some(get_time());
         }
-        self.erase_evidence(|evidence| evidence.is_superseded(replaced_keys))
+        let result = self.erase_evidence(|evidence| evidence.is_superseded(replaced_keys));
+        self.last_call_time = Some(get_time());
+        result
     }
 
     /// Erases everything that is retained. This can lose a key, so only an operator decides it.

@@ -21,6 +21,7 @@ use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 pub use self::evidence::DamageReport;
 use self::evidence::Evidence;
@@ -61,8 +62,10 @@ pub struct ShareStore {
     evidence: Vec<Evidence>,
     /// The examined set-aside files, by the index that `evidence` uses.
     set_aside_paths: BTreeMap<usize, PathBuf>,
-    /// The consecutive calls of [`Self::erase_superseded_damage`] that named no key.
-    idle_call_count: usize,
+    /// When the last call of [`Self::erase_superseded_damage`] ended.
+    last_call_time: Option<Instant>,
+    /// When such a call last accepted a replaced key.
+    last_answer_time: Option<Instant>,
     _directory_lock: Arc<File>,
 }
 
@@ -116,7 +119,8 @@ impl ShareStore {
             header: directory.header,
             evidence: Vec::new(),
             set_aside_paths: BTreeMap::new(),
-            idle_call_count: 0,
+            last_call_time: None,
+            last_answer_time: None,
             _directory_lock: Arc::clone(&directory.lock),
         };
         Ok((store, report))
