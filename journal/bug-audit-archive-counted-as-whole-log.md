@@ -19,4 +19,11 @@ The same review suspected that a repeated request ID hides a signature. It does 
 
 A model tester then lost the open files of 3 nodes without a replacement, by restoring backups: the query had 121 of 150 signatures and exited with 0. A later
 checkpoint of the same incarnation now ends such a gap as a replacement does. Finding it reads the logs a second time. The test is
-`query_reports_three_archives_whose_nodes_have_started_another_log`. Without an archive, nothing shows that loss.
+`query_reports_three_archives_whose_nodes_have_started_another_log`.
+
+A further model tester let the restored nodes archive the same file names again, with `cp --backup=numbered`. The query skipped `audit-N.jsonl.zst.~1~`, had 150 of 303
+signatures and exited with 0. It now reports each such name, except a node's own `.tmp` and `.changed-TIME` files (`query_reports_a_numbered_backup_but_no_temporary_file`).
+
+**Limit.** A restore shows only if the query gets a file that was archived after the backup. A backup from after the last rotation truncates the open file, and the node
+continues a valid chain from there, so the files equal those of a node that was idle. That tester had 150 of 153 signatures with exit code 0. Detection needs a copy of the
+chain's head outside the node, which is a new stored format. The expected-failure test is `known_issues::query_reports_three_logs_restored_within_their_open_files`.

@@ -166,6 +166,23 @@ pub fn list_log_files(directory: &Path) -> Result<Vec<AuditFile>, StoreError> {
     Ok(scan_directory(directory)?.0)
 }
 
+/// Returns the files in `directory` that start like a file of a log, but that no reader opens because
+/// of their suffix, such as `.jsonl.zst.~1~`. It omits a node's own temporary and set-aside files.
+pub fn list_misnamed_files(directory: &Path) -> Result<Vec<PathBuf>, StoreError> {
+    let has_unknown_suffix = |path: &Path| {
+        let name = path.file_name()?.to_string_lossy();
+        let (digits, suffix) = name.strip_prefix("audit-")?.split_at_checked(20)?;
+        let is_known = matches!(suffix, ".jsonl" | ".jsonl.zst" | ".jsonl.tmp" | ".jsonl.zst.tmp")
+            || suffix
+                .strip_prefix(".jsonl.changed-")
+                .is_some_and(|time| time.parse::<u64>().is_ok());
+        Some(digits.parse::<u64>().is_ok() && !is_known)
+    };
+    let mut paths = list_directory(directory)?;
+    paths.retain(|path| has_unknown_suffix(path) == Some(true) && !path.is_dir());
+    Ok(paths)
+}
+
 /// Also returns the files of unfinished rotations, which have no content and are no part of the log.
 /// Their predecessor is still plain, unlike that of a file which has lost its content later.
 pub(super) fn scan_directory(

@@ -10,7 +10,7 @@ mod sync_job;
 mod tests;
 mod verify;
 
-pub use self::files::{AuditFile, count_free_bytes, list_log_files};
+pub use self::files::{AuditFile, count_free_bytes, list_log_files, list_misnamed_files};
 pub use self::line::ChainHead;
 pub use self::log::{AuditLog, AuditOptions, CheckpointSigner};
 pub use self::sync_job::SyncJob;

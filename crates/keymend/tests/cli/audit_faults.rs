@@ -18,7 +18,7 @@ const SCHEME_NAMES: [&str; 3] = ["ed25519", "bip340", "ecdsa-secp256k1"];
 /// A library for `LD_PRELOAD` that delays each write of an audit file by `DELAY_MS`. In `DIRECTORY`, it
 /// counts the calls in the files `write` and `sync`, and blocks them once `NAME-stalls` exists.
 /// While `sync-fails` exists, each sync fails; during a stall, only the first of each process.
-/// `FILE.synced` gets the synced length of each audit file.
+/// `fsync-N.jsonl` gets the synced length of each `audit-N.jsonl`.
 const VOLUME_LIBRARY_SOURCE: &str = r#"
 #include <errno.h>
 #include <fcntl.h>
@@ -57,7 +57,8 @@ int fdatasync(int file) {
     if (result <= 0) return result ? result : syscall(SYS_fdatasync, file);
     fstat(file, &status);
     usleep(10000);
-    int marker = open(strcat(target, ".synced"), O_WRONLY | O_CREAT, 0600);
+    memcpy(strrchr(target, '/'), "/fsync", 6);
+    int marker = open(target, O_WRONLY | O_CREAT, 0600);
     return ftruncate(marker, status.st_size) | close(marker);
 }
 "#;
@@ -117,7 +118,8 @@ async fn count_logs_of_signature(
     client.sign_with_id(request_id, arguments.clone()).await.unwrap();
     let pattern = request_id.to_string();
     let has_request = |file: &AuditFile| {
-        let marker = fs::metadata(file.get_path().with_added_extension("synced"));
+        let marker_name = format!("fsync-{:020}.jsonl", file.first_sequence);
+        let marker = fs::metadata(file.get_path().with_file_name(marker_name));
         let mut text = io::read_to_string(file.open_reader().unwrap()).unwrap();
         if crash == Crash::PowerLoss {
             text.truncate(marker.unwrap().len() as usize);

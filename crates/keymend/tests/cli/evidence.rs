@@ -425,3 +425,61 @@ async fn history_names_the_approvers_of_each_change_after_their_retirement() {
         assert!(approvers.iter().any(|other| other["public_key"] == report["approved_by"][0]));
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn query_reports_a_numbered_backup_but_no_temporary_file() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    cluster.kill_all_nodes();
+    let key = SigningKey::from_seed(open_directory(&cluster, 1).get_incarnation_seed());
+    extend_log(&workspace.get_path("archive"), key);
+    let name = format!("audit-{:020}.jsonl", 0);
+    for suffix in ["tmp", "zst.tmp", "changed-1799500000000"] {
+        workspace.write_file(&format!("archive/{name}.{suffix}"), "partial");
+    }
+    workspace.run_command("audit query --logs archive");
+    let backup_path = workspace.get_path(&format!("archive/{name}.zst.~1~"));
+    fs::copy(backup_path.with_extension(""), &backup_path).unwrap();
+    workspace.expect_error(4, "audit query --logs archive", ".zst.~1~\" was not read");
+    fs::create_dir(workspace.get_path("archive/1")).unwrap();
+    fs::rename(backup_path, workspace.get_path(&format!("archive/1/{name}.zst"))).unwrap();
+    workspace.run_command("audit query --logs archive");
+}
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: the query misses a restore within the open file")]
+    async fn query_reports_three_logs_restored_within_their_open_files() {
+        let workspace = Workspace::new();
+        let cluster = workspace.start_cluster(5).await;
+        cluster.kill_all_nodes();
+        for node_id in 1..=3 {
+            let read_key =
+                || SigningKey::from_seed(open_directory(&cluster, node_id).get_incarnation_seed());
+            let directory = workspace.get_path(&format!("logs/{node_id}"));
+            fs::create_dir_all(&directory).unwrap();
+            extend_log(&directory, read_key());
+            let open_path = list_log_files(&directory).unwrap().pop().unwrap().get_path();
+            let (backup, key) = (fs::read(&open_path).unwrap(), read_key());
+            let public_key = key.get_public_key().0;
+            let signer = CheckpointSigner::new(public_key, move |bytes| key.sign_message(bytes).0);
+            let options = AuditOptions { min_free_bytes: 0, ..AuditOptions::default() };
+            let mut log = AuditLog::open(&directory, options, signer).unwrap();
+            log.append_events(&["{}"]).unwrap();
+            log.write_checkpoint().unwrap();
+            drop(log);
+            assert!(fs::read(&open_path).unwrap().len() > backup.len());
+            fs::write(open_path, backup).unwrap();
+        }
+        let output = workspace.build_command("audit query --logs logs").output().unwrap();
+        let exit_code = output.status.code();
+        assert_ne!(
+            exit_code,
+            Some(0),
+            "known issue: the query misses a restore within the open file"
+        );
+        assert_eq!(exit_code, Some(4));
+    }
+}

@@ -12,7 +12,9 @@ use keymend_crypto::identity::PublicKey;
 use keymend_protocol::api::{LoggedPayload, Payload};
 use keymend_protocol::cluster::{ClusterState, Record};
 use keymend_protocol::{KeyId, NodeId, RequestId};
-use keymend_store::audit::{AuditFile, LogEntry, VerifyError, list_log_files, read_log};
+use keymend_store::audit::{
+    AuditFile, LogEntry, VerifyError, list_log_files, list_misnamed_files, read_log,
+};
 use parking_lot::Mutex;
 
 use super::gaps::{LogCoverage, Segment};
@@ -94,7 +96,7 @@ impl Arguments {
             coverage: Mutex::default(),
             problems: Mutex::default(),
         };
-        let directories = find_log_directories(&self.logs)?;
+        let directories = find_log_directories(&self.logs, &mut query.problems.lock())?;
         // Some signers log no arguments, and their events can precede those of the others.
         if query.derivation_path.is_some() || query.payload.is_some() {
             read_in_parallel(&directories, |_, directory| query.exclude_items(directory));
@@ -316,7 +318,11 @@ fn find_clients(state: &ClusterState, text: &str) -> Result<BTreeSet<PublicKey>>
     Ok(public_keys)
 }
 
-fn find_log_directories(roots: &[PathBuf]) -> Result<BTreeSet<PathBuf>> {
+/// Adds each audit file that is not read because of its name to `problems`.
+fn find_log_directories(
+    roots: &[PathBuf],
+    problems: &mut BTreeSet<String>,
+) -> Result<BTreeSet<PathBuf>> {
     let mut directories = BTreeSet::new();
     for root in roots {
         let mut has_log = false;
@@ -326,6 +332,9 @@ fn find_log_directories(roots: &[PathBuf]) -> Result<BTreeSet<PathBuf>> {
         };
         for entry in entries.filter_entry(is_searched) {
             let path = entry?.into_path();
+            problems.extend(list_misnamed_files(&path)?.iter().map(|file| {
+                format!("{file:?} was not read; give it its original name in a separate directory")
+            }));
             if !list_log_files(&path)?.is_empty() {
                 has_log = true;
                 directories.insert(path);
