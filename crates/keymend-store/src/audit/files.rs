@@ -167,12 +167,16 @@ pub fn list_log_files(directory: &Path) -> Result<Vec<AuditFile>, StoreError> {
 }
 
 /// Returns the files in `directory` that start like a file of a log, but that no reader opens because
-/// of their suffix, such as `.jsonl.zst.~1~`. It omits a node's own temporary and set-aside files.
+/// of their suffix, such as `.jsonl.zst.~1~`. It omits a node's own temporary and set-aside files,
+/// checksums and detached signatures.
 pub fn list_misnamed_files(directory: &Path) -> Result<Vec<PathBuf>, StoreError> {
     let has_unknown_suffix = |path: &Path| {
         let name = path.file_name()?.to_string_lossy();
         let (digits, suffix) = name.strip_prefix("audit-")?.split_at_checked(20)?;
         let is_known = matches!(suffix, ".jsonl" | ".jsonl.zst" | ".jsonl.tmp" | ".jsonl.zst.tmp")
+            || [".md5", ".sha1", ".sha256", ".sha512", ".asc", ".sig"]
+                .iter()
+                .any(|extension| suffix.ends_with(extension))
             || suffix
                 .strip_prefix(".jsonl.changed-")
                 .is_some_and(|time| time.parse::<u64>().is_ok());

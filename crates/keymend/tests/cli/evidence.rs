@@ -434,7 +434,7 @@ async fn query_reports_a_numbered_backup_but_no_temporary_file() {
     let key = SigningKey::from_seed(open_directory(&cluster, 1).get_incarnation_seed());
     extend_log(&workspace.get_path("archive"), key);
     let name = format!("audit-{:020}.jsonl", 0);
-    for suffix in ["tmp", "zst.tmp", "changed-1799500000000"] {
+    for suffix in ["tmp", "zst.tmp", "changed-1799500000000", "zst.sha256"] {
         workspace.write_file(&format!("archive/{name}.{suffix}"), "partial");
     }
     workspace.run_command("audit query --logs archive");
