@@ -87,3 +87,17 @@ The quiet rebuild took 1.4 to 1.6 s with both commits, so the fixes added no wor
 saturated this machine. The syncs are the likely cause: `hot-key`, whose requests share them, rose by only 1 to 11%. `brief` was not compared with and without the batches.
 
 fa02c90 remains untested. It needs idle nodes with two cores each.
+
+## After the last signing fixes
+
+Three alternating runs on the same kind of machine. A cell has the median and the maximum in ms. No request failed.
+
+| Scenario | b1e4f9b | 18cd2c2 | Median CPU per signature |
+|---|---|---|---|
+| `brief` | 3/17; 3/22; 3/19 | 7/79; 6/80; 11/120 | +50% |
+| `hot-key` | 24/106; 25/108; 27/134 | **29/557**; 30/150; **35/871** | +14% |
+| `zone-loss` | 68/219; 69/226; 69/278 | 70/223; 71/287; 71/263 | +36% |
+| `second-loss` | 3/39; 3/41; 3/39 | 10/203; 21/129; 11/77 | +49% |
+
+The two failed runs had 710 and 1,332 late requests, the first at the start of the load. Their cause is unknown.
+A timeout of the benchmark's command ended all runs of `zone-rebuild-burst`.
