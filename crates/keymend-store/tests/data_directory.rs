@@ -178,11 +178,11 @@ fn damaged_or_newer_identity_is_refused() {
         modify_file(&identity_path, |bytes| bytes[offset] ^= 1);
     }
     modify_file(&identity_path, |bytes| {
-        bytes[8] = 4;
+        bytes[8] = 5;
         let checksum = blake3::hash(&bytes[..48]);
         bytes[48..64].copy_from_slice(&checksum.as_bytes()[..16]);
     });
-    assert!(matches!(open_directory(&path), Err(StoreError::UnsupportedFormat { version: 4, .. })));
+    assert!(matches!(open_directory(&path), Err(StoreError::UnsupportedFormat { version: 5, .. })));
 }
 
 #[test]
