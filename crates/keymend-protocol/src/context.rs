@@ -50,10 +50,6 @@ pub(crate) struct Context {
     pub(crate) entropy: EntropySource,
     pub(crate) is_audit_available: bool,
     pub(crate) exhausted_audit_accounts: std::collections::BTreeSet<crate::AuditAccount>,
-    /// R8: whether this replacement has ever heard all cell peers and repaired all its keys.
-    pub(crate) has_complete_inventory: bool,
-    /// R8: whether this incarnation has ever lost its share file, and so counts as a replacement.
-    pub(crate) has_lost_store: bool,
     pub(crate) alarm_count: u64,
     pub(crate) last_alarm_at: Option<Instant>,
     pub(crate) audit_budget: AuditBudget,
@@ -104,8 +100,6 @@ impl Context {
             started_at: time.monotonic,
             is_audit_available: true,
             exhausted_audit_accounts: Default::default(),
-            has_complete_inventory: false,
-            has_lost_store: false,
             alarm_count: 0,
             last_alarm_at: None,
             audit_budget: AuditBudget::default(),

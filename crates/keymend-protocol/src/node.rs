@@ -303,17 +303,17 @@ impl Node {
     /// R8: notes that this replacement has once learned and repaired all its keys.
     /// The driver stores that across restarts.
     pub fn mark_inventory_complete(&mut self) {
-        self.context.has_complete_inventory = true;
+        self.reconciler.mark_inventory_complete();
     }
 
     /// R8: returns whether this replacement has learned all of its keys. The driver stores that.
     pub fn has_complete_inventory(&self) -> bool {
-        self.context.has_complete_inventory
+        self.reconciler.is_rebuilt()
     }
 
     /// R8: notes that this incarnation has once lost its share file. The driver stores that too.
     pub fn mark_store_lost(&mut self) {
-        self.context.has_lost_store = true;
+        self.reconciler.mark_store_lost();
     }
 
     /// R10: from now on the node is not ready, and counts as no key's holder. It still serves.

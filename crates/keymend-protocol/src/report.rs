@@ -51,7 +51,7 @@ impl NodeView<'_> {
                 entry.get_committed().any(|version| version.get_stage() == Stage::Committed)
             })
         };
-        let has_outdated_store = self.reconciler.has_outdated_store(self.context);
+        let store = self.reconciler.report_store(self.context);
         NodeStatus {
             cluster_id: self.context.cluster.get_cluster_id(),
             version: Some(crate::VERSION.clone()),
@@ -91,8 +91,8 @@ impl NodeView<'_> {
             // Only the driver knows the volume.
             audit_remaining_days: None,
             retained_damage: 0,
-            has_complete_inventory: self.context.has_complete_inventory && !has_outdated_store,
-            has_lost_store: self.context.has_lost_store || has_outdated_store,
+            has_complete_inventory: store.has_complete_inventory,
+            has_lost_store: store.has_lost_store,
             alarm_age_ms: self
                 .context
                 .last_alarm_at

@@ -73,7 +73,7 @@ impl Reconciler {
         let previous = self.unsettled.remove(&key_id);
         // The entries of the disk are loaded before a recovery can complete.
         let is_new_creation =
-            previous.as_ref().map_or(self.has_completed, |key| key.is_new_creation)
+            previous.as_ref().map_or(self.tracker.has_completed(), |key| key.is_new_creation)
                 && entry.successor.is_none()
                 && entry.versions.iter().all(|held| {
                     // The attempts of an import have one key ID.

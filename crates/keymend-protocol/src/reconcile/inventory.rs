@@ -13,7 +13,7 @@ use keymend_crypto::THRESHOLD;
 use super::RecoveryTimer;
 use super::pull::Pull;
 use super::ranges::RangePass;
-use super::{ReconcileMessage, Reconciler, compute_layout_tag};
+use super::{ReconcileMessage, Reconciler, RecoveryEvent, compute_layout_tag};
 use crate::api::KeyState;
 use crate::cluster::Holders;
 use crate::key::{KeyEntry, Stage, VersionId};
@@ -218,10 +218,7 @@ impl Reconciler {
             self.range_pass.iter().flat_map(RangePass::list_awaited_helpers).collect();
         let (may_lack_keys, layout_tag) =
             (self.may_lack_keys(context), compute_layout_tag(context));
-        let has_inherited = self.has_inherited_inventory(context);
-        context.has_complete_inventory |= has_inherited && !has_original_store(context);
-        self.has_checked_inventory |=
-            has_inherited || self.list_unheard_peers(context).next().is_none();
+        self.update_completeness(context);
         let has_complete_inventory = self.can_claim_complete_inventory(context);
         let peers: Vec<_> = context
             .links
@@ -249,84 +246,6 @@ impl Reconciler {
         }
     }
 
-    /// Nothing of an unrecoverable key is stored or listed, so a peer or a later process can overlook it.
-    fn has_all_known_shares(&self, context: &Context) -> bool {
-        self.is_recovery_complete(context)
-            && self.get_task_counts().all(|(state, ..)| state != KeyState::Unrecoverable)
-    }
-
-    pub(super) fn can_claim_complete_inventory(&self, context: &Context) -> bool {
-        self.knows_all_keys(context) && self.has_all_known_shares(context)
-    }
-
-    /// R8: returns whether this node may have lost a key whose last shares are on unheard peers.
-    pub(crate) fn may_overlook_keys(&self, context: &Context) -> bool {
-        !self.knows_all_keys(context) && self.list_unheard_peers(context).next().is_some()
-    }
-
-    /// R8: returns whether this node may overlook keys only because its store has lacked a share.
-    pub(crate) fn has_outdated_store(&self, context: &Context) -> bool {
-        (self.has_lost_share || !self.repaired_keys.is_empty())
-            && has_learned_all_keys(context)
-            && self.may_overlook_keys(context)
-    }
-
-    /// R8: a store that lacked a share is outdated, so this process must learn its keys like a replacement.
-    pub(super) fn knows_all_keys(&self, context: &Context) -> bool {
-        has_learned_all_keys(context)
-            && (self.has_checked_inventory || !(self.has_lost_share || self.has_lacked_share()))
-    }
-
-    /// Like [`Self::may_overlook_keys`], for one key. Any holder with a complete inventory rules it out.
-    pub(crate) fn may_overlook_key(&self, context: &Context, key_id: &KeyId) -> bool {
-        let is_unheard = |holder: &NodeId| {
-            *holder != context.id
-                && !self.has_covered(*holder, key_id)
-                && !context.cluster.is_removed(*holder)
-        };
-        let layouts = context.cluster.get_active_layouts();
-        !self.knows_all_keys(context)
-            && layouts.map(|placement| placement.select_holders(key_id.get_seed())).any(|holders| {
-                holders.contains(&context.id)
-                    && holders.iter().any(is_unheard)
-                    && holders.iter().all(|holder| self.lacks_current_claim(holder))
-            })
-    }
-
-    /// A peer withdraws its claim of a complete inventory when it finds that its own store is outdated.
-    fn lacks_current_claim(&self, peer: &NodeId) -> bool {
-        self.is_uninformed(peer) || !self.inventories[peer].has_complete_inventory
-    }
-
-    /// Returns whether this node has compared no complete inventory of `peer`.
-    fn is_uninformed(&self, peer: &NodeId) -> bool {
-        self.inventories.get(peer).is_none_or(|inventory| {
-            !inventory.is_synced() || !inventory.compared_claims.has_complete_inventory
-        })
-    }
-
-    /// R8: returns whether this node has repaired all that its peers list, and each
-    /// of its possible keys has another holder whose inventory was complete.
-    fn has_inherited_inventory(&self, context: &Context) -> bool {
-        if !self.has_all_known_shares(context) {
-            return false;
-        }
-        let is_uninformed = |peer: &NodeId| match self.has_lost_share {
-            true => self.lacks_current_claim(peer),
-            false => self.is_uninformed(peer),
-        };
-        let peers = context.links.get_cell_peers().iter().copied().filter(is_uninformed).collect();
-        let mut layouts = context.cluster.get_active_layouts();
-        !layouts.any(|placement| placement.can_place_together(context.id, &peers))
-    }
-
-    pub(super) fn may_lack_keys(&self, context: &Context) -> bool {
-        self.may_lack_shown_version()
-            || (self.is_blank
-                && !is_joining_or_leaving(context)
-                && !self.is_recovery_complete(context))
-    }
-
     pub(super) fn handle_summary(
         &mut self,
         context: &mut Context,
@@ -341,7 +260,7 @@ impl Reconciler {
         let mut pull_interval = if is_rebuilding { REBUILD_PULL_INTERVAL } else { PULL_INTERVAL };
         let inventory = self.inventories.entry(peer).or_default();
         inventory.may_lack_keys = may_lack_keys;
-        if may_lack_keys && self.has_completed {
+        if may_lack_keys && self.tracker.has_completed() {
             // R11: the pulls of a whole cell must leave most of a slow link to the peer's repairs.
             pull_interval = pull_interval.max((4 * inventory.pull_duration).min(MAX_PULL_INTERVAL));
         }
@@ -415,10 +334,13 @@ impl Reconciler {
 
     /// Returns whether this node has heard 3 holders of every key and recovered it, since it started.
     pub(super) fn update_has_recovered(&mut self, context: &mut Context) -> bool {
-        self.has_recovered = self.has_recovered
-            || (self.is_recovery_complete(context)
-                && self.list_unheard_peers(context).nth(1).is_none());
-        self.has_recovered
+        if !self.tracker.has_heard_quorum()
+            && self.is_recovery_complete(context)
+            && self.list_unheard_peers(context).nth(1).is_none()
+        {
+            self.tracker.apply_event(RecoveryEvent::QuorumHeard);
+        }
+        self.tracker.has_heard_quorum()
     }
 
     /// R6, S7: returns whether the inventories of 3 other holders have covered `key_id`, in every
@@ -439,7 +361,7 @@ impl Reconciler {
             .collect()
     }
 
-    fn has_covered(&self, peer: NodeId, key_id: &KeyId) -> bool {
+    pub(super) fn has_covered(&self, peer: NodeId, key_id: &KeyId) -> bool {
         self.inventories.get(&peer).is_some_and(|inventory| {
             (inventory.is_synced || inventory.heard_until > Some(*key_id))
                 && !inventory.has_unknown_layout
@@ -474,26 +396,4 @@ impl Reconciler {
             .chain(held)
             .all(has_quorum)
     }
-}
-
-/// R8: returns whether a layout change explains an empty store, because this is the node's first
-/// incarnation and an active layout lacks the node.
-fn is_joining_or_leaving(context: &Context) -> bool {
-    has_original_store(context)
-        && (context.cluster.get_active_layouts())
-            .any(|placement| placement.find_cell(context.id).is_none())
-}
-
-/// R8: returns whether this node's store has seen every dealing of its keys.
-fn has_original_store(context: &Context) -> bool {
-    is_first_incarnation(context) && !context.has_lost_store
-}
-
-fn has_learned_all_keys(context: &Context) -> bool {
-    context.has_complete_inventory || has_original_store(context)
-}
-
-fn is_first_incarnation(context: &Context) -> bool {
-    let incarnation = context.cluster.get_current_incarnation(context.id);
-    incarnation.is_some_and(|(incarnation, _)| incarnation.number == 1)
 }

@@ -6,6 +6,7 @@
 //! [`decide`]s what to repair (R6). A blank node first repairs whole [`ranges`] of keys.
 
 mod abandon;
+mod completeness;
 mod damage;
 mod decide;
 mod erasure;
@@ -26,6 +27,7 @@ mod rollback;
 mod round;
 mod settled_shares;
 mod task;
+mod tracker;
 mod traffic;
 mod view;
 mod wait;
@@ -42,6 +44,7 @@ pub use release::Absence;
 pub(crate) use release::Release;
 pub use view::KeyView;
 
+use self::tracker::{RecoveryEvent, RecoveryTracker};
 use crate::api::KeyState;
 use crate::cluster::{LayoutId, Record};
 use crate::encoding::hash_value;
@@ -126,19 +129,9 @@ pub(crate) struct Reconciler {
     dropped_creations: BTreeSet<KeyId>,
     /// The last unsettled key that a tick took up. The next tick continues after it.
     last_stalled_key: Option<KeyId>,
-    /// Whether the node started without keys and has not completed a recovery since.
-    is_blank: bool,
-    /// Whether it has completed a recovery since it started. Until then, its disk can be an old backup.
-    has_completed: bool,
-    /// The active layouts at that completion, or at the latest change of the cluster state.
+    tracker: RecoveryTracker,
+    /// The active layouts when the recovery completed, or at the latest change of the cluster state.
     completed_layouts: BTreeSet<LayoutId>,
-    /// Whether the node has recovered all its keys since it started.
-    has_recovered: bool,
-    /// R8: whether this process has heard every peer, or has inherited a complete inventory,
-    /// since it last found a new unrecoverable key.
-    has_checked_inventory: bool,
-    /// R8: whether this process has lacked its share of an unrecoverable key, even one destroyed since.
-    has_lost_share: bool,
     /// The value of `round_count` when a new process of a peer last connected.
     last_boot_round: u64,
     pub(crate) max_repair_rate: Option<u32>,
@@ -149,25 +142,27 @@ pub(crate) struct Reconciler {
 
 impl Reconciler {
     pub(crate) fn new(max_repair_rate: Option<u32>) -> Self {
-        Self { max_repair_rate, is_blank: true, ..Self::default() }
+        Self { max_repair_rate, ..Self::default() }
     }
 
     /// R6: a node that starts from an old backup may hold keys in layouts that it learns of later.
     pub(crate) fn reopen_recovery(&mut self, context: &Context, has_new_cell_peer: bool) {
-        self.has_recovered &= !has_new_cell_peer;
+        if has_new_cell_peer {
+            self.tracker.apply_event(RecoveryEvent::CellPeerAdded);
+        }
         let layouts = list_active_layouts(context);
         let new_layouts = &layouts - &self.completed_layouts;
         self.completed_layouts = layouts;
         // R8: a layout from after the start has no key that the backup lacks.
         if !new_layouts.is_empty() && has_earlier_layout(context, &new_layouts) {
-            (self.has_completed, self.has_recovered) = (false, false);
+            self.tracker.apply_event(RecoveryEvent::EarlierLayoutAdded);
             self.inventories.values_mut().for_each(inventory::PeerInventory::void_completion);
         }
     }
 
     /// Notes that the node started with stored keys.
     pub(crate) fn clear_blank(&mut self) {
-        self.is_blank = false;
+        self.tracker.apply_event(RecoveryEvent::EntryLoaded);
     }
 
     /// Returns the number of tasks by state, and by whether the key can delay a recovery.
@@ -296,15 +291,14 @@ impl Reconciler {
 
     /// Returns whether this node has completed a recovery since it started.
     fn update_has_completed(&mut self, context: &Context) -> bool {
-        if !self.has_completed
+        if !self.tracker.has_completed()
             && self.is_recovery_complete(context)
             && !self.lacks_listed_creation(context)
         {
-            self.has_completed = true;
+            self.tracker.apply_event(RecoveryEvent::RecoveryCompleted);
             self.completed_layouts = list_active_layouts(context);
         }
-        self.is_blank &= !self.has_completed;
-        self.has_completed
+        self.tracker.has_completed()
     }
 
     /// Returns the cell peers whose inventory has not arrived since this node started.

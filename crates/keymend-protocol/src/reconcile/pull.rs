@@ -54,7 +54,7 @@ impl Reconciler {
 
     /// Requests the next page of `peer`, unless it can still be on its way.
     pub(super) fn resume_pull(&mut self, context: &mut Context, peer: NodeId) {
-        let is_optional = self.has_completed
+        let is_optional = self.tracker.has_completed()
             && self
                 .inventories
                 .get(&peer)
@@ -189,7 +189,7 @@ impl Reconciler {
             inventory.record_comparison(claims);
             inventory.pull_duration = context.get_now() - started_at;
         }
-        if is_first_pull && !has_recovered && !self.has_recovered {
+        if is_first_pull && !has_recovered && !self.tracker.has_heard_quorum() {
             if pull_id <= self.last_boot_round {
                 return self.start_pull(context, peer);
             }

@@ -361,9 +361,8 @@ impl Reconciler {
             }
         }
         if state == KeyState::Unrecoverable && !task.was_unrecoverable {
-            // R8: the inventory may have been inherited from holders whose stores are outdated too.
-            self.has_checked_inventory = false;
-            self.has_lost_share |= task.lacks_own_share(context, &key_id);
+            let lacks_own_share = task.lacks_own_share(context, &key_id);
+            self.tracker.apply_event(super::RecoveryEvent::KeyLost { lacks_own_share });
         }
         if !matches!(state, KeyState::Blocked(_)) {
             task.was_unrecoverable = state == KeyState::Unrecoverable;

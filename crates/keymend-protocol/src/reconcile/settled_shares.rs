@@ -22,7 +22,7 @@ impl Reconciler {
                         || context.has_destruction_quorum(key_id)
                 })
         };
-        (self.is_blank && !awaits_only_destroyed_keys())
+        (self.tracker.is_blank() && !awaits_only_destroyed_keys())
             || self.has_pending_keys()
             || self.list_missing_shares(context).any(|id| !context.has_destruction_quorum(id))
     }

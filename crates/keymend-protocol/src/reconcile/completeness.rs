@@ -1,0 +1,144 @@
+//! R8: whether this node knows all of its keys. This derives the events of the [`super::tracker`].
+
+use super::{Reconciler, RecoveryEvent};
+use crate::api::KeyState;
+use crate::{Context, KeyId, NodeId};
+
+/// What the status and the operators' guards say about the store.
+#[derive(Clone, Copy)]
+pub(crate) struct StoreReport {
+    pub(crate) has_complete_inventory: bool,
+    pub(crate) has_lost_store: bool,
+}
+
+impl Reconciler {
+    pub(crate) fn mark_store_lost(&mut self) {
+        self.tracker.apply_event(RecoveryEvent::StoreLost);
+    }
+
+    pub(crate) fn mark_inventory_complete(&mut self) {
+        self.tracker.apply_event(RecoveryEvent::InventoryLearned);
+    }
+
+    pub(crate) fn is_rebuilt(&self) -> bool {
+        self.tracker.is_rebuilt()
+    }
+
+    /// While an outdated store may lack keys, it counts like a lost one.
+    pub(crate) fn report_store(&self, context: &Context) -> StoreReport {
+        let is_outdated = self.has_outdated_store(context);
+        StoreReport {
+            has_complete_inventory: self.tracker.is_rebuilt() && !is_outdated,
+            has_lost_store: self.tracker.has_lost_store() || is_outdated,
+        }
+    }
+
+    pub(super) fn update_completeness(&mut self, context: &mut Context) {
+        let has_inherited = self.has_inherited_inventory(context);
+        if has_inherited && !self.has_original_store(context) {
+            self.tracker.apply_event(RecoveryEvent::InventoryLearned);
+        }
+        if has_inherited || self.list_unheard_peers(context).next().is_none() {
+            self.tracker.apply_event(RecoveryEvent::InventoryVerified);
+        }
+    }
+
+    /// Nothing of an unrecoverable key is stored or listed, so a peer or a later process can overlook it.
+    fn has_all_known_shares(&self, context: &Context) -> bool {
+        self.is_recovery_complete(context)
+            && self.get_task_counts().all(|(state, ..)| state != KeyState::Unrecoverable)
+    }
+
+    pub(super) fn can_claim_complete_inventory(&self, context: &Context) -> bool {
+        self.knows_all_keys(context) && self.has_all_known_shares(context)
+    }
+
+    /// R8: returns whether this node may have lost a key whose last shares are on unheard peers.
+    pub(crate) fn may_overlook_keys(&self, context: &Context) -> bool {
+        !self.knows_all_keys(context) && self.list_unheard_peers(context).next().is_some()
+    }
+
+    /// R8: returns whether this node may overlook keys only because its store has lacked a share.
+    fn has_outdated_store(&self, context: &Context) -> bool {
+        (self.tracker.has_lost_share() || !self.repaired_keys.is_empty())
+            && self.tracker.has_learned_all_keys(is_first_incarnation(context))
+            && self.may_overlook_keys(context)
+    }
+
+    pub(super) fn knows_all_keys(&self, context: &Context) -> bool {
+        self.tracker.knows_all_keys(is_first_incarnation(context), self.has_lacked_share())
+    }
+
+    /// Like [`Self::may_overlook_keys`], for one key. Any holder with a complete inventory rules it out.
+    pub(crate) fn may_overlook_key(&self, context: &Context, key_id: &KeyId) -> bool {
+        let is_unheard = |holder: &NodeId| {
+            *holder != context.id
+                && !self.has_covered(*holder, key_id)
+                && !context.cluster.is_removed(*holder)
+        };
+        let layouts = context.cluster.get_active_layouts();
+        !self.knows_all_keys(context)
+            && layouts.map(|placement| placement.select_holders(key_id.get_seed())).any(|holders| {
+                holders.contains(&context.id)
+                    && holders.iter().any(is_unheard)
+                    && holders.iter().all(|holder| self.lacks_current_claim(holder))
+            })
+    }
+
+    /// A peer withdraws its claim of a complete inventory when it finds that its own store is outdated.
+    fn lacks_current_claim(&self, peer: &NodeId) -> bool {
+        self.lacks_complete_inventory(peer) || !self.inventories[peer].has_complete_inventory
+    }
+
+    /// Returns whether this node has compared no complete inventory of `peer`.
+    fn lacks_complete_inventory(&self, peer: &NodeId) -> bool {
+        self.inventories.get(peer).is_none_or(|inventory| {
+            !inventory.is_synced() || !inventory.compared_claims.has_complete_inventory
+        })
+    }
+
+    /// R8: returns whether this node has repaired all that its peers list, and each
+    /// of its possible keys has another holder whose inventory was complete.
+    fn has_inherited_inventory(&self, context: &Context) -> bool {
+        if !self.has_all_known_shares(context) {
+            return false;
+        }
+        let lacks_complete_inventory = |peer: &NodeId| match self.tracker.has_lost_share() {
+            true => self.lacks_current_claim(peer),
+            false => self.lacks_complete_inventory(peer),
+        };
+        let peers = context
+            .links
+            .get_cell_peers()
+            .iter()
+            .copied()
+            .filter(lacks_complete_inventory)
+            .collect();
+        let mut layouts = context.cluster.get_active_layouts();
+        !layouts.any(|placement| placement.can_place_together(context.id, &peers))
+    }
+
+    pub(super) fn may_lack_keys(&self, context: &Context) -> bool {
+        self.may_lack_shown_version()
+            || (self.tracker.is_blank()
+                && !self.is_joining_or_leaving(context)
+                && !self.is_recovery_complete(context))
+    }
+
+    /// R8: returns whether a layout change explains an empty store, because this is the node's first
+    /// incarnation and an active layout lacks the node.
+    fn is_joining_or_leaving(&self, context: &Context) -> bool {
+        self.has_original_store(context)
+            && (context.cluster.get_active_layouts())
+                .any(|placement| placement.find_cell(context.id).is_none())
+    }
+
+    fn has_original_store(&self, context: &Context) -> bool {
+        self.tracker.has_original_store(is_first_incarnation(context))
+    }
+}
+
+fn is_first_incarnation(context: &Context) -> bool {
+    let incarnation = context.cluster.get_current_incarnation(context.id);
+    incarnation.is_some_and(|(incarnation, _)| incarnation.number == 1)
+}
