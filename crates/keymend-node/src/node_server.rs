@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use hyper_util::server::graceful::GracefulShutdown;
 use keymend_crypto::identity::SigningKey;
 use keymend_protocol::api::NodeState;
+use keymend_protocol::reconcile::StoreHistory;
 use keymend_protocol::{AuditEvent, ClientVerifier, EntropySource, Node, NodeConfig, NodeId};
 use rand::Rng;
 use rand::rand_core::UnwrapErr;
@@ -29,7 +30,7 @@ use crate::peer::{Connector, HandshakeThread};
 use crate::runtime_thread::{RuntimeThread, spawn_listener};
 use crate::server::{Drain, HttpServer, TimeBudget, create_acceptor, create_health_router};
 use crate::storage::{
-    AuditWriter, ClusterStore, InventoryMarker, StoreWriter, StoredData, load_entries,
+    AuditWriter, ClusterStore, MarkerFiles, StoreWriter, StoredData, load_entries,
 };
 use crate::{Config, NodeError, NodeHandle};
 
@@ -83,7 +84,9 @@ impl NodeServer {
             cluster_store,
             cluster.list_stored_changes(),
         );
-        let has_lost_store = data.has_lost_store;
+        let markers = MarkerFiles::new(&config.data_directory);
+        let history =
+            StoreHistory { has_lost_store: data.has_lost_store, marker: markers.load_marker() };
 
         let (events, receiver) = EventSender::create_channel();
         let verifier = watch::Sender::new(ClientVerifier::from_state(&cluster).into());
@@ -108,7 +111,7 @@ impl NodeServer {
                 events.clone(),
                 Arc::clone(&metrics),
             )?,
-            inventory_marker: InventoryMarker::load_marker(&config.data_directory),
+            markers,
             events: events.clone(),
             metrics: Arc::clone(&metrics),
             anonymous_budget: Arc::clone(&anonymous_budget),
@@ -130,9 +133,7 @@ impl NodeServer {
         let mut node = Node::new(node_config, key, cluster, entries, entropy, time);
         // The store has yet to examine its damage.
         node.set_possible_damage(true);
-        if has_lost_store {
-            node.mark_store_lost();
-        }
+        node.load_store_history(history);
 
         // Until here connections are refused, so that no client waits for a loading node.
         let peer_listener = bind_listener("peer_listen", config.peer_listen)?;

@@ -75,6 +75,9 @@ pub enum Action {
         /// Every change, for [`crate::cluster::ClusterState::from_stored_changes`].
         changes: Vec<SignedChange>,
     },
+    /// Store this for [`crate::Node::load_store_history`], in the order of these actions (R8).
+    /// Nothing waits for the write.
+    PersistInventoryMarker(crate::reconcile::InventoryMarker),
     /// Run a job on any thread, then call [`crate::Node::handle_completion`].
     Compute(Job),
     /// Answer a client. Every request is answered exactly once.

@@ -300,20 +300,9 @@ impl Node {
         self.context.audit_delay.record_sample(now, delay);
     }
 
-    /// R8: notes that this replacement has once learned and repaired all its keys.
-    /// The driver stores that across restarts.
-    pub fn mark_inventory_complete(&mut self) {
-        self.reconciler.mark_inventory_complete();
-    }
-
-    /// R8: returns whether this replacement has learned all of its keys. The driver stores that.
-    pub fn has_complete_inventory(&self) -> bool {
-        self.reconciler.is_rebuilt()
-    }
-
-    /// R8: notes that this incarnation has once lost its share file. The driver stores that too.
-    pub fn mark_store_lost(&mut self) {
-        self.reconciler.mark_store_lost();
+    /// R8: passes on what earlier processes have stored. A driver calls this before any input.
+    pub fn load_store_history(&mut self, history: crate::reconcile::StoreHistory) {
+        self.reconciler.load_store_history(history);
     }
 
     /// R10: from now on the node is not ready, and counts as no key's holder. It still serves.

@@ -44,7 +44,7 @@ use crate::handle::MergeReply;
 use crate::metrics::Metrics;
 use crate::peer::{Connection, HandshakeThread, LinkSet};
 use crate::server::TimeBudget;
-use crate::storage::{AuditWriter, InventoryMarker, StoreWriter, Write};
+use crate::storage::{AuditWriter, MarkerFiles, StoreWriter, Write};
 
 /// Bounds the time between two polls of the sockets.
 const MAX_EVENTS_PER_TURN: usize = 512;
@@ -82,7 +82,7 @@ pub(crate) struct Services {
     pub handshakes: HandshakeThread,
     pub store: StoreWriter,
     pub audit: AuditWriter,
-    pub inventory_marker: InventoryMarker,
+    pub markers: MarkerFiles,
     pub events: EventSender,
     pub metrics: Arc<Metrics>,
     pub anonymous_budget: Arc<TimeBudget>,
@@ -319,6 +319,7 @@ impl Driver {
                 // The debug form escapes text that a peer chose.
                 tracing::warn!(%request_id, ?duration, ?cause, "slow or failed request");
             }
+            Action::PersistInventoryMarker(marker) => self.services.markers.store_marker(marker),
             Action::Exit => self.is_stopping = true,
         }
     }
@@ -398,13 +399,6 @@ impl Driver {
         }
         self.status_log.log_overdue_renewals(self.node.get_overdue_renewals());
         self.status_log.log_state(self.node.get_state());
-        self.status_log.log_status(now, || {
-            let status = self.node.get_status();
-            self.services.inventory_marker.update_marker(&status);
-            status
-        });
-        if self.services.inventory_marker.is_set() {
-            self.node.mark_inventory_complete();
-        }
+        self.status_log.log_status(now, || self.node.get_status());
     }
 }

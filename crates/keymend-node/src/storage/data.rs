@@ -10,7 +10,7 @@ use keymend_protocol::key::KeyEntry;
 use keymend_store::{DataDirectory, ShareStore, StoreError, WriteOperation};
 use zeroize::Zeroizing;
 
-use super::{ClusterStore, InventoryMarker};
+use super::{ClusterStore, MarkerFiles};
 
 /// The content of the data directory, without the audit log.
 pub(crate) struct StoredData {
@@ -36,7 +36,7 @@ impl StoredData {
         Self {
             // A full disk can keep `load_entries` from recording a loss.
             has_lost_store: !store.is_whole()
-                || InventoryMarker::is_loss_recorded(directory.get_path()),
+                || MarkerFiles::is_loss_recorded(directory.get_path()),
             directory,
             store,
             cluster_store,
@@ -114,9 +114,9 @@ impl StoredData {
         }
         if self.store.find_changed_file().is_some() {
             let path = self.directory.get_path();
-            if self.has_lost_store && !InventoryMarker::is_loss_recorded(path) {
-                InventoryMarker::record_loss(path);
-                if !InventoryMarker::is_loss_recorded(path) {
+            if self.has_lost_store && !MarkerFiles::is_loss_recorded(path) {
+                MarkerFiles::record_loss(path);
+                if !MarkerFiles::is_loss_recorded(path) {
                     self.store.keep_loss_evidence();
                 }
             }

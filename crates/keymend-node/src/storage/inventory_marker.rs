@@ -7,18 +7,16 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{io, thread};
 
-use keymend_protocol::api::NodeStatus;
+use keymend_protocol::reconcile::InventoryMarker;
 use keymend_store::{SHARE_FILE_NAME, ShareStore};
 use rustix::fs::{AtFlags, Mode, OFlags};
 
 const FILE_NAME: &str = "inventory-complete";
 const LOSS_FILE_NAME: &str = "store-lost";
 
-/// An empty file in the data directory. Its loss only makes the operators' checks more cautious.
-pub(crate) struct InventoryMarker {
+/// Two files in the data directory. The loss of `inventory-complete` only makes guards more cautious.
+pub(crate) struct MarkerFiles {
     data_directory: PathBuf,
-    is_set: bool,
-    is_loss_recorded: bool,
     /// The thread of the latest write, which the next one awaits.
     writer: Option<thread::JoinHandle<()>>,
     /// The device of `data_directory` at the start.
@@ -35,7 +33,7 @@ fn write_loss_marker(directory: &File) -> io::Result<()> {
     create_marker(directory, LOSS_FILE_NAME).and_then(|()| directory.sync_all())
 }
 
-impl InventoryMarker {
+impl MarkerFiles {
     /// Durably replaces the marker by one for the loss of the share file.
     pub fn record_loss(data_directory: &Path) {
         let result = File::open(data_directory).and_then(|directory| write_loss_marker(&directory));
@@ -75,56 +73,35 @@ impl InventoryMarker {
         data_directory.join(LOSS_FILE_NAME).exists()
     }
 
-    pub fn load_marker(data_directory: &Path) -> Self {
+    pub fn new(data_directory: &Path) -> Self {
         Self {
             data_directory: data_directory.to_owned(),
-            is_set: data_directory.join(FILE_NAME).exists(),
-            is_loss_recorded: Self::is_loss_recorded(data_directory),
             writer: None,
             device: fs::metadata(data_directory).ok().map(|metadata| metadata.dev()),
         }
     }
 
-    pub fn is_set(&self) -> bool {
-        self.is_set
-    }
-
-    /// Sets the marker once a replacement has repaired every key that any cell peer lists for it, and
-    /// no silent peer can have another. Until then, records the loss of an outdated store, of which
-    /// the next process may find no sign.
-    pub fn update_marker(&mut self, status: &NodeStatus) {
-        let recovery = &status.recovery;
-        // Nothing of an unrecoverable key is stored, so a restarted node can overlook it.
-        let has_all_keys = recovery.is_complete
-            && (recovery.unheard_peers.is_empty()
-                || status.has_complete_inventory
-                || status.has_original_store())
-            && recovery.unrecoverable == 0;
-        let has_lacked_share = status.has_lost_store
-            && !status.has_complete_inventory
-            && recovery.repaired + recovery.unrecoverable > 0;
-        if has_all_keys {
-            if !self.is_set && (self.is_loss_recorded || !status.has_original_store()) {
-                self.is_set = true;
-                self.start_write(|directory| create_marker(directory, FILE_NAME));
-            }
-        } else if has_lacked_share && (self.is_set || !self.is_loss_recorded) {
-            (self.is_set, self.is_loss_recorded) = (false, true);
-            self.start_write(write_loss_marker);
+    pub fn load_marker(&self) -> Option<InventoryMarker> {
+        match self.data_directory.join(FILE_NAME).exists() {
+            true => Some(InventoryMarker::Complete),
+            false => Self::is_loss_recorded(&self.data_directory).then_some(InventoryMarker::Lost),
         }
     }
 
     /// A stalled volume must block neither the event loop nor the exit.
-    fn start_write(&mut self, write_marker: fn(&File) -> io::Result<()>) {
+    pub fn store_marker(&mut self, marker: InventoryMarker) {
         let (path, device) = (self.data_directory.clone(), self.device);
         let previous = self.writer.take();
         let writer = thread::Builder::new().spawn(move || {
             previous.map(thread::JoinHandle::join);
             let result = File::open(&path).and_then(|directory| {
                 // D2: the volume can have been unmounted.
-                match Some(directory.metadata()?.dev()) == device {
-                    true => write_marker(&directory),
-                    false => Err(io::ErrorKind::CrossesDevices.into()),
+                match marker {
+                    _ if Some(directory.metadata()?.dev()) != device => {
+                        Err(io::ErrorKind::CrossesDevices.into())
+                    }
+                    InventoryMarker::Complete => create_marker(&directory, FILE_NAME),
+                    InventoryMarker::Lost => write_loss_marker(&directory),
                 }
             });
             if let Err(error) = result {

@@ -9,7 +9,7 @@ use keymend_protocol::key::{EntryError, KeyEntry};
 use keymend_store::{DataDirectory, ShareStore};
 use zeroize::Zeroizing;
 
-use super::InventoryMarker;
+use super::MarkerFiles;
 use crate::NodeError;
 
 /// The records that one thread verifies at a time. A smaller store starts only one thread.
@@ -62,11 +62,11 @@ pub(crate) fn load_entries(
         Err(cause) => Err(NodeError::InvalidEntry { key_id, cause }),
     };
     let entries = decoded_entries.into_iter().map(check_entry).collect::<Result<_, _>>()?;
-    InventoryMarker::record_new_loss(directory.get_path(), &store);
+    MarkerFiles::record_new_loss(directory.get_path(), &store);
     if store.is_whole() {
         // D1: this records the length of an earlier release's file. Any later batch does so too.
         let _ = store.write_batch(&[]);
-    } else if !InventoryMarker::is_loss_recorded(directory.get_path()) {
+    } else if !MarkerFiles::is_loss_recorded(directory.get_path()) {
         store.keep_loss_evidence();
     }
     if store.has_damaged_records() {

@@ -17,7 +17,7 @@ pub(crate) use cluster::ClusterStore;
 pub use cluster::read_starting_state;
 pub use damage::erase_damage;
 pub(crate) use data::StoredData;
-pub(crate) use inventory_marker::InventoryMarker;
+pub(crate) use inventory_marker::MarkerFiles;
 pub(crate) use load::load_entries;
 pub(crate) use writer::{StoreWriter, Write};
 

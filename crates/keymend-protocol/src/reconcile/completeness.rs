@@ -2,7 +2,25 @@
 
 use super::{Reconciler, RecoveryEvent};
 use crate::api::KeyState;
-use crate::{Context, KeyId, NodeId};
+use crate::{Action, Context, KeyId, NodeId};
+
+/// A fact that a driver stores for later processes. Each replaces the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InventoryMarker {
+    /// The share file was lost or outdated. [`StoreHistory::has_lost_store`] holds from now on.
+    Lost,
+    /// The node has learned and repaired all its keys, since that loss or its replacement.
+    Complete,
+}
+
+/// What the data directory shows about earlier processes of this incarnation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StoreHistory {
+    /// Whether the share file is not whole, or [`InventoryMarker::Lost`] was ever stored.
+    pub has_lost_store: bool,
+    /// The latest stored marker.
+    pub marker: Option<InventoryMarker>,
+}
 
 /// What the status and the operators' guards say about the store.
 #[derive(Clone, Copy)]
@@ -12,16 +30,14 @@ pub(crate) struct StoreReport {
 }
 
 impl Reconciler {
-    pub(crate) fn mark_store_lost(&mut self) {
-        self.tracker.apply_event(RecoveryEvent::StoreLost);
-    }
-
-    pub(crate) fn mark_inventory_complete(&mut self) {
-        self.tracker.apply_event(RecoveryEvent::InventoryLearned);
-    }
-
-    pub(crate) fn is_rebuilt(&self) -> bool {
-        self.tracker.is_rebuilt()
+    pub(crate) fn load_store_history(&mut self, history: StoreHistory) {
+        self.inventory_marker = history.marker;
+        if history.has_lost_store {
+            self.tracker.apply_event(RecoveryEvent::StoreLost);
+        }
+        if history.marker == Some(InventoryMarker::Complete) {
+            self.tracker.apply_event(RecoveryEvent::InventoryLearned);
+        }
     }
 
     /// While an outdated store may lack keys, it counts like a lost one.
@@ -40,6 +56,32 @@ impl Reconciler {
         }
         if has_inherited || self.list_unheard_peers(context).next().is_none() {
             self.tracker.apply_event(RecoveryEvent::InventoryVerified);
+        }
+        let marker = self.select_marker(context);
+        if let Some(marker) = marker.filter(|marker| Some(*marker) != self.inventory_marker) {
+            self.inventory_marker = Some(marker);
+            if marker == InventoryMarker::Complete {
+                self.tracker.apply_event(RecoveryEvent::InventoryLearned);
+            }
+            context.actions.push_back(Action::PersistInventoryMarker(marker));
+        }
+    }
+
+    /// Returns `Complete` once a replacement has repaired every key that any cell peer lists for it, and
+    /// no silent peer can have another. Until then, returns `Lost` for an outdated store, of which
+    /// the next process may find no sign.
+    fn select_marker(&self, context: &Context) -> Option<InventoryMarker> {
+        let StoreReport { has_complete_inventory, has_lost_store } = self.report_store(context);
+        let is_original = is_first_incarnation(context) && !has_lost_store;
+        let has_all_keys = self.has_all_known_shares(context)
+            && (is_original
+                || has_complete_inventory
+                || self.list_unheard_peers(context).next().is_none());
+        match has_all_keys {
+            true => (!is_original || self.inventory_marker.is_some())
+                .then_some(InventoryMarker::Complete),
+            false => (has_lost_store && !has_complete_inventory && self.has_lacked_share())
+                .then_some(InventoryMarker::Lost),
         }
     }
 

@@ -38,6 +38,7 @@ use std::time::Duration;
 use keymend_crypto::THRESHOLD;
 use serde::{Deserialize, Serialize};
 
+pub use completeness::{InventoryMarker, StoreHistory};
 pub(crate) use input::{RecoveryResult, RecoveryTimer, RecoveryWrite};
 pub use page::{InventoryPage, InventoryRequest};
 pub use release::Absence;
@@ -130,6 +131,8 @@ pub(crate) struct Reconciler {
     /// The last unsettled key that a tick took up. The next tick continues after it.
     last_stalled_key: Option<KeyId>,
     tracker: RecoveryTracker,
+    /// The latest marker that the driver has loaded or was asked to store.
+    inventory_marker: Option<InventoryMarker>,
     /// The active layouts when the recovery completed, or at the latest change of the cluster state.
     completed_layouts: BTreeSet<LayoutId>,
     /// The value of `round_count` when a new process of a peer last connected.

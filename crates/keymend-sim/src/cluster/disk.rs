@@ -6,6 +6,7 @@ use std::sync::Arc;
 use keymend_crypto::identity::SigningKey;
 use keymend_protocol::cluster::{ClusterState, SignedChange};
 use keymend_protocol::key::KeyEntry;
+use keymend_protocol::reconcile::{InventoryMarker, StoreHistory};
 use keymend_protocol::{ClusterId, KeyId, WriteId};
 use rand::RngExt;
 
@@ -23,12 +24,22 @@ pub struct Disk {
     pub entries: BTreeMap<KeyId, Arc<KeyEntry>>,
     /// R8: whether the directory has the marker `inventory-complete`.
     pub has_complete_inventory: bool,
+    /// R8: whether it has the marker `store-lost`.
+    pub has_lost_store: bool,
 }
 
 impl Disk {
     pub(super) fn load_cluster_state(&self, cluster_id: ClusterId) -> ClusterState {
         ClusterState::from_stored_changes(cluster_id, &self.changes)
             .expect("stored changes are valid")
+    }
+
+    pub(super) fn load_store_history(&self) -> StoreHistory {
+        let marker = match self.has_complete_inventory {
+            true => Some(InventoryMarker::Complete),
+            false => self.has_lost_store.then_some(InventoryMarker::Lost),
+        };
+        StoreHistory { has_lost_store: self.has_lost_store, marker }
     }
 
     /// Passes each entry through its encoding, and skips one that fails to decode.
@@ -106,6 +117,14 @@ impl Cluster {
             if !self.machines[machine_id.0].is_disk_full && (has_power || self.rng.random()) {
                 self.apply_write(machine_id, write);
             }
+        }
+    }
+
+    pub(super) fn store_marker(&mut self, machine_id: MachineId, marker: InventoryMarker) {
+        let machine = &mut self.machines[machine_id.0];
+        if !machine.is_disk_full {
+            machine.disk.has_complete_inventory = marker == InventoryMarker::Complete;
+            machine.disk.has_lost_store |= marker == InventoryMarker::Lost;
         }
     }
 

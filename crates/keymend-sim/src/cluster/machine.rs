@@ -132,9 +132,7 @@ impl Cluster {
                 unix_ms: unix_ms.saturating_add_signed(machine.clock_skew_ms),
             },
         );
-        if machine.disk.has_complete_inventory {
-            node.mark_inventory_complete();
-        }
+        node.load_store_history(machine.disk.load_store_history());
         self.processes.push(Some(Box::new(Process {
             machine_id,
             node,
@@ -211,7 +209,6 @@ impl Cluster {
         let skew_ms = self.machines[machine_id.0].clock_skew_ms;
         let unix_ms = self.get_unix_ms().saturating_add_signed(skew_ms);
         process.node.set_time(Time { monotonic, unix_ms });
-        let had_complete_inventory = process.node.has_complete_inventory();
         let output = operation(&mut process.node);
         let mut has_exited = false;
         while let Some(action) = process.node.poll_action() {
@@ -229,6 +226,7 @@ impl Cluster {
                 Action::PersistCluster { write_id, changes } => {
                     process.writes.push(write_id, Write::Cluster(changes));
                 }
+                Action::PersistInventoryMarker(marker) => self.store_marker(machine_id, marker),
                 Action::Compute(job) => {
                     process.jobs[usize::from(job.priority == Priority::Background)].push_back(job);
                 }
@@ -244,8 +242,6 @@ impl Cluster {
                 Action::Exit => has_exited = true,
             }
         }
-        self.machines[machine_id.0].disk.has_complete_inventory |=
-            process.node.has_complete_inventory() && !had_complete_inventory;
         self.record_observation(machine_id, Observation::InputHandled);
         self.schedule_work(process_id, &mut process, monotonic);
         if has_exited {

@@ -144,6 +144,7 @@ impl Cluster {
             changes: self.list_changes(),
             entries: Default::default(),
             has_complete_inventory: false,
+            has_lost_store: false,
         }
     }
 

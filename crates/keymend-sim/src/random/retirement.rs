@@ -39,6 +39,7 @@ impl Simulation {
         let running_ids = self.cluster.list_running_nodes();
         let has_lost_inventory = |member: &&Member| {
             let incarnation = state.get_current_incarnation(member.node_id);
+            let disk = self.cluster.get_disk(member.node_id);
             let has_outdated_store = || {
                 let status = self.cluster.get_node(member.node_id).get_status();
                 status.has_lost_store
@@ -47,8 +48,9 @@ impl Simulation {
             };
             member.node_id == dead_node
                 || (running_ids.contains(&member.node_id) && has_outdated_store())
-                || (incarnation.is_some_and(|(incarnation, _)| incarnation.number > 1)
-                    && !self.cluster.get_disk(member.node_id).has_complete_inventory)
+                || ((disk.has_lost_store
+                    || incarnation.is_some_and(|(incarnation, _)| incarnation.number > 1))
+                    && !disk.has_complete_inventory)
         };
         let may_have_unknown_keys = (state.get_active_layouts().skip(1))
             .filter_map(|layout| layout.find_cell(dead_node))

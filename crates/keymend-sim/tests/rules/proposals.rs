@@ -25,6 +25,7 @@ fn approve_spare_host(
         changes: cluster.list_changes(),
         entries: Default::default(),
         has_complete_inventory: false,
+        has_lost_store: false,
     };
     (disk, cluster.approve_records(vec![record]))
 }
