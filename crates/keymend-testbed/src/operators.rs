@@ -49,6 +49,22 @@ impl Operators {
         operators
     }
 
+    /// Like [`Self::generate`], with a layout of the nodes 1 to `node_count`, which have no address.
+    /// The zone of a node is its ID modulo `zone_count`.
+    pub fn generate_with_nodes(node_count: u32, zone_count: u32) -> Self {
+        let build_node = |id: u32| NodeRecord {
+            node_id: NodeId(id),
+            sequence: 1,
+            removed: false,
+            zone: (id % zone_count).to_string(),
+            peer_address: String::new(),
+            api_address: String::new(),
+        };
+        let (mut operators, nodes) = (Self::generate(), (1..=node_count).map(build_node));
+        operators.register_nodes(nodes.collect()).expect("the nodes can hold a key");
+        operators
+    }
+
     /// Reads the files that [`Self::save`] wrote to `directory`.
     pub fn load(directory: &Path) -> Result<Self, TestbedError> {
         let keys = (0..OPERATOR_COUNT).map(|index| read_key_file(get_key_path(directory, index)));

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use clap::Args;
+use keymend_admin::cluster_status::ClusterStatus;
+use keymend_admin::{Session, SessionOptions};
 use keymend_api::{ClusterFile, read_key_file};
 use keymend_client::{Client, ClientOptions};
 use keymend_crypto::identity::SigningKey;
@@ -18,7 +20,6 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
-use crate::cluster_status::ClusterStatus;
 use crate::failure::{Failure, exit_as_interrupted};
 use crate::interruption::watch_signals;
 use crate::output::Output;
@@ -55,18 +56,33 @@ impl Context {
         ClusterFile::load_state(&self.cluster).context("--cluster or KEYMEND_CLUSTER")
     }
 
-    /// Adds the changes of `state` to the cluster file.
-    pub fn save_state(&self, state: &ClusterState) -> Result<()> {
-        ClusterFile::merge_into(&self.cluster, state).context("--cluster")
-    }
-
     /// Reads the client's private key.
     pub fn load_client_key(&self) -> Result<SigningKey> {
-        let path = self
-            .client_key
-            .clone()
-            .unwrap_or_else(|| self.cluster.with_file_name(CLIENT_KEY_FILE_NAME));
-        read_key_file(path).context("--client-key")
+        read_key_file(self.get_client_key_path()).context("--client-key")
+    }
+
+    fn get_client_key_path(&self) -> PathBuf {
+        let default = || self.cluster.with_file_name(CLIENT_KEY_FILE_NAME);
+        self.client_key.clone().unwrap_or_else(default)
+    }
+
+    /// Merges the state of the reachable nodes, unless `is_offline`.
+    pub async fn open_session(&self, is_offline: bool) -> Result<Session> {
+        let (output, key_path) = (self.output, self.get_client_key_path());
+        let options = SessionOptions {
+            is_offline,
+            cluster_file: Some(self.cluster.clone()),
+            client_options: self.get_client_options(),
+            load_inspection_key: Arc::new(move || {
+                let key = read_key_file(&key_path).context("--client-key");
+                key.map_err(|error| format!("{error:#}"))
+            }),
+            handle_note: Arc::new(move |note| output.print_note(note)),
+        };
+        let mut session = Session::open(self.create_anonymous_client()?, options).await?;
+        // Only the commands that have this option look for waiting hosts.
+        session.overrides.skip_host_check = true;
+        Ok(session)
     }
 
     /// Returns the namespaces in which `client` has `permission`, or just `None` for all.
@@ -117,7 +133,7 @@ impl Context {
                 .print_note("No node is reachable; this list comes from the cluster file alone.");
         }
         print_list(&downloads.add_omissions(&client.get_cluster_state()))?;
-        cluster_status.check_state_complete(&client.get_cluster_state())
+        Ok(cluster_status.check_state_complete(&client.get_cluster_state())?)
     }
 
     /// Returns a client that keeps the cluster file current (T6).

@@ -4,9 +4,11 @@ use std::process::{self, ExitCode};
 use std::time::Duration;
 use std::{io, thread};
 
+use keymend_admin::{Error as AdminError, Refusal};
 use keymend_node::NodeError;
 use keymend_protocol::api::ErrorCode;
 use keymend_testbed::TestbedError;
+use keymend_types::cluster::ChangeError;
 use keymend_types::redact_secrets;
 use serde_json::json;
 
@@ -98,6 +100,15 @@ fn classify_error(error: &anyhow::Error) -> Class {
             Failure::Interrupted => Class::Interrupted,
         };
     }
+    match error.downcast_ref() {
+        Some(AdminError::Unavailable(_)) => return Class::Unavailable,
+        Some(AdminError::Incomplete(_)) => return Class::Incomplete,
+        Some(AdminError::Refused(refusal)) => return classify_refusal(refusal),
+        _ => {}
+    }
+    if let Some(refusal) = error.downcast_ref() {
+        return classify_refusal(refusal);
+    }
     match (find_client_error(error), error.downcast_ref(), error.downcast_ref()) {
         (Some(error), ..) if error.is_retryable() => Class::Unavailable,
         (Some(error), ..) if error.get_code() != Some(ErrorCode::InvalidRequest) => Class::Refused,
@@ -107,9 +118,22 @@ fn classify_error(error: &anyhow::Error) -> Class {
     }
 }
 
+fn classify_refusal(refusal: &Refusal) -> Class {
+    match refusal {
+        Refusal::Genesis
+        | Refusal::WrongCluster { .. }
+        | Refusal::LaterRelease { .. }
+        | Refusal::InvalidChange(ChangeError::Malformed(_)) => Class::InvalidInput,
+        Refusal::UnknownNodeTime => Class::Unavailable,
+        _ => Class::Refused,
+    }
+}
+
 fn find_client_error(error: &anyhow::Error) -> Option<&keymend_client::Error> {
-    match error.downcast_ref() {
-        Some(TestbedError::Client(error)) => Some(error),
+    match (error.downcast_ref(), error.downcast_ref()) {
+        (Some(TestbedError::Client(error)), _) | (_, Some(AdminError::Client(error))) => {
+            Some(error)
+        }
         _ => error.downcast_ref(),
     }
 }

@@ -5,16 +5,14 @@
 mod addresses;
 mod allocator;
 mod approval;
-mod cluster_status;
 mod commands;
 mod context;
 mod failure;
 mod interruption;
+mod key_listing;
 mod output;
 mod parsers;
 mod private_key;
-mod risk;
-mod state_download;
 mod table_file;
 
 use std::env;

@@ -8,10 +8,8 @@ use anyhow::Result;
 use clap::Args;
 use comfy_table::{Table, presets};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+pub use keymend_admin::text::{format_list, format_variant};
 use serde::Serialize;
-
-/// The most elements that a list in a message names.
-const MAX_LISTED_COUNT: usize = 20;
 
 /// The format of results.
 #[derive(Clone, Copy, Debug, Args)]
@@ -105,21 +103,4 @@ pub fn format_titled_table<const N: usize>(
 /// Aligns the values of `fields` after their names.
 pub fn format_fields<'a>(fields: impl IntoIterator<Item = (&'a str, String)>) -> String {
     format_table(fields.into_iter().map(|(name, value)| [name.to_owned(), value]))
-}
-
-/// Joins the first `items` with commas, and counts the rest.
-pub fn format_list(items: impl IntoIterator<Item = impl Display>) -> String {
-    let mut items = items.into_iter().fuse();
-    let listed: Vec<_> =
-        items.by_ref().take(MAX_LISTED_COUNT).map(|item| item.to_string()).collect();
-    match items.count() {
-        _ if listed.is_empty() => "none".into(),
-        0 => listed.join(", "),
-        remaining_count => format!("{} and {remaining_count} more", listed.join(", ")),
-    }
-}
-
-/// Returns the name that JSON gives to a variant without fields.
-pub fn format_variant(value: impl Serialize) -> String {
-    serde_json::to_string(&value).unwrap_or_default().replace('"', "")
 }

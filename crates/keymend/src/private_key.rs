@@ -7,12 +7,12 @@ use std::{env, fs};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use ed25519::pkcs8::KeypairBytes;
+use keymend_admin::OperatorKey;
 use keymend_api::{
     KEY_FILE_HEADER, WriteMode, describe_program, extract_pem_block, parse_key_file, quote_path,
     write_file,
 };
 use keymend_crypto::identity::{PublicKey, Signature, SigningKey};
-use keymend_protocol::cluster::{Approval, SignedChange, SubmissionSignature};
 use keymend_protocol::encoding::{hex_array, parse_hex_array};
 use pkcs8::pkcs5::{pbes2, scrypt};
 use pkcs8::{
@@ -72,29 +72,6 @@ impl PrivateKey {
         }))
     }
 
-    /// Returns the public key.
-    pub fn get_public_key(&self) -> PublicKey {
-        match self {
-            Self::Local(key) => key.get_public_key(),
-            Self::External(command) => command.public_key,
-        }
-    }
-
-    /// Adds this operator's approval to `signed`.
-    pub fn approve_change(&self, signed: &mut SignedChange) -> Result<()> {
-        let signature = self.sign_message(&signed.get_signed_message())?;
-        signed.insert_approval(Approval { operator: self.get_public_key(), signature });
-        Ok(())
-    }
-
-    /// T10: adds the signature with which this operator submits `signed`.
-    pub fn sign_submission(&self, signed: &mut SignedChange, submitted_at_ms: u64) -> Result<()> {
-        let operator = self.get_public_key();
-        let signature = self.sign_message(&signed.get_submission_message(submitted_at_ms))?;
-        signed.submission = Some(SubmissionSignature { operator, submitted_at_ms, signature });
-        Ok(())
-    }
-
     /// Returns a valid signature of `message`.
     pub fn sign_message(&self, message: &[u8]) -> Result<Signature> {
         match self {
@@ -103,6 +80,19 @@ impl PrivateKey {
                 format!("the signing command {:?} failed", describe_program(&signer.command))
             }),
         }
+    }
+}
+
+impl OperatorKey for PrivateKey {
+    fn get_public_key(&self) -> PublicKey {
+        match self {
+            Self::Local(key) => key.get_public_key(),
+            Self::External(command) => command.public_key,
+        }
+    }
+
+    fn create_signature(&self, message: &[u8]) -> keymend_admin::Result<Signature> {
+        self.sign_message(message).map_err(|error| keymend_admin::Error::Signing(error.into()))
     }
 }
 

@@ -3,55 +3,69 @@
 //! A command builds a [`Change`] from the merged state of the reachable nodes. The change is either
 //! approved at once with local keys, or written to a proposal file that collects approvals offline.
 
-mod adoptions;
-mod concurrency;
-mod control;
-mod delivery;
-mod description;
-mod effects;
-mod exposure;
-mod fencing;
-mod hosts;
-mod outdated_state;
-mod outranked;
-mod preconditions;
 mod proposal;
-mod rotation;
-mod schedule;
-mod session;
-mod submission;
-mod transfer;
-mod versions;
-mod withheld;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
+use keymend_admin::{
+    ChangeReport, Overrides, Session, SubmitError, check_approval, compute_schedule_times,
+    get_unix_time_ms,
+};
 use keymend_api::WriteMode;
 use keymend_protocol::cluster::{
     Change, ClusterState, DEFAULT_PROPOSAL_LIFETIME, Record, SignedChange,
 };
 
-pub use self::adoptions::Adoptions;
-pub use self::control::{
-    describe_grants, describe_operator, describe_scope, describe_target, find_replaced_client,
-};
-pub use self::delivery::check_delivery;
-pub use self::description::{describe_change, format_timestamp};
-pub use self::hosts::HostArguments;
-pub use self::outranked::check_outranked_restrictions;
-pub use self::preconditions::{UPDATE_HINT, check_against_state, check_expiry, get_unix_time_ms};
-pub use self::proposal::{ChangeReport, add_approval, read_proposal, write_proposal};
-pub use self::rotation::check_omissions;
-pub use self::session::Session;
-pub use self::versions::check_own_version;
-pub use self::withheld::copy_genesis;
+pub use self::proposal::{add_approval, read_adoptions, read_proposal, write_proposal};
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::parsers::parse_duration;
 use crate::private_key::PrivateKey;
+
+/// The options that permit the replacement of a node for which no blank host waits.
+#[derive(Clone, Copy, Debug, Args)]
+pub struct HostArguments {
+    /// Replace a node although its current incarnation still answers
+    #[arg(long)]
+    fence_running: bool,
+    /// Replace a node although no waiting host presents its node ID and the new public key
+    #[arg(long)]
+    skip_host_check: bool,
+}
+
+impl HostArguments {
+    /// Opens a session, and waits for the hosts of the replacements among the result of `build_records`.
+    pub async fn open_checked_session(
+        self,
+        context: &Context,
+        is_offline: bool,
+        build_records: impl Fn(&ClusterState) -> Result<Vec<Record>>,
+    ) -> Result<(Session, Vec<Record>)> {
+        let (mut session, Self { fence_running, skip_host_check }) =
+            (context.open_session(is_offline).await?, self);
+        session.overrides = Overrides { fence_running, skip_host_check, ..session.overrides };
+        session.wait_for_replacements(build_records).await
+    }
+}
+
+/// Submits `signed`, and prints its delivery even if that is incomplete.
+pub async fn submit_change(
+    context: &Context,
+    session: &Session,
+    signed: SignedChange,
+    keys: &[PrivateKey],
+) -> Result<()> {
+    match session.submit_change(signed, keys).await {
+        Ok(report) => context.output.print_report(&report),
+        Err(SubmitError { error, report }) => {
+            report.iter().try_for_each(|report| context.output.print_report(report))?;
+            Err(error.into())
+        }
+    }
+}
 
 /// What happens to the change that a command builds.
 #[derive(Debug, Args)]
@@ -86,7 +100,7 @@ impl ApprovalArguments {
     ) -> Result<()> {
         let session = self.open_session(context).await?;
         let records = build_records(&session.get_state())?;
-        self.apply_change(&session, session.build_change(records)).await
+        self.apply_change(context, &session, session.build_change(records)).await
     }
 
     /// Lets the proposal expire after `max_lifetime` at the latest.
@@ -95,15 +109,25 @@ impl ApprovalArguments {
             Some(self.expires_in.unwrap_or(DEFAULT_PROPOSAL_LIFETIME).min(max_lifetime));
     }
 
+    /// Sets the expiry of a schedule, and returns the end of its `waiting_period`.
+    pub fn plan_schedule(&mut self, waiting_period: Duration) -> u64 {
+        let is_direct = self.propose.is_none() && !self.offline;
+        let (expires_at_ms, not_before_ms) =
+            compute_schedule_times(waiting_period, self.expires_in, is_direct, get_unix_time_ms());
+        self.expires_at_ms = Some(expires_at_ms);
+        not_before_ms
+    }
+
     /// Merges the state of the reachable nodes.
-    pub async fn open_session<'a>(&self, context: &'a Context) -> Result<Session<'a>> {
-        Session::open(context, self.offline).await
+    pub async fn open_session(&self, context: &Context) -> Result<Session> {
+        context.open_session(self.offline).await
     }
 
     /// Approves `signed`, the proposal at `path`. Submits it if it has a quorum, and else saves it.
     pub async fn advance_proposal(
         &self,
-        session: &Session<'_>,
+        context: &Context,
+        session: &Session,
         path: &Path,
         mut signed: SignedChange,
     ) -> Result<()> {
@@ -111,12 +135,11 @@ impl ApprovalArguments {
         let keys = self.add_approvals(&mut signed, &state)?;
         let operators = state.get_operators();
         if operators.list_approvers(&signed).count() >= operators.get_threshold() {
-            return session.submit_change(signed, &keys).await;
+            return submit_change(context, session, signed, &keys).await;
         }
-        check_expiry(&signed)?;
-        session.check_change(&signed.parse_body()?)?;
+        check_approval(&state, &signed, session.overrides, get_unix_time_ms())?;
         write_proposal(path, &signed, WriteMode::ReplacePublic)?;
-        session.context.output.print_report(&ChangeReport::new(&signed, &state)?)?;
+        context.output.print_report(&ChangeReport::new(&signed, &state)?)?;
         let message = format!("{path:?} has no quorum yet; pass it to another operator");
         Err(Failure::Incomplete(message).into())
     }
@@ -130,23 +153,24 @@ impl ApprovalArguments {
     }
 
     /// Describes `change`, writes it to the proposal file, or submits it.
-    pub async fn apply_change(&self, session: &Session<'_>, change: Change) -> Result<()> {
+    pub async fn apply_change(
+        &self,
+        context: &Context,
+        session: &Session,
+        change: Change,
+    ) -> Result<()> {
         let state = session.get_state();
         let lifetime_ms = self.expires_in.unwrap_or(DEFAULT_PROPOSAL_LIFETIME).as_millis() as u64;
         let expires_at_ms = self.expires_at_ms.unwrap_or(get_unix_time_ms() + lifetime_ms);
         let mut signed = state.create_proposal(&change, expires_at_ms);
         let keys = self.add_approvals(&mut signed, &state)?;
         if !self.dry_run && self.propose.is_none() {
-            return session.submit_change(signed, &keys).await;
+            return submit_change(context, session, signed, &keys).await;
         }
-        session.check_change(&change)?;
-        // T8: `--offline` defers this to the submission, which `--accept-key-loss` would not guard.
-        if !self.offline {
-            fencing::check_fencing(session, &change, &[]).await?;
-        }
+        session.check_proposal(&signed).await?;
         if let Some(path) = &self.propose {
             write_proposal(path, &signed, WriteMode::CreatePublic)?;
         }
-        session.context.output.print_report(&ChangeReport::new(&signed, &state)?)
+        context.output.print_report(&ChangeReport::new(&signed, &state)?)
     }
 }

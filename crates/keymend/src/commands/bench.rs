@@ -16,9 +16,9 @@ use keymend_testbed::{CUSTODY_MIX, create_keys, split_by_fraction};
 use serde::Serialize;
 use tokio::sync::mpsc;
 
-use crate::cluster_status::list_keys;
 use crate::context::Context;
 use crate::failure::Failure;
+use crate::key_listing::list_keys;
 use crate::output::format_fields;
 use crate::parsers::{parse_duration, parse_rate};
 

@@ -5,6 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use clap::{Args, Subcommand};
+use keymend_admin::description::describe_grants;
+use keymend_admin::get_unix_time_ms;
+use keymend_admin::text::format_timestamp;
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::Namespace;
 use keymend_protocol::cluster::{
@@ -13,7 +16,7 @@ use keymend_protocol::cluster::{
 use serde_json::json;
 
 use super::operator::KeygenArguments;
-use crate::approval::{ApprovalArguments, describe_grants, format_timestamp, get_unix_time_ms};
+use crate::approval::ApprovalArguments;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::{format_list, format_titled_table, format_variant};
@@ -117,7 +120,7 @@ impl Command {
                 let (state, restricted) = (session.get_state(), session.get_restricted_state());
                 let clients = rotation.propose_clients(&restricted)?;
                 let records = clients.map(|client| state.propose_client_record(client));
-                approval.apply_change(&session, session.build_change(records.into())).await
+                approval.apply_change(context, &session, session.build_change(records.into())).await
             }
             Self::Revoke { client, approval } => {
                 approval.apply_records(context, |state| propose_revocation(state, &client)).await

@@ -5,13 +5,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use clap::Subcommand;
+use keymend_admin::OperatorKey;
+use keymend_admin::get_unix_time_ms;
+use keymend_admin::text::format_timestamp;
 use keymend_api::{PreparedBatch, format_cosignatures};
 use keymend_protocol::api::{Cosignature, ErrorCode};
 use serde_json::json;
 
 use super::operator::EncryptedKeygenArguments;
 use super::proposal::ask_for_confirmation;
-use crate::approval::{format_timestamp, get_unix_time_ms};
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::private_key::PrivateKey;

@@ -9,6 +9,7 @@ use std::{env, fmt, thread};
 use anyhow::{Context as _, Result, ensure};
 use clap::Args;
 use indicatif::ProgressBar;
+use keymend_admin::cluster_status::inspect_keys;
 use keymend_client::{Client, ClientOptions};
 use keymend_protocol::api::InspectFilter;
 use keymend_protocol::{KeyId, NodeId, RecordDigest};
@@ -21,7 +22,6 @@ use super::bench::{
     check_summary, collect_records, create_load_keys, format_counts, get_load_options,
 };
 use super::local::{READY_TIMEOUT, wait_for_nodes, watch_rebuild};
-use crate::cluster_status::inspect_keys;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::{Output, format_fields};

@@ -5,6 +5,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, Result, ensure};
 use clap::{Args, Subcommand};
+use keymend_admin::description::{describe_operator, describe_target};
+use keymend_admin::text::format_timestamp;
+use keymend_admin::{OperatorKey, find_replaced_client, get_unix_time_ms};
 use keymend_client::Client;
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::cluster::{ClusterState, Freeze, FreezeTarget, PolicyScope, SignedChange};
@@ -13,10 +16,7 @@ use serde_json::json;
 
 use super::client::select_unrevoked_clients;
 use super::policy::check_scope_exists;
-use crate::approval::{
-    ApprovalArguments, Session, describe_operator, describe_target, find_replaced_client,
-    format_timestamp, get_unix_time_ms,
-};
+use crate::approval::{ApprovalArguments, submit_change};
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::format_titled_table;
@@ -86,7 +86,7 @@ impl Arguments {
                 tokio::spawn(async move { client.submit_only(changes).await });
             }
         }
-        let session = Session::open(context, self.offline).await?;
+        let session = context.open_session(self.offline).await?;
         let mut result = Ok(());
         for target in self.list_targets(&session.get_state(), &key)? {
             let state = session.get_state();
@@ -99,7 +99,8 @@ impl Arguments {
                 None => self.sign_freeze(&state, &key, target)?,
             };
             // A node that lacks one freeze must not hold back the next.
-            result = result.and(session.submit_change(signed, &[]).await);
+            result = result
+                .and(submit_change(context, &session, signed, std::slice::from_ref(&key)).await);
         }
         let scope = match self.command {
             Command::Key { key_id } => PolicyScope::Key(key_id),
@@ -183,13 +184,13 @@ impl UnfreezeArguments {
         let mut records: Vec<_> = lifted.clone().map(|(_, signed)| signed.propose_lift()).collect();
         // Naming a freeze revives a replaced key on purpose. The change shows that by repeating its grants.
         let revived: BTreeSet<_> = (lifted.filter(|_| !self.digests.is_empty()))
-            .filter_map(|(freeze, _)| find_replaced_client(freeze, &state))
+            .filter_map(|(freeze, _)| find_replaced_client(freeze, &state, get_unix_time_ms()))
             .collect();
         let valid_state = session.get_state();
         records.extend(
             revived.into_iter().map(|client| valid_state.propose_client_record(client.clone())),
         );
-        self.approval.apply_change(&session, session.build_change(records)).await
+        self.approval.apply_change(context, &session, session.build_change(records)).await
     }
 }
 

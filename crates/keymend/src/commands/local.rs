@@ -159,7 +159,7 @@ async fn restart_cluster(
 
 fn list_intact_nodes(cluster: &LocalCluster) -> Result<Vec<NodeId>> {
     let mut node_ids = Vec::new();
-    for node in crate::cluster_status::get_live_nodes(&cluster.get_cluster_state()) {
+    for node in keymend_admin::cluster_status::get_live_nodes(&cluster.get_cluster_state()) {
         if cluster.get_node_files(node.node_id)?.get_data_directory().exists() {
             node_ids.push(node.node_id);
         }

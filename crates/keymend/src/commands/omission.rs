@@ -4,12 +4,13 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
+use keymend_admin::{Session, check_own_version};
 use keymend_api::ClusterFile;
 use keymend_protocol::ChangeDigest;
 use keymend_protocol::cluster::{Change, KeyStatus, Record, SignedChange};
 
 use super::backup::archive::{OMISSION_FILE_NAME, read_json};
-use crate::approval::{ApprovalArguments, Session, check_own_version};
+use crate::approval::ApprovalArguments;
 use crate::context::Context;
 use crate::failure::Failure;
 
@@ -40,7 +41,7 @@ impl OmissionArguments {
             records = session.propose_risk_acceptance(&adoption).await;
         }
         records.extend(adoption);
-        self.approval.apply_change(&session, session.build_change(records)).await
+        self.approval.apply_change(context, &session, session.build_change(records)).await
     }
 
     pub async fn lift_change(self, context: &Context) -> Result<()> {
@@ -65,11 +66,11 @@ impl OmissionArguments {
             ))
         );
         let change = session.build_change(vec![omitted.propose_lift()]);
-        self.approval.apply_change(&session, change).await
+        self.approval.apply_change(context, &session, change).await
     }
 
     /// The digest authenticates the body, so any source will do.
-    fn find_change(&self, session: &Session<'_>) -> Result<SignedChange> {
+    fn find_change(&self, session: &Session) -> Result<SignedChange> {
         let (state, digest) = (session.get_state(), self.digest);
         ensure!(
             !state.get_changes().contains_key(&digest),

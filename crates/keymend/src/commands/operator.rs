@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use clap::{Args, Subcommand};
+use keymend_admin::OperatorKey;
 use keymend_api::write_key_file;
 use keymend_crypto::identity::{PublicKey, SigningKey};
 use keymend_protocol::cluster::{ClusterState, OperatorSet};
@@ -93,7 +94,11 @@ impl Command {
                 let session = approval.open_session(context).await?;
                 let operators = operators.into_set(Some(session.get_state().get_operators()))?;
                 approval
-                    .apply_change(&session, session.get_state().propose_rotation(operators))
+                    .apply_change(
+                        context,
+                        &session,
+                        session.get_state().propose_rotation(operators),
+                    )
                     .await
             }
         }

@@ -2,13 +2,15 @@
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
+use keymend_admin::Session;
+use keymend_admin::description::describe_scope;
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::api::{KeyPresence, MAX_COSIGNATURE_COUNT};
 use keymend_protocol::cluster::{ClusterState, CosignerSet, PolicyScope};
 use keymend_protocol::{KeyId, Namespace};
 use serde_json::json;
 
-use crate::approval::{ApprovalArguments, Session, describe_scope};
+use crate::approval::ApprovalArguments;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::format_titled_table;
@@ -70,7 +72,7 @@ impl Command {
                 let session = approval.open_session(context).await?;
                 check_scope_exists(context, &session, scope).await?;
                 let record = session.get_state().propose_policy(scope, Some(cosigners));
-                approval.apply_change(&session, session.build_change(vec![record])).await
+                approval.apply_change(context, &session, session.build_change(vec![record])).await
             }
             Self::Remove { scope, approval } => {
                 let scope = scope.into_scope();
@@ -102,7 +104,7 @@ fn build_cosigner_set(keys: Vec<PublicKey>, threshold: Option<usize>) -> Result<
 /// A mistyped key ID or namespace would protect nothing. Only the first can be told for certain.
 pub async fn check_scope_exists(
     context: &Context,
-    session: &Session<'_>,
+    session: &Session,
     scope: PolicyScope,
 ) -> Result<()> {
     let is_confirmed = match scope {
@@ -111,7 +113,7 @@ pub async fn check_scope_exists(
             let mut grants = state.get_clients().values().flat_map(|client| &client.grants);
             grants.any(|grant| grant.namespace == Some(namespace))
         }
-        PolicyScope::Key(_) if session.cluster_status.is_none() => false,
+        PolicyScope::Key(_) if session.get_cluster_status().is_none() => false,
         PolicyScope::Key(key_id) => {
             let presence = session.client.get_key_presence(key_id).await;
             ensure!(

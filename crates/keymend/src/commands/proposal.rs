@@ -6,13 +6,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
+use keymend_admin::{Adoptions, ChangeReport, Overrides, check_approval, get_unix_time_ms};
 use keymend_api::WriteMode;
 use keymend_protocol::ChangeDigest;
 use keymend_protocol::cluster::{Change, SignedChange};
 
 use crate::approval::{
-    Adoptions, ChangeReport, HostArguments, add_approval, check_against_state, check_expiry,
-    check_omissions, read_proposal, write_proposal,
+    HostArguments, add_approval, read_adoptions, read_proposal, submit_change, write_proposal,
 };
 use crate::context::Context;
 use crate::failure::Failure;
@@ -94,12 +94,12 @@ impl Command {
                     let (mut session, _) = hosts
                         .open_checked_session(context, offline, |_| Ok(records.clone()))
                         .await?;
-                    session.allows_omissions = omissions.allows_omissions();
+                    session.overrides.allow_omissions = omissions.allows_omissions();
                     if let Some(path) = &omissions.adoptions {
-                        let adoptions = Adoptions::load_file(path, &signed, &session.get_state())?;
+                        let adoptions = read_adoptions(path, &signed, &session.get_state())?;
                         session.adoptions = adoptions.sign_submissions(&keys)?;
                     }
-                    session.submit_change(signed, &keys).await
+                    submit_change(context, &session, signed, &keys).await
                 })
             }
         }
@@ -114,13 +114,10 @@ fn approve_proposal(
     omissions: &OmissionArguments,
 ) -> Result<()> {
     let (state, mut signed) = (context.load_state()?, read_proposal(file)?);
-    let change = signed.parse_body()?;
-    check_expiry(&signed)?;
-    check_against_state(&change, &state)?;
-    if !omissions.allows_omissions() {
-        check_omissions(&change, &state)?;
-    }
-    let load_adoptions = |path| Adoptions::load_file(path, &signed, &state);
+    let overrides =
+        Overrides { allow_omissions: omissions.allows_omissions(), ..Overrides::default() };
+    check_approval(&state, &signed, overrides, get_unix_time_ms())?;
+    let load_adoptions = |path| read_adoptions(path, &signed, &state);
     let adoptions = omissions.adoptions.as_deref().map(load_adoptions).transpose()?;
     let adoption_count = adoptions.as_ref().map_or(0, Adoptions::count_changes);
     let report = ChangeReport::new(&signed, &state)?.add_adoptions(adoption_count);
@@ -140,7 +137,7 @@ fn approve_proposal(
     }
     let key = add_approval(&mut signed, &state, key_path)?;
     if let Some((adoptions, path)) = adoptions.zip(omissions.adoptions.as_deref()) {
-        adoptions.save_approvals(path, &key)?;
+        write_proposal(path, &adoptions.add_approvals(&key)?, WriteMode::ReplacePublic)?;
     }
     write_proposal(file, &signed, WriteMode::ReplacePublic)?;
     context.output.print_report(&ChangeReport::new(&signed, &state)?.add_adoptions(adoption_count))

@@ -8,6 +8,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, Result, ensure};
 use bytes::Bytes;
 use clap::Subcommand;
+use keymend_admin::cluster_status::{ClusterStatus, get_live_node};
+use keymend_admin::text::format_timestamp;
 use keymend_api::{WriteMode, write_file};
 use keymend_client::Client;
 use keymend_protocol::api::{InspectFilter, KeyState};
@@ -20,8 +22,6 @@ use keymend_protocol::{ClusterId, KeyId, NodeId};
 use serde::Serialize;
 
 use super::node::describe_key_state;
-use crate::approval::format_timestamp;
-use crate::cluster_status::{ClusterStatus, get_live_node};
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::{format_fields, format_list};

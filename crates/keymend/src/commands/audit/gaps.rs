@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
+use keymend_admin::text::format_timestamp;
 use keymend_crypto::THRESHOLD;
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::cluster::{Change, ClusterState, Incarnation, Record};
 use keymend_store::audit::ChainHead;
 
-use crate::approval::format_timestamp;
 use crate::output::format_list;
 
 /// Consecutive files of one directory.

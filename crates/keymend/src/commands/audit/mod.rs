@@ -8,12 +8,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use clap::Subcommand;
+use keymend_admin::UPDATE_HINT;
 use keymend_crypto::identity::{PublicKey, Signature};
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{Change, ClusterState, Record};
 use keymend_store::audit::{BreakReason, VerifyError, verify_log};
 
-use crate::approval::UPDATE_HINT;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::format_fields;

@@ -7,6 +7,7 @@ use std::thread;
 
 use anyhow::{Context as _, Result, ensure};
 use clap::Args;
+use keymend_admin::UPDATE_HINT;
 use keymend_api::parse_derivation_path;
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::api::{LoggedPayload, Payload};
@@ -20,7 +21,6 @@ use parking_lot::Mutex;
 use super::gaps::{LogCoverage, Segment};
 use super::rows::{RowSet, SignedEvent, Verification};
 use super::{find_checkpoint_signer, list_all_records};
-use crate::approval::UPDATE_HINT;
 use crate::commands::key::KeyListArguments;
 use crate::commands::payload::PayloadArguments;
 use crate::context::Context;

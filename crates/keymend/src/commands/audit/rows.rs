@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
+use keymend_admin::text::format_timestamp;
 use keymend_api::format_derivation_path;
 use keymend_crypto::THRESHOLD;
 use keymend_crypto::derivation::Tweak;
@@ -16,7 +17,6 @@ use keymend_protocol::{KeyId, NodeId, RequestId};
 use serde::{Deserialize, Serialize};
 
 use super::list_all_records;
-use crate::approval::format_timestamp;
 use crate::output::format_variant;
 
 /// One signer's `signed` event, of any release.

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use keymend_admin::description::describe_target;
 use keymend_types::cluster::{
     ClusterState, CosignerSet, FreezeTarget, KeyStatus, PolicyRecord, PolicyScope, Record,
 };
@@ -12,7 +13,6 @@ use keymend_types::key::CertifiedRecord;
 use keymend_types::transfer::{CarriedRestriction, ImportEntry};
 use keymend_types::{ChangeDigest, KeyId, Namespace};
 
-use crate::approval::describe_target;
 use crate::commands::import::plan::Plan;
 use crate::output::format_list;
 

@@ -9,6 +9,8 @@ use anyhow::{Result, anyhow, bail, ensure};
 use clap::Args;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
+use keymend_admin::get_unix_time_ms;
+use keymend_admin::text::format_timestamp;
 use keymend_api::KeyBody;
 use keymend_client::Client;
 use keymend_crypto::ShareIndex;
@@ -23,12 +25,11 @@ use serde_json::json;
 use super::archive::{Archive, ArchiveArguments, ArchivedKey, Index};
 use super::coverage::Coverage;
 use super::node_state::fetch_node_state;
-use crate::approval::{format_timestamp, get_unix_time_ms};
-use crate::cluster_status::list_keys;
 use crate::commands::import::session::ask_all_nodes;
 use crate::commands::key::DEFAULT_NAMESPACE;
 use crate::context::Context;
 use crate::failure::Failure;
+use crate::key_listing::list_keys;
 use crate::output::{format_list, print_diagnostic};
 
 /// An interruption loses at most the keys of the segments in progress.

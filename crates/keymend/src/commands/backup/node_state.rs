@@ -1,11 +1,11 @@
 //! The cluster state that an archive must have, and the earlier ones that its certificates need.
 
 use anyhow::{Result, ensure};
+use keymend_admin::cluster_status::ClusterStatus;
+use keymend_admin::copy_genesis;
 use keymend_client::Client;
 use keymend_types::cluster::{ClusterState, SignedChange};
 
-use crate::approval::copy_genesis;
-use crate::cluster_status::ClusterStatus;
 use crate::failure::Failure;
 
 /// Returns what the reachable nodes have stored, with their omitted changes (T6).

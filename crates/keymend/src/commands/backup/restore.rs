@@ -115,7 +115,10 @@ impl ProposeArguments {
         };
         if entries.is_empty() && !records.is_empty() {
             context.output.print_note("No key needs a plan, so the change only restricts keys.");
-            self.proposal.approval.apply_change(&session, session.build_change(records)).await?;
+            self.proposal
+                .approval
+                .apply_change(context, &session, session.build_change(records))
+                .await?;
             return remarks.require_completeness().and_then(|()| check_conflicts());
         }
         if entries.is_empty() {
@@ -132,7 +135,7 @@ impl ProposeArguments {
         let dealers = custodians.map(|custodian| custodian.signing_key).collect();
         let mut plan = self.proposal.build_plan(context, &state, (entries, details), dealers)?;
         (plan.import.is_restore, plan.remarks) = (true, remarks);
-        self.proposal.propose_plan(&session, plan, records).await?;
+        self.proposal.propose_plan(context, &session, plan, records).await?;
         check_conflicts()
     }
 
@@ -320,7 +323,7 @@ async fn enable_keys(context: &Context, plan: &Plan, approval: &ApprovalArgument
         );
     }
     ensure!(!records.is_empty(), Failure::Refused(message));
-    approval.apply_change(&session, session.build_change(records)).await?;
+    approval.apply_change(context, &session, session.build_change(records)).await?;
     ensure!(unfinished.is_empty() && restricted.is_empty(), Failure::Incomplete(message));
     Ok(())
 }

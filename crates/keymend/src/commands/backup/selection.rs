@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
+use keymend_admin::description::{describe_scope, describe_target};
 use keymend_types::cluster::{ClusterState, KeyStatus, PolicyScope, Record};
 use keymend_types::key::CertifiedRecord;
 use keymend_types::transfer::ImportEntry;
@@ -11,7 +12,6 @@ use keymend_types::{KeyId, Namespace};
 
 use super::carryover::{Carryover, Restriction, RestrictionIndex};
 use super::target::{Target, TargetFinder};
-use crate::approval::{describe_scope, describe_target};
 use crate::commands::import::identity::{
     list_equivalent_entries, list_recorded_key_ids, select_by_seed,
 };

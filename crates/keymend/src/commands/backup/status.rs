@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::Args;
+use keymend_admin::get_unix_time_ms;
 use keymend_api::{WriteMode, write_file};
 use keymend_types::cluster::{ClusterState, FreezeTarget, KeyStatus, PolicyScope};
 use keymend_types::key::KeyDetails;
@@ -18,10 +19,9 @@ use super::coverage::Coverage;
 use super::node_state::fetch_node_state;
 use super::restore::load_old_state;
 use super::target::Restrictions;
-use crate::approval::get_unix_time_ms;
-use crate::cluster_status::list_keys;
 use crate::context::Context;
 use crate::failure::Failure;
+use crate::key_listing::list_keys;
 use crate::output::{format_fields, format_list};
 
 #[derive(Debug, Args)]

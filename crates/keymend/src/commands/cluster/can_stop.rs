@@ -1,14 +1,14 @@
 //! `keymend cluster can-stop`.
 
 use anyhow::{Result, bail, ensure};
+use keymend_admin::cluster_status::{ClusterStatus, get_live_node, get_live_nodes};
+use keymend_admin::risk::{Risk, assess_signing_risk};
 use keymend_protocol::NodeId;
 use serde_json::json;
 
-use crate::cluster_status::{ClusterStatus, get_live_node, get_live_nodes};
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::format_list;
-use crate::risk::{Risk, assess_signing_risk};
 
 /// Asks every node, `node_ids` included, for the keys at risk.
 pub async fn check_nodes(

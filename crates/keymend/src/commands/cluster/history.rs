@@ -4,13 +4,15 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use anyhow::Result;
+use keymend_admin::copy_genesis;
+use keymend_admin::description::describe_change;
+use keymend_admin::text::format_timestamp;
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::ChangeDigest;
 use keymend_protocol::cluster::{Change, ClusterState, SignedChange};
 use serde::Serialize;
 
 use super::history_order::sort_changes;
-use crate::approval::{Session, copy_genesis, describe_change, format_timestamp};
 use crate::context::Context;
 
 #[derive(Serialize)]
@@ -31,7 +33,7 @@ struct Operator {
 
 /// Prints each valid change, oldest first, with its effects on the changes before it.
 pub async fn print_history(context: &Context, is_offline: bool) -> Result<()> {
-    let session = Session::open(context, is_offline).await?;
+    let session = context.open_session(is_offline).await?;
     let state = session.get_state();
     let operator_keys = list_operator_keys(&state);
     let describe_operator = |key: PublicKey| {
@@ -69,7 +71,7 @@ pub async fn print_history(context: &Context, is_offline: bool) -> Result<()> {
         })?;
         earlier_state.merge_changes(std::slice::from_ref(signed));
     }
-    session.check_state_complete()
+    Ok(session.check_state_complete()?)
 }
 
 /// Returns the present and the retired operators. Anyone can add another signature to a change.

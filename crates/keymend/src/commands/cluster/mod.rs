@@ -9,13 +9,13 @@ mod status;
 
 use anyhow::{Result, ensure};
 use clap::Subcommand;
+use keymend_admin::{check_delivery, check_outranked_restrictions};
 use keymend_api::ClusterFile;
 use keymend_protocol::cluster::ClusterState;
 use keymend_protocol::{ChangeDigest, NodeId};
 use serde_json::json;
 
 use super::operator::OperatorArguments;
-use crate::approval::{Session, check_delivery, check_outranked_restrictions};
 use crate::context::Context;
 use crate::parsers::{parse_label, parse_node_id};
 
@@ -66,11 +66,11 @@ impl Command {
 }
 
 async fn sync_cluster(context: &Context, discards_withheld: bool) -> Result<()> {
-    let session = Session::open(context, false).await?;
+    let session = context.open_session(false).await?;
     let withheld = session.find_withheld_changes().await;
     let delivery = session.deliver_state(&withheld).await;
     context.output.print_report(&delivery)?;
-    context.save_state(&session.get_state())?;
+    session.save_state()?;
     let checks = [withheld.require_none(), session.check_dropped_changes(None)];
     if discards_withheld && checks.iter().any(Result::is_err) {
         // A node whose changes are unknown may have them.
@@ -90,10 +90,10 @@ async fn sync_cluster(context: &Context, discards_withheld: bool) -> Result<()> 
         // The nodes that those changes fenced are reachable only now.
         return Box::pin(sync_cluster(context, false)).await;
     }
-    checks.into_iter().collect::<Result<()>>()?;
+    checks.into_iter().collect::<Result<(), _>>()?;
     check_outranked_restrictions(&session.get_state())?;
     check_delivery(delivery.not_stored.keys())?;
-    session.check_downloads()
+    Ok(session.check_downloads()?)
 }
 
 fn create_cluster(context: &Context, operators: OperatorArguments) -> Result<()> {

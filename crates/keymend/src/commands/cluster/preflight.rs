@@ -5,13 +5,13 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, stream};
+use keymend_admin::cluster_status::ClusterStatus;
 use keymend_client::Client;
 use keymend_crypto::HOLDER_COUNT;
 use keymend_protocol::api::NodeStatus;
 use keymend_protocol::cluster::{ClusterState, Layout, count_placeable};
 
 use super::peer_addresses::check_peer_addresses;
-use crate::cluster_status::ClusterStatus;
 use crate::commands::checklist::Checklist;
 use crate::context::Context;
 use crate::output::format_list;

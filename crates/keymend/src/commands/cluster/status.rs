@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use clap::Args;
 use console::Term;
+use keymend_admin::cluster_status::{ClusterStatus, NO_NODES_MESSAGE, find_waiting_hosts};
+use keymend_admin::risk::can_overlook_keys;
 use keymend_client::Client;
 use keymend_crypto::HOLDER_COUNT;
 use keymend_node::AUDIT_WARNING_DAYS;
@@ -15,13 +17,11 @@ use keymend_protocol::cluster::ClusterState;
 use keymend_protocol::{ClusterId, NodeId};
 use serde::Serialize;
 
-use crate::cluster_status::{ClusterStatus, NO_NODES_MESSAGE, find_waiting_hosts};
 use crate::commands::node::describe_block_reason;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::{format_fields, format_list, format_titled_table};
 use crate::parsers::parse_duration;
-use crate::risk::can_overlook_keys;
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 const WAIT_INTERVAL: Duration = Duration::from_millis(200);

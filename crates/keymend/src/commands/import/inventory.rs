@@ -19,9 +19,9 @@ use keymend_types::{KeyId, Namespace, NodeId, RecordDigest, Seed};
 use rayon::prelude::*;
 
 use super::identity::{list_recorded_key_ids, select_by_seed};
-use crate::cluster_status::list_keys;
 use crate::commands::key::DEFAULT_NAMESPACE;
 use crate::context::Context;
+use crate::key_listing::list_keys;
 use crate::output::format_list;
 
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(300);
@@ -310,13 +310,15 @@ fn list_holders(state: &ClusterState, key_id: &KeyId, version: &VersionId) -> Ve
 
 #[cfg(test)]
 mod tests {
+    use keymend_testbed::Operators;
+
     use super::*;
-    use crate::risk::build_state;
 
     /// X3: only a repair tests the 3 claims.
     #[test]
     fn claimed_shares_do_not_count_before_the_other_holders_have_repaired_theirs() {
-        let (state, key_id) = (build_state(), KeyId([7; 40]));
+        let (state, key_id) =
+            (Operators::generate_with_nodes(5, 5).get_state().clone(), KeyId([7; 40]));
         let layout = state.get_newest_layout().unwrap().get_id();
         let version = VersionId { layout, number: 1, digest: RecordDigest([0; 32]) };
         let mut inventory = Inventory::default();
@@ -337,7 +339,8 @@ mod tests {
     /// X3: one of the 3 claims is false if the other holders cannot repair their shares.
     #[test]
     fn claimed_shares_do_not_outweigh_a_failed_repair() {
-        let (state, key_id) = (build_state(), KeyId([7; 40]));
+        let (state, key_id) =
+            (Operators::generate_with_nodes(5, 5).get_state().clone(), KeyId([7; 40]));
         let layout = state.get_newest_layout().unwrap().get_id();
         let version = VersionId { layout, number: 1, digest: RecordDigest([0; 32]) };
         for (failed_id, is_intact) in

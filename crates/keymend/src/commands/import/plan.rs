@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, anyhow, ensure};
 use clap::Args;
+use keymend_admin::get_unix_time_ms;
+use keymend_admin::text::format_timestamp;
 use keymend_api::{ClusterFile, WriteMode, derive_public_key, write_file};
 use keymend_crypto::HOLDER_COUNT;
 use keymend_crypto::encryption::EncryptionKey;
@@ -18,7 +20,6 @@ use keymend_types::transfer::{
 use keymend_types::{ImportId, KeyId, Namespace, VERSION};
 use serde::{Deserialize, Serialize};
 
-use crate::approval::{format_timestamp, get_unix_time_ms};
 use crate::commands::backup::ArchivedDealings;
 use crate::failure::Failure;
 use crate::output::print_diagnostic;

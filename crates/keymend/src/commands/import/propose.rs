@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use clap::Args;
+use keymend_admin::{Session, get_unix_time_ms};
 use keymend_api::WriteMode;
 use keymend_crypto::identity::PublicKey;
 use keymend_types::KeyId;
@@ -19,7 +20,7 @@ use super::identity::{
 use super::inventory::{Condition, Inventory};
 use super::manifest::read_manifest;
 use super::plan::{EntryDetails, Plan, PlanArguments, describe_entry};
-use crate::approval::{ApprovalArguments, Session, get_unix_time_ms, read_proposal};
+use crate::approval::{ApprovalArguments, read_proposal};
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::{format_list, format_variant};
@@ -91,7 +92,7 @@ impl Arguments {
         );
         ensure!(conflicts.is_empty(), Failure::Refused(message));
         let plan = self.proposal.build_plan(context, &state, (entries, details), self.dealer)?;
-        self.proposal.propose_plan(&session, plan, Vec::new()).await
+        self.proposal.propose_plan(context, &session, plan, Vec::new()).await
     }
 }
 
@@ -177,7 +178,8 @@ impl ProposalArguments {
     /// Saves `plan`, and proposes or submits its import together with `records`.
     pub async fn propose_plan(
         &self,
-        session: &Session<'_>,
+        context: &Context,
+        session: &Session,
         mut plan: Plan,
         mut records: Vec<Record>,
     ) -> Result<()> {
@@ -197,7 +199,8 @@ impl ProposalArguments {
         let records = [vec![Record::Import(plan.import.clone().into())], records].concat();
         // An approval without its plan is useless, so the plan is durable first.
         self.file.save_plan(&plan, WriteMode::CreatePublic)?;
-        let result = self.approval.apply_change(session, session.build_change(records)).await;
+        let result =
+            self.approval.apply_change(context, session, session.build_change(records)).await;
         let is_submitted =
             session.get_state().get_imports().contains_key(&plan.import.compute_id());
         if self.approval.dry_run || (result.is_err() && !is_submitted) {

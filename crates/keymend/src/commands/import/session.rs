@@ -2,6 +2,7 @@
 
 use anyhow::{Context as _, Result, ensure};
 use futures_util::future::join_all;
+use keymend_admin::cluster_status::ClusterStatus;
 use keymend_api::{ClusterFile, WriteMode};
 use keymend_client::Client;
 use keymend_types::transfer::{Import, ImportKeys, SignedImportKey, TransferOutput, TransferStep};
@@ -11,7 +12,6 @@ use serde_json::json;
 use super::plan::{Plan, PlanArguments};
 use super::progress::{find_silent_voters, update_progress};
 use super::run::{KeyFailure, format_failures};
-use crate::cluster_status::ClusterStatus;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::{format_fields, format_list};

@@ -9,9 +9,9 @@ use keymend_crypto::Scheme;
 use keymend_protocol::Namespace;
 use keymend_protocol::key::{EffectiveStatus, KeyDetails, KeyName};
 
-use crate::cluster_status::list_keys;
 use crate::context::Context;
 use crate::failure::Failure;
+use crate::key_listing::list_keys;
 use crate::output::format_variant;
 
 #[derive(Debug, Args)]

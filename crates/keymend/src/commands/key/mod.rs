@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use keymend_admin::Session;
 use keymend_api::KeySummaryBody;
 use keymend_crypto::Scheme;
 use keymend_protocol::api::{ErrorCode, KeyPresence};
@@ -21,10 +22,10 @@ use keymend_protocol::{KeyId, Namespace};
 use serde::Serialize;
 
 pub use self::key_list::KeyListArguments;
-use crate::approval::{ApprovalArguments, Session};
-use crate::cluster_status::list_keys;
+use crate::approval::ApprovalArguments;
 use crate::context::Context;
 use crate::failure::Failure;
+use crate::key_listing::list_keys;
 use crate::output::{Output, format_variant};
 use crate::parsers::parse_period;
 
@@ -120,11 +121,11 @@ impl StatusArguments {
         checks.buffered(CONCURRENT_CHECK_COUNT).try_collect::<()>().await?;
         let status = build_status(&mut self.approval);
         let records = key_ids.iter().map(|key_id| state.propose_key_status(*key_id, status));
-        self.approval.apply_change(&session, session.build_change(records.collect())).await
+        self.approval.apply_change(context, &session, session.build_change(records.collect())).await
     }
 
-    async fn confirm_key(&self, session: &Session<'_>, key_id: KeyId) -> Result<()> {
-        let presence = match session.cluster_status {
+    async fn confirm_key(&self, session: &Session, key_id: KeyId) -> Result<()> {
+        let presence = match session.get_cluster_status() {
             Some(_) => session.client.get_key_presence(key_id).await,
             None => KeyPresence::Unknown,
         };

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, ensure};
 use clap::{ArgGroup, Args};
 use futures_util::{StreamExt, stream};
+use keymend_admin::cluster_status::ClusterStatus;
 use keymend_client::Client;
 use keymend_protocol::cluster::ClusterState;
 use keymend_protocol::encoding::{encode_value, hash_parts};
@@ -17,9 +18,9 @@ use keymend_protocol::{KeyId, Namespace, NodeId};
 use serde_json::json;
 use tokio::time::{MissedTickBehavior, interval};
 
-use crate::cluster_status::{ClusterStatus, list_keys};
 use crate::context::Context;
 use crate::failure::Failure;
+use crate::key_listing::list_keys;
 use crate::parsers::{parse_node_id, parse_rate};
 
 /// The longest time that one request's keys take at the given rate.
@@ -104,7 +105,7 @@ impl Arguments {
         ClusterStatus::fetch_status(client).await;
         let state = client.get_cluster_state();
         for node_id in &self.held_by {
-            crate::cluster_status::get_live_node(&state, *node_id).context("--held-by")?;
+            keymend_admin::cluster_status::get_live_node(&state, *node_id).context("--held-by")?;
         }
         let is_selected = |key_id: &KeyId| {
             let mut holders = state

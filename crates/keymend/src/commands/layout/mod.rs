@@ -7,6 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, Result, ensure};
 use clap::Subcommand;
+use keymend_admin::cluster_status::get_live_nodes;
 use keymend_crypto::HOLDER_COUNT;
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{
@@ -15,7 +16,6 @@ use keymend_protocol::cluster::{
 
 use self::node_list::read_node_list;
 use crate::approval::ApprovalArguments;
-use crate::cluster_status::get_live_nodes;
 use crate::context::Context;
 use crate::parsers::parse_node_id;
 
@@ -102,7 +102,7 @@ async fn change_layout(
     let state = session.get_state();
     let records = build_records(&state)?;
     if let (Some(cluster_status), Some(previous), Some(Record::Layout(layout))) =
-        (&session.cluster_status, state.get_newest_layout(), records.last())
+        (session.get_cluster_status(), state.get_newest_layout(), records.last())
     {
         let counts = || cluster_status.statuses.values().map(|status| &status.keys);
         let mut key_count: usize = counts().flat_map(|keys| keys.by_holder_count).sum();
@@ -120,7 +120,7 @@ async fn change_layout(
             format_args!("The new layout would move about {moved_count} of {key_count} keys."),
         )?;
     }
-    approval.apply_change(&session, session.build_change(records)).await
+    approval.apply_change(context, &session, session.build_change(records)).await
 }
 
 fn propose_drain(state: &ClusterState, node_ids: &[NodeId]) -> Result<Vec<Record>> {

@@ -4,11 +4,11 @@ use std::collections::{BTreeSet, HashSet};
 use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
+use keymend_admin::cluster_status::get_live_nodes;
+use keymend_admin::get_unix_time_ms;
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::cluster::{ClusterState, NodeRecord, Record};
 
-use crate::approval::get_unix_time_ms;
-use crate::cluster_status::get_live_nodes;
 use crate::parsers::{parse_address, parse_label, parse_node_id, parse_public_key};
 use crate::table_file::{Row, Schema, read_table};
 

@@ -5,10 +5,10 @@ use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use keymend_admin::cluster_status::ClusterStatus;
 use keymend_protocol::cluster::{ClusterState, Layout};
 use serde::Serialize;
 
-use crate::cluster_status::ClusterStatus;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::{format_fields, format_list, format_titled_table, set_progress_detail};

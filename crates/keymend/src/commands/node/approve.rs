@@ -5,15 +5,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
+use keymend_admin::cluster_status::get_node;
+use keymend_admin::{ChangeReport, Session, get_unix_time_ms};
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{Change, ClusterState, Incarnation, NodeRecord, Record};
 
 use super::{AddressArguments, watch_recovery};
-use crate::approval::{
-    ApprovalArguments, ChangeReport, HostArguments, Session, get_unix_time_ms, read_proposal,
-};
-use crate::cluster_status::get_node;
+use crate::approval::{ApprovalArguments, HostArguments, read_proposal};
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::parsers::{parse_node_id, parse_public_key};
@@ -58,12 +57,12 @@ impl Arguments {
         let (session, mut records) =
             self.hosts.open_checked_session(context, self.approval.offline, build_records).await?;
         let result = if let Some(path) = &self.from_proposal {
-            self.approve_matching_proposal(&session, path, &records).await
+            self.approve_matching_proposal(context, &session, path, &records).await
         } else {
             if self.accept_key_loss {
                 records.extend(session.propose_risk_acceptance(&records).await);
             }
-            self.approval.apply_change(&session, session.build_change(records)).await
+            self.approval.apply_change(context, &session, session.build_change(records)).await
         };
         let state = session.get_state();
         let is_approved = public_keys.iter().all(|(node_id, public_key)| {
@@ -108,7 +107,8 @@ impl Arguments {
     /// The arguments are the operator's confirmation, so the proposal may have no other effect.
     async fn approve_matching_proposal(
         &self,
-        session: &Session<'_>,
+        context: &Context,
+        session: &Session,
         path: &Path,
         expected: &[Record],
     ) -> Result<()> {
@@ -134,7 +134,7 @@ impl Arguments {
                 ChangeReport::new(&signed, &session.get_state())?
             ))
         );
-        self.approval.advance_proposal(session, path, signed).await
+        self.approval.advance_proposal(context, session, path, signed).await
     }
 }
 

@@ -2,11 +2,12 @@
 
 use anyhow::{Result, ensure};
 use clap::Args;
+use keymend_admin::check_delivery;
+use keymend_admin::cluster_status::get_live_node;
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{Record, StateConfirmation};
 
-use crate::approval::{ApprovalArguments, check_delivery};
-use crate::cluster_status::get_live_node;
+use crate::approval::ApprovalArguments;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::parsers::parse_node_id;
@@ -25,7 +26,7 @@ impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
         let session = self.approval.open_session(context).await?;
         let refuse = |message: String| anyhow::Error::new(Failure::Refused(message));
-        let cluster_status = session.cluster_status.as_ref().ok_or_else(|| {
+        let cluster_status = session.get_cluster_status().ok_or_else(|| {
             refuse("a confirmation names running processes, so it cannot be --offline".into())
         })?;
         let state = session.get_state();
@@ -56,6 +57,6 @@ impl Arguments {
             let delivery = session.deliver_state(&withheld).await;
             check_delivery(node_ids.iter().filter(|id| delivery.not_stored.contains_key(id)))?;
         }
-        self.approval.apply_change(&session, session.build_change(records)).await
+        self.approval.apply_change(context, &session, session.build_change(records)).await
     }
 }

@@ -1,13 +1,13 @@
 //! The commands that act on a node's own host.
 
 use std::fs;
-
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, ensure};
 use indicatif::DecimalBytes;
+use keymend_admin::cluster_status::{ClusterStatus, get_live_node};
 use keymend_api::{ClusterFile, WriteMode, write_file};
 use keymend_client::Client;
 use keymend_crypto::identity::SigningKey;
@@ -20,7 +20,6 @@ use keymend_store::{DataDirectory, SealingKey};
 use rustix::process::{Pid, Signal, geteuid, getppid, set_parent_process_death_signal};
 use serde_json::json;
 
-use crate::cluster_status::{ClusterStatus, get_live_node};
 use crate::commands::checklist::Checklist;
 use crate::context::Context;
 
@@ -179,7 +178,8 @@ fn check_identity(
         let client = Client::new(state, None, context.get_client_options());
         let ClusterStatus { statuses, downloads, .. } = ClusterStatus::fetch_status(&client).await;
         check_approval(&client.get_cluster_state())?;
-        downloads.check_usable(statuses.len()).map(|()| statuses.len())
+        downloads.check_usable(statuses.len())?;
+        anyhow::Ok(statuses.len())
     });
     runtime.shutdown_background();
     let (public_key, answer_count) = (const_hex::encode(public_key.0), result?);

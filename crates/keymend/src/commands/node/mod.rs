@@ -11,13 +11,13 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
+use keymend_admin::cluster_status::get_live_node;
 use keymend_node::Config;
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{ClusterState, NodeRecord, Record};
 pub use status::{NodeReport, describe_block_reason, describe_key_state, watch_recovery};
 
 use crate::approval::ApprovalArguments;
-use crate::cluster_status::get_live_node;
 use crate::context::Context;
 use crate::parsers::{parse_address, parse_node_id};
 

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::Args;
+use keymend_admin::cluster_status::{ClusterStatus, get_live_node, inspect_keys};
 use keymend_client::Client;
 use keymend_protocol::NodeId;
 use keymend_protocol::api::{
@@ -12,7 +13,6 @@ use keymend_protocol::api::{
 };
 use serde::Serialize;
 
-use crate::cluster_status::{ClusterStatus, get_live_node, inspect_keys};
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::output::{Output, format_fields, format_list, format_variant, set_progress_detail};

@@ -1,0 +1,215 @@
+//! T8: which keys keep fewer than 3 shares when nodes are fenced.
+//!
+//! The statuses show which nodes may lack shares. Only if 3 of those can hold the same key are the
+//! nodes inspected: first for the settled keys that this concerns, and then for their own shares.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures_util::future::join_all;
+use keymend_client::Client;
+use keymend_crypto::identity::PublicKey;
+use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
+use keymend_types::api::{InspectFilter, KeyReport, NodeStatus};
+use keymend_types::cluster::{ClusterState, Holders, KeyRisk, Permission};
+use keymend_types::key::{Stage, VersionId};
+use keymend_types::{KeyId, NodeId};
+
+use super::{can_be_inspected, count_placeable_holders};
+use crate::cluster_status::{ClusterStatus, find_cell_members, inspect_selected_keys};
+use crate::{Error, Result};
+
+/// The result of [`assess_share_risk`].
+#[derive(Clone, Debug, Default)]
+pub struct ShareRisk {
+    /// What approvers must accept.
+    pub summary: KeyRisk,
+    /// The lost and the waiting keys.
+    pub key_ids: BTreeSet<KeyId>,
+}
+
+/// The reports of each node that answered.
+type Inspections = BTreeMap<NodeId, Vec<KeyReport>>;
+
+/// The shares of one key.
+#[derive(Default)]
+struct KeyShares {
+    settled_versions: BTreeMap<VersionId, Holders>,
+    /// The nodes that are not fenced and report a committed share, by version.
+    live_holders: BTreeMap<VersionId, BTreeSet<NodeId>>,
+}
+
+/// Returns the keys of which no version keeps 3 shares on live nodes without `fenced`.
+///
+/// Fails if an inspection is needed and no node allows it to `client_key`, the key of `client`.
+pub async fn assess_share_risk(
+    client: &Client,
+    client_key: Option<PublicKey>,
+    cluster_status: &ClusterStatus,
+    fenced: &BTreeSet<NodeId>,
+) -> Result<ShareRisk> {
+    let state = client.get_cluster_state();
+    let members = find_cell_members(&state, &Vec::from_iter(fenced.clone()));
+    // The state can be newer than the statuses, and then fences a node that has answered.
+    let unfenced = cluster_status.select_nodes(&members, |status| {
+        let current = state.get_current_incarnation(status.node_id);
+        status.incarnation == current.map(|(incarnation, _)| incarnation.number)
+    });
+    let intact = cluster_status.select_nodes(&unfenced, |status| {
+        has_its_shares(status, &state) && status.recovery.unrecoverable == 0
+    });
+    let mut doubtful = &(&members - &intact) | fenced;
+    // A fenced disk can have the last share of a key that none of its other holders knows.
+    let informed = cluster_status.select_nodes(&unfenced, |status| status.knows_keys_of(fenced));
+    let uninformed = &(&members - &informed) | fenced;
+    let may_have_last_shares = count_placeable_holders(&state, &uninformed) == HOLDER_COUNT;
+    if may_have_last_shares {
+        doubtful.extend(&uninformed);
+    }
+    let mut risk = ShareRisk::default();
+    risk.summary.node_ids = fenced.clone();
+    if count_placeable_holders(&state, &doubtful) <= HOLDER_COUNT - THRESHOLD {
+        return Ok(risk);
+    }
+
+    let filter = InspectFilter::FewSharesWithout(doubtful.into_iter().collect());
+    let is_affected =
+        |key: &KeyReport| !list_possible_holders(&state, key.key_id).is_disjoint(fenced);
+    let candidates = inspect_nodes(client, cluster_status, &members, &filter, is_affected).await?;
+    let unheard = &members - &(&intact & &candidates.keys().copied().collect());
+    risk.summary.may_overlook_keys = count_placeable_holders(&state, &unheard) == HOLDER_COUNT;
+    let client_record = client_key.and_then(|key| state.get_clients().get(&key));
+    let receives_records =
+        client_record.is_some_and(|record| record.has_permission(Permission::Read, None));
+    let mut keys = collect_settled_keys(&state, &candidates, receives_records);
+    // Replacements that know one key of these holders have inherited the inventory of all such keys.
+    let mut holder_sets = keys.values().flat_map(|key| key.settled_versions.values());
+    risk.summary.may_overlook_keys |=
+        may_have_last_shares && !holder_sets.any(|holders| BTreeSet::from(*holders) == uninformed);
+    // A damaged store can have kept that key, and lost another.
+    risk.summary.may_overlook_keys |= may_have_last_shares
+        && !cluster_status
+            .select_nodes(&(&uninformed - fenced), |status| status.has_lost_store)
+            .is_empty();
+    if keys.is_empty() {
+        return Ok(risk);
+    }
+
+    let holders = keys.keys().flat_map(|key_id| list_possible_holders(&state, *key_id)).collect();
+    let is_candidate = |key: &KeyReport| keys.contains_key(&key.key_id);
+    let answers =
+        inspect_nodes(client, cluster_status, &holders, &InspectFilter::All, is_candidate).await?;
+    for (node_id, reports) in answers.iter().filter(|(node_id, _)| !fenced.contains(node_id)) {
+        for report in reports {
+            keys.entry(report.key_id).or_default().add_report(*node_id, report);
+        }
+    }
+    let can_return = |node_id: &NodeId| {
+        !answers.contains_key(node_id) && !fenced.contains(node_id) && !state.is_removed(*node_id)
+    };
+    keys.iter().for_each(|(key_id, shares)| risk.add_key(*key_id, shares, can_return));
+    Ok(risk)
+}
+
+/// Returns whether the node has its share of every key that has 3 shares anywhere.
+///
+/// A node can have overlooked such a key only if 3 of its holders are among the unheard peers. A
+/// first incarnation with a complete recovery took part in every dealing, and has overlooked none.
+fn has_its_shares(status: &NodeStatus, state: &ClusterState) -> bool {
+    let unheard_peers = status.recovery.unheard_peers.iter().copied().collect();
+    (status.recovery.is_complete && status.has_original_store())
+        || (status.recovery.has_settled_shares
+            && count_placeable_holders(state, &unheard_peers) < THRESHOLD)
+}
+
+fn list_possible_holders(state: &ClusterState, key_id: KeyId) -> BTreeSet<NodeId> {
+    state.get_active_layouts().flat_map(|layout| layout.select_holders(key_id.get_seed())).collect()
+}
+
+/// Fails only if no node answers, so that one node cannot make the result unknown.
+async fn inspect_nodes(
+    client: &Client,
+    cluster_status: &ClusterStatus,
+    node_ids: &BTreeSet<NodeId>,
+    filter: &InspectFilter,
+    is_selected: impl Fn(&KeyReport) -> bool,
+) -> Result<Inspections> {
+    let node_ids = cluster_status.select_nodes(node_ids, can_be_inspected);
+    let inspect_node = |node_id| inspect_selected_keys(client, node_id, filter, None, &is_selected);
+    let results = join_all(node_ids.iter().copied().map(inspect_node)).await;
+    let (mut inspections, mut last_error) =
+        (Inspections::new(), Error::Unavailable("no node serves requests".into()));
+    for (node_id, result) in node_ids.into_iter().zip(results) {
+        match result {
+            Ok(reports) => drop(inspections.insert(node_id, reports)),
+            Err(error) => last_error = error.into(),
+        }
+    }
+    if inspections.is_empty() { Err(last_error) } else { Ok(inspections) }
+}
+
+/// Returns the keys that have a settled version. A client that may not read keys receives no
+/// certificate, and so takes each node's word, which can only add keys.
+fn collect_settled_keys(
+    state: &ClusterState,
+    inspections: &Inspections,
+    receives_records: bool,
+) -> BTreeMap<KeyId, KeyShares> {
+    let mut keys = BTreeMap::<_, KeyShares>::new();
+    for KeyReport { key_id, versions, settled_record, .. } in inspections.values().flatten() {
+        for version in versions.iter().filter(|version| version.stage == Stage::Settled) {
+            if keys.get(key_id).is_some_and(|key| key.settled_versions.contains_key(&version.id)) {
+                continue;
+            }
+            // T6: a key whose signer a rotation has omitted is real, although it does not verify.
+            let is_proved = settled_record.as_ref().is_some_and(|certified| {
+                let record = &certified.record;
+                (record.key_id, record.compute_version_id(), record.holders)
+                    == (*key_id, version.id, version.holders)
+                    && certified.certificate.get_stage() == Stage::Settled
+                    && (certified.verify(state).is_ok() || certified.may_name_omitted_change(state))
+            });
+            if is_proved || !receives_records {
+                let key = keys.entry(*key_id).or_default();
+                key.settled_versions.insert(version.id, version.holders);
+            }
+        }
+    }
+    keys
+}
+
+impl KeyShares {
+    fn add_report(&mut self, node_id: NodeId, report: &KeyReport) {
+        for version in report.versions.iter().filter(|version| version.stage >= Stage::Committed) {
+            let holders = self.settled_versions.get(&version.id).unwrap_or(&version.holders);
+            if holders.contains(&node_id) {
+                self.live_holders.entry(version.id).or_default().insert(node_id);
+            }
+        }
+    }
+}
+
+impl ShareRisk {
+    /// Counts the key unless a version has 3 live shares. It waits if the holders that `can_return`
+    /// would complete the highest settled version, for which they may have erased the others.
+    fn add_key(&mut self, key_id: KeyId, shares: &KeyShares, can_return: impl Fn(&NodeId) -> bool) {
+        if shares.live_holders.values().any(|holders| holders.len() >= THRESHOLD) {
+            return;
+        }
+        self.key_ids.insert(key_id);
+        let awaited = shares.settled_versions.last_key_value().and_then(|(version, holders)| {
+            let awaited: Vec<_> = holders.iter().copied().filter(&can_return).collect();
+            let live_count = shares.live_holders.get(version).map_or(0, BTreeSet::len);
+            (live_count + awaited.len() >= THRESHOLD).then_some(awaited)
+        });
+        match awaited {
+            Some(awaited) => {
+                self.summary.waiting_key_count += 1;
+                self.summary.unreachable_nodes.extend(awaited);
+            }
+            None => self.summary.lost_key_count += 1,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,206 @@
+//! The exchange of cluster state between an operator and the nodes.
+
+mod concurrency;
+mod delivery;
+mod effects;
+mod evidence;
+mod exposure;
+mod fencing;
+mod outranked;
+mod submission;
+mod withheld;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use keymend_api::ClusterFile;
+use keymend_client::{Client, ClientOptions};
+use keymend_crypto::identity::SigningKey;
+use keymend_types::NodeId;
+use keymend_types::cluster::{Change, ClusterState, Record, SignedChange};
+use parking_lot::Mutex;
+
+pub use self::delivery::{Delivery, check_delivery};
+pub use self::outranked::check_outranked_restrictions;
+pub use self::withheld::{WithheldChanges, copy_genesis};
+use crate::cluster_status::ClusterStatus;
+use crate::risk::ShareRisk;
+use crate::text::format_error;
+use crate::{ClusterSnapshot, Error, Overrides, Result};
+
+/// A submission repeats an older status query, such as one from before a passphrase prompt.
+const MAX_STATUS_AGE: Duration = Duration::from_millis(500);
+
+/// The settings of a [`Session`].
+#[derive(Clone)]
+pub struct SessionOptions {
+    /// Use and update only the cluster file.
+    pub is_offline: bool,
+    /// The file that receives every change which the session learns or submits.
+    pub cluster_file: Option<PathBuf>,
+    /// The options of the clients that the session creates.
+    pub client_options: ClientOptions,
+    /// T8: returns a client key with the permission `inspect`, or the reason why there is none.
+    /// Without one, a fencing is refused if 3 holders of a key may lack their shares.
+    pub load_inspection_key: Arc<dyn Fn() -> Result<SigningKey, String> + Send + Sync>,
+    /// Receives each warning and each notice of a wait, as a line of text.
+    pub handle_note: Arc<dyn Fn(&str) + Send + Sync>,
+}
+
+impl Default for SessionOptions {
+    fn default() -> Self {
+        Self {
+            is_offline: false,
+            cluster_file: None,
+            client_options: ClientOptions::default(),
+            load_inspection_key: Arc::new(|| Err("load_inspection_key is not set".into())),
+            handle_note: Arc::new(|note| tracing::warn!("{note}")),
+        }
+    }
+}
+
+/// An operator's view of the cluster: the merged state, and one status query.
+#[derive(Clone)]
+pub struct Session {
+    /// Holds the merged state.
+    pub client: Client,
+    /// The checks that this session waives.
+    pub overrides: Overrides,
+    /// T6: the signed adoptions that are submitted in one batch with a rotation.
+    pub adoptions: Vec<SignedChange>,
+    options: SessionOptions,
+    cluster_status: Option<Arc<ClusterStatus>>,
+    /// The merged state at the time of the status query.
+    initial_state: Arc<ClusterState>,
+    share_risks: Arc<Mutex<ShareRisks>>,
+    opened_at: Instant,
+    queried_at: Instant,
+}
+
+type ShareRisks = BTreeMap<BTreeSet<NodeId>, Result<ShareRisk, String>>;
+
+impl Session {
+    /// Like [`Self::open`], with the cluster file at `path`.
+    pub async fn open_file(path: impl Into<PathBuf>, mut options: SessionOptions) -> Result<Self> {
+        let state = ClusterFile::load_state(options.cluster_file.insert(path.into()))?;
+        Self::open(Client::new(state, None, options.client_options.clone()), options).await
+    }
+
+    /// Merges the state of every reachable node into `client` and the cluster file, so that sequence
+    /// numbers continue from the newest records and a rotation carries all of them forward (T6).
+    pub async fn open(client: Client, options: SessionOptions) -> Result<Self> {
+        let session = Self::new(client, options, None);
+        if session.options.is_offline || session.initial_state.get_nodes().is_empty() {
+            return Ok(session);
+        }
+        session.query_nodes().await
+    }
+
+    fn new(client: Client, options: SessionOptions, status: Option<ClusterStatus>) -> Self {
+        Self {
+            initial_state: client.get_cluster_state(),
+            client,
+            overrides: Overrides::default(),
+            adoptions: Vec::new(),
+            options,
+            cluster_status: status.map(Arc::new),
+            share_risks: Arc::default(),
+            opened_at: Instant::now(),
+            queried_at: Instant::now(),
+        }
+    }
+
+    /// Returns a session with a new status query, unless this one is recent or offline.
+    async fn renew_status(&self) -> Result<Self> {
+        if self.cluster_status.is_none()
+            || (self.queried_at.elapsed() < MAX_STATUS_AGE && !self.has_new_changes())
+        {
+            return Ok(self.clone());
+        }
+        self.query_nodes().await
+    }
+
+    async fn query_nodes(&self) -> Result<Self> {
+        let state = self.get_state();
+        let cluster_status = ClusterStatus::fetch_status(&self.client).await;
+        if let (true, Some((node_id, error))) =
+            (cluster_status.statuses.is_empty(), cluster_status.errors.first_key_value())
+        {
+            return Err(Error::Unavailable(format!(
+                "no node is reachable (node_id {node_id}: {error}); --offline uses only the cluster file"
+            )));
+        }
+        cluster_status.downloads.check_usable(cluster_status.statuses.len())?;
+        if self.get_state().get_digest() != state.get_digest()
+            && let Err(error) = self.save_state()
+        {
+            // This must not hold back a revocation. A command that saves again fails after its delivery.
+            self.report_warning(format_error(&error));
+        }
+        Ok(Self {
+            cluster_status: Some(cluster_status.into()),
+            initial_state: self.get_state(),
+            share_risks: Arc::default(),
+            queried_at: Instant::now(),
+            ..self.clone()
+        })
+    }
+
+    /// Returns the merged state.
+    pub fn get_state(&self) -> Arc<ClusterState> {
+        self.client.get_cluster_state()
+    }
+
+    /// T6: returns the merged state with what any node still enforces of omitted changes.
+    pub fn get_restricted_state(&self) -> Arc<ClusterState> {
+        self.create_snapshot().get_restricted_state()
+    }
+
+    /// Returns the nodes' statuses, unless the session is offline or the cluster has no nodes yet.
+    pub fn get_cluster_status(&self) -> Option<&ClusterStatus> {
+        self.cluster_status.as_deref()
+    }
+
+    /// Fails if a node answered the status query, but its changes could not be downloaded.
+    pub fn check_downloads(&self) -> Result<()> {
+        self.cluster_status.iter().try_for_each(|status| status.downloads.check_complete())
+    }
+
+    /// Like [`Self::check_downloads`], and also fails if 3 holders of a key can be silent.
+    pub fn check_state_complete(&self) -> Result<()> {
+        self.cluster_status
+            .iter()
+            .try_for_each(|status| status.check_state_complete(&self.get_state()))
+    }
+
+    /// Returns whether the state has gained a change since the status query.
+    pub fn has_new_changes(&self) -> bool {
+        self.get_state().get_digest() != self.initial_state.get_digest()
+    }
+
+    /// Wraps `records` in a change of this cluster.
+    pub fn build_change(&self, records: Vec<Record>) -> Change {
+        self.get_state().propose_records(records)
+    }
+
+    /// Adds the merged state to the cluster file, if there is one.
+    pub fn save_state(&self) -> Result<()> {
+        let mut paths = self.options.cluster_file.iter();
+        Ok(paths.try_for_each(|path| ClusterFile::merge_into(path, &self.get_state()))?)
+    }
+
+    fn create_snapshot(&self) -> ClusterSnapshot {
+        ClusterSnapshot::new(self.get_state(), self.cluster_status.clone())
+    }
+
+    fn report_note(&self, text: impl Display) {
+        (self.options.handle_note)(&text.to_string());
+    }
+
+    fn report_warning(&self, text: impl Display) {
+        self.report_note(format_args!("warning: {text}"));
+    }
+}

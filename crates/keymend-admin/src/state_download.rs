@@ -1,0 +1,140 @@
+//! The download of the cluster states that the nodes report (T3, T6).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures_util::future::join_all;
+use keymend_client::Client;
+use keymend_crypto::THRESHOLD;
+use keymend_types::api::NodeStatus;
+use keymend_types::cluster::{ClusterState, SignedChange};
+use keymend_types::{ChangeDigest, NodeId, StateDigest};
+
+use crate::text::{format_error, format_list};
+use crate::{Error, Result};
+
+/// The changes that the answering nodes have. Nothing here is verified.
+#[derive(Default)]
+pub struct StateDownloads {
+    /// The changes that are valid on a node.
+    pub changes: Vec<SignedChange>,
+    /// T6: the changes that a rotation omitted on a node, and that await a decision there.
+    pub omitted_changes: Vec<SignedChange>,
+    /// The error of each node that answered the status query, and whose changes are unknown.
+    pub errors: BTreeMap<NodeId, String>,
+    finished: BTreeSet<Resource>,
+}
+
+/// What a status announces.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Resource {
+    State(StateDigest),
+    Omissions(Vec<ChangeDigest>),
+}
+
+/// The result of the requests for one resource.
+#[derive(Default)]
+struct Download {
+    changes: Vec<SignedChange>,
+    errors: BTreeMap<NodeId, String>,
+}
+
+impl StateDownloads {
+    /// Downloads what `statuses` announce and is still unknown. `client` merges the valid changes.
+    pub async fn download_missing(
+        &mut self,
+        client: &Client,
+        statuses: &BTreeMap<NodeId, NodeStatus>,
+    ) {
+        let mut sources = BTreeMap::<_, Vec<_>>::new();
+        for (node_id, status) in statuses {
+            let omissions = Some(status.omitted_changes.clone()).filter(|list| !list.is_empty());
+            let resources = omissions.map(Resource::Omissions).into_iter();
+            for resource in resources.chain([Resource::State(status.stored_state_digest)]) {
+                sources.entry(resource).or_default().push(*node_id);
+            }
+        }
+        sources.retain(|resource, _| !self.finished.contains(resource));
+        let downloads = sources.iter().map(|(resource, nodes)| resource.download(client, nodes));
+        self.errors.clear();
+        for (resource, download) in sources.keys().zip(join_all(downloads).await) {
+            match resource {
+                Resource::State(_) => self.changes.extend(download.changes),
+                Resource::Omissions(_) => self.omitted_changes.extend(download.changes),
+            }
+            self.finished.extend(download.errors.is_empty().then(|| resource.clone()));
+            self.errors.extend(download.errors);
+        }
+    }
+
+    /// T6: returns `state` with the restrictions that any node keeps after an omission.
+    pub fn add_omissions(&self, state: &ClusterState) -> ClusterState {
+        state.replace_omissions(self.changes.iter().chain(&self.omitted_changes))
+    }
+
+    /// Fails with [`Error::Incomplete`] if the changes of any node are unknown.
+    pub fn check_complete(&self) -> Result<()> {
+        if self.errors.is_empty() { Ok(()) } else { Err(Error::Incomplete(self.describe_errors())) }
+    }
+
+    /// Fails with [`Error::Unavailable`] if the changes of 3 nodes, or of all `answer_count`, are unknown.
+    /// Fewer may be corrupt, and must not be able to hold back a change.
+    pub fn check_usable(&self, answer_count: usize) -> Result<()> {
+        let is_usable = self.errors.is_empty() || self.errors.len() < THRESHOLD.min(answer_count);
+        if is_usable { Ok(()) } else { Err(Error::Unavailable(self.describe_errors())) }
+    }
+
+    fn describe_errors(&self) -> String {
+        format!(
+            "nodes {} may have further changes, whose download failed ({}); on a slow link, raise \
+             --timeout",
+            format_list(self.errors.keys()),
+            self.errors.values().next().map_or("", String::as_str)
+        )
+    }
+}
+
+impl Resource {
+    /// Asks up to 3 of `node_ids`, and so an honest one, until an answer has the announced digests.
+    async fn download(&self, client: &Client, node_ids: &[NodeId]) -> Download {
+        let state = client.get_cluster_state();
+        if *self == Self::State(state.get_digest()) {
+            let changes = state.get_changes().values().cloned().collect();
+            return Download { changes, ..Download::default() };
+        }
+        let (mut download, mut answered) = (Download::default(), Vec::new());
+        let mut last_error = None;
+        for &node_id in node_ids.iter().take(THRESHOLD) {
+            let result = match self {
+                Self::State(_) => {
+                    client.fetch_cluster_state(node_id).await.map(|file| file.changes)
+                }
+                Self::Omissions(_) => client.fetch_omitted_changes(node_id).await,
+            };
+            match result {
+                Ok(changes) => {
+                    let is_exact = self.is_matched_by(&changes);
+                    download.changes.extend(changes);
+                    if is_exact {
+                        return download;
+                    }
+                    // Its state can have changed since the status. It does not speak for its peers.
+                    answered.push(node_id);
+                }
+                Err(error) => last_error = Some(format_error(&error)),
+            }
+        }
+        if let Some(error) = last_error {
+            let unread = node_ids.iter().filter(|node_id| !answered.contains(node_id));
+            download.errors.extend(unread.map(|node_id| (*node_id, error.clone())));
+        }
+        download
+    }
+
+    fn is_matched_by(&self, changes: &[SignedChange]) -> bool {
+        let digests: BTreeSet<_> = changes.iter().map(SignedChange::compute_digest).collect();
+        match self {
+            Self::State(expected) => ClusterState::hash_digests(&digests) == *expected,
+            Self::Omissions(expected) => expected.iter().all(|digest| digests.contains(digest)),
+        }
+    }
+}
