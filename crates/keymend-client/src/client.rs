@@ -105,10 +105,31 @@ impl Client {
         options: ClientOptions,
         resolver: Resolver,
     ) -> Self {
+        let cluster_id = state.get_cluster_id();
+        Self::with_cluster(
+            cluster_id,
+            Cluster::new(state, &options, resolver),
+            signing_key,
+            options,
+        )
+    }
+
+    /// Returns a client with another credential and this one's options, connections and cluster state.
+    pub fn with_signing_key(&self, signing_key: SigningKey) -> Self {
+        let Shared { cluster_id, cluster, options, .. } = &*self.shared;
+        Self::with_cluster(*cluster_id, cluster.clone(), Some(signing_key), options.clone())
+    }
+
+    fn with_cluster(
+        cluster_id: ClusterId,
+        cluster: Arc<Cluster>,
+        signing_key: Option<SigningKey>,
+        options: ClientOptions,
+    ) -> Self {
         let timeout = options.timeout.min(MAX_TIMEOUT);
         let shared = Shared {
-            cluster_id: state.get_cluster_id(),
-            cluster: Cluster::new(state, &options, resolver),
+            cluster_id,
+            cluster,
             dealing_reports: DealingReports::default(),
             options,
             pacing: Mutex::new(Pacing::new(Instant::now())),

@@ -36,6 +36,12 @@ pub fn read_own_cpu_s() -> Result<f64> {
     Ok(Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))?.as_secs_f64())
 }
 
+/// Returns the time for which the hypervisor has withheld the machine's cores, summed over them.
+pub fn read_steal_s() -> Result<f64> {
+    let steal_ticks = KernelStats::current()?.total.steal.unwrap_or(0);
+    Ok(steal_ticks as f64 / procfs::ticks_per_second() as f64)
+}
+
 /// Returns the CPU time of all programs and the kernel.
 pub fn read_machine_cpu_s() -> Result<f64> {
     let total = KernelStats::current()?.total;

@@ -19,6 +19,8 @@ pub struct EventLog {
     pub faults: Vec<ExecutedFault>,
     /// The layouts that faults signed, with their times.
     pub layouts: Vec<(f64, Arc<Placement>)>,
+    /// The changes of clients that faults submitted.
+    pub client_changes: Vec<ClientChange>,
     /// The alarms in the nodes' logs.
     pub alarms: Vec<LoggedAlarm>,
 }
@@ -37,6 +39,15 @@ pub struct ExecutedFault {
     pub action: Action,
     pub node: NodeId,
     pub when_recovered: Option<RecoveryTrigger>,
+}
+
+/// An executed `enroll_client` or `revoke_client`.
+#[derive(Clone, Debug, Serialize)]
+pub struct ClientChange {
+    pub at_ms: f64,
+    pub action: Action,
+    /// From the proposal until the last node's answer.
+    pub duration_ms: f64,
 }
 
 /// An event of one node.
@@ -59,6 +70,8 @@ pub enum EventKind {
     Paused,
     Resumed,
     Partitioned,
+    /// The node is slow or partly unreachable until it is healed.
+    Degraded,
     Healed,
     /// The process was stopped until this time, for a crash-consistent copy.
     Copied {

@@ -14,6 +14,7 @@ mod history;
 mod image;
 mod inspect;
 mod load;
+mod network;
 mod output;
 mod proxy;
 mod remote;
@@ -32,6 +33,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::check::{Rule, Violations};
+use crate::network::PacketNetwork;
 use crate::output::{Report, write_json};
 use crate::proxy::Proxy;
 use crate::run::RunOptions;
@@ -103,14 +105,19 @@ fn run_locally(options: &RunOptions) -> Result<bool> {
     std::fs::create_dir_all(&options.output_directory)
         .with_context(|| format!("--output-dir {}", options.output_directory.display()))?;
     write_json(&report_path, &build_failure_report("the run has not finished"))?;
+    run::list_available_cores(scenario.cluster.cores_per_node.unwrap_or(1))?;
+    // The build may need the network, so it precedes the namespace.
+    let binary = match options.binary.as_deref() {
+        None if options.scan => {
+            Runtime::new()?.block_on(run_until_interrupt(scan::build_tap_binary()))?
+        }
+        path => find_binary(path)?,
+    };
+    let network = PacketNetwork::create(&scenario)?;
     // The proxy has its own threads, so that the load generator cannot add to its delay.
     let (runtime, proxy_runtime) = (build_runtime("load")?, build_runtime("proxy")?);
     let proxy = Proxy::new(scenario.cluster.clone(), proxy_runtime.handle().clone());
-    let binary = match options.binary.as_deref() {
-        None if options.scan => runtime.block_on(run_until_interrupt(scan::build_tap_binary()))?,
-        path => find_binary(path)?,
-    };
-    let run = run::run_scenario(scenario, options, binary, proxy);
+    let run = run::run_scenario(scenario, options, binary, proxy, network);
     let result = runtime.block_on(run_until_interrupt(run));
     let report = result.unwrap_or_else(|error| build_failure_report(&format!("{error:#}")));
     write_json(&report_path, &report)?;

@@ -14,6 +14,8 @@ use std::time::UNIX_EPOCH;
 pub const STATE_VARIABLE: &str = "KEYMEND_DURABLE_STATE";
 /// The environment variable with the milliseconds that the hook adds to each `fdatasync`.
 pub const DELAY_VARIABLE: &str = "KEYMEND_SYNC_DELAY_MS";
+/// The environment variable that names a file with the microseconds that the hook adds to each sync.
+pub const DELAY_FILE_VARIABLE: &str = "KEYMEND_SYNC_DELAY_FILE";
 /// With this extension, the state's path names a file with the number of records that may be written.
 pub const LIMIT_EXTENSION: &str = "limit";
 /// Each further write creates the file with this extension, and waits for its removal.

@@ -1,4 +1,5 @@
-//! A library for `LD_PRELOAD` that records what a process has synced, for the action `power_loss`.
+//! A library for `LD_PRELOAD` that records what a process has synced, for the action `power_loss`,
+//! and delays its syncs, for `slow_disk`.
 //!
 //! It replaces functions of the C library, so it observes an unmodified executable below all of its
 //! abstractions. A write or a sync that bypasses these functions never counts as durable.
@@ -13,13 +14,19 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, fs, mem, ptr, slice, thread};
 
 use durable_state::{
-    BLOCKED_EXTENSION, DELAY_VARIABLE, LIMIT_EXTENSION, STATE_VARIABLE, WHOLE_FILE, get_inode_name,
-    record_directory, record_file,
+    BLOCKED_EXTENSION, DELAY_FILE_VARIABLE, DELAY_VARIABLE, LIMIT_EXTENSION, STATE_VARIABLE,
+    WHOLE_FILE, get_inode_name, record_directory, record_file,
 };
+
+/// How soon a delayed sync notices a change of its delay.
+const DELAY_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Whether the harness can cut this process's power. Otherwise nothing is recorded.
+static IS_RECORDING: LazyLock<bool> = LazyLock::new(|| env::var_os(STATE_VARIABLE).is_some());
 
 /// One inode, as this process has used it.
 #[derive(Default)]
@@ -70,6 +77,7 @@ extern "C" fn fdatasync(descriptor: c_int) -> c_int {
 extern "C" fn ftruncate64(descriptor: c_int, length: i64) -> c_int {
     let result = FTRUNCATE(descriptor, length);
     if result == 0
+        && *IS_RECORDING
         && let Some(ranges) = &mut *lock_mutex(&find_inode(descriptor).changed_ranges)
     {
         ranges.push(length.cast_unsigned()..u64::MAX);
@@ -84,13 +92,15 @@ unsafe extern "C" fn pwrite64(
     length: usize,
     offset: i64,
 ) -> isize {
-    if length > 0 {
+    if length > 0 && *IS_RECORDING {
         // SAFETY: the caller passes `length` readable bytes.
         enforce_write_limit(unsafe { slice::from_raw_parts(bytes.cast(), length) });
     }
     // SAFETY: the caller satisfies the contract of the original function.
     let result = unsafe { PWRITE(descriptor, bytes, length, offset) };
-    if let Ok(written_length) = u64::try_from(result) {
+    if let Ok(written_length) = u64::try_from(result)
+        && *IS_RECORDING
+    {
         let range = offset.cast_unsigned()..offset.cast_unsigned() + written_length;
         let inode = find_inode(descriptor);
         lock_mutex(&inode.changed_ranges).get_or_insert_with(|| vec![WHOLE_FILE]).push(range);
@@ -116,12 +126,26 @@ fn enforce_write_limit(bytes: &[u8]) {
     }
 }
 
+/// Sleeps for the delay in the harness's file, which can change meanwhile.
+fn wait_for_sync_delay() {
+    let (Some(path), started) = (env::var_os(DELAY_FILE_VARIABLE), Instant::now()) else { return };
+    let read_delay = || Some(Duration::from_micros(fs::read_to_string(&path).ok()?.parse().ok()?));
+    while let Some(remaining) = read_delay().and_then(|delay| delay.checked_sub(started.elapsed()))
+    {
+        thread::sleep(remaining.min(DELAY_POLL_INTERVAL));
+    }
+}
+
 fn get_state_path() -> PathBuf {
     env::var_os(STATE_VARIABLE).expect("the harness sets it").into()
 }
 
 /// Calls `sync`, and only then records the changes, so that a kill during the call loses them.
 fn sync_inode(descriptor: c_int, sync: extern "C" fn(c_int) -> c_int) -> c_int {
+    wait_for_sync_delay();
+    if !*IS_RECORDING {
+        return sync(descriptor);
+    }
     let inode = find_inode(descriptor);
     let mut is_recorded = lock_mutex(&inode.is_recorded);
     let changed_ranges = lock_mutex(&inode.changed_ranges).as_mut().map(mem::take);

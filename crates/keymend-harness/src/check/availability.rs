@@ -66,7 +66,9 @@ impl<'a> Availability<'a> {
 
 /// Returns the intervals in which a node with `events` is not live. They can overlap.
 pub fn list_outages(events: &[Event]) -> Vec<Interval> {
-    use EventKind::{Copied, Healed, Killed, Partitioned, Paused, ReportedReady, Resumed, Started};
+    use EventKind::{
+        Copied, Degraded, Healed, Killed, Partitioned, Paused, ReportedReady, Resumed, Started,
+    };
     let find_outage = |(index, event): (usize, &Event)| {
         let find_next = |is_match: fn(&EventKind) -> bool| {
             events[index + 1..].iter().find(|next| is_match(&next.kind))
@@ -84,7 +86,7 @@ pub fn list_outages(events: &[Event]) -> Vec<Interval> {
             Paused => find_next(|kind| matches!(kind, Resumed | Killed(_))).map(|next| {
                 next.at_ms + if matches!(next.kind, Resumed) { RECONNECT_GRACE_MS } else { 0.0 }
             }),
-            Partitioned => {
+            Partitioned | Degraded => {
                 find_next(|kind| matches!(kind, Healed)).map(|next| next.at_ms + RECONNECT_GRACE_MS)
             }
             Copied { until_ms } => Some(until_ms),
@@ -112,6 +114,8 @@ mod tests {
             (8500.0, ReportedReady),
             (9000.0, Killed(1)),
             (10_000.0, Started),
+            (14_000.0, Degraded),
+            (15_000.0, Healed),
             (20_000.0, Paused),
         ];
         let outages = list_outages(&events.map(|(at_ms, kind)| Event { at_ms, kind }));
@@ -122,6 +126,7 @@ mod tests {
             (8.0, 8.5),
             (9.0, 10.0),
             (10.0, 13.0),
+            (14.0, 16.0),
             (20.0, f64::INFINITY),
         ];
         assert_eq!(

@@ -84,6 +84,22 @@ fn exempts_a_failure_only_without_three_live_holders() {
 }
 
 #[test]
+fn exempts_a_late_or_failed_request_only_if_three_holders_are_degraded() {
+    let mut run = build_run();
+    run.add_failure(Sign, 2500.0);
+    run.add_signature([2000.0, 2400.0]);
+    for node in [1, 2, 6] {
+        run.add_event(node, 1000.0, EventKind::Degraded);
+    }
+    assert_eq!(run.list_violated_rules(), [RequestFailed, LatencyExceeded]);
+    run.add_event(3, 1000.0, EventKind::Degraded);
+    run.add_event(3, 1600.0, EventKind::Healed);
+    assert_eq!(run.list_violated_rules(), []);
+    run.add_failure(Sign, 2601.0);
+    assert_eq!(run.list_violated_rules(), [RequestFailed]);
+}
+
+#[test]
 fn counts_a_holder_as_verified_from_its_report() {
     let mut run = build_run();
     run.add_event(4, 0.0, EventKind::Paused);
@@ -281,12 +297,9 @@ fn rejects_a_trigger_that_misses_its_recovery() {
         [(Some(2400.0), &[][..]), (Some(2600.0), &[TriggerMissed]), (None, &[TriggerMissed])]
     {
         let mut run = build_run();
-        run.scenario.faults.push(Fault {
-            at_s: None,
-            when_recovered,
-            action: Action::Pause,
-            nodes: vec![NodeId(6)],
-        });
+        run.scenario
+            .faults
+            .push(Fault { when_recovered, ..Fault::new(Action::Pause, vec![NodeId(6)]) });
         run.events.faults.extend(at_ms.map(|at_ms| ExecutedFault {
             at_ms,
             action: Action::Pause,
@@ -310,7 +323,7 @@ fn rejects_a_triggered_kill_before_the_first_report_or_after_the_last_write() {
         (1, 0, &[ReportedShareMissing]),
     ] {
         let mut run = build_run();
-        run.scenario.faults.push(Fault { at_s: None, when_recovered, action, nodes: vec![node] });
+        run.scenario.faults.push(Fault { when_recovered, ..Fault::new(action, vec![node]) });
         run.events.faults.push(ExecutedFault { at_ms: 2400.0, action, node, when_recovered });
         run.replace_node(1, 1000.0);
         (0..report_count).for_each(|index| run.report_repair(1, 2300.0, index));

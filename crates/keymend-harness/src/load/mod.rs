@@ -3,6 +3,7 @@
 mod clients;
 mod source;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,19 +14,24 @@ use keymend_crypto::Scheme;
 use keymend_crypto::derivation::Tweak;
 use keymend_protocol::api::{Payload, SignArguments};
 use keymend_protocol::key::KeyDetails;
-use keymend_protocol::{KeyId, Namespace};
+use keymend_protocol::{KeyId, Namespace, NodeId};
 use keymend_testbed::create_keys;
 use keymend_testbed::load::run_arrivals;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
 use tokio::sync::mpsc;
 
 pub use self::clients::Clients;
 use self::source::{Draft, KeyPool, RequestSource};
 use crate::clock::Clock;
 use crate::history::{History, Interval, Item, Key, Outcome, Request};
-use crate::scenario::{Operation, Scenario, Stream};
+use crate::scenario::{Action, Operation, Scenario, Stream};
 
 /// A request that outlasts this has hung: it is far above the SDK's own timeout.
 const HANG_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The requests of each stream from which the load of each node is estimated.
+const LOAD_SAMPLE_COUNT: usize = 20_000;
 
 /// Streams that are ready to start.
 pub struct Load {
@@ -87,21 +93,42 @@ impl Load {
         Ok(Self { clients, keys, sources })
     }
 
+    /// Returns a positive weight for each node: 1 plus the items of the load whose key it holds.
+    pub fn estimate_node_loads(&self, scenario: &Scenario) -> Result<BTreeMap<NodeId, f64>> {
+        let nodes = scenario.cluster.list_nodes().chain(scenario.find_targets(Action::AddNodes));
+        let mut loads: BTreeMap<_, _> = nodes.map(|node| (node, 1.0)).collect();
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(scenario.seed);
+        for (index, stream) in scenario.streams.iter().enumerate() {
+            let mut source = RequestSource::new(scenario, index, &self.keys)?;
+            let request_count = source.get_max_rate() * (source.end_s - stream.start_s);
+            let weight = request_count * stream.batch_size as f64 / LOAD_SAMPLE_COUNT as f64;
+            let targets = (0..LOAD_SAMPLE_COUNT)
+                .filter_map(|_| source.draw_item(&self.keys, &mut rng)?.target);
+            for node in targets.flat_map(|target| self.keys.initial_keys[target.index].holders) {
+                *loads.entry(node).or_default() += weight;
+            }
+        }
+        Ok(loads)
+    }
+
     /// Runs all streams, and waits for the last result.
     pub async fn run_streams(self, clock: Clock) -> History {
         let (sender, mut receiver) = mpsc::unbounded_channel();
         let run_stream = |mut source: RequestSource| {
             let (keys, sender) = (self.keys.clone(), sender.clone());
-            let (client, runtime) = self.clients.select_client(&source.stream);
+            let (clients, runtime) = self.clients.select_clients(&source.stream);
             let Stream { operation, start_s, best_effort: is_best_effort, .. } = source.stream;
             let window = Duration::from_secs_f64(start_s)..Duration::from_secs_f64(source.end_s);
             let (rate, seed) = (source.get_max_rate(), source.seed);
+            // A separate generator keeps the requests of a seed the same for every `client_count`.
+            let mut client_rng = Xoshiro256PlusPlus::seed_from_u64(!seed);
             run_arrivals(clock.start, window, rate, seed, move |scheduled, rng| {
                 let scheduled_ms = clock.convert_to_ms(scheduled);
                 let Some(drafts) = source.draw_items(&keys, scheduled_ms / 1e3, rng) else {
                     return;
                 };
-                let (client, keys, sender) = (client.clone(), keys.clone(), sender.clone());
+                let client = clients[client_rng.random_range(0..clients.len())].clone();
+                let (keys, sender) = (keys.clone(), sender.clone());
                 runtime.spawn(async move {
                     let items = send_items(&client, &keys, operation, drafts).await;
                     let interval = Interval::new(scheduled_ms, clock.read_ms());

@@ -163,7 +163,8 @@ impl RequestSource {
         (0..self.stream.batch_size).map(|_| self.draw_item(keys, rng)).collect()
     }
 
-    fn draw_item(&mut self, keys: &KeyPool, rng: &mut impl Rng) -> Option<Draft> {
+    /// Returns one item, unless the distribution is `recent` and no key exists yet.
+    pub fn draw_item(&mut self, keys: &KeyPool, rng: &mut impl Rng) -> Option<Draft> {
         if self.stream.operation == Operation::CreateKey {
             let scheme = self.stream.scheme.unwrap_or_else(|| keys.settings.draw_scheme(rng));
             return Some(Draft { target: None, scheme, message: Message::default(), path: None });

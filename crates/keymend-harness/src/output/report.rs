@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use crate::check::{Analysis, Recovery, Rule, RunRecord, Violations};
 use crate::counters::Counters;
-use crate::events::ExecutedFault;
+use crate::events::{ClientChange, ExecutedFault};
 use crate::history::{Interval, Item, Request};
 use crate::scan::ScanSummary;
 use crate::scenario::Operation;
@@ -43,6 +43,7 @@ pub struct Report {
     pub recoveries: Vec<RecoverySummary>,
     pub lost_key_count: usize,
     pub faults: Vec<ExecutedFault>,
+    pub client_changes: Vec<ClientChange>,
     pub scan: ScanSummary,
 }
 
@@ -60,6 +61,8 @@ pub struct Measurements {
     pub harness_cpu_s: f64,
     /// Other programs on the machine, while the load runs. They can cause latency violations.
     pub other_cpu_s: f64,
+    /// The time for which the hypervisor withheld cores, summed over them, while the load runs.
+    pub steal_s: f64,
     /// The TCP payload between nodes, as the kernel counts it, while the load runs. `None` if it does not.
     pub peer_bytes: Option<u64>,
     /// The TCP segments that carried `peer_bytes`.
@@ -73,11 +76,11 @@ pub struct Measurements {
     pub alarm_count: usize,
 }
 
-/// The cumulative CPU seconds of the nodes, the harness and other programs at one time.
+/// The cumulative CPU seconds of the nodes, the harness and other programs, and the steal time, at one time.
 #[derive(Clone, Copy)]
 pub struct CpuSample {
     pub at_s: f64,
-    pub cpu_s: [f64; 3],
+    pub cpu_s: [f64; 4],
 }
 
 impl Measurements {
@@ -89,14 +92,14 @@ impl Measurements {
 
     /// Returns measurements with only the CPU times between the first and the last of `samples`.
     pub fn from_cpu_samples(samples: &[CpuSample]) -> Self {
-        let [node_cpu_s, harness_cpu_s, other_cpu_s] = std::array::from_fn(|index| {
+        let [node_cpu_s, harness_cpu_s, other_cpu_s, steal_s] = std::array::from_fn(|index| {
             samples
                 .array_windows()
                 .map(|[earlier, later]| later.cpu_s[index] - earlier.cpu_s[index])
                 .sum::<f64>()
                 .max(0.0)
         });
-        Self { node_cpu_s, harness_cpu_s, other_cpu_s, ..Self::default() }
+        Self { node_cpu_s, harness_cpu_s, other_cpu_s, steal_s, ..Self::default() }
     }
 }
 
@@ -185,6 +188,7 @@ impl Report {
                 .collect(),
             lost_key_count: analysis.lost_keys.len(),
             faults: run.events.faults.clone(),
+            client_changes: run.events.client_changes.clone(),
             scan,
             ..Self::from_violations(&analysis.violations)
         }

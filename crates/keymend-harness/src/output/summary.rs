@@ -105,8 +105,8 @@ impl Display for Report {
         if measured.harness_cpu_s > 0.0 {
             writeln!(
                 formatter,
-                "harness: {:.1} s CPU; other programs: {:.1} s CPU",
-                measured.harness_cpu_s, measured.other_cpu_s
+                "harness: {:.1} s CPU; other programs: {:.1} s CPU; steal time: {:.1} s",
+                measured.harness_cpu_s, measured.other_cpu_s, measured.steal_s
             )?;
         }
         if self.scan.planted_count > 0 {

@@ -102,7 +102,7 @@ impl Timeline {
             (name.to_owned(), points.collect())
         };
         Self {
-            cpu: ["nodes", "harness", "other programs"]
+            cpu: ["nodes", "harness", "other programs", "steal time"]
                 .into_iter()
                 .enumerate()
                 .map(trace_cpu)

@@ -26,6 +26,7 @@ use tokio::sync::{Mutex, Semaphore, mpsc, watch};
 use tokio::time::Instant;
 
 use self::link::LinkQueue;
+use crate::network::PROXY_ADDRESS;
 use crate::scenario::ClusterSettings;
 
 /// The bytes in transit in one direction of one connection, like a TCP window.
@@ -161,7 +162,9 @@ impl Proxy {
                 return Ok(());
             }
         }
-        let mut outbound = TcpStream::connect(address).await?;
+        let socket = TcpSocket::new_v4()?;
+        socket.bind((PROXY_ADDRESS, 0).into())?;
+        let mut outbound = socket.connect(address).await?;
         inbound.set_nodelay(true)?;
         outbound.set_nodelay(true)?;
         let ((inbound_reader, inbound_writer), (outbound_reader, outbound_writer)) =
@@ -307,6 +310,7 @@ mod tests {
             zone_round_trip_ms: 40.0,
             max_repair_rate: None,
             node_mbit_s,
+            cores_per_node: None,
             node_settings: toml::Table::new(),
         };
         let proxy = Proxy::new(settings, Handle::current());

@@ -51,6 +51,10 @@ impl DeclaredFaults {
     /// Declares the faults of the scenario of `load`, at their scheduled times.
     pub fn from_schedule(load: &LoadPart) -> Result<Self> {
         let declare_fault = |Fault { at_s, action, nodes, .. }: &Fault| {
+            ensure!(
+                !action.is_degradation(),
+                "the monitor cannot confirm the scenario's {action}; declare it with --faults"
+            );
             let at_s = at_s.filter(|_| list_events(*action).is_some());
             let at_s =
                 at_s.with_context(|| format!("the scenario's {action} is only for a local run"))?;
@@ -92,9 +96,19 @@ fn list_events(action: Action) -> Option<Vec<EventKind>> {
         Action::Pause => vec![EventKind::Paused],
         Action::Resume => vec![EventKind::Resumed],
         Action::Partition => vec![EventKind::Partitioned],
+        Action::Delay
+        | Action::LosePackets
+        | Action::PartitionOutbound
+        | Action::ThrottleCpu
+        | Action::SlowDisk => vec![EventKind::Degraded],
         Action::Heal => vec![EventKind::Healed],
         Action::RestoreDisk | Action::CorruptDisk => Vec::new(),
-        Action::SnapshotDisk | Action::AddNodes | Action::Drain | Action::CompeteLayouts => {
+        Action::SnapshotDisk
+        | Action::AddNodes
+        | Action::Drain
+        | Action::CompeteLayouts
+        | Action::EnrollClient
+        | Action::RevokeClient => {
             return None;
         }
     })

@@ -16,7 +16,7 @@ use procfs::process::Process;
 use super::directory::{SEALING_KEY_FILE_NAME, TestDirectory};
 use super::read_unix_ms;
 use super::usage::{Resources, USAGE_SUFFIX, UsageWriter};
-use crate::clock::read_machine_cpu_s;
+use crate::clock::{read_machine_cpu_s, read_steal_s};
 use crate::counters::Counters;
 use crate::scenario::NodeOverrides;
 use crate::traffic::TrafficMeter;
@@ -90,6 +90,7 @@ pub async fn run_nodes(options: &StartOptions) -> Result<bool> {
             accepted_peer_segment_count: peer_traffic.segment_count as f64,
             api_bytes: api_traffic.bytes as f64,
             machine_segment_count: count_tcp_segments()?,
+            steal_ms: (read_steal_s()? * 1e3).round(),
         };
         let mut counters = Counters::default();
         nodes.iter().for_each(|node| counters.add_counters(&node.counters));

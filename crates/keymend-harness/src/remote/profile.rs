@@ -54,6 +54,7 @@ struct MachineSummary {
     machine: usize,
     machine_cores: f64,
     node_cores: f64,
+    steal_cores: f64,
     received_peer_mb_s: f64,
     segments_per_s: f64,
 }
@@ -187,12 +188,15 @@ fn summarize_machines(
 ) -> Vec<MachineSummary> {
     let duration_ms = interval.get_length_ms();
     let summarize_machine = |(machine, logs): (&usize, &Vec<UsageLog>)| {
-        let (Resources { machine_cpu_ms, node_cpu_ms, machine_segment_count, .. }, counters) =
-            measure_usage(logs, interval);
+        let (
+            Resources { machine_cpu_ms, node_cpu_ms, machine_segment_count, steal_ms, .. },
+            counters,
+        ) = measure_usage(logs, interval);
         MachineSummary {
             machine: *machine,
             machine_cores: machine_cpu_ms / duration_ms,
             node_cores: node_cpu_ms / duration_ms,
+            steal_cores: steal_ms / duration_ms,
             received_peer_mb_s: counters.sum_series("peer_received_bytes") / duration_ms / 1e3,
             segments_per_s: machine_segment_count / duration_ms * 1e3,
         }
@@ -216,10 +220,11 @@ impl Display for Profile {
         for (label, summary) in busiest.chain([("median", median)]) {
             writeln!(
                 formatter,
-                "{label} machine {}: {:.2} cores, {:.2} in nodes, {:.1} MB/s from peers, {:.0} TCP segments/s",
+                "{label} machine {}: {:.2} cores, {:.2} in nodes, {:.2} steal time, {:.1} MB/s from peers, {:.0} TCP segments/s",
                 summary.machine,
                 summary.machine_cores,
                 summary.node_cores,
+                summary.steal_cores,
                 summary.received_peer_mb_s,
                 summary.segments_per_s
             )?;

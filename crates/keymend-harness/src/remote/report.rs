@@ -130,6 +130,7 @@ impl Parts {
             node_cpu_s: resources.node_cpu_ms / 1e3,
             harness_cpu_s: self.loads.iter().map(|load| load.cpu_s).sum(),
             other_cpu_s: (resources.machine_cpu_ms - resources.node_cpu_ms) / 1e3,
+            steal_s: resources.steal_ms / 1e3,
             peer_bytes: convert_count(resources.accepted_peer_bytes),
             peer_segment_count: convert_count(resources.accepted_peer_segment_count),
             node_peak_rss_bytes: logs()

@@ -25,6 +25,7 @@ pub struct Resources {
     pub api_bytes: f64,
     /// The TCP segments that all programs sent and received.
     pub machine_segment_count: f64,
+    pub steal_ms: f64,
 }
 
 /// The increases since the previous line. Each counter's name is written only once.
@@ -32,7 +33,7 @@ pub struct Resources {
 struct Line {
     at_ms: f64,
     peak_rss_bytes: u64,
-    resources: [f64; 6],
+    resources: [f64; 7],
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     new_names: Vec<String>,
     counters: Vec<f32>,
@@ -49,7 +50,7 @@ pub struct UsageWriter {
 pub struct UsageLog(Vec<Line>);
 
 impl Resources {
-    fn to_array(self) -> [f64; 6] {
+    fn to_array(self) -> [f64; 7] {
         [
             self.node_cpu_ms,
             self.machine_cpu_ms,
@@ -57,10 +58,11 @@ impl Resources {
             self.accepted_peer_segment_count,
             self.api_bytes,
             self.machine_segment_count,
+            self.steal_ms,
         ]
     }
 
-    fn from_array(values: [f64; 6]) -> Self {
+    fn from_array(values: [f64; 7]) -> Self {
         Self {
             node_cpu_ms: values[0],
             machine_cpu_ms: values[1],
@@ -68,6 +70,7 @@ impl Resources {
             accepted_peer_segment_count: values[3],
             api_bytes: values[4],
             machine_segment_count: values[5],
+            steal_ms: values[6],
         }
     }
 }
@@ -127,7 +130,7 @@ pub fn measure_usage<'a>(
     logs: impl IntoIterator<Item = &'a UsageLog>,
     interval: Interval,
 ) -> (Resources, Counters) {
-    let (mut resources, mut counters) = ([0.0; 6], Counters::default());
+    let (mut resources, mut counters) = ([0.0; 7], Counters::default());
     for UsageLog(lines) in logs {
         let names: Vec<_> = lines.iter().flat_map(|line| line.new_names.iter().cloned()).collect();
         let mut sums = vec![0.0; names.len()];

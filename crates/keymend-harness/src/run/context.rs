@@ -1,8 +1,9 @@
 //! The state that the tasks of a run share.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt::Display;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -14,10 +15,11 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::sync::watch;
 
+use super::affinity::CoreAssignment;
 use super::power_loss::DurableStates;
 use crate::check::{Rule, Violations};
 use crate::clock::Clock;
-use crate::events::{Event, EventKind, EventLog, ExecutedFault, ImageIndex};
+use crate::events::{ClientChange, Event, EventKind, EventLog, ExecutedFault, ImageIndex};
 use crate::history::Key;
 use crate::image::StoreImage;
 use crate::load::get_client_options;
@@ -42,6 +44,8 @@ pub struct RunContext {
     /// Receives the copies of data directories.
     pub(super) image_directory: PathBuf,
     pub(super) durable_states: DurableStates,
+    cores: CoreAssignment,
+    suspensions: Mutex<HashMap<NodeId, Arc<Mutex<BTreeSet<Suspension>>>>>,
     conditions: Mutex<BTreeMap<NodeId, Condition>>,
     events: Mutex<EventLog>,
     copies: Mutex<Vec<DirectoryCopy>>,
@@ -54,6 +58,14 @@ pub struct Condition {
     pub is_stopped: bool,
     pub is_paused: bool,
     pub is_partitioned: bool,
+}
+
+/// A reason to keep a node's process stopped.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Suspension {
+    Pause,
+    Snapshot,
+    Throttle,
 }
 
 /// A copy of a data directory. It is decoded only after the load.
@@ -89,6 +101,8 @@ impl RunContext {
             progress: watch::Sender::default(),
             image_directory,
             durable_states,
+            cores: CoreAssignment::default(),
+            suspensions: Mutex::default(),
             conditions: Mutex::default(),
             events: Mutex::default(),
             copies: Mutex::default(),
@@ -98,6 +112,39 @@ impl RunContext {
 
     pub(super) fn start_clock(self, clock: Clock) -> Self {
         Self { clock, ..self }
+    }
+
+    /// Confines the running nodes to `cores`, and those that [`Self::pin_node`] names later.
+    pub(super) fn assign_cores(self, cores: CoreAssignment) -> Result<Self> {
+        let context = Self { cores, ..self };
+        context.cluster.get_node_ids().into_iter().try_for_each(|node| context.pin_node(node))?;
+        Ok(context)
+    }
+
+    /// Confines the process of `node` to its cores, if it is running.
+    pub(super) fn pin_node(&self, node: NodeId) -> Result<()> {
+        self.cluster.get_pid(node).map_or(Ok(()), |pid| self.cores.pin_process(node, pid))
+    }
+
+    /// Adds or removes `reason`. The process of `node` runs while it has none. Fails if it is down.
+    pub(super) fn set_suspended(
+        &self,
+        node: NodeId,
+        reason: Suspension,
+        is_suspended: bool,
+    ) -> Result<()> {
+        let reasons = self.suspensions.lock().entry(node).or_default().clone();
+        let mut reasons = reasons.lock();
+        if is_suspended {
+            reasons.insert(reason);
+        } else {
+            reasons.remove(&reason);
+        }
+        Ok(if reasons.is_empty() {
+            self.cluster.resume_node(node)
+        } else {
+            self.cluster.pause_node(node)
+        }?)
     }
 
     /// Returns the faults that are in force on `node`.
@@ -159,6 +206,10 @@ impl RunContext {
             when_recovered: fault.when_recovered,
         };
         self.events.lock().faults.push(executed);
+    }
+
+    pub(super) fn record_client_change(&self, change: ClientChange) {
+        self.events.lock().client_changes.push(change);
     }
 
     /// Records the layouts that have been signed since the last call.

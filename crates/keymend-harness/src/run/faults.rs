@@ -9,6 +9,8 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use super::RunContext;
+use super::client_changes::EnrolledClients;
+use super::degradation::Degradations;
 use super::layout::change_layout;
 use super::node_driver::NodeDriver;
 use crate::check::Rule;
@@ -21,9 +23,10 @@ const TRIGGER_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The tasks that execute a scenario's faults.
 ///
-/// Each node has a queue, so its faults run in order and never delay those of other nodes. Layout
+/// Each node has a queue, so its faults run in order and never delay those of other nodes. Operator
 /// changes share one more queue.
 pub struct Injector {
+    dispatcher: Arc<Dispatcher>,
     timed: Mutex<JoinSet<()>>,
     triggered: Mutex<JoinSet<()>>,
     workers: Mutex<JoinSet<()>>,
@@ -34,13 +37,18 @@ type QueuedFault = (Fault, mpsc::Sender<()>);
 
 struct Dispatcher {
     context: Arc<RunContext>,
+    degradations: Degradations,
     node_queues: HashMap<NodeId, mpsc::UnboundedSender<QueuedFault>>,
-    layout_queue: mpsc::UnboundedSender<QueuedFault>,
+    operator_queue: mpsc::UnboundedSender<QueuedFault>,
 }
 
 impl Injector {
     /// Schedules the faults of `scenario`.
-    pub fn start(context: &Arc<RunContext>, scenario: &Scenario) -> Self {
+    pub fn start(
+        context: &Arc<RunContext>,
+        scenario: &Scenario,
+        degradations: Degradations,
+    ) -> Self {
         let mut workers = JoinSet::new();
         let mut node_queues = HashMap::new();
         for node in scenario
@@ -61,13 +69,21 @@ impl Injector {
             workers.spawn(serve_queue(context.clone(), receiver, execute));
             node_queues.insert(node, sender);
         }
-        let (layout_queue, receiver) = mpsc::unbounded_channel();
-        let layout_context = context.clone();
+        let (operator_queue, receiver) = mpsc::unbounded_channel();
+        let (operator_context, mut clients) = (context.clone(), EnrolledClients::default());
         workers.spawn(serve_queue(context.clone(), receiver, async move |fault: Fault| {
-            change_layout(&layout_context, &fault).await
+            if fault.action.is_client_change() {
+                clients.change_client(&operator_context, fault.action).await
+            } else {
+                change_layout(&operator_context, &fault).await
+            }
         }));
-        let dispatcher =
-            Arc::new(Dispatcher { context: context.clone(), node_queues, layout_queue });
+        let dispatcher = Arc::new(Dispatcher {
+            context: context.clone(),
+            degradations,
+            node_queues,
+            operator_queue,
+        });
 
         // The sort is stable, so faults with the same time or trigger keep the order of the file.
         let mut faults = scenario.faults.clone();
@@ -84,16 +100,27 @@ impl Injector {
             let tasks = if sequence[0].at_s.is_some() { &mut timed } else { &mut triggered };
             tasks.spawn(dispatcher.clone().run_sequence(sequence.to_vec()));
         }
-        Self { timed: timed.into(), triggered: triggered.into(), workers: workers.into() }
+        Self {
+            dispatcher,
+            timed: timed.into(),
+            triggered: triggered.into(),
+            workers: workers.into(),
+        }
     }
 
-    /// Waits until every fault is done, except triggers that do not fire.
+    /// Waits until every fault is done, except triggers that do not fire. Then it heals the degraded
+    /// nodes, which must converge like the others.
     pub async fn wait_until_finished(&self) {
         let [timed, triggered] =
             [&self.timed, &self.triggered].map(|tasks| std::mem::take(&mut *tasks.lock()));
         timed.join_all().await;
         // The checker reports a trigger that never fired.
         let _ = tokio::time::timeout(TRIGGER_TIMEOUT, triggered.join_all()).await;
+        let mut nodes = self.dispatcher.context.cluster.get_node_ids();
+        nodes.retain(|node| self.dispatcher.degradations.is_degraded(*node));
+        if !nodes.is_empty() {
+            self.dispatcher.change_conditions(&Fault::new(Action::Heal, nodes));
+        }
     }
 
     /// Ends the queues and the monitors.
@@ -110,14 +137,7 @@ async fn serve_queue(
     mut execute: impl AsyncFnMut(Fault) -> anyhow::Result<()>,
 ) {
     while let Some((fault, _done)) = receiver.recv().await {
-        let subject = format!(
-            "{} of nodes {:?}",
-            fault.action,
-            fault.nodes.iter().map(|node| node.0).collect::<Vec<_>>()
-        );
-        if let Err(error) = execute(fault).await {
-            context.record_violation(Rule::RunFailed, format_args!("{subject}: {error:#}"));
-        }
+        report_failure(&context, &fault, execute(fault.clone()).await);
     }
     std::future::pending().await
 }
@@ -149,8 +169,10 @@ impl Dispatcher {
 
     fn dispatch_fault(&self, fault: Fault, done: &mpsc::Sender<()>) {
         let queues = match fault.action {
-            Action::Partition | Action::Heal => return self.change_network(&fault),
-            Action::AddNodes | Action::Drain | Action::CompeteLayouts => vec![&self.layout_queue],
+            action if action.is_degradation() => return self.change_conditions(&fault),
+            Action::Partition | Action::Heal => return self.change_conditions(&fault),
+            action if action.is_client_change() => vec![&self.operator_queue],
+            Action::AddNodes | Action::Drain | Action::CompeteLayouts => vec![&self.operator_queue],
             _ => fault.nodes.iter().map(|node| &self.node_queues[node]).collect(),
         };
         for queue in queues {
@@ -158,27 +180,52 @@ impl Dispatcher {
         }
     }
 
-    fn change_network(&self, fault: &Fault) {
-        let context = &self.context;
-        let is_partition = fault.action == Action::Partition;
-        let mut nodes = if fault.nodes.is_empty() {
-            context.cluster.get_node_ids()
-        } else {
-            fault.nodes.clone()
+    /// Executes a partition, a degradation or a `heal` at once.
+    fn change_conditions(&self, fault: &Fault) {
+        let result = match fault.action {
+            Action::Partition => {
+                self.partition_nodes(fault);
+                Ok(())
+            }
+            Action::Heal => self.heal_nodes(fault),
+            _ => {
+                fault.nodes.iter().try_for_each(|node| self.degradations.degrade_node(*node, fault))
+            }
         };
-        nodes.retain(|node| is_partition || context.get_condition(*node).is_partitioned);
-        for node in &nodes {
-            context.record_fault(*node, fault);
-            context.record_event(
-                *node,
-                if is_partition { EventKind::Partitioned } else { EventKind::Healed },
-            );
-            context.update_condition(*node, |condition| condition.is_partitioned = is_partition);
+        report_failure(&self.context, fault, result);
+    }
+
+    fn partition_nodes(&self, fault: &Fault) {
+        for node in fault.nodes.iter().copied() {
+            self.context.record_fault(node, fault);
+            self.context.record_event(node, EventKind::Partitioned);
+            self.context.update_condition(node, |condition| condition.is_partitioned = true);
         }
-        if is_partition {
-            context.proxy.partition_nodes(&nodes)
-        } else {
-            context.proxy.heal_nodes(&nodes)
-        }
+        self.context.proxy.partition_nodes(&fault.nodes);
+    }
+
+    fn heal_nodes(&self, fault: &Fault) -> anyhow::Result<()> {
+        let context = &self.context;
+        let mut nodes = context.cluster.get_node_ids();
+        nodes.retain(|node| {
+            (fault.nodes.is_empty() || fault.nodes.contains(node))
+                && (context.get_condition(*node).is_partitioned
+                    || self.degradations.is_degraded(*node))
+        });
+        context.proxy.heal_nodes(&nodes);
+        nodes.into_iter().try_for_each(|node| {
+            context.record_fault(node, fault);
+            context.record_event(node, EventKind::Healed);
+            context.update_condition(node, |condition| condition.is_partitioned = false);
+            self.degradations.heal_node(node)
+        })
+    }
+}
+
+fn report_failure(context: &RunContext, fault: &Fault, result: anyhow::Result<()>) {
+    if let Err(error) = result {
+        let nodes: Vec<_> = fault.nodes.iter().map(|node| node.0).collect();
+        let message = format_args!("{} of nodes {nodes:?}: {error:#}", fault.action);
+        context.record_violation(Rule::RunFailed, message);
     }
 }

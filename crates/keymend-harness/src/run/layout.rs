@@ -22,7 +22,7 @@ pub async fn change_layout(context: &RunContext, fault: &Fault) -> Result<()> {
         context.update_client();
         let added = added?;
         ensure!(added == fault.nodes, "the next node IDs are {added:?}");
-        return Ok(());
+        return added.into_iter().try_for_each(|node| context.pin_node(node));
     }
     let state = context.cluster.get_cluster_state();
     let drained_sets: Vec<&[NodeId]> =

@@ -1,6 +1,9 @@
 //! Runs a scenario on a local cluster.
 
+mod affinity;
+mod client_changes;
 mod context;
+mod degradation;
 mod disk;
 mod faults;
 mod final_state;
@@ -8,7 +11,9 @@ mod layout;
 mod monitor;
 mod node_driver;
 mod power_loss;
+mod slow_disk;
 mod stores;
+mod throttle;
 mod transfer;
 mod usage;
 mod write_limit;
@@ -24,15 +29,20 @@ use keymend_protocol::NodeId;
 use keymend_testbed::{AdvertiseHook, ClusterOptions, EnvironmentHook, Listener, LocalCluster};
 use tokio::task::block_in_place;
 
+pub use affinity::list_available_cores;
 pub use context::RunContext;
 
+use self::affinity::CoreAssignment;
+use self::degradation::Degradations;
 use self::power_loss::DurableStates;
+use self::slow_disk::SlowDisks;
 use self::stores::{copy_stores, read_images};
 use self::usage::{UsageMeter, read_cpu_times, read_node_usage};
 use crate::alarm_log::read_alarms;
 use crate::check::{FinalState, RunRecord, check_run};
 use crate::clock::Clock;
 use crate::load::{Clients, Load, create_missing_keys, get_client_options};
+use crate::network::PacketNetwork;
 use crate::output::{Measurements, Report, write_outputs};
 use crate::proxy::Proxy;
 use crate::scan::Scan;
@@ -55,7 +65,8 @@ pub struct RunOptions {
     /// with the feature plaintext-tap]
     #[arg(long)]
     pub binary: Option<PathBuf>,
-    /// The size of each node's thread pools [default: the node's default; 1 above 200 nodes]
+    /// The size of each node's thread pools [default: cores_per_node, or else the node's default; 1
+    /// above 200 nodes]
     #[arg(long)]
     pub worker_threads: Option<usize>,
     #[command(flatten)]
@@ -79,6 +90,7 @@ pub async fn run_scenario(
     options: &RunOptions,
     binary: PathBuf,
     proxy: Proxy,
+    network: PacketNetwork,
 ) -> Result<Report> {
     let output_directory = std::path::absolute(&options.output_directory)?;
     let work_directory = tempfile::Builder::new()
@@ -89,8 +101,10 @@ pub async fn run_scenario(
     remove_old_logs(&log_directory)?;
     let scan =
         options.scan.then(|| Scan::new(work_directory.path(), &log_directory)).transpose()?;
+    let hook_directory = work_directory.path().join("durable");
+    let slow_disks = SlowDisks::new(&hook_directory, scenario.find_targets(Action::SlowDisk))?;
     let durable_states = DurableStates::new(
-        &work_directory.path().join("durable"),
+        &hook_directory,
         scenario
             .find_targets(Action::PowerLoss)
             .chain(scenario.list_unthrottled_kills().map(|trigger| trigger.node)),
@@ -101,14 +115,18 @@ pub async fn run_scenario(
         log_directory: Some(log_directory.clone()),
         zone_count: scenario.cluster.zone_count,
         max_repair_rate: scenario.cluster.max_repair_rate,
-        worker_threads: options.worker_threads.or((node_count > 200).then_some(1)),
+        worker_threads: options
+            .worker_threads
+            .or(scenario.cluster.cores_per_node)
+            .or((node_count > 200).then_some(1)),
         node_settings: scenario.cluster.node_settings.clone(),
         environment: Some(build_environment_hook(
             scan.as_ref(),
             durable_states.clone(),
+            slow_disks.clone(),
             options.sync_delay_ms,
         )),
-        advertise: Some(build_advertise_hook(&scenario, proxy.clone())),
+        advertise: Some(build_advertise_hook(&scenario, proxy.clone(), network.clone())),
         ..ClusterOptions::new(&binary, work_directory.path().join("cluster"), node_count)
     })
     .await?;
@@ -151,12 +169,21 @@ pub async fn run_scenario(
     let client_key = context.cluster.get_client_key();
     let clients = Clients::connect(&scenario, client.clone(), &client_key, sign_records).await?;
     let load = Load::new(&scenario, clients, keys)?;
+    let context = match scenario.cluster.cores_per_node {
+        Some(count) => {
+            let (cores, loads) =
+                (list_available_cores(count)?, load.estimate_node_loads(&scenario)?);
+            context.assign_cores(CoreAssignment::new(&cores, count, &loads))?
+        }
+        None => context,
+    };
     let meter = UsageMeter::start(&context.cluster).await?;
     let context =
         Arc::new(context.start_clock(Clock { start: Instant::now() + Duration::from_millis(20) }));
     context.proxy.start_rate_limit();
     eprintln!("running the load for {} s", scenario.duration_s);
-    let injector = faults::Injector::start(&context, &scenario);
+    let degradations = Degradations::new(context.clone(), network, slow_disks);
+    let injector = faults::Injector::start(&context, &scenario, degradations);
     let run_load = meter.measure_during(&context, async {
         tokio::join!(
             load.run_streams(context.clock),
@@ -223,22 +250,33 @@ pub async fn run_scenario(
 fn build_environment_hook(
     scan: Option<&Scan>,
     durable_states: DurableStates,
+    slow_disks: SlowDisks,
     sync_delay_ms: u64,
 ) -> EnvironmentHook {
     let mut variables = vec![(power_loss::DELAY_VARIABLE.to_owned(), sync_delay_ms.to_string())];
     variables.extend(scan.map(Scan::get_tap_variable));
     Arc::new(move |node| {
-        durable_states.build_environment(node).into_iter().chain(variables.clone()).collect()
+        [
+            durable_states.build_environment(node),
+            slow_disks.build_environment(node),
+            variables.clone(),
+        ]
+        .concat()
     })
 }
 
-/// Routes through the proxy only the traffic that the scenario delays or can cut.
-fn build_advertise_hook(scenario: &Scenario, proxy: Proxy) -> AdvertiseHook {
+/// Routes through the proxy and `network` only the traffic that the scenario can affect.
+fn build_advertise_hook(
+    scenario: &Scenario,
+    proxy: Proxy,
+    network: PacketNetwork,
+) -> AdvertiseHook {
     let partitioned: HashSet<NodeId> = scenario.find_targets(Action::Partition).collect();
     let proxies_peers = !partitioned.is_empty()
         || scenario.cluster.zone_round_trip_ms > 0.0
         || scenario.cluster.node_mbit_s.is_some();
     Arc::new(move |node, listener, address| {
+        network.route_node(node, address.ip())?;
         let is_proxied =
             if listener == Listener::Peer { proxies_peers } else { partitioned.contains(&node) };
         if is_proxied { proxy.add_listener(node, address) } else { Ok(address) }

@@ -9,7 +9,7 @@ use keymend_protocol::NodeId;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 
-use super::context::DirectoryCopy;
+use super::context::{DirectoryCopy, Suspension};
 use super::monitor::{Monitor, RecoveryProgress};
 use super::power_loss::DurableStates;
 use super::write_limit::WriteLimit;
@@ -116,6 +116,8 @@ impl NodeDriver {
         });
         self.killed_ms.send_replace(Some(killed_ms));
         context.cluster.kill_node(node).await?;
+        // This fails to signal the killed process, and lets the next one run.
+        drop(context.set_suspended(node, Suspension::Pause, false));
         std::mem::take(&mut self.monitor).join_all().await;
         Ok(killed_ms)
     }
@@ -156,7 +158,7 @@ impl NodeDriver {
         self.incarnation += 1;
         self.disk_incarnation = Some(self.incarnation);
         self.start_monitor(write_limit);
-        Ok(())
+        self.context.pin_node(self.node)
     }
 
     fn limit_writes(&mut self) -> Result<Option<(WriteLimit, f64)>> {
@@ -178,7 +180,7 @@ impl NodeDriver {
         if !is_fenced {
             self.start_monitor(None);
         }
-        Ok(())
+        self.context.pin_node(self.node)
     }
 
     fn start_monitor(&mut self, write_limit: Option<(WriteLimit, f64)>) {
@@ -198,11 +200,7 @@ impl NodeDriver {
         }
         context.record_event(node, if is_paused { EventKind::Paused } else { EventKind::Resumed });
         context.update_condition(node, |condition| condition.is_paused = is_paused);
-        Ok(if is_paused {
-            context.cluster.pause_node(node)
-        } else {
-            context.cluster.resume_node(node)
-        }?)
+        context.set_suspended(node, Suspension::Pause, is_paused)
     }
 
     /// Stops a running process during the copy, so that the copy is what a crash would leave.
@@ -212,14 +210,14 @@ impl NodeDriver {
         let started_ms = context.clock.read_ms();
         let pid = context.cluster.get_pid(node).filter(|_| !context.get_condition(node).is_paused);
         if let Some(pid) = pid {
-            context.cluster.pause_node(node)?;
+            context.set_suspended(node, Suspension::Snapshot, true)?;
             while !disk::is_process_stopped(pid)? {
                 tokio::time::sleep(Duration::from_millis(1)).await;
             }
         }
         let image = self.copy_image().await;
         if pid.is_some() {
-            context.cluster.resume_node(node)?;
+            context.set_suspended(node, Suspension::Snapshot, false)?;
             context.record_event_at(
                 node,
                 started_ms,

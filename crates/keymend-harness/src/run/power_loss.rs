@@ -18,12 +18,14 @@ use self::durable_state::{
     STATE_VARIABLE, WHOLE_FILE, get_inode_name, record_directory, record_file,
 };
 
-pub use self::durable_state::{BLOCKED_EXTENSION, DELAY_VARIABLE, LIMIT_EXTENSION};
+pub use self::durable_state::{
+    BLOCKED_EXTENSION, DELAY_FILE_VARIABLE, DELAY_VARIABLE, LIMIT_EXTENSION,
+};
 
 const HOOK_LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/sync_hook.so"));
 
 /// The synced content of the data directories of the nodes that can lose power.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct DurableStates {
     library_path: PathBuf,
     directories: BTreeMap<NodeId, PathBuf>,
@@ -34,14 +36,10 @@ impl DurableStates {
     pub fn new(directory: &Path, nodes: impl Iterator<Item = NodeId>) -> Result<Self> {
         let directories: BTreeMap<_, _> =
             nodes.map(|node| (node, directory.join(format!("node-{node}")))).collect();
-        let library_path = directory.join("sync_hook.so");
-        ensure!(
-            directories.is_empty() || !library_path.to_string_lossy().contains([' ', ':']),
-            "power_loss preloads {}, but LD_PRELOAD allows no space or colon in a path",
-            library_path.display()
-        );
-        fs::create_dir_all(directory)?;
-        fs::write(&library_path, HOOK_LIBRARY)?;
+        if directories.is_empty() {
+            return Ok(Self::default());
+        }
+        let library_path = install_hook(directory)?;
         directories.values().try_for_each(fs::create_dir)?;
         Ok(Self { library_path, directories })
     }
@@ -86,6 +84,19 @@ impl DurableStates {
         restore_inode(state, &get_inode_name(&metadata), mode, data_directory)?;
         self.reset_state(node, data_directory)
     }
+}
+
+/// Writes the hook into the absolute path `directory`, and returns the value for `LD_PRELOAD`.
+pub fn install_hook(directory: &Path) -> Result<PathBuf> {
+    let library_path = directory.join("sync_hook.so");
+    ensure!(
+        !library_path.to_string_lossy().contains([' ', ':']),
+        "power_loss and slow_disk preload {}, but LD_PRELOAD allows no space or colon in a path",
+        library_path.display()
+    );
+    fs::create_dir_all(directory)?;
+    fs::write(&library_path, HOOK_LIBRARY)?;
+    Ok(library_path)
 }
 
 /// Creates `path` from the inode `name` in `state`. An inode that was never synced is empty.

@@ -12,7 +12,7 @@ use keymend_testbed::{Listener, LocalCluster, ProcessUsage};
 use tokio::task::spawn_blocking;
 
 use super::RunContext;
-use crate::clock::{read_machine_cpu_s, read_own_cpu_s};
+use crate::clock::{read_machine_cpu_s, read_own_cpu_s, read_steal_s};
 use crate::counters::Counters;
 use crate::output::{CpuSample, Measurements};
 use crate::traffic::{Traffic, TrafficMeter};
@@ -136,7 +136,7 @@ pub fn read_cpu_times(cluster: &LocalCluster) -> Result<CpuSample> {
     let nodes_s = read_node_usage(cluster).cpu_time.as_secs_f64();
     let harness_s = read_own_cpu_s()?;
     let others_s = read_machine_cpu_s()? - nodes_s - harness_s;
-    Ok(CpuSample { at_s: 0.0, cpu_s: [nodes_s, harness_s, others_s] })
+    Ok(CpuSample { at_s: 0.0, cpu_s: [nodes_s, harness_s, others_s, read_steal_s()?] })
 }
 
 /// Returns the total CPU time and the largest resident set of all node processes.

@@ -39,6 +39,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
             .random_bool(0.6)
             .then_some((share_count / THROTTLED_RECOVERY_S) as u32),
         node_mbit_s: None,
+        cores_per_node: None,
         node_settings: toml::Table::new(),
     };
     let scheme_count = rng.random_range(1..=3);
@@ -145,12 +146,9 @@ impl Generator {
         let [action, undo] = *pairs.choose(&mut self.rng).expect("the list is not empty");
         let trigger =
             RecoveryTrigger { node, fraction: f64::from(self.rng.random_range(1..=6)) / 10.0 };
-        self.scenario.faults.push(Fault {
-            at_s: None,
-            when_recovered: Some(trigger),
-            action,
-            nodes: vec![target],
-        });
+        self.scenario
+            .faults
+            .push(Fault { when_recovered: Some(trigger), ..Fault::new(action, vec![target]) });
         self.now_s += 2.0 * THROTTLED_RECOVERY_S;
         self.add_fault(undo, vec![target]);
         self.recovered_nodes.push(target);
@@ -196,12 +194,7 @@ impl Generator {
         let gap_s =
             *[0.05, 0.1, 0.3, 0.7, 1.5].choose(&mut self.rng).expect("the list is not empty");
         self.now_s = ((self.now_s + gap_s) * 100.0).round() / 100.0;
-        self.scenario.faults.push(Fault {
-            at_s: Some(self.now_s),
-            when_recovered: None,
-            action,
-            nodes,
-        });
+        self.scenario.faults.push(Fault { at_s: Some(self.now_s), ..Fault::new(action, nodes) });
     }
 
     fn draw_nodes(&mut self) -> [NodeId; 3] {
@@ -330,6 +323,7 @@ impl Generator {
             batch_size: 1,
             end_rate: None,
             client: None,
+            client_count: None,
             best_effort: false,
             derivation: false,
             message_bytes: *[[32, 1200], [0, 64], [32, 32], [1000, 65_536]]

@@ -50,6 +50,8 @@ pub struct ClusterSettings {
     pub max_repair_rate: Option<u32>,
     /// Limits each node's peer traffic in each direction, from the start of the load.
     pub node_mbit_s: Option<f64>,
+    /// Confines each node to this many cores, from the start of the load.
+    pub cores_per_node: Option<usize>,
     /// Added to each node's configuration file.
     #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
     pub node_settings: toml::Table,
@@ -105,6 +107,8 @@ pub struct Stream {
     pub message_bytes: [usize; 2],
     /// Streams with different names use different credentials, SDK instances and runtimes.
     pub client: Option<String>,
+    /// Each request uses a random one of this many credentials. The default is 1.
+    pub client_count: Option<usize>,
     /// Whether the requests may fail or be late.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub best_effort: bool,
@@ -156,6 +160,16 @@ pub struct Fault {
     pub action: Action,
     #[serde(default)]
     pub nodes: Vec<NodeId>,
+    /// For [`Action::Delay`].
+    pub delay_ms: Option<f64>,
+    /// For [`Action::Delay`]: the maximum of a uniform random addition to `delay_ms`.
+    pub jitter_ms: Option<f64>,
+    /// For [`Action::LosePackets`].
+    pub loss_percent: Option<f64>,
+    /// For [`Action::ThrottleCpu`].
+    pub cpu_percent: Option<f64>,
+    /// For [`Action::SlowDisk`].
+    pub sync_delay_ms: Option<f64>,
 }
 
 /// Fires once, when `node` has reported `fraction` of the shares of its first recovery.
@@ -182,6 +196,17 @@ pub enum Action {
     RestoreDisk,
     CorruptDisk,
     Partition,
+    /// Delays each packet that the nodes send.
+    Delay,
+    /// Drops a random part of the packets that the nodes send.
+    LosePackets,
+    /// Drops every packet that the nodes send.
+    PartitionOutbound,
+    /// Lets the nodes run for only a part of the time.
+    ThrottleCpu,
+    /// Delays each sync of the nodes.
+    SlowDisk,
+    /// Ends the partitions and the degradations of the nodes.
     Heal,
     /// Starts and approves new nodes, and signs a layout that includes them.
     AddNodes,
@@ -189,6 +214,10 @@ pub enum Action {
     Drain,
     /// Signs one layout without each node, all with the same number, and gives each to another node.
     CompeteLayouts,
+    /// Signs and submits a change that enrolls a new client.
+    EnrollClient,
+    /// Signs and submits a change that revokes the newest client of [`Self::EnrollClient`].
+    RevokeClient,
 }
 
 /// The `[expect]` table.
@@ -246,6 +275,36 @@ impl Scenario {
                     && trigger.fraction < 1.0
             })
         })
+    }
+}
+
+impl Fault {
+    /// Returns a fault without a time, a trigger or a parameter.
+    pub fn new(action: Action, nodes: Vec<NodeId>) -> Self {
+        Self {
+            at_s: None,
+            when_recovered: None,
+            action,
+            nodes,
+            delay_ms: None,
+            jitter_ms: None,
+            loss_percent: None,
+            cpu_percent: None,
+            sync_delay_ms: None,
+        }
+    }
+}
+
+impl Action {
+    /// Returns whether the action leaves a node running, but slow or partly unreachable.
+    pub fn is_degradation(self) -> bool {
+        use Action::{Delay, LosePackets, PartitionOutbound, SlowDisk, ThrottleCpu};
+        matches!(self, Delay | LosePackets | PartitionOutbound | ThrottleCpu | SlowDisk)
+    }
+
+    /// Returns whether the action is an operator change that names no node.
+    pub fn is_client_change(self) -> bool {
+        matches!(self, Self::EnrollClient | Self::RevokeClient)
     }
 }
 

@@ -11,6 +11,7 @@ use super::{Action, Fault, KeyDistribution, Operation, Scenario, Stream};
 const MAX_NODE_COUNT: u32 = 10_000;
 /// The SDK splits a batch that exceeds the limit of a node.
 const MAX_BATCH_SIZE: usize = 1_000_000;
+const MAX_CLIENT_COUNT: usize = 100_000;
 const MAX_TIME_S: f64 = 86_400.0;
 
 pub(super) fn validate_scenario(scenario: &Scenario) -> Result<()> {
@@ -21,6 +22,7 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<()> {
     check_range("cluster.zone_round_trip_ms", cluster.zone_round_trip_ms, 0.0, 10_000.0)?;
     check_range("cluster.max_repair_rate", cluster.max_repair_rate.unwrap_or(1), 1, u32::MAX)?;
     check_range("cluster.node_mbit_s", cluster.node_mbit_s.unwrap_or(1.0), 0.001, 1e6)?;
+    check_range("cluster.cores_per_node", cluster.cores_per_node.unwrap_or(1), 1, 1024)?;
     for (scheme, weight) in &keys.schemes {
         check_range(&format!("keys.schemes.{scheme}"), *weight, 0.0, 1e9)?;
     }
@@ -59,6 +61,7 @@ fn validate_stream(scenario: &Scenario, nodes: &BTreeSet<NodeId>, stream: &Strea
     check_range("end_rate", stream.end_rate.unwrap_or(0.0), 0.0, 1e7)?;
     check_range("zipf_exponent", stream.zipf_exponent.unwrap_or(1.0), 0.0, 100.0)?;
     check_range("batch_size", stream.batch_size, 1, MAX_BATCH_SIZE)?;
+    check_range("client_count", stream.client_count.unwrap_or(1), 1, MAX_CLIENT_COUNT)?;
     check_range("message_bytes[1]", stream.message_bytes[1], 0, MAX_MESSAGE_BYTES)?;
     check_range("message_bytes[0]", stream.message_bytes[0], 0, stream.message_bytes[1])?;
     check_nodes(nodes, &stream.nodes)?;
@@ -93,7 +96,12 @@ fn validate_fault(scenario: &Scenario, nodes: &BTreeSet<NodeId>, fault: &Fault) 
         }
         _ => bail!("exactly one of at_s and when_recovered is required"),
     }
-    ensure!(!fault.nodes.is_empty() || fault.action == Action::Heal, "nodes is empty");
+    if fault.action.is_client_change() {
+        ensure!(fault.nodes.is_empty(), "{} takes no nodes", fault.action);
+    } else {
+        ensure!(!fault.nodes.is_empty() || fault.action == Action::Heal, "nodes is empty");
+    }
+    validate_parameters(fault)?;
     if fault.action == Action::RestoreDisk {
         for node in &fault.nodes {
             ensure!(
@@ -103,6 +111,27 @@ fn validate_fault(scenario: &Scenario, nodes: &BTreeSet<NodeId>, fault: &Fault) 
         }
     }
     check_nodes(nodes, &fault.nodes)
+}
+
+/// Requires the parameters of the fault's action, and rejects those of other actions.
+fn validate_parameters(fault: &Fault) -> Result<()> {
+    let max_ms = MAX_TIME_S * 1e3;
+    let jitter_ms = fault.jitter_ms.or((fault.action == Action::Delay).then_some(0.0));
+    for (name, value, action, [min, max]) in [
+        ("delay_ms", fault.delay_ms, Action::Delay, [0.0, max_ms]),
+        ("jitter_ms", jitter_ms, Action::Delay, [0.0, max_ms]),
+        ("loss_percent", fault.loss_percent, Action::LosePackets, [0.0, 100.0]),
+        ("cpu_percent", fault.cpu_percent, Action::ThrottleCpu, [1.0, 100.0]),
+        ("sync_delay_ms", fault.sync_delay_ms, Action::SlowDisk, [0.0, max_ms]),
+    ] {
+        match (value, fault.action == action) {
+            (Some(value), true) => check_range(name, value, min, max)?,
+            (Some(_), false) => bail!("{name} is a parameter of {action}, not of {}", fault.action),
+            (None, true) => bail!("{action} requires {name}"),
+            (None, false) => {}
+        }
+    }
+    Ok(())
 }
 
 fn check_nodes(existing: &BTreeSet<NodeId>, nodes: &[NodeId]) -> Result<()> {
@@ -159,6 +188,14 @@ mod tests {
             ("nodes = [7]", "nodes = [49]", "fault 1: node 49"),
             ("at_s = 8.0", "", "exactly one of at_s and when_recovered"),
             ("\"replace\"", "\"restore_disk\"", "no snapshot_disk"),
+            ("\"replace\"", "\"delay\"", "delay requires delay_ms"),
+            ("\"replace\"", "\"kill\"\njitter_ms = 1", "jitter_ms is a parameter of delay"),
+            ("\"replace\"", "\"lose_packets\"\nloss_percent = 101", "loss_percent is 101"),
+            ("\"replace\"", "\"throttle_cpu\"\ncpu_percent = 0", "cpu_percent is 0"),
+            ("\"replace\"", "\"slow_disk\"\nsync_delay_ms = -1", "sync_delay_ms is -1"),
+            ("\"replace\"", "\"enroll_client\"", "enroll_client takes no nodes"),
+            ("batch_size = 1", "client_count = 0", "client_count is 0"),
+            ("zone_count = 6", "zone_count = 6\ncores_per_node = 0", "cores_per_node is 0"),
         ] {
             let error = Scenario::parse_text(&BRIEF.replace(valid, invalid)).unwrap_err();
             assert!(format!("{error:#}").contains(expected), "{error:#}");
