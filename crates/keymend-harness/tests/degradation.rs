@@ -155,7 +155,7 @@ fn throttle_cpu_stops_the_process_and_does_not_end_a_pause() {
     });
     assert!((0.5..0.95).contains(&throttled_fraction), "{throttled_fraction}");
     assert_eq!((paused_fraction, running_fraction), (1.0, 0.0));
-    assert!(samples[last_index + 1..].iter().any(|sample| *sample == [false, true, false]));
+    assert!(samples[last_index + 1..].contains(&[false, true, false]));
 }
 
 #[test]
