@@ -32,6 +32,10 @@ pub struct ClusterFile {
     pub cluster_id: ClusterId,
     /// The changes, in any order.
     pub changes: Vec<SignedChange>,
+    /// The entries of the log, and the omitted changes that they list. Earlier releases delete this
+    /// field, and the nodes supply it again.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub log: Vec<SignedChange>,
 }
 
 /// T6: the field of a cluster file with its changes that a rotation has omitted, until the operators
@@ -56,12 +60,15 @@ impl ClusterFile {
         Self {
             cluster_id: state.get_cluster_id(),
             changes: state.get_changes().values().cloned().collect(),
+            log: state.list_log_changes().cloned().collect(),
         }
     }
 
     /// Verifies every change and returns the merged state.
     pub fn to_state(&self) -> Result<ClusterState, ChangeError> {
-        ClusterState::from_changes(self.cluster_id, &self.changes)
+        let mut state = ClusterState::from_changes(self.cluster_id, &self.changes)?;
+        state.merge_changes(&self.log);
+        Ok(state)
     }
 
     /// Reads the file at `path`. [`Self::to_state`] verifies it.
@@ -126,7 +133,7 @@ impl ClusterFile {
         previous
             .changes
             .retain(|change| !stored.get_changes().contains_key(&change.compute_digest()));
-        let mut outcome = stored.merge_changes(&Self::from_state(state).changes);
+        let mut outcome = stored.merge_changes(&state.list_portable_changes());
         if !outcome.accepted.is_empty() {
             let mut merged = Self::from_state(&stored);
             merged.changes.extend(previous.changes);

@@ -14,6 +14,9 @@ pub const STATE_PAGE_BYTES: usize = 1 << 20;
 pub struct ClusterQuery {
     /// Asks for one page: `0` for the first, then the previous page's `next_cursor`.
     pub cursor: Option<String>,
+    /// Asks for the log too, and omits what precedes these entries: up to 32 digests with commas
+    /// between them, or none. `changes` then has entries, and is not a cluster file.
+    pub after: Option<String>,
 }
 
 /// The response of `GET /v1/cluster`. Without a `cursor`, it is a complete cluster file.

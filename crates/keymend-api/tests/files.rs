@@ -48,8 +48,11 @@ fn cluster_file_is_verified_against_its_cluster_id() {
     let operators =
         OperatorSet::new(1, [SigningKey::from_seed(&[1; 32]).get_public_key()]).unwrap();
     let genesis = SignedChange::encode_change(None, &Change::Genesis { nonce: [0; 16], operators });
-    let file =
-        ClusterFile { cluster_id: ClusterId(genesis.compute_digest().0), changes: vec![genesis] };
+    let file = ClusterFile {
+        cluster_id: ClusterId(genesis.compute_digest().0),
+        changes: vec![genesis],
+        log: vec![],
+    };
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("cluster.json");
     file.save(&path).unwrap();

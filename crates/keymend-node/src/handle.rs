@@ -1,12 +1,13 @@
 //! The interface through which HTTP handlers reach the event loop.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use keymend_protocol::api::{
     AttemptHint, ErrorCode, KeyPresence, NodeStatus, Request, RequestError, Response,
 };
 use keymend_protocol::cluster::{
-    ChangeCursor, ClusterState, MergeOutcome, OperatorChain, SignedChange,
+    CheckedRequest, ClusterState, MergeOutcome, OperatorChain, SignedChange, VoteResponse,
 };
 use keymend_protocol::{ClientRequest, ClientVerifier, ClusterId, KeyId};
 use tokio::sync::{oneshot, watch};
@@ -28,6 +29,7 @@ pub(crate) type UploadSnapshot = (Arc<ClusterState>, OperatorChain);
 #[derive(Clone, Debug)]
 pub struct NodeHandle {
     cluster_id: ClusterId,
+    cluster_file: Arc<Path>,
     events: EventSender,
     verifier: watch::Receiver<Arc<ClientVerifier>>,
 }
@@ -54,15 +56,24 @@ pub(crate) enum Command {
     ),
     SubmitChanges(Vec<SignedChange>, MergeReply),
     SubmitStagedChanges(u64, MergeReply),
+    ForceChanges(Vec<SignedChange>, MergeReply),
+    GetVotingSnapshot(oneshot::Sender<(Arc<ClusterState>, u64)>),
+    RecordVote(Box<CheckedRequest>, oneshot::Sender<VoteResponse>),
 }
 
 impl NodeHandle {
     pub(crate) fn new(
         cluster_id: ClusterId,
+        cluster_file: &Path,
         events: EventSender,
         verifier: watch::Receiver<Arc<ClientVerifier>>,
     ) -> Self {
-        Self { cluster_id, events, verifier }
+        Self { cluster_id, cluster_file: cluster_file.into(), events, verifier }
+    }
+
+    /// Returns the path of the node's cluster file.
+    pub(crate) fn get_cluster_file(&self) -> &Path {
+        &self.cluster_file
     }
 
     /// Returns the ID of the node's cluster.
@@ -117,10 +128,10 @@ impl NodeHandle {
         self.call_node(|reply| Command::GetKeyPresence(key_id, reply)).await
     }
 
-    /// Returns every change in the node's cluster state.
+    /// Returns every change and entry in the node's cluster state.
     pub async fn get_cluster_changes(&self) -> Result<Vec<SignedChange>, RequestError> {
         let state = self.get_cluster_snapshot().await?;
-        Ok(state.read_page((ChangeCursor::FIRST, None), usize::MAX, |_| true).changes)
+        Ok(state.list_portable_changes())
     }
 
     /// Returns the changes that a rotation omitted on this node (T6).
@@ -164,6 +175,29 @@ impl NodeHandle {
         changes: Vec<SignedChange>,
     ) -> Result<MergeOutcome, RequestError> {
         self.call_node(|reply| Command::SubmitChanges(changes, reply)).await?
+    }
+
+    /// Like [`Self::submit_changes`], for changes that the node's cluster file contains (T12).
+    pub(crate) async fn force_changes(
+        &self,
+        changes: Vec<SignedChange>,
+    ) -> Result<MergeOutcome, RequestError> {
+        self.call_node(|reply| Command::ForceChanges(changes, reply)).await?
+    }
+
+    /// Returns the state and the Unix time with which another thread checks a request for a vote.
+    pub(crate) async fn get_voting_snapshot(
+        &self,
+    ) -> Result<(Arc<ClusterState>, u64), RequestError> {
+        self.call_node(Command::GetVotingSnapshot).await
+    }
+
+    /// Returns the node's vote once it is durable, or its refusal.
+    pub(crate) async fn record_vote(
+        &self,
+        checked: CheckedRequest,
+    ) -> Result<VoteResponse, RequestError> {
+        self.call_node(|reply| Command::RecordVote(checked.into(), reply)).await
     }
 
     async fn call_node<T>(

@@ -90,8 +90,12 @@ impl NodeServer {
 
         let (events, receiver) = EventSender::create_channel();
         let verifier = watch::Sender::new(ClientVerifier::from_state(&cluster).into());
-        let handle =
-            NodeHandle::new(cluster.get_cluster_id(), events.clone(), verifier.subscribe());
+        let handle = NodeHandle::new(
+            cluster.get_cluster_id(),
+            &config.cluster_file,
+            events.clone(),
+            verifier.subscribe(),
+        );
         let anonymous_budget = Arc::new(TimeBudget::new());
         let metrics = Arc::new(Metrics::new());
         let connector = Connector::new(&key, config.peer_listen.ip());

@@ -238,6 +238,8 @@ pub enum Alarm {
     DuplicateIncarnation { node_id: NodeId },
     #[error("change {change} forks the chain of operators")]
     OperatorFork { change: ChangeDigest },
+    #[error("the log has several entries at index {index}; the next commit joins them")]
+    LogFork { index: u64 },
     #[error("a rotation omits change {change}, which this node applied; adopt or lift it")]
     ChangeOmitted { change: ChangeDigest },
     #[error("the share of key_id {key_id} in memory failed the commitment check")]

@@ -40,7 +40,7 @@ pub(crate) struct PendingWrite {
 
 pub(crate) enum WriteContent {
     Entry(EntryWrite),
-    ClusterState(StateDigest),
+    ClusterState(StateDigest, crate::link::VoteVersion),
 }
 
 pub(crate) struct EntryWrite {
@@ -198,7 +198,8 @@ impl Context {
 
     /// Writes the cluster state once, and tells `owner` whether it is durable.
     pub(crate) fn write_cluster_state(&mut self, owner: WriteOwner) {
-        let content = WriteContent::ClusterState(self.cluster.get_digest());
+        let content =
+            WriteContent::ClusterState(self.cluster.get_digest(), self.get_vote_version());
         let write_id = self.register_write(content, owner);
         let changes = self.get_durable_state().list_stored_changes();
         self.actions.push_back(Action::PersistCluster { write_id, changes });
@@ -223,9 +224,9 @@ impl Context {
     ) -> bool {
         let EntryWrite { key_id, entry, is_destroyed } = match content {
             WriteContent::Entry(write) => write,
-            WriteContent::ClusterState(digest) => {
+            WriteContent::ClusterState(digest, vote_version) => {
                 if is_durable {
-                    self.gossip.set_stored_digest(digest);
+                    self.gossip.set_stored_state(digest, vote_version);
                 }
                 return is_durable;
             }

@@ -12,13 +12,17 @@ use crate::api::{
     AttemptHint, Call, KeyPresence, KeyReport, NodeFault, NodeState, NodeStatus, Request,
     RequestError, Response,
 };
-use crate::cluster::{ClusterState, MergeOutcome, OperatorChain, SignedChange};
+use crate::cluster::{
+    CheckedRequest, ClusterState, MergeOutcome, OperatorChain, SignedChange, VoteRefusal,
+    VoteResponse,
+};
 use crate::entropy::EntropySource;
 use crate::event::Event;
 use crate::health::{self, Health};
 use crate::key::KeyEntry;
 use crate::keyring::WriteOwner;
 use crate::lifecycle::Lifecycle;
+use crate::link::PendingVote;
 use crate::list::Listings;
 use crate::message::{Frame, Message};
 use crate::reconcile::Reconciler;
@@ -268,9 +272,31 @@ impl Node {
     ///
     /// They are durable once [`Self::get_stored_digest`] equals the digest of the cluster state.
     pub fn submit_changes(&mut self, changes: &[SignedChange]) -> MergeOutcome {
-        let outcome = link::merge_submitted_changes(&mut self.context, changes);
+        let outcome = link::merge_submitted_changes(&mut self.context, changes, false);
         self.dispatch_events_and_messages();
         outcome
+    }
+
+    /// T12: like [`Self::submit_changes`], for changes that the node's own cluster file contains.
+    pub fn force_changes(&mut self, changes: &[SignedChange]) -> MergeOutcome {
+        let outcome = link::merge_submitted_changes(&mut self.context, changes, true);
+        self.dispatch_events_and_messages();
+        outcome
+    }
+
+    /// T11: decides on a request for a vote. [`Self::release_vote`] signs it once it is durable.
+    pub fn record_vote(&mut self, checked: CheckedRequest) -> Result<PendingVote, VoteRefusal> {
+        link::record_vote(&mut self.context, checked)
+    }
+
+    /// Returns the signed `vote`, or `None` until a write of the cluster state has stored it.
+    pub fn release_vote(&self, vote: &PendingVote) -> Option<VoteResponse> {
+        link::release_vote(&self.context, vote)
+    }
+
+    /// Returns the Unix time for [`ClusterState::check_vote_request`]: that of the cell's median clock.
+    pub fn get_peer_time_ms(&self) -> u64 {
+        self.context.get_peer_time_ms()
     }
 
     /// Registers a link whose TLS handshake has finished.

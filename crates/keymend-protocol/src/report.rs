@@ -72,6 +72,7 @@ impl NodeView<'_> {
             faults: self.health.list_faults(self.context),
             clock_offset_ms: self.context.clock_offset_ms,
             startup: link::get_startup_status(self.context),
+            log_heads: self.context.cluster.get_log_heads().iter().copied().collect(),
             stored_state_digest: self.context.gossip.get_stored_digest(),
             keys: KeyCounts {
                 held: self.context.keys.count_held(),

@@ -129,6 +129,7 @@ fn find_problem(
             return Some(Refusal::MisplacedAdoption { digest: *digest });
         }
         Record::RetireLayout(_)
+        | Record::OverrideLock(_)
         | Record::ConfirmState(_)
         | Record::AcceptKeyLoss(_)
         | Record::AcceptKeyRisk(_)

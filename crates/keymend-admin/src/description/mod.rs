@@ -79,6 +79,11 @@ pub(crate) fn describe_record(record: &Record, state: &ClusterState) -> Vec<Stri
         Record::RecoverySet(set) => return describe_recovery_set(set),
         Record::Adopt(digest) => format!("Adopt the omitted change {digest}, with these effects:"),
         Record::AdoptedHeader(_) => return Vec::new(),
+        Record::OverrideLock(entry) => {
+            format!(
+                "Abandon the log entry {entry}, which an interrupted command may have committed."
+            )
+        }
         Record::Lift(body) => return describe_lift(&SignedChange::from_body(body.clone()), state),
         Record::Node(NodeRecord { node_id, removed: true, .. }) => {
             format!("Remove node {node_id} from the cluster.")

@@ -67,7 +67,10 @@ pub(crate) async fn download_state<F: Future<Output = Result<HttpResponse>>>(
         page = decode_response(&response.map_err(describe_timeout)??)?;
     }
     let changes = earlier.into_values().chain(page.changes).collect();
-    Ok(Some(Download { file: ClusterFile { cluster_id: page.cluster_id, changes }, tag }))
+    Ok(Some(Download {
+        file: ClusterFile { cluster_id: page.cluster_id, changes, log: Vec::new() },
+        tag,
+    }))
 }
 
 /// Sends the changes of `state` for which `is_missing` holds, and returns once the node has stored them.
@@ -82,7 +85,8 @@ pub(crate) async fn upload_changes<F: Future<Output = Result<HttpResponse>>>(
         let ChangePage { changes, next } =
             state.read_page((start, None), STATE_PAGE_BYTES, &is_missing);
         if (upload_id, next) == (None, None) {
-            let request = encode_post("/v1/cluster", &ClusterFile { cluster_id, changes });
+            let request =
+                encode_post("/v1/cluster", &ClusterFile { cluster_id, changes, log: Vec::new() });
             return check_status(&send_request(request).await?);
         }
         let page = UploadPage { cluster_id, changes, upload_id, is_last: next.is_none() };

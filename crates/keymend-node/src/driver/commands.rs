@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keymend_protocol::api::{ErrorCode, NodeStatus, RequestError};
-use keymend_protocol::cluster::{ClusterState, SignedChange};
+use keymend_protocol::cluster::{ClusterState, MergeOutcome, VoteRefusal, VoteResponse};
 
 use super::Driver;
 use crate::handle::{Command, MergeReply};
@@ -80,24 +80,52 @@ impl Driver {
             Command::StageChanges(upload_id, changes, reply) => {
                 drop(reply.send(self.node.stage_changes(upload_id, &changes)));
             }
-            Command::SubmitChanges(changes, reply) => self.submit_changes(&changes, reply),
+            Command::SubmitChanges(changes, reply) => {
+                let outcome = self.node.submit_changes(&changes);
+                self.queue_merge_reply(outcome, reply);
+            }
+            Command::ForceChanges(changes, reply) => {
+                let outcome = self.node.force_changes(&changes);
+                self.queue_merge_reply(outcome, reply);
+            }
+            Command::GetVotingSnapshot(reply) => {
+                drop(reply.send((self.get_cluster_snapshot(), self.node.get_peer_time_ms())));
+            }
+            Command::RecordVote(checked, reply) => match self.node.record_vote(*checked) {
+                Ok(vote) => {
+                    self.pending_votes.push((vote, reply));
+                    self.answer_merges(true);
+                }
+                Err(refusal) => drop(reply.send(VoteResponse::Refusal(refusal))),
+            },
             Command::SubmitStagedChanges(upload_id, reply) => {
                 match self.node.list_staged_changes(upload_id) {
-                    Ok(changes) => self.submit_changes(&changes, reply),
+                    Ok(changes) => {
+                        let outcome = self.node.submit_changes(&changes);
+                        self.queue_merge_reply(outcome, reply);
+                    }
                     Err(error) => drop(reply.send(Err(error))),
                 }
             }
         }
     }
 
-    fn submit_changes(&mut self, changes: &[SignedChange], reply: MergeReply) {
+    fn queue_merge_reply(&mut self, outcome: MergeOutcome, reply: MergeReply) {
         self.pending_merges.retain(|(_, reply)| !reply.is_closed());
-        self.pending_merges.push((self.node.submit_changes(changes), reply));
+        self.pending_merges.push((outcome, reply));
         self.answer_merges(true);
     }
 
-    /// T3: a merge succeeds only when its result is durable.
+    /// T3, T11: a merge or a vote succeeds only when its result is durable.
     pub(super) fn answer_merges(&mut self, has_write_succeeded: bool) {
+        for (vote, reply) in std::mem::take(&mut self.pending_votes) {
+            match self.node.release_vote(&vote) {
+                Some(response) => drop(reply.send(response)),
+                None if reply.is_closed() => {}
+                None if has_write_succeeded => self.pending_votes.push((vote, reply)),
+                None => drop(reply.send(VoteResponse::Refusal(VoteRefusal::Unavailable))),
+            }
+        }
         let is_stored = self.node.get_stored_digest() == self.node.get_cluster_state().get_digest();
         if is_stored || !has_write_succeeded {
             for (outcome, reply) in self.pending_merges.drain(..) {

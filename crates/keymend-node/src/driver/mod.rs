@@ -22,7 +22,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use keymend_protocol::api::NodeState;
-use keymend_protocol::cluster::{ClusterState, MergeOutcome};
+use keymend_protocol::cluster::{ClusterState, MergeOutcome, VoteResponse};
+use keymend_protocol::link::PendingVote;
 use keymend_protocol::message::Frame;
 use keymend_protocol::{
     Action, AuditEvent, ClientVerifier, Completion, Job, LinkId, LinkInfo, Node, NodeId, Priority,
@@ -61,6 +62,8 @@ pub(crate) struct Driver {
     background: BackgroundInputs,
     requests: PendingRequests,
     releases: ReleaseQueue<Action>,
+    /// Votes that wait until they are durable.
+    pending_votes: Vec<(PendingVote, tokio::sync::oneshot::Sender<VoteResponse>)>,
     /// Merges that wait until the cluster state is durable.
     pending_merges: Vec<(MergeOutcome, MergeReply)>,
     /// A copy of the cluster state, so that a request does not cost one.
@@ -103,6 +106,7 @@ impl Driver {
             services,
             pacer: Pacer::new(Instant::now()),
             background: BackgroundInputs::default(),
+            pending_votes: Vec::new(),
             pending_merges: Vec::new(),
             cluster_snapshot: None,
             published_digest: None,
@@ -146,7 +150,7 @@ impl Driver {
             let Some(deadline) = self.releases.get_deadline() else { break };
             drop(tokio::time::timeout_at(deadline.into(), receiver.recv()).await);
         }
-        drop((receiver, self.requests, self.pending_merges));
+        drop((receiver, self.requests, self.pending_merges, self.pending_votes));
         self.links.close_all().await;
         self.node.get_state()
     }

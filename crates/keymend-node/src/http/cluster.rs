@@ -1,5 +1,6 @@
 //! The routes that need no client signature: the node's status and the cluster state.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -12,7 +13,7 @@ use keymend_api::{
     decode_json, format_entity_tag, quote_value,
 };
 use keymend_protocol::api::{KeyPresence, NodeStatus};
-use keymend_protocol::cluster::{ChangeCursor, ChangePage, MergeOutcome};
+use keymend_protocol::cluster::{ChangeCursor, ChangeError, ChangePage, MergeOutcome};
 
 use super::error::{HttpError, Json, JsonResult};
 use super::extract::{PathKeyId, Query, RawBody};
@@ -54,7 +55,7 @@ pub(super) async fn get_key_presence(
 )]
 pub(super) async fn get_cluster(
     State(node): State<NodeHandle>,
-    Query(ClusterQuery { cursor }): Query<ClusterQuery>,
+    Query(ClusterQuery { cursor, after }): Query<ClusterQuery>,
     Extension(caller): Extension<Arc<Caller>>,
     headers: HeaderMap,
 ) -> Result<Response, HttpError> {
@@ -65,6 +66,14 @@ pub(super) async fn get_cluster(
         })
     };
     let (start, max_bytes) = cursor.map_or(Ok((ChangeCursor::FIRST, usize::MAX)), parse_cursor)?;
+    let parse_checkpoints = |text: String| {
+        let digests: Result<Vec<_>, _> = text.split_terminator(',').map(str::parse).collect();
+        digests.map_err(|_| {
+            let message = format!("after {} is not a list of entry digests", quote_value(&text));
+            HttpError::new(StatusCode::BAD_REQUEST, message)
+        })
+    };
+    let checkpoints = after.map(parse_checkpoints).transpose()?;
     // The node acts on this state even if it cannot store it.
     let state = node.get_cluster_snapshot().await?;
     let tag = format_entity_tag(state.get_digest());
@@ -73,7 +82,10 @@ pub(super) async fn get_cluster(
         return Ok((StatusCode::NOT_MODIFIED, [(ETAG, tag)]).into_response());
     }
     let encode_page = move || {
-        let ChangePage { changes, next } = state.read_page((start, None), max_bytes, |_| true);
+        let ChangePage { changes, next } = match checkpoints {
+            Some(digests) => state.read_log_page(&digests, (start, None), max_bytes, |_| true),
+            None => state.read_page((start, None), max_bytes, |_| true),
+        };
         let next_cursor = next.map(|cursor| cursor.to_string());
         let page = ClusterPage { cluster_id: state.get_cluster_id(), changes, next_cursor };
         ([(ETAG, tag)], Json(page)).into_response()
@@ -89,7 +101,7 @@ pub(super) async fn get_cluster(
 )]
 pub(super) async fn get_omitted_changes(State(node): State<NodeHandle>) -> JsonResult<ClusterFile> {
     let changes = node.get_omitted_changes().await?;
-    Ok(Json(ClusterFile { cluster_id: node.get_cluster_id(), changes }))
+    Ok(Json(ClusterFile { cluster_id: node.get_cluster_id(), changes, log: Vec::new() }))
 }
 
 /// Merges operator-signed changes, and answers once this node has stored them.
@@ -105,11 +117,13 @@ pub(super) async fn submit_changes(
     RawBody(body): RawBody,
 ) -> Result<StatusCode, HttpError> {
     let decode_page = move || {
-        let ClusterFile { cluster_id, changes } = decode_json(&body)?;
+        let ClusterFile { cluster_id, mut changes, log } = decode_json(&body)?;
+        changes.extend(log);
         Ok(UploadPage { cluster_id, changes, upload_id: None, is_last: true })
     };
     let changes = verify_page(&node, &caller, decode_page).await?.changes;
-    check_outcome(&node.submit_changes(changes).await?)?;
+    let outcome = node.submit_changes(changes).await?;
+    force_refused_changes(&node, &caller, outcome).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -130,9 +144,38 @@ pub(super) async fn upload_page(
     let (upload_id, outcome) = node.stage_changes(upload_id, changes).await?;
     check_outcome(&outcome)?;
     if is_last {
-        check_outcome(&node.submit_staged_changes(upload_id).await?)?;
+        let outcome = node.submit_staged_changes(upload_id).await?;
+        force_refused_changes(&node, &caller, outcome).await?;
     }
     Ok(Json(UploadReceipt { upload_id }))
+}
+
+/// T12: takes the refused changes of `outcome` from the node's cluster file, if one of them lacks only
+/// its commit. Fails unless the node then has all of them.
+async fn force_refused_changes(
+    node: &NodeHandle,
+    caller: &Caller,
+    mut outcome: MergeOutcome,
+) -> Result<(), HttpError> {
+    let lacks_commit =
+        |(_, error): &(_, _)| matches!(error, ChangeError::Uncommitted | ChangeError::TooFewPeers);
+    if !outcome.refused.iter().any(lacks_commit) {
+        return check_outcome(&outcome);
+    }
+    let path = node.get_cluster_file().to_owned();
+    let digests: BTreeSet<_> = outcome.refused.iter().map(|(digest, _)| *digest).collect();
+    let read_changes = move || {
+        let file = ClusterFile::load(path).inspect_err(|error| tracing::warn!(%error));
+        let changes = file.into_iter().flat_map(|file| file.changes.into_iter().chain(file.log));
+        let changes = changes.map(|change| (change.compute_digest(), change));
+        changes.filter(|(digest, _)| digests.contains(digest)).collect::<BTreeMap<_, _>>()
+    };
+    let forced = caller.run_on_thread(read_changes).await;
+    outcome.refused.retain(|(digest, _)| !forced.contains_key(digest));
+    if !forced.is_empty() {
+        check_outcome(&node.force_changes(forced.into_values().collect()).await?)?;
+    }
+    check_outcome(&outcome)
 }
 
 fn check_outcome(outcome: &MergeOutcome) -> Result<(), HttpError> {

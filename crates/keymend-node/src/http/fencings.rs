@@ -52,5 +52,5 @@ pub(super) async fn announce_fencing(
     announcements.retain(|_, (_, announced_at)| announced_at.elapsed() < ANNOUNCEMENT_LIFETIME);
     announcements.insert(digest, (signed, Instant::now()));
     let changes = announcements.values().map(|(signed, _)| signed.clone()).collect();
-    Ok(Json(ClusterFile { cluster_id: node.get_cluster_id(), changes }))
+    Ok(Json(ClusterFile { cluster_id: node.get_cluster_id(), changes, log: Vec::new() }))
 }

@@ -10,6 +10,7 @@ mod submission;
 #[cfg(test)]
 mod tests;
 mod upload;
+mod votes;
 
 use axum::routing::{get, post};
 use axum::{Extension, Router};
@@ -40,6 +41,7 @@ pub(crate) fn create_router(node: NodeHandle) -> Router {
         )
         .route("/v1/cluster/omitted", get(cluster::get_omitted_changes))
         .route("/v1/cluster/pages", post(cluster::upload_page))
+        .route("/v1/cluster/votes", post(votes::request_vote))
         .route("/v1/openapi.json", get(openapi::get_document))
         .fallback(error::reject_route)
         .method_not_allowed_fallback(error::reject_method)

@@ -12,7 +12,7 @@ use utoipa::openapi::{Content, Ref, RefOr, Response, ResponseBuilder, Schema};
 use utoipa::{IntoResponses, OpenApi, ToSchema};
 
 use super::error::HttpError;
-use super::{cluster, fencings, keys};
+use super::{cluster, fencings, keys, votes};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -37,6 +37,7 @@ use super::{cluster, fencings, keys};
         cluster::submit_changes,
         cluster::upload_page,
         fencings::announce_fencing,
+        votes::request_vote,
     ),
     components(schemas(ErrorResponse, Hex, TweakName))
 )]

@@ -46,7 +46,7 @@ fn create_test_router(cluster_id: ClusterId, events: EventSender) -> axum::Route
     let client = SigningKey::from_seed(&CLIENT_SEED).get_public_key();
     let (_, verifier) =
         tokio::sync::watch::channel(ClientVerifier::new(cluster_id, [client]).into());
-    create_router(NodeHandle::new(cluster_id, events, verifier))
+    create_router(NodeHandle::new(cluster_id, "cluster.json".as_ref(), events, verifier))
         .layer(axum::Extension(Caller::create_isolated()))
 }
 

@@ -28,8 +28,11 @@ pub(super) async fn verify_page(
     caller
         .run_on_thread(move || {
             let changes = page.changes.into_iter().map(|change| (change.compute_digest(), change));
+            let is_missing = |digest: &_| {
+                !state.get_changes().contains_key(digest) && state.get_log_entry(digest).is_none()
+            };
             let changes: BTreeMap<_, _> =
-                changes.filter(|(digest, _)| !state.get_changes().contains_key(digest)).collect();
+                changes.filter(|(digest, _)| is_missing(digest)).collect();
             chain.verify_changes(&changes).map_err(|refusal| describe_refusal(&refusal))?;
             Ok(UploadPage { changes: changes.into_values().collect(), ..page })
         })

@@ -57,14 +57,16 @@ impl ClusterStore {
             let bytes = read_part(part);
             Ok(bytes.map_or(Ok(Vec::new()), |bytes| decode_json_strictly(&bytes))?)
         };
-        let (base, recent) =
+        let (base, mut recent) =
             (read_changes(ClusterStatePart::Base)?, read_changes(ClusterStatePart::Recent)?);
-        let file_changes = list_changes(&file_state);
+        let file_changes = file_state.list_portable_changes();
         // T6: the stored state goes first, because it pins the newest link of the operator chain.
         let mut state = match base.as_slice() {
             [] => file_state,
             base => ClusterState::from_stored_changes(file_state.get_cluster_id(), base)?,
         };
+        state.restore_vote_record(&recent)?;
+        recent.retain(|change| !change.is_vote_record());
         // The file of recent changes can predate a rotation, so only a parse error matters.
         let mut errors = state.merge_changes(&recent).refused.into_iter().map(|(_, error)| error);
         if let Some(error) = errors.find(|error| matches!(error, ChangeError::Malformed(_))) {
@@ -76,7 +78,9 @@ impl ClusterStore {
         for (change, error) in outcome.refused {
             tracing::warn!(%change, %error, "ignored a change of the cluster file");
         }
-        let file_changes = if base.is_empty() { list_changes(&state) } else { outcome.accepted };
+        let mut file_changes =
+            if base.is_empty() { list_changes(&state) } else { outcome.accepted };
+        file_changes.retain(|change| !change.is_entry());
         Ok((Self { base_approvals: index_approvals(&base), file_changes }, state))
     }
 

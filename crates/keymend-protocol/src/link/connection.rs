@@ -15,6 +15,7 @@ use super::omissions;
 use super::process::Challenge;
 use super::pull::answer_page_request;
 use super::verification::{ReceivedChanges, receive_changes};
+use super::voting::retry_deferred_replacements;
 use super::{Claim, HEARTBEAT_INTERVAL, Heartbeat, Introduction, Link, LinkInfo, LinkMessage};
 use crate::conclusion::Conclusion;
 use crate::event::Event;
@@ -140,6 +141,7 @@ pub(super) fn maintain_links(context: &mut Context) {
     dial_replacement_links(context);
     omissions::dial_witnesses(context);
     omissions::review_provisional_changes(context);
+    retry_deferred_replacements(context);
     update_overdue_renewals(context);
     context.gossip.staging.expire_pages(&context.cluster, context.time.monotonic);
     context.emit_event(Event::Tick);
@@ -189,6 +191,7 @@ pub(super) fn send_heartbeat(context: &mut Context, link_id: LinkId) {
         unix_ms: context.time.unix_ms,
         condition: context.condition.clone(),
         erasure_tag: context.get_conclusive_tag(Conclusion::NoCancellation),
+        operator_link: context.cluster.get_operator_link(),
         omissions,
         omission_count: context.gossip.announced_omissions.len(),
     };
@@ -217,6 +220,7 @@ fn handle_heartbeat(context: &mut Context, link_id: LinkId, heartbeat: &Heartbea
     }
     link.introduction.take_if(|_| heartbeat.echo_us.is_some());
     link.last_heartbeat = Some((heartbeat.sent_us, now));
+    link.sync.operator_link = Some(heartbeat.operator_link);
     link.sync.erasure_answer = ErasureAnswer::from_heartbeat(heartbeat);
     let has_changed = link.is_authenticated && link.report.condition != heartbeat.condition;
     let clock_offset_ms = heartbeat.echo_us.map(|echo_us| {

@@ -14,9 +14,12 @@ use super::pull::Transfer;
 use super::pull::request_changes;
 use super::staging::Staging;
 use super::verification::ReceivedChanges;
+use super::voting::{VoteVersion, select_admission};
 use super::{Link, LinkMessage, startup};
 use crate::api::{CellMerge, NodeState, StartupStatus};
-use crate::cluster::{ChangeError, ClusterState, MergeOutcome, SignedChange};
+use crate::cluster::{
+    Admission, ChangeError, ClusterState, MergeOutcome, SignedChange, SuccessorPriority,
+};
 use crate::event::Event;
 use crate::keyring::WriteOwner;
 use crate::message::Message;
@@ -52,6 +55,12 @@ pub(crate) struct Gossip {
     /// The tag that was last requested on any link.
     requested_tag: Option<u64>,
     stored_digest: StateDigest,
+    pub(super) stored_vote_version: VoteVersion,
+    pub(super) successor_priority: SuccessorPriority,
+    /// Whether any peer has ever offered an uncommitted layout.
+    pub(super) has_refused_layout: bool,
+    /// The heads of the log, as of the last alarm or merge.
+    head_count: usize,
     pub(super) staging: Staging,
     /// Whether a job verifies the changes of an unapproved link.
     pub(super) is_verifying: bool,
@@ -75,6 +84,10 @@ impl Gossip {
             recent_changes: VecDeque::new(),
             requested_tag: None,
             stored_digest: stored.get_digest(),
+            stored_vote_version: None,
+            successor_priority: SuccessorPriority::default(),
+            has_refused_layout: false,
+            head_count: 0,
             staging: Staging::default(),
             is_verifying: false,
             confirmed_tags: BTreeSet::new(),
@@ -90,8 +103,8 @@ impl Gossip {
         self.stored_digest
     }
 
-    pub(crate) fn set_stored_digest(&mut self, digest: StateDigest) {
-        self.stored_digest = digest;
+    pub(crate) fn set_stored_state(&mut self, digest: StateDigest, vote_version: VoteVersion) {
+        (self.stored_digest, self.stored_vote_version) = (digest, vote_version);
     }
 
     pub(crate) fn get_tag(&self) -> u64 {
@@ -105,6 +118,12 @@ pub(super) struct LinkSync {
     pub(super) announced_tag: Option<u64>,
     /// T7: from the latest heartbeat.
     pub(super) erasure_answer: Option<ErasureAnswer>,
+    /// T12: from the latest heartbeat.
+    pub(super) operator_link: Option<ChangeDigest>,
+    /// Whether the latest pull had a replacement for which too few peers vouched.
+    pub(super) has_deferred_replacement: bool,
+    /// The valid changes with a layout that the latest pull offered without an entry.
+    pub(super) uncommitted_layouts: Vec<ChangeDigest>,
     pub(super) omissions: PeerOmissions,
     /// Where in this node's omitted changes the next heartbeat continues.
     pub(super) announcement_index: usize,
@@ -141,12 +160,16 @@ impl LinkSync {
 }
 
 /// Merges the `changes` that an operator submits, then stores and spreads the new ones.
+///
+/// T12: changes are forced if the node's cluster file contains them.
 pub(crate) fn merge_submitted_changes(
     context: &mut Context,
     changes: &[SignedChange],
+    are_forced: bool,
 ) -> MergeOutcome {
-    let peer_time_ms = context.time.unix_ms.saturating_sub_signed(context.clock_offset_ms);
-    let outcome = context.cluster.merge_submission_at(changes, peer_time_ms);
+    let admission = if are_forced { Admission::All } else { select_admission(context, None) };
+    let peer_time_ms = context.get_peer_time_ms();
+    let outcome = context.cluster.merge_submission_at(changes, peer_time_ms, admission);
     publish_merge(context, outcome)
 }
 
@@ -160,7 +183,7 @@ pub(super) fn merge_peer_changes(
     changes: &[SignedChange],
 ) -> MergeOutcome {
     if !is_link_key_approved(context, link_id) {
-        let outcome = merge_submitted_changes(context, changes);
+        let outcome = merge_submitted_changes(context, changes, false);
         // A starting node can be so far behind that the approvals of all its peers have expired.
         let is_late = |(_, error): &(_, _)| matches!(error, ChangeError::LateDelivery { .. });
         let is_history = is_link_key_approved(context, link_id)
@@ -173,7 +196,8 @@ pub(super) fn merge_peer_changes(
             return outcome;
         }
     }
-    let outcome = context.cluster.merge_changes(changes);
+    let admission = select_admission(context, Some(link_id));
+    let outcome = context.cluster.merge_history(changes, admission);
     publish_merge(context, outcome)
 }
 
@@ -191,7 +215,7 @@ fn publish_merge(context: &mut Context, outcome: MergeOutcome) -> MergeOutcome {
     if outcome.accepted.is_empty() {
         return outcome;
     }
-    for change in &outcome.accepted {
+    for change in outcome.accepted.iter().filter(|change| !change.is_entry()) {
         context.record_event(AuditEvent::from_change(change));
     }
     persist_cluster_state(context);
@@ -241,6 +265,10 @@ pub(crate) fn apply_cluster_state(context: &mut Context) {
     context.gossip.announced_omissions = &omissions - &context.gossip.provisional_omissions;
     for &change in omissions.difference(&reported) {
         context.raise_alarm(Alarm::ChangeOmitted { change });
+    }
+    let head_count = context.cluster.get_log_heads().len();
+    if head_count > std::mem::replace(&mut context.gossip.head_count, head_count).max(1) {
+        context.raise_alarm(Alarm::LogFork { index: context.cluster.get_next_log_index() - 1 });
     }
     let public_key = context.identity.get_public_key();
     let current = context

@@ -18,6 +18,7 @@ mod pull;
 mod staging;
 mod startup;
 mod verification;
+mod voting;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -36,6 +37,8 @@ pub use process::ProcessProof;
 pub use pull::{PageHeader, PageRequest};
 pub(crate) use staging::{clone_upload_chain, list_staged_changes, stage_changes};
 pub(crate) use verification::{ReceivedChanges, finish_verification};
+pub use voting::PendingVote;
+pub(crate) use voting::{VoteVersion, record_vote, release_vote};
 
 use crate::cluster::SignedChange;
 use crate::health::{Condition, PeerReport};
@@ -119,6 +122,8 @@ pub struct Heartbeat {
     pub condition: Condition,
     /// T7: the sender's state tag, unless that state may lack the cancellation of a destruction.
     pub erasure_tag: Option<u64>,
+    /// T12: the change that named the sender's operators.
+    pub operator_link: ChangeDigest,
     /// T6: some of the sender's omitted changes that await a decision.
     pub omissions: Vec<ChangeDigest>,
     /// The number of all those changes.

@@ -21,8 +21,10 @@ pub struct PageRequest {
     pub start: ChangeCursor,
     /// The position of the sender's first change after `known`.
     pub end: Option<ChangeCursor>,
-    /// The sender's changes in that range.
+    /// The sender's operator chain and uncommitted changes in that range.
     pub known: BTreeSet<ChangeDigest>,
+    /// Entries of the sender's log. It has everything that precedes them.
+    pub checkpoints: Vec<ChangeDigest>,
 }
 
 /// The range of a page that answers a [`PageRequest`].
@@ -67,20 +69,23 @@ pub(super) fn request_changes(context: &mut Context, link_id: LinkId) {
 
 fn request_change_page(context: &mut Context, link_id: LinkId, sent_us: u64, start: ChangeCursor) {
     let digest_count = context.limits.state_page_bytes.div_ceil(size_of::<ChangeDigest>());
-    let mut changes = context.cluster.scan_changes(start);
+    let mut changes = context.cluster.scan_uncommitted_changes(start);
     let known = changes.by_ref().take(digest_count).map(|(_, digest, _)| digest).collect();
     let end = changes.next().map(|(cursor, ..)| cursor);
     drop(changes);
-    let request = PageRequest { sent_us, start, end, known };
+    let request =
+        PageRequest { sent_us, start, end, known, checkpoints: context.cluster.list_checkpoints() };
     context.send_on_link(link_id, Message::Link(LinkMessage::SyncRequest(request)));
 }
 
 pub(super) fn answer_page_request(context: &mut Context, link_id: LinkId, request: &PageRequest) {
-    let PageRequest { sent_us, start, end, ref known } = *request;
-    let ChangePage { changes, next } =
-        context.cluster.read_page((start, end), context.limits.state_page_bytes, |digest| {
-            !known.contains(digest)
-        });
+    let PageRequest { sent_us, start, end, ref known, ref checkpoints } = *request;
+    let ChangePage { changes, next } = context.cluster.read_log_page(
+        checkpoints,
+        (start, end),
+        context.limits.state_page_bytes,
+        |digest| !known.contains(digest),
+    );
     if let Some(link) = context.links.links.get_mut(&link_id).filter(|_| next.is_some()) {
         link.sync.paged_at = context.time.monotonic;
     }
@@ -128,7 +133,7 @@ pub(super) fn handle_change_page(
         };
     };
     // While another link is ahead with the same changes, this one continues only on its timer.
-    let is_redundant = !changes.is_empty()
+    let is_redundant = changes.iter().any(|change| !change.is_entry())
         && outcome.accepted.is_empty()
         && now - context.gossip.staging.progressed_at < HEARTBEAT_INTERVAL;
     let transfer = Transfer { sent_us, tag, next, requested_at: now, pages, has_refusal };
@@ -147,17 +152,32 @@ fn finish_pull(
     changes: &[SignedChange],
     mut has_refusal: bool,
 ) {
+    let (mut has_deferred_replacement, mut uncommitted) = (false, BTreeSet::new());
     if !changes.is_empty() {
         let outcome = merge_peer_changes(context, link_id, changes);
         report_fork(context, link_id, &outcome);
         // T9: history exceeds the limit of freezes only if a corrupt node has a stolen operator key.
         let is_history = is_link_key_approved(context, link_id);
-        has_refusal |= (outcome.refused.iter())
-            .any(|(_, error)| !is_history || *error != ChangeError::TooManyFreezes);
+        for (digest, error) in outcome.refused {
+            has_deferred_replacement |= error == ChangeError::TooFewPeers;
+            // T12: a peer keeps a forced change to itself, and that change is no restriction.
+            let is_uncommitted = error == ChangeError::Uncommitted;
+            uncommitted.extend(is_uncommitted.then_some(digest));
+            has_refusal |= !is_history || !(is_uncommitted || error == ChangeError::TooManyFreezes);
+        }
     }
+    let layouts = changes.iter().filter(|_| !uncommitted.is_empty());
+    let layouts = layouts
+        .filter(|signed| uncommitted.contains(&signed.compute_digest()) && signed.has_layout());
+    let layouts: Vec<_> = layouts.map(SignedChange::compute_digest).collect();
     let is_approved = is_link_key_approved(context, link_id);
     let Some(link) = context.links.links.get_mut(&link_id) else { return };
     link.sync.has_open_request = link.sync.transfer.is_some();
+    link.sync.has_deferred_replacement = has_deferred_replacement;
+    if is_approved {
+        context.gossip.has_refused_layout |= !layouts.is_empty();
+        link.sync.uncommitted_layouts = layouts;
+    }
     // T3, T10: a refused submission can be valid as history, once the link's key is approved.
     if has_refusal && !is_approved {
         return;

@@ -8,6 +8,8 @@
 //! chain, and applies only its own changes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use keymend_crypto::identity::PublicKey;
@@ -27,6 +29,9 @@ const MAX_UPLOAD_COUNT: usize = 64;
 const EMPTY_UPLOAD_ID: u64 = 0;
 /// T9: what a source may stage beyond the freezes that can be in force, since lifts can follow.
 const MAX_LIFTED_FREEZE_COUNT: usize = 16 * MAX_FREEZES_PER_OPERATOR;
+/// S6: the entries and omitted changes that an approved peer may stage, and all other senders
+/// together, since retired keys can sign them.
+const MAX_UNCERTIFIED_BYTES: usize = 64 << 20;
 
 /// The pages of all unfinished transfers.
 #[derive(Default)]
@@ -35,6 +40,8 @@ pub(super) struct Staging {
     pools: BTreeMap<ChangeDigest, Pool>,
     /// The transfers over HTTP, each with the time of its latest page. A link owns its transfer.
     uploads: BTreeMap<u64, (StagedPages, Instant)>,
+    /// The bytes of entries and omitted changes that each source has staged.
+    uncertified_totals: BTreeMap<Option<NodeId>, Arc<AtomicUsize>>,
     /// When a page last contained a valid change that was not staged yet.
     pub(super) progressed_at: Instant,
 }
@@ -54,11 +61,30 @@ pub(super) struct StagedPages {
     operator_link: ChangeDigest,
     digests: BTreeSet<ChangeDigest>,
     byte_count: usize,
+    /// The entries and omitted changes. No transfers share them, since a sender can strip certificates.
+    uncertified: BTreeMap<ChangeDigest, SignedChange>,
+    /// Their length, which the senders of one source share.
+    uncertified_bytes: ByteCharge,
+}
+
+/// Counts toward a shared total until it is dropped.
+#[derive(Default)]
+struct ByteCharge {
+    total: Arc<AtomicUsize>,
+    byte_count: usize,
+}
+
+impl Drop for ByteCharge {
+    fn drop(&mut self) {
+        self.total.fetch_sub(self.byte_count, Ordering::Relaxed);
+    }
 }
 
 impl StagedPages {
     pub(super) fn new(cluster: &ClusterState) -> Self {
-        Self { operator_link: cluster.get_operator_link(), digests: BTreeSet::new(), byte_count: 0 }
+        let (digests, byte_count, uncertified, uncertified_bytes) = Default::default();
+        let operator_link = cluster.get_operator_link();
+        Self { operator_link, digests, byte_count, uncertified, uncertified_bytes }
     }
 }
 
@@ -90,12 +116,36 @@ impl Staging {
         }
         let pool = self.pools.get(&pages.operator_link)?;
         let mut missing = changes.to_vec();
-        missing.retain(|change| !cluster.get_changes().contains_key(&change.compute_digest()));
+        missing.retain(|change| cluster.get_portable_change(&change.compute_digest()).is_none());
+        let entries: Vec<_> = missing.extract_if(.., |change| change.is_entry()).collect();
         let mut state = pool.chain.clone();
         let mut outcome = state.merge_changes(&missing);
         pages.operator_link = state.get_operator_link();
         let pool = self.pools.entry(pages.operator_link).or_insert_with(|| Pool::new(&state, now));
         pool.used_at = now;
+        let (chain, mut errors) =
+            (state.clone_chain(), BTreeMap::from_iter(outcome.refused.drain(..)));
+        let invalid_entry =
+            ChangeError::InvalidEntry("no operator has signed it, or it exceeds the limit");
+        errors.extend(entries.iter().map(|entry| (entry.compute_digest(), invalid_entry.clone())));
+        for change in missing.into_iter().chain(entries) {
+            let digest = change.compute_digest();
+            let Some(error) = errors.remove(&digest) else { continue };
+            let ByteCharge { total, byte_count } = &mut pages.uncertified_bytes;
+            if *byte_count == 0 {
+                total.clone_from(self.uncertified_totals.entry(source).or_default());
+            }
+            if total.load(Ordering::Relaxed) < MAX_UNCERTIFIED_BYTES
+                && chain.may_be_committed(&change)
+            {
+                let length = postcard::serialized_size(&change).unwrap_or(MAX_UNCERTIFIED_BYTES);
+                *byte_count += length;
+                total.fetch_add(length, Ordering::Relaxed);
+                pages.uncertified.insert(digest, change);
+            } else {
+                outcome.refused.push((digest, error));
+            }
+        }
         for digests in pool.freezes.values_mut() {
             digests.retain(|digest| !cluster.get_changes().contains_key(digest));
         }
@@ -129,7 +179,12 @@ impl Staging {
     pub(super) fn list_changes(&self, pages: &StagedPages) -> Option<Vec<SignedChange>> {
         let Pool { chain, changes, .. } = self.pools.get(&pages.operator_link)?;
         let find_change = |digest| changes.get(digest).or(chain.get_changes().get(digest)).cloned();
-        pages.digests.iter().map(find_change).collect()
+        pages
+            .digests
+            .iter()
+            .map(find_change)
+            .chain(pages.uncertified.values().cloned().map(Some))
+            .collect()
     }
 
     /// Returns the operator chain under which the page after `pages` must be valid.
@@ -161,7 +216,7 @@ pub(crate) fn stage_changes(
     };
     let outcome = (staging.add_page(&context.cluster, now, &mut pages, None, changes))
         .ok_or_else(|| reject_upload(upload_id))?;
-    if pages.digests.is_empty() {
+    if pages.digests.is_empty() && pages.uncertified.is_empty() {
         return Ok((EMPTY_UPLOAD_ID, outcome));
     }
     let smallest = staging.uploads.iter().min_by_key(|(_, (pages, _))| pages.byte_count);

@@ -56,6 +56,9 @@ pub struct NodeStatus {
     pub startup: Option<StartupStatus>,
     /// The digest of the cluster state that the node has stored durably.
     pub stored_state_digest: StateDigest,
+    /// The newest entries of the node's log: none before entry 0, and several after a fork (T11).
+    #[serde(default)]
+    pub log_heads: Vec<ChangeDigest>,
     /// The node's keys.
     pub keys: KeyCounts,
     /// The progress of repair since the node started.

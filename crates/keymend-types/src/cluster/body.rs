@@ -17,6 +17,8 @@ const TRANSFER_VERSION: &str = "0.2.0-alpha.2";
 const RETIREMENT_TARGET_VERSION: &str = "0.2.0-alpha.3";
 /// The first release that records which restrictions a restore has carried over.
 const CARRIED_RESTRICTION_VERSION: &str = "0.2.0-alpha.3";
+/// The first release that has the log.
+const LOG_VERSION: &str = "0.2.0-alpha.4";
 
 /// What every release from 0.2.0-alpha.1 on can read of every change. Earlier changes have none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +83,7 @@ impl Record {
             Self::Client(client) if client.expires_at_ms.is_some() => Some(POLICY_VERSION),
             Self::RetirementTarget(_) => Some(RETIREMENT_TARGET_VERSION),
             Self::CarriedRestriction(_) => Some(CARRIED_RESTRICTION_VERSION),
+            Self::OverrideLock(_) => Some(LOG_VERSION),
             Self::Import(_) | Self::RecoverySet(_) => Some(TRANSFER_VERSION),
             Self::Client(client) => {
                 let mut grants = client.grants.iter();

@@ -96,19 +96,57 @@ impl OperatorChain {
         self.links.last().expect("the chain starts with the genesis")
     }
 
-    /// S6: verifies the signatures of `changes`, and stops at the first change that is invalid.
+    /// S6: verifies the operators' signatures of `changes`, and stops at the first invalid one.
+    ///
+    /// Entries and the changes of retired operators pass, since only a merge can tell whether a
+    /// certificate covers them.
     pub fn verify_changes(
         mut self,
         changes: &BTreeMap<ChangeDigest, SignedChange>,
     ) -> Result<(), (ChangeDigest, ChangeError)> {
         let mut parsed = Vec::new();
-        for (&digest, signed) in changes.iter().filter(|(key, _)| !self.digests.contains(key)) {
+        let (entries, changes): (Vec<_>, Vec<_>) =
+            changes.iter().partition(|(_, signed)| signed.is_entry());
+        for (&digest, signed) in changes.into_iter().filter(|(key, _)| !self.digests.contains(key))
+        {
             parsed.push((digest, signed, signed.parse_body().map_err(|error| (digest, error))?));
         }
         self.sort_changes(&mut parsed);
-        parsed
-            .iter()
-            .try_for_each(|entry| self.admit_change(entry).map_err(|error| (entry.0, error)))
+        for change in &parsed {
+            if let Err(error) = self.admit_change(change)
+                && !self.was_authorized(change)
+            {
+                return Err((change.0, error));
+            }
+        }
+        let verify_entry = |(digest, signed): (&ChangeDigest, _)| {
+            self.verify_attempt(signed).map_err(|error| (*digest, error))
+        };
+        entries.into_iter().try_for_each(verify_entry)
+    }
+
+    /// Checks that a present or retired operator has signed the round of the entry `signed`.
+    pub(super) fn verify_attempt(&self, signed: &SignedChange) -> Result<(), ChangeError> {
+        let operator = signed.get_verified_submission().map(|submission| submission.operator);
+        let is_signed = operator.is_some_and(|operator| {
+            self.links.iter().any(|link| link.operators.get_keys().contains(&operator))
+        });
+        is_signed.then_some(()).ok_or(ChangeError::InvalidEntry("no operator has signed it"))
+    }
+
+    /// Returns whether `signed` is an operator's attempt or a change of retired operators. Only a
+    /// merge with the log can tell whether it is committed.
+    pub fn may_be_committed(&self, signed: &SignedChange) -> bool {
+        match signed.parse_body() {
+            Ok(change) => self.was_authorized(&(signed.compute_digest(), signed, change)),
+            Err(_) => signed.is_entry() && self.verify_attempt(signed).is_ok(),
+        }
+    }
+
+    /// Returns whether the operators of any link have authorized this change of records.
+    pub(super) fn was_authorized(&self, (digest, signed, change): &ParsedChange<'_>) -> bool {
+        matches!(change, Change::Records { cluster_id, .. } if *cluster_id == self.get_cluster_id())
+            && self.links.iter().any(|link| link.authorize_change(digest, signed).is_ok())
     }
 
     /// Rotations go first, in chain order, because they decide which other changes are valid.
@@ -130,10 +168,22 @@ impl OperatorChain {
     }
 
     /// Verifies a change under the newest link. A valid rotation becomes the newest link.
-    pub(super) fn admit_change(
+    pub(super) fn admit_change(&mut self, parsed: &ParsedChange<'_>) -> Result<(), ChangeError> {
+        self.admit_unless(parsed, |_| true)
+    }
+
+    /// Like [`Self::admit_change`], but needs no submission signature.
+    pub(super) fn admit_proposal(&mut self, parsed: &ParsedChange<'_>) -> Result<(), ChangeError> {
+        self.admit_unless(parsed, |error| *error != ChangeError::NotSubmitted)
+    }
+
+    fn admit_unless(
         &mut self,
         (digest, signed, change): &ParsedChange<'_>,
+        is_fatal: impl Fn(&ChangeError) -> bool,
     ) -> Result<(), ChangeError> {
+        let filter_error =
+            |result: Result<(), _>| result.err().filter(&is_fatal).map_or(Ok(()), Err);
         let actual = match change {
             Change::Genesis { .. } => ClusterId(digest.0),
             Change::Rotation { cluster_id, .. } | Change::Records { cluster_id, .. } => *cluster_id,
@@ -144,13 +194,13 @@ impl OperatorChain {
         let link = self.get_newest_link();
         let Change::Rotation { previous, operators, carried, requires_new_quorum, .. } = change
         else {
-            return link.authorize_change(digest, signed);
+            return filter_error(link.authorize_change(digest, signed));
         };
         // T6: the chain never forks.
         if *previous != link.digest {
             return Err(ChangeError::Fork { previous: *previous, current: link.digest });
         }
-        link.verify_signatures(signed)?;
+        filter_error(link.verify_signatures(signed))?;
         // T6: only the history of release 0.1.0 lacks the approvals of the new quorum.
         let requires_header = signed.parse_header()?.is_some();
         let requires_new_quorum =

@@ -61,13 +61,18 @@ impl Change {
 
     /// Returns whether this only revokes clients, disables keys and freezes. Nothing holds those back.
     pub fn is_restriction(&self) -> bool {
-        let Self::Records { records, .. } = self else { return false };
-        records.iter().all(|record| match record {
-            Record::Client(client) => client.grants.is_empty(),
-            Record::KeyStatus(key) => key.status == KeyStatus::Disabled,
-            Record::Freeze(_) => true,
+        matches!(self, Self::Records { records, .. } if records.iter().all(Record::is_restriction))
+    }
+}
+
+impl Record {
+    pub(super) fn is_restriction(&self) -> bool {
+        match self {
+            Self::Client(client) => client.grants.is_empty(),
+            Self::KeyStatus(key) => key.status == KeyStatus::Disabled,
+            Self::Freeze(_) => true,
             _ => false,
-        })
+        }
     }
 }
 
@@ -278,12 +283,18 @@ impl SignedChange {
         self.approvals.iter().filter(is_valid).map(|approval| approval.operator)
     }
 
+    /// Returns whether the body has a layout.
+    pub fn has_layout(&self) -> bool {
+        let is_layout = |record: &Record| matches!(record, Record::Layout(_));
+        self.parse_body().is_ok_and(|change| change.get_records().iter().any(is_layout))
+    }
+
     /// Returns the digest of the body.
     pub fn compute_digest(&self) -> ChangeDigest {
         ChangeDigest(self.hash_body())
     }
 
-    fn hash_body<const N: usize>(&self) -> [u8; N] {
+    pub(super) fn hash_body<const N: usize>(&self) -> [u8; N] {
         hash_parts("keymend/1/change", &[self.body.as_bytes()])
     }
 
@@ -337,6 +348,22 @@ pub enum ChangeError {
         "the operator already has {MAX_FREEZES_PER_OPERATOR} freezes in force; another operator can freeze, or the quorum can lift some"
     )]
     TooManyFreezes,
+    #[error(
+        "no entry of the log commits the change, and the node's cluster_file lacks it; submit it with `keymend proposal submit` or `keymend cluster sync`"
+    )]
+    Uncommitted,
+    #[error(
+        "the node has links to fewer than 2 cell peers with its operators, so it takes an uncommitted replacement only from its cluster_file"
+    )]
+    TooFewPeers,
+    #[error("the log entry is invalid: {0}")]
+    InvalidEntry(&'static str),
+    #[error(
+        "the rotation neither carries nor adopts change {0}; propose it again, or add adoptions"
+    )]
+    Omission(ChangeDigest),
+    #[error("a layout cannot be lifted, because keys can name it; adopt it")]
+    LiftedLayout,
     #[error("the cluster's genesis change is missing")]
     MissingGenesis,
     #[error(

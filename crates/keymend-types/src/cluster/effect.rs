@@ -51,6 +51,7 @@ impl ClusterState {
             Record::RetireLayout(_)
             | Record::RetirementTarget(_)
             | Record::CarriedRestriction(_)
+            | Record::OverrideLock(_)
             | Record::ConfirmState(_)
             | Record::AcceptKeyLoss(_)
             | Record::AcceptKeyRisk(_)

@@ -7,11 +7,13 @@ mod effect;
 mod freeze;
 mod key_risk;
 mod layout;
+mod log;
 mod paging;
 mod planner;
 mod policy;
 mod proposal;
 mod record;
+mod restriction;
 mod retirement;
 mod state;
 mod subject;
@@ -27,6 +29,11 @@ pub use key_risk::KeyRisk;
 pub use layout::{
     Cell, Holders, Layout, LayoutId, MAX_CELL_SIZE, MAX_HOLDERS_PER_ZONE, Member, Placement,
     count_placeable, has_quorum,
+};
+pub use log::{
+    Admission, Attempt, Ballot, CheckedRequest, CommitError, CommitStep, Committer, Conflict, Lock,
+    LogEntry, MAX_CHECKPOINT_COUNT, SuccessorPriority, VotePhase, VoteRecord, VoteRefusal,
+    VoteRequest, VoteResponse, Voters,
 };
 pub use paging::{ChangeCursor, ChangePage};
 pub use planner::{estimate_moved_fraction, plan_layout};

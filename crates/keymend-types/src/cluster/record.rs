@@ -55,6 +55,9 @@ pub enum Record {
     RetirementTarget(RetirementTarget),
     /// Names the keys to which a restore has applied a restriction of their other IDs (P10).
     CarriedRestriction(CarriedRestriction),
+    /// Lets voters abandon this locked entry of an interrupted command. It has no effect on the
+    /// state. If that entry is committed after all, the log forks (T11).
+    OverrideLock(ChangeDigest),
 }
 
 /// States that no key of the layouts up to `retired` awaited a move to `target`.

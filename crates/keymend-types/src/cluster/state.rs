@@ -7,13 +7,14 @@ use std::sync::Arc;
 use keymend_crypto::identity::PublicKey;
 
 use super::chain::ParsedChange;
+use super::log::Log;
 use super::subject::{SubjectMap, SubjectRecord};
 use super::submission::Submission;
 use super::view::RecordView;
 use super::{
-    Change, ChangeError, ClientRecord, Incarnation, KeyStatus, KeyStatusRecord, LayoutId,
-    MinVersions, MoveRate, NodeRecord, OperatorChain, OperatorSet, Placement, PolicyScope,
-    SignedChange,
+    Admission, Change, ChangeError, ClientRecord, Incarnation, KeyStatus, KeyStatusRecord,
+    LayoutId, MinVersions, MoveRate, NodeRecord, OperatorChain, OperatorSet, Placement,
+    PolicyScope, SignedChange, VoteRecord,
 };
 use crate::encoding::hash_parts;
 use crate::transfer::{Import, RecoverySet};
@@ -24,18 +25,20 @@ const DEFAULT_MOVE_RATE: MoveRate = MoveRate { sequence: 0, keys_per_second: 50 
 
 /// Verified changes and the records that result from them.
 ///
-/// The valid changes do not depend on the order of arrival, so nodes need no consensus. Only the
-/// omitted changes do: they are the ones that arrived before the rotation that omits them (T6).
+/// The valid changes do not depend on the order of arrival, so a fork of the log merges. The omitted
+/// changes are the committed ones, and those that arrived before the rotation that omits them (T6).
 #[derive(Clone, Debug)]
 pub struct ClusterState {
     digest: StateDigest,
-    changes: BTreeMap<ChangeDigest, SignedChange>,
-    chain: OperatorChain,
+    pub(super) changes: BTreeMap<ChangeDigest, SignedChange>,
+    pub(super) log: Log,
+    pub(super) vote_record: Option<VoteRecord>,
+    pub(super) chain: OperatorChain,
     /// Of the valid changes and the unresolved omitted ones.
     min_versions: MinVersions,
     pub(super) records: RecordView,
     /// Includes the adopted and lifted ones, because a later rotation can omit that decision too.
-    omitted: BTreeMap<ChangeDigest, SignedChange>,
+    pub(super) omitted: BTreeMap<ChangeDigest, SignedChange>,
 }
 
 type Refusal<'a> = (&'a SignedChange, ChangeError);
@@ -67,6 +70,7 @@ impl ClusterState {
         changes: &[SignedChange],
     ) -> Result<Self, ChangeError> {
         let (mut state, refused) = Self::merge_with_genesis(cluster_id, changes)?;
+        state.restore_vote_record(changes)?;
         for (signed, error) in refused {
             let digest = signed.compute_digest();
             // C1: only a change that this release has applied can be an omitted one.
@@ -86,7 +90,8 @@ impl ClusterState {
         &self,
         changes: impl IntoIterator<Item = &'a SignedChange>,
     ) -> Self {
-        let mut state = Self { omitted: BTreeMap::new(), ..self.clone() };
+        let mut state = self.clone();
+        state.omitted.retain(|digest, _| self.is_committed(digest));
         state.add_omissions(changes);
         state
     }
@@ -153,9 +158,15 @@ impl ClusterState {
             min_versions: genesis.get_min_versions(),
             records: RecordView::default(),
             omitted: BTreeMap::new(),
+            log: Log::default(),
+            vote_record: None,
         };
+        state.log.uncommitted.insert(digest);
         let mut errors = BTreeMap::from_iter(state.merge_changes(changes).refused);
-        let refused = changes.iter().filter_map(|signed| {
+        // The peers supply a refused entry again, if it is certified.
+        let changes =
+            changes.iter().filter(|signed| !signed.is_entry() && !signed.is_vote_record());
+        let refused = changes.filter_map(|signed| {
             errors.remove(&signed.compute_digest()).map(|error| (signed, error))
         });
         Ok((state, refused.collect()))
@@ -163,7 +174,18 @@ impl ClusterState {
 
     /// Verifies and applies the new ones among `changes`, in any order. They may be of any age.
     pub fn merge_changes(&mut self, changes: &[SignedChange]) -> MergeOutcome {
-        self.merge_with_retry(changes, None)
+        self.merge_history(changes, Admission::All)
+    }
+
+    /// Like [`Self::merge_changes`], but takes only the uncommitted changes that `admission` allows.
+    pub fn merge_history(
+        &mut self,
+        changes: &[SignedChange],
+        admission: Admission,
+    ) -> MergeOutcome {
+        self.merge_with_log(changes, admission, |state, changes| {
+            state.merge_with_retry(changes, None)
+        })
     }
 
     /// Like [`Self::merge_changes`], for changes that no node may have stored yet.
@@ -171,6 +193,13 @@ impl ClusterState {
     /// It also refuses a rotation whose new quorum has approved none of `changes` (T6), and an
     /// approval that would fence the current incarnation without having a higher number (T7).
     pub fn merge_submission(&mut self, changes: &[SignedChange]) -> MergeOutcome {
+        self.merge_with_log(changes, Admission::All, Self::merge_uncommitted_submission)
+    }
+
+    pub(super) fn merge_uncommitted_submission(
+        &mut self,
+        changes: &[SignedChange],
+    ) -> MergeOutcome {
         let initial_incarnations = self.records.newest_incarnations.clone();
         let submission = Submission { changes, initial_incarnations };
         self.merge_with_retry(changes, Some(&submission))
@@ -225,12 +254,14 @@ impl ClusterState {
         outcome
     }
 
-    /// Returns the digest of the state that has all of this one's changes except `excluded`.
+    /// Returns the digest of the state that lacks the uncommitted changes among `excluded`.
     pub fn compute_digest_without(&self, excluded: &[ChangeDigest]) -> StateDigest {
-        Self::hash_digests(self.changes.keys().filter(|digest| !excluded.contains(digest)))
+        let uncommitted = self.log.uncommitted.iter().filter(|digest| !excluded.contains(digest));
+        Self::hash_digests(self.get_log_heads().iter().chain(uncommitted))
     }
 
-    /// Returns the digest of a state whose changes have `digests`, which are in ascending order.
+    /// Returns the digest of a state with `digests`: the heads of its log, and then its uncommitted
+    /// changes, each in ascending order.
     pub fn hash_digests<'a>(digests: impl IntoIterator<Item = &'a ChangeDigest>) -> StateDigest {
         let digests: Vec<&[u8]> = digests.into_iter().map(|digest| digest.0.as_slice()).collect();
         StateDigest(hash_parts("keymend/1/state", &digests))
@@ -262,24 +293,33 @@ impl ClusterState {
                 self.records.apply_records(digest, records, false)?
             }
         }
-        self.min_versions.raise_to(signed.get_min_versions());
-        self.omitted.remove(&digest);
-        self.changes.insert(digest, signed.clone());
+        self.insert_change(digest, signed);
         Ok(())
     }
 
+    /// Adds a valid change whose records are applied.
+    pub(super) fn insert_change(&mut self, digest: ChangeDigest, signed: &SignedChange) {
+        self.min_versions.raise_to(signed.get_min_versions());
+        self.omitted.remove(&digest);
+        self.changes.insert(digest, signed.clone());
+        if !self.is_committed(&digest) {
+            self.log.uncommitted.insert(digest);
+        }
+    }
+
     /// T6: retired operators authorize only the changes that the rotation carries forward.
-    fn rotate_operators(&mut self, chain: OperatorChain) {
+    pub(super) fn rotate_operators(&mut self, chain: OperatorChain) {
         let link = chain.get_newest_link();
         let is_omitted = |digest: &ChangeDigest, signed: &mut SignedChange| {
             !chain.digests.contains(digest) && link.authorize_change(digest, signed).is_err()
         };
         self.omitted.extend(self.changes.extract_if(.., is_omitted));
+        self.log.uncommitted.retain(|digest| self.changes.contains_key(digest));
         self.chain = chain;
         self.rebuild_records();
     }
 
-    fn rebuild_records(&mut self) {
+    pub(super) fn rebuild_records(&mut self) {
         (self.records, self.min_versions) = Default::default();
         for (changes, is_omitted) in [(&self.changes, false), (&self.omitted, true)] {
             for (digest, signed) in changes {
@@ -303,6 +343,7 @@ impl ClusterState {
         if !unresolved.eq(omitted_changes) {
             self.rebuild_records();
         }
+        self.records.raise_restrictions(&self.log);
         self.records.nodes.restrict_values();
         self.records.clients.restrict_values();
     }
@@ -327,7 +368,7 @@ impl ClusterState {
         self.chain.clone()
     }
 
-    /// Returns a digest that is equal on two nodes exactly when their changes are.
+    /// Returns a digest that is equal on two nodes exactly when their valid changes and logs are.
     pub fn get_digest(&self) -> StateDigest {
         self.digest
     }
@@ -363,9 +404,11 @@ impl ClusterState {
         self.records.lifted_layouts.values()
     }
 
-    /// Returns what a node stores: the valid changes and the omitted ones.
+    /// Returns what a node stores: the valid changes, the omitted ones, the log and its own votes.
     pub fn list_stored_changes(&self) -> Vec<SignedChange> {
-        self.changes.values().chain(self.omitted.values()).cloned().collect()
+        let changes = self.changes.values().chain(self.omitted.values());
+        let vote_record = self.vote_record.as_ref().map(VoteRecord::encode_record);
+        changes.chain(self.log.list_entries()).cloned().chain(vote_record).collect()
     }
 
     /// Returns the current operators.

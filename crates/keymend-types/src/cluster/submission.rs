@@ -7,7 +7,9 @@
 
 use std::collections::BTreeMap;
 
-use super::{Change, ChangeError, ClusterState, Incarnation, MergeOutcome, Record, SignedChange};
+use super::{
+    Admission, Change, ChangeError, ClusterState, Incarnation, MergeOutcome, Record, SignedChange,
+};
 use crate::{IncarnationDigest, NodeId};
 
 type NewestIncarnations = BTreeMap<NodeId, (Incarnation, IncarnationDigest)>;
@@ -24,7 +26,23 @@ impl ClusterState {
     ///
     /// Restrictions do not expire. Neither do a rotation and the changes that it lists, which a node
     /// that missed it must take from anyone.
-    pub fn merge_submission_at(&mut self, changes: &[SignedChange], unix_ms: u64) -> MergeOutcome {
+    pub fn merge_submission_at(
+        &mut self,
+        changes: &[SignedChange],
+        unix_ms: u64,
+        admission: Admission,
+    ) -> MergeOutcome {
+        self.merge_with_log(changes, admission, |state, changes| {
+            state.merge_unexpired(changes, unix_ms)
+        })
+    }
+
+    /// T7: checks that `record` fences no incarnation without having a higher number.
+    pub(super) fn check_incarnation_tie(&self, record: &Record) -> Result<(), ChangeError> {
+        check_tie(record, &self.records.newest_incarnations, &self.records.newest_incarnations)
+    }
+
+    fn merge_unexpired(&mut self, changes: &[SignedChange], unix_ms: u64) -> MergeOutcome {
         let can_expire =
             |change: Change| !change.get_records().is_empty() && !change.is_restriction();
         let (mut current, mut expired) = (Vec::new(), Vec::new());
@@ -39,7 +57,7 @@ impl ClusterState {
                 _ => current.push(signed.clone()),
             }
         }
-        let (mut outcome, mut carried) = (self.merge_submission(&current), Vec::new());
+        let (mut outcome, mut carried) = (self.merge_uncommitted_submission(&current), Vec::new());
         for (signed, expires_at_ms) in expired {
             let digest = signed.compute_digest();
             if self.is_carried(&digest) {
@@ -49,7 +67,7 @@ impl ClusterState {
             }
         }
         if !carried.is_empty() {
-            let MergeOutcome { accepted, refused } = self.merge_submission(&carried);
+            let MergeOutcome { accepted, refused } = self.merge_uncommitted_submission(&carried);
             outcome.accepted.extend(accepted);
             outcome.refused.extend(refused);
         }
@@ -71,28 +89,28 @@ impl Submission<'_> {
                 let has_proof = self.changes.iter().any(is_approved);
                 has_proof.then_some(()).ok_or(ChangeError::UnprovenRotation)
             }
-            Change::Records { records, .. } => {
-                records.iter().try_for_each(|record| self.check_record(record, newest))
-            }
+            Change::Records { records, .. } => records
+                .iter()
+                .try_for_each(|record| check_tie(record, &self.initial_incarnations, newest)),
             Change::Genesis { .. } => Ok(()),
         }
     }
+}
 
-    /// T7: only a higher number fences an incarnation that was already current.
-    fn check_record(
-        &self,
-        record: &Record,
-        newest: &NewestIncarnations,
-    ) -> Result<(), ChangeError> {
-        let Record::Incarnation(approval) = record else { return Ok(()) };
-        let Incarnation { node_id, number, public_key, .. } = *approval;
-        let initial = self.initial_incarnations.get(&node_id);
-        let is_fenced_by_tie = |(current, _): &(Incarnation, _)| {
-            current.number == number && current.public_key != public_key && approval > current
-        };
-        if initial == newest.get(&node_id) && initial.is_some_and(is_fenced_by_tie) {
-            return Err(ChangeError::TiedIncarnation { node_id, number });
-        }
-        Ok(())
+/// T7: only a higher number fences an incarnation that was already current.
+fn check_tie(
+    record: &Record,
+    initial: &NewestIncarnations,
+    newest: &NewestIncarnations,
+) -> Result<(), ChangeError> {
+    let Record::Incarnation(approval) = record else { return Ok(()) };
+    let Incarnation { node_id, number, public_key, .. } = *approval;
+    let initial = initial.get(&node_id);
+    let is_fenced_by_tie = |(current, _): &(Incarnation, _)| {
+        current.number == number && current.public_key != public_key && approval > current
+    };
+    if initial == newest.get(&node_id) && initial.is_some_and(is_fenced_by_tie) {
+        return Err(ChangeError::TiedIncarnation { node_id, number });
     }
+    Ok(())
 }

@@ -10,6 +10,7 @@ use keymend_crypto::identity::PublicKey;
 
 use super::freeze::FreezeTable;
 use super::policy::PolicyTable;
+use super::restriction::RestrictionTable;
 use super::subject::SubjectMap;
 use super::{
     Change, ChangeError, ClientRecord, Incarnation, KeyStatus, KeyStatusRecord, LayoutId, MoveRate,
@@ -40,6 +41,7 @@ pub(super) struct RecordView {
     pub(super) key_statuses: SubjectMap<KeyId, KeyStatusRecord>,
     /// The latest `not_before_ms` that was scheduled under each key and sequence number.
     pub(super) waiting_periods: BTreeMap<(KeyId, u64), u64>,
+    pub(super) restrictions: RestrictionTable,
     pub(super) policies: PolicyTable,
     pub(super) freezes: FreezeTable,
     pub(super) operator_names: SubjectMap<PublicKey, OperatorName>,
@@ -79,6 +81,9 @@ impl RecordView {
         let adopted = list_adopted_changes(&records);
         let original_digest = adopted.last().copied().unwrap_or(digest);
         for record in records {
+            if !is_omitted {
+                self.restrictions.insert_record([digest, original_digest], &record);
+            }
             match record {
                 Record::Policy(policy) => {
                     self.policies.insert_record(original_digest, policy, is_omitted)
@@ -124,6 +129,7 @@ impl RecordView {
                 Record::ConfirmState(_)
                 | Record::AcceptKeyLoss(_)
                 | Record::AcceptKeyRisk(_)
+                | Record::OverrideLock(_)
                 | Record::AdoptedHeader(_) => {}
             }
         }

@@ -11,6 +11,7 @@ mod proposals;
 mod releases;
 mod rotation;
 mod ties;
+mod voting_model;
 
 use keymend_crypto::identity::{PublicKey, SigningKey};
 use keymend_types::cluster::*;

@@ -1,0 +1,108 @@
+//! T13: a revocation or a disabling outranks every record that precedes it in the log.
+//!
+//! One that was made from an outdated cluster file can have a lower sequence number than a grant or an
+//! enabling. It then counts as if it had been proposed after that record, so no clock orders anything.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use keymend_crypto::identity::PublicKey;
+
+use super::log::{Log, LogPosition};
+use super::view::RecordView;
+use super::{ClientRecord, KeyStatus, KeyStatusRecord, RESTRICTION_STEP, Record};
+use crate::{ChangeDigest, KeyId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    Client(PublicKey),
+    Key(KeyId),
+}
+
+#[derive(Clone, Copy, Debug)]
+struct RankedRecord {
+    /// The record's change, and the original of an adoption.
+    changes: [ChangeDigest; 2],
+    sequence: u64,
+    is_restriction: bool,
+}
+
+/// The grants, revocations, enablings and disablings of the valid changes.
+#[derive(Clone, Debug, Default)]
+pub(super) struct RestrictionTable {
+    histories: BTreeMap<Subject, Vec<RankedRecord>>,
+    /// The subjects with a new record or position.
+    changed_subjects: BTreeSet<Subject>,
+}
+
+/// Returns the subject and the sequence number of `record`, if it permits or forbids signing.
+fn find_subject(record: &Record) -> Option<(Subject, u64)> {
+    match record {
+        Record::Client(client) => Some((Subject::Client(client.public_key), client.sequence)),
+        Record::KeyStatus(key) if key.status <= KeyStatus::Disabled => {
+            Some((Subject::Key(key.key_id), key.sequence))
+        }
+        _ => None,
+    }
+}
+
+impl RestrictionTable {
+    pub(super) fn insert_record(&mut self, changes: [ChangeDigest; 2], record: &Record) {
+        if let Some((subject, sequence)) = find_subject(record) {
+            let ranked =
+                RankedRecord { changes, sequence, is_restriction: record.is_restriction() };
+            self.histories.entry(subject).or_default().push(ranked);
+            self.changed_subjects.insert(subject);
+        }
+    }
+
+    /// Notes that the change with `records` has got a position.
+    pub(super) fn mark_subjects(&mut self, records: &[Record]) {
+        self.changed_subjects.extend(records.iter().filter_map(find_subject).map(|(key, _)| key));
+    }
+}
+
+/// Returns the sequence number with which the restrictions in `history` end what precedes them, if
+/// their own numbers do not.
+fn compute_raised_sequence(history: &[RankedRecord], log: &Log) -> Option<u64> {
+    const UNCOMMITTED: LogPosition = (u64::MAX, 0);
+    let get_position = |record: &RankedRecord| {
+        let positions = record.changes.iter().filter_map(|digest| log.get_position(digest));
+        positions.min().unwrap_or(UNCOMMITTED)
+    };
+    let mut records: Vec<_> = history.iter().map(|record| (get_position(record), record)).collect();
+    records.sort_by_key(|(position, record)| (*position, !record.is_restriction));
+    let (mut highest_permit, mut raised) = (0, None);
+    for (_, record) in records {
+        if !record.is_restriction {
+            highest_permit = record.sequence.max(highest_permit);
+        } else if record.sequence < highest_permit {
+            raised = Some(highest_permit.saturating_add(RESTRICTION_STEP));
+        }
+    }
+    raised
+}
+
+impl RecordView {
+    /// Merges a restriction with a higher sequence number for each outranked one.
+    pub(super) fn raise_restrictions(&mut self, log: &Log) {
+        for subject in std::mem::take(&mut self.restrictions.changed_subjects) {
+            let history = self.restrictions.histories.get(&subject);
+            let Some(sequence) = history.and_then(|history| compute_raised_sequence(history, log))
+            else {
+                continue;
+            };
+            match subject {
+                Subject::Client(public_key) => {
+                    let name = self.clients.values[&public_key].name.clone();
+                    let (grants, expires_at_ms) = Default::default();
+                    let record = ClientRecord { public_key, sequence, name, grants, expires_at_ms };
+                    self.clients.insert_record(public_key, record, false);
+                }
+                Subject::Key(key_id) => {
+                    let record = KeyStatusRecord { key_id, sequence, status: KeyStatus::Disabled };
+                    self.key_statuses.insert_record(key_id, record, false);
+                }
+            }
+        }
+    }
+}
