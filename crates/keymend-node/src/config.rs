@@ -109,6 +109,23 @@ pub struct AuditConfig {
     pub archive_environment: Option<Vec<String>>,
     /// The average rate for which `node preflight` checks the volume.
     pub expected_events_per_second: Option<u32>,
+    /// What the node does while the volume is stalled.
+    pub on_stall: Option<StallPolicy>,
+}
+
+/// What a node does while its audit volume is stalled.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StallPolicy {
+    /// It signs ahead of the log. A power loss during the stall loses those events.
+    #[default]
+    #[serde(alias = "SIGN")]
+    Sign,
+    /// It releases nothing before the event is durable, so no power loss loses one. This is off because
+    /// 3 stalled holders then stop a key (P4). Turn it on where a signature without a record is worse
+    /// than an outage. See `journal/audit-event-loss.md`.
+    #[serde(alias = "REFUSE")]
+    Refuse,
 }
 
 impl AuditConfig {

@@ -24,7 +24,9 @@ mod storage;
 mod tap;
 mod workers;
 
-pub use config::{Arithmetic, AuditConfig, Config, LogFormat, LogLevel, SealingKeySource};
+pub use config::{
+    Arithmetic, AuditConfig, Config, LogFormat, LogLevel, SealingKeySource, StallPolicy,
+};
 pub use error::NodeError;
 pub use handle::NodeHandle;
 pub use identity::initialize_node;

@@ -105,6 +105,7 @@ impl NodeServer {
                 .map_err(|cause| NodeError::System { operation: "start a thread", cause })?,
             audit: AuditWriter::start_thread(
                 config,
+                cluster.get_cluster_id(),
                 key.clone(),
                 events.clone(),
                 Arc::clone(&metrics),

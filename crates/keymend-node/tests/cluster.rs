@@ -173,8 +173,9 @@ async fn metrics_and_audit_log_record_signatures() {
     let mut signed_count = 0;
     for node_id in NODE_IDS {
         drop(cluster.remove_node(node_id));
-        for entry in fs::read_dir(cluster.configs[&node_id].get_audit_directory()).unwrap() {
-            let log = fs::read_to_string(entry.unwrap().path()).unwrap();
+        let directory = cluster.configs[&node_id].get_audit_directory();
+        for file in keymend_store::audit::list_log_files(&directory).unwrap() {
+            let log = fs::read_to_string(file.get_path()).unwrap();
             assert!(log.lines().last().unwrap().contains("checkpoint"));
             signed_count += log.matches(r#""event":"signed""#).count();
         }

@@ -59,7 +59,7 @@ async fn nothing_is_acknowledged_until_the_disk_works_again() {
 
     // The event that arrived while the disk was full is not lost.
     let directory = cluster.configs[&1].get_audit_directory();
-    let path = std::fs::read_dir(directory).unwrap().next().unwrap().unwrap().path();
+    let path = keymend_store::audit::list_log_files(&directory).unwrap()[0].get_path();
     let text = std::fs::read_to_string(path).unwrap();
     assert_eq!(text.matches(&event).count(), 1);
     assert_eq!(text.matches("change_accepted").count(), 1 + 7, "the cluster file has 7 changes");

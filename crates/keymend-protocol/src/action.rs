@@ -215,6 +215,8 @@ pub enum AuditEvent {
     RepairedRange { key_ids: Vec<KeyId> },
     /// This node erased its shares of a key that moved away or was destroyed.
     Erased { key_id: KeyId },
+    /// The cell peer `node_id` announced a checkpoint of its own log.
+    PeerCheckpoint { node_id: NodeId, checkpoint: Box<crate::AuditCheckpoint> },
     /// Something happened that correct nodes and hardware do not cause.
     Alarm { alarm: Alarm },
     /// `count` events of the same source as `last_event`, itself included, exceeded their budget.
@@ -251,7 +253,7 @@ pub enum Alarm {
 }
 
 /// S6: the requests whose audit events share a quota.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, serde::Deserialize)]
 pub enum AuditAccount {
     /// The signatures and exports of one client.
     Client(PublicKey),

@@ -95,7 +95,7 @@ enum Source {
 }
 
 impl Source {
-    /// Returns `None` for an event that only a durable change of the node's state causes.
+    /// Returns `None` for an event that has its own bound, or that only a durable change causes.
     fn from_event(event: &AuditEvent) -> Option<Self> {
         match event {
             AuditEvent::Refused { code, .. } => Some(Self::Refusal(*code)),
@@ -118,6 +118,7 @@ impl Source {
             AuditEvent::ChangeAccepted { .. }
             | AuditEvent::RepairedRange { .. }
             | AuditEvent::Erased { .. }
+            | AuditEvent::PeerCheckpoint { .. }
             | AuditEvent::Summary { .. } => None,
         }
     }

@@ -7,6 +7,7 @@
 mod action;
 pub mod api;
 mod audit_budget;
+mod audit_witness;
 mod authorize;
 mod backlog;
 mod client_verifier;
@@ -48,6 +49,7 @@ pub use action::{
     Action, Alarm, AuditAccount, AuditEvent, Completion, Job, LinkId, Priority, RequestHandle,
     WriteId,
 };
+pub use audit_witness::AuditCheckpoint;
 pub use client_verifier::{ClientRequest, ClientVerifier};
 pub(crate) use context::Context;
 pub use counters::{Counter, DropCause};

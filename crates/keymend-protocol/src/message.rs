@@ -68,6 +68,8 @@ pub enum Message {
     Reconcile(ReconcileMessage),
     /// Repair of a share.
     Repair(RepairMessage),
+    /// A durable checkpoint of the sender's audit log.
+    AuditCheckpoint(Box<crate::AuditCheckpoint>),
 }
 
 impl Message {
@@ -78,6 +80,7 @@ impl Message {
             Self::Repair(RepairMessage::RangeRequest(_)) => 4 * 1024,
             Self::Deal(_) | Self::Settle(_) | Self::Repair(_) => 16 * 1024,
             Self::Sign(_) | Self::Route(_) => crate::api::MAX_MESSAGE_BYTES + 32 * 1024,
+            Self::AuditCheckpoint(_) => 1024,
             Self::Link(_) | Self::List(_) | Self::Reconcile(_) => usize::MAX,
         }
     }
@@ -111,6 +114,7 @@ impl Frame {
             Message::Route(message) => message.get_priority(),
             Message::Reconcile(message) => message.get_priority(),
             Message::List(message) => message.get_priority(),
+            Message::AuditCheckpoint(_) => Priority::Background,
             Message::Deal(_) | Message::Settle(_) | Message::Repair(_) => Priority::Background,
         }
     }

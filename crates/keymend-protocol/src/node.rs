@@ -12,6 +12,7 @@ use crate::api::{
     AttemptHint, Call, KeyPresence, KeyReport, NodeFault, NodeState, NodeStatus, Request,
     RequestError, Response,
 };
+use crate::audit_witness::{self, AuditWitness};
 use crate::cluster::{
     CheckedRequest, ClusterState, MergeOutcome, OperatorChain, SignedChange, VoteRefusal,
     VoteResponse,
@@ -64,6 +65,7 @@ pub struct Node {
     reconciler: Reconciler,
     sweep: Sweep,
     health: Health,
+    audit_witness: AuditWitness,
 }
 
 /// The inputs and outputs.
@@ -86,6 +88,7 @@ impl Node {
             reconciler: Reconciler::new(config.max_repair_rate),
             sweep: Sweep::default(),
             health: Health::default(),
+            audit_witness: AuditWitness::default(),
             context,
         };
         // The map appends in constant time.
@@ -341,8 +344,14 @@ impl Node {
         self.context.raise_alarm(alarm);
     }
 
-    /// Logs the summaries that are due at `now`. Before it exits, a driver passes `None` for all.
+    /// T4: tells the cell peers of a durable `checkpoint` that covers new releases.
+    pub fn announce_audit_checkpoint(&mut self, checkpoint: &crate::AuditCheckpoint) {
+        audit_witness::announce_checkpoint(&mut self.context, checkpoint);
+    }
+
+    /// Logs the delayed events that are due at `now`. Before it exits, a driver passes `None` for all.
     pub fn flush_audit_summaries(&mut self, now: Option<Instant>) {
+        self.audit_witness.log_checkpoints(&mut self.context, now);
         self.context.flush_audit_summaries(now);
     }
 }
@@ -460,6 +469,9 @@ impl Node {
         let Self { context, reconciler, .. } = self;
         match message {
             Message::Link(_) => {}
+            Message::AuditCheckpoint(checkpoint) => {
+                self.audit_witness.receive_checkpoint(context, sender, checkpoint)
+            }
             Message::Sign(message) => self.handle_sign_message(sender, message),
             Message::Route(message) => {
                 if let Some((requester, request)) =
@@ -501,6 +513,8 @@ impl Node {
     /// Called once per heartbeat interval, so that periodic work shares one wake-up.
     fn handle_tick(&mut self) {
         self.maintain_signing();
+        let now = self.context.get_now();
+        self.audit_witness.log_checkpoints(&mut self.context, Some(now));
         self.routes.expire_routes(&mut self.context);
         self.lifecycle.expire_sessions(&mut self.context, &self.reconciler);
         self.reconciler.exchange_inventories(&mut self.context);
@@ -575,8 +589,17 @@ impl Node {
     }
 
     fn get_view(&self) -> NodeView<'_> {
-        let Self { context, signing, listings, routes, lifecycle, reconciler, sweep, health } =
-            self;
+        let Self {
+            context,
+            signing,
+            listings,
+            routes,
+            lifecycle,
+            reconciler,
+            sweep,
+            health,
+            audit_witness: _,
+        } = self;
         NodeView { context, signing, listings, routes, lifecycle, reconciler, sweep, health }
     }
 }

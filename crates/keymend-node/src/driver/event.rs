@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-use keymend_protocol::{AuditAccount, Completion, KeyId, LinkId, NodeId, Priority, WriteId};
+use keymend_protocol::{
+    AuditAccount, AuditCheckpoint, Completion, KeyId, LinkId, NodeId, Priority, WriteId,
+};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
 use crate::handle::Command;
@@ -37,6 +39,8 @@ pub(crate) enum Event {
     FileChanged(PathBuf),
     /// Further audit events that outputs wait for are durable.
     ReleasesLogged,
+    /// A checkpoint that covers new releases is durable.
+    AuditCheckpointSynced(Box<AuditCheckpoint>),
     /// These accounts, and no others, have used their part of the audit volume (S6).
     AuditAccountsExhausted(BTreeSet<AuditAccount>),
     Stop,

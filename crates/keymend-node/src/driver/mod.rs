@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use keymend_protocol::api::NodeState;
+use keymend_protocol::api::{ErrorCode, NodeState, RequestError};
 use keymend_protocol::cluster::{ClusterState, MergeOutcome, VoteResponse};
 use keymend_protocol::link::PendingVote;
 use keymend_protocol::message::Frame;
@@ -37,7 +37,7 @@ pub(crate) use self::clock::Clock;
 pub(crate) use self::event::{Event, EventSender};
 use self::pacing::Pacer;
 pub(crate) use self::pacing::{pause_thread, record_wake_up};
-use self::releases::ReleaseQueue;
+use self::releases::{Output, ReleaseQueue};
 use self::requests::PendingRequests;
 use self::scheduler::Scheduler;
 use self::status_log::StatusLog;
@@ -102,7 +102,7 @@ impl Driver {
             links: LinkSet::new(services.events.clone(), Arc::clone(&services.metrics)),
             scheduler: Scheduler::new(worker_thread_count, Job::run, deliver_completions),
             requests: PendingRequests::new(Arc::clone(&services.metrics)),
-            releases: ReleaseQueue::new(),
+            releases: ReleaseQueue::new(services.audit.stall_policy),
             services,
             pacer: Pacer::new(Instant::now()),
             background: BackgroundInputs::default(),
@@ -230,6 +230,9 @@ impl Driver {
             }
             Event::FileChanged(path) => self.node.report_changed_file(path.display().to_string()),
             Event::ReleasesLogged => {}
+            Event::AuditCheckpointSynced(checkpoint) => {
+                self.node.announce_audit_checkpoint(&checkpoint)
+            }
             Event::AuditAccountsExhausted(accounts) => {
                 self.node.set_exhausted_audit_accounts(accounts)
             }
@@ -291,10 +294,19 @@ impl Driver {
 
     /// Passes this turn's events to the audit thread, and executes the releases that need not wait.
     fn execute_releases(&mut self, now: Instant) {
-        self.services.audit.submit_events();
+        self.services.audit.submit_events(now);
         let counts = self.services.audit.count_releases();
-        while let Some(action) = self.releases.pop_output(counts, now) {
-            self.execute_action(action);
+        while let Some(output) = self.releases.pop_output(counts, now) {
+            match output {
+                Output::Released(action) => self.execute_action(action),
+                Output::Refused(Action::Respond { handle, .. }) => {
+                    let message = "the audit log is stalled, and audit.on_stall is \"refuse\"";
+                    let error = RequestError::new(ErrorCode::Unavailable, message);
+                    self.requests.add_result(handle, Err(error));
+                }
+                // The coordinator or the entry node has given this node up by now.
+                Output::Refused(_) => {}
+            }
         }
         if let Some(delay) = self.releases.take_sync_delay() {
             self.node.record_audit_delay(delay);

@@ -12,7 +12,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 pub use audit::{AUDIT_WARNING_DAYS, AuditCapacity};
-pub(crate) use audit::{AuditWriter, ReleaseCounts};
+pub(crate) use audit::{AuditWriter, MAX_PENDING_AGE, ReleaseCounts, WRITE_TIMEOUT};
 pub(crate) use cluster::ClusterStore;
 pub use cluster::read_starting_state;
 pub use damage::erase_damage;

@@ -64,7 +64,7 @@ impl ByzantineNodes {
         }
         self.record_frame(frame);
         let class = match frame.message {
-            Message::Link(_) | Message::List(_) => return true,
+            Message::Link(_) | Message::List(_) | Message::AuditCheckpoint(_) => return true,
             Message::Sign(_) => 0,
             Message::Route(_) => 1,
             Message::Deal(_) => 2,

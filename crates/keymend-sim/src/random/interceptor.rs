@@ -47,7 +47,7 @@ impl FrameKind {
 
     fn classify_message(message: &Message) -> Self {
         match message {
-            Message::Link(_) => Self::Link,
+            Message::Link(_) | Message::AuditCheckpoint(_) => Self::Link,
             Message::Sign(_) | Message::Route(_) | Message::List(_) => Self::Client,
             Message::Deal(DealMessage::Prepared { .. }) => Self::Prepared,
             Message::Deal(_) => Self::Dealing,

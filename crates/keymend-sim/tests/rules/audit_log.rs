@@ -176,3 +176,30 @@ fn holder_with_an_exhausted_quota_joins_no_dealing_and_says_so() {
     let can_deal = holders.map(|holder| cluster.get_node(holder).get_status().can_deal());
     assert_eq!(can_deal, [false, false, false, false, true]);
 }
+
+#[test]
+fn peer_logs_the_latest_checkpoint_at_most_once_a_minute() {
+    let mut cluster = Cluster::with_node_count(5);
+    for sequence in 0..100 {
+        let checkpoint = keymend_protocol::AuditCheckpoint {
+            sequence,
+            previous_hash: [0; 32],
+            time_ms: 0,
+            public_key: cluster.get_incarnation_key(NodeId(1)).get_public_key(),
+            signature: keymend_crypto::identity::Signature([0; 64]),
+        };
+        cluster.with_node(NodeId(1), |node| node.announce_audit_checkpoint(&checkpoint));
+        cluster.run_for(SECOND);
+    }
+    cluster.run_for(200 * SECOND);
+    for peer in [2, 3, 4, 5].map(NodeId) {
+        let sequences = cluster.get_audit_events(peer).iter().filter_map(|event| match event {
+            AuditEvent::PeerCheckpoint { node_id: NodeId(1), checkpoint } => {
+                Some(checkpoint.sequence)
+            }
+            _ => None,
+        });
+        let sequences = Vec::from_iter(sequences);
+        assert!(matches!(sequences[..], [0, 59..=61, 99]), "{sequences:?}");
+    }
+}

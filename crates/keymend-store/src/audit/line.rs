@@ -46,6 +46,34 @@ pub(super) struct CheckpointBody {
     pub(super) signature: [u8; 64],
 }
 
+/// A checkpoint with its position, which verifies without the log.
+#[derive(Clone, Copy)]
+pub struct Checkpoint {
+    /// The sequence number of the checkpoint's line.
+    pub sequence: u64,
+    /// The hash of the line before it.
+    pub previous_hash: [u8; 32],
+    /// The signer's Unix time in milliseconds.
+    pub time_ms: u64,
+    /// The signer's key.
+    pub public_key: [u8; 32],
+    /// The signature of [`Self::encode_message`].
+    pub signature: [u8; 64],
+}
+
+impl Checkpoint {
+    /// Returns the signed message.
+    pub fn encode_message(&self) -> Vec<u8> {
+        let Self { sequence, previous_hash, time_ms, .. } = *self;
+        ChainHead { sequence, previous_hash }.encode_checkpoint_message(time_ms)
+    }
+
+    pub(super) fn encode_body(&self) -> Vec<u8> {
+        let Self { time_ms, public_key, signature, .. } = *self;
+        encode_body(&CheckpointBody { time_ms, public_key, signature })
+    }
+}
+
 /// The fields of one line. Its hash is not yet verified.
 pub(super) struct Line<'a> {
     pub(super) sequence: u64,

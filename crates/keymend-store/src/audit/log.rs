@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use super::files::scan_directory;
-use super::line::{CHECKPOINT_KIND, ChainHead, CheckpointBody, EVENT_KIND, encode_body};
+use super::line::{CHECKPOINT_KIND, ChainHead, Checkpoint, EVENT_KIND};
 use super::open_file::OpenFile;
 use super::{AuditFile, SyncJob, count_free_bytes, list_log_files};
 use crate::StoreError;
@@ -32,6 +32,7 @@ pub struct AuditLog {
     excess_files: Vec<AuditFile>,
     /// Whether any line follows the last checkpoint.
     has_unsigned_lines: bool,
+    last_checkpoint: Option<Checkpoint>,
     directory_lock: File,
     /// The file that was last written again because it had changed under this process.
     changed_path: Option<PathBuf>,
@@ -107,6 +108,7 @@ impl AuditLog {
             syncing_file_count: 0,
             excess_files: Vec::new(),
             has_unsigned_lines,
+            last_checkpoint: None,
             directory_lock,
             changed_path: None,
         })
@@ -149,19 +151,31 @@ impl AuditLog {
     pub fn append_checkpoint(&mut self) -> Result<(), StoreError> {
         self.restore_changed_file()?;
         if self.has_unsigned_lines {
-            let body = self.sign_checkpoint();
-            self.current_file.append_lines(CHECKPOINT_KIND, [&*body])?;
-            self.has_unsigned_lines = false;
+            let checkpoint = self.sign_checkpoint();
+            self.current_file.append_lines(CHECKPOINT_KIND, [&*checkpoint.encode_body()])?;
+            (self.has_unsigned_lines, self.last_checkpoint) = (false, Some(checkpoint));
         }
         Ok(())
     }
 
-    /// Returns the body of a checkpoint for the next line.
-    fn sign_checkpoint(&mut self) -> Vec<u8> {
+    /// Returns the latest checkpoint of [`Self::append_checkpoint`], durable or not.
+    pub fn get_last_checkpoint(&self) -> Option<Checkpoint> {
+        self.last_checkpoint
+    }
+
+    /// Returns a checkpoint for the next line.
+    fn sign_checkpoint(&mut self) -> Checkpoint {
         let time_ms = get_time_ms();
         let message = self.current_file.head.encode_checkpoint_message(time_ms);
         let signature = (self.signer.sign_message)(&message);
-        encode_body(&CheckpointBody { time_ms, public_key: self.signer.public_key, signature })
+        let ChainHead { sequence, previous_hash } = self.current_file.head;
+        Checkpoint {
+            sequence,
+            previous_hash,
+            time_ms,
+            public_key: self.signer.public_key,
+            signature,
+        }
     }
 
     /// Appends a checkpoint even if no line is unsigned. With the next sync, that tests the volume.
@@ -272,7 +286,7 @@ impl AuditLog {
         self.excess_files = excess_files;
         // The new file verifies by itself, once its predecessors are archived. Signatures wait for
         // each write, so this checkpoint shares that of the first events.
-        let body = self.sign_checkpoint();
+        let body = self.sign_checkpoint().encode_body();
         let OpenFile { head, content, .. } = &mut self.current_file;
         head.append_line(CHECKPOINT_KIND, &body, &mut content.tail);
         Ok(())

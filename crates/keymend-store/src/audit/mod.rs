@@ -11,7 +11,7 @@ mod tests;
 mod verify;
 
 pub use self::files::{AuditFile, count_free_bytes, list_log_files, list_misnamed_files};
-pub use self::line::ChainHead;
+pub use self::line::{ChainHead, Checkpoint};
 pub use self::log::{AuditLog, AuditOptions, CheckpointSigner};
 pub use self::sync_job::SyncJob;
 pub use self::verify::{BreakReason, LogEntry, VerifyError, VerifyReport, read_log, verify_log};

@@ -465,7 +465,10 @@ fn list_entries(directory: &TempDir) -> Vec<String> {
                 entries.push(text.replace(' ', ""))
             }
             LogEntry::Error(_) => entries.push("error".into()),
-            LogEntry::Checkpoint(..) | LogEntry::Start(_) | LogEntry::FileEnd(_) => {}
+            LogEntry::Checkpoint(..)
+            | LogEntry::Restart
+            | LogEntry::Start(_)
+            | LogEntry::FileEnd(_) => {}
         },
     );
     entries

@@ -136,9 +136,11 @@ pub enum LogEntry<'a, S> {
     Event(&'a str),
     /// The JSON text of an event whose predecessor is damaged or missing. No checkpoint covers it.
     UnchainedEvent(&'a str),
-    /// The signer and the Unix time in milliseconds of a valid checkpoint. It covers the events
-    /// since the last checkpoint or error.
-    Checkpoint(S, u64),
+    /// The signer, the Unix time in milliseconds and the sequence number of a valid checkpoint. It
+    /// covers the events since the last checkpoint or error.
+    Checkpoint(S, u64, u64),
+    /// Another process continues the log.
+    Restart,
     /// The start of the first file, or of the first after an error. Nothing before it was verified.
     Start(ChainHead),
     /// The end of an intact file.
@@ -291,13 +293,14 @@ impl<S, F: FnMut(&[u8; 32], &[u8], &[u8; 64]) -> Option<S>, G: FnMut(LogEntry<'_
                 let line_count = parse_body::<RestartBody>(line)?.unsigned_line_count;
                 report.late_signed_line_count =
                     report.late_signed_line_count.saturating_add(line_count);
+                (self.on_entry)(LogEntry::Restart);
             }
             CHECKPOINT_KIND => {
                 let CheckpointBody { time_ms, public_key, signature } = parse_body(line)?;
                 let message = previous_head.encode_checkpoint_message(time_ms);
                 let signer = (self.find_signer)(&public_key, &message, &signature)
                     .ok_or(BreakReason::InvalidSignature(public_key))?;
-                (self.on_entry)(LogEntry::Checkpoint(signer, time_ms));
+                (self.on_entry)(LogEntry::Checkpoint(signer, time_ms, line.sequence));
                 report.checkpoint_count += 1;
                 report.last_checkpoint_time_ms = Some(time_ms);
                 report.unsigned_event_count = 0;

@@ -116,6 +116,10 @@ async fn count_logs_of_signature(
 ) -> usize {
     let request_id = RequestId(rand::random());
     client.sign_with_id(request_id, arguments.clone()).await.unwrap();
+    count_logs(workspace, request_id, crash)
+}
+
+fn count_logs(workspace: &Workspace, request_id: RequestId, crash: Crash) -> usize {
     let pattern = request_id.to_string();
     let has_request = |file: &AuditFile| {
         let marker_name = format!("fsync-{:020}.jsonl", file.first_sequence);
@@ -298,28 +302,60 @@ async fn one_client_cannot_use_the_audit_space_of_another() {
     workspace.run_command("key create --scheme ed25519");
 }
 
-mod known_issues {
-    use super::*;
+#[tokio::test(flavor = "multi_thread")]
+async fn signature_during_a_stall_of_all_volumes_survives_a_kill() {
+    let workspace = Workspace::new();
+    let (cluster, client) = start_slow_cluster(&workspace, "").await;
+    let keys = SCHEME_NAMES.map(|name| create_key(&workspace, name));
+    workspace.write_file("write-stalls", "");
+    let request_ids = keys.each_ref().map(|_| RequestId(rand::random()));
+    for (request_id, arguments) in request_ids.into_iter().zip(keys) {
+        client.sign_with_id(request_id, arguments).await.unwrap();
+    }
+    cluster.kill_all_nodes();
+    assert_eq!(
+        request_ids.map(|request_id| count_logs(&workspace, request_id, Crash::Kill)),
+        [0; 3]
+    );
+    fs::remove_file(workspace.get_path("write-stalls")).unwrap();
+    for node_id in cluster.get_node_ids() {
+        cluster.restart_node(node_id).await.unwrap();
+    }
+    wait_until("3 logs have each request", || {
+        request_ids.iter().all(|request_id| count_logs(&workspace, *request_id, Crash::Kill) >= 3)
+    });
+    assert_eq!(workspace.run_command("audit query --logs .").matches(" verified").count(), 3);
+}
 
-    async fn count_logs_during_stall(marker_name: &str, crash: Crash) -> usize {
-        let workspace = Workspace::new();
-        let (_cluster, client) = start_slow_cluster(&workspace, "").await;
-        let arguments = create_key(&workspace, "ed25519");
+/// A limit of the threat model: by default, a node signs although no storage works (P4).
+#[tokio::test(flavor = "multi_thread")]
+async fn power_loss_during_a_stall_of_all_syncs_loses_the_event_of_a_signature() {
+    let workspace = Workspace::new();
+    let (_cluster, client) = start_slow_cluster(&workspace, "").await;
+    let arguments = create_key(&workspace, "ed25519");
+    workspace.write_file("sync-stalls", "");
+    assert_eq!(count_logs_of_signature(&workspace, &client, &arguments, Crash::PowerLoss).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refusing_nodes_sign_only_while_their_syncs_work() {
+    let workspace = Workspace::new();
+    let (_cluster, client) = start_slow_cluster(&workspace, r#"on_stall = "refuse""#).await;
+    let keys = SCHEME_NAMES.map(|name| create_key(&workspace, name));
+    for marker_name in ["sync-fails", "sync-stalls"] {
+        wait_until("the nodes sign", || {
+            let sign = format!("sign {} --message 01", keys[0].key_id);
+            workspace.build_command(&sign).output().unwrap().status.success()
+        });
+        for arguments in &keys {
+            assert!(
+                count_logs_of_signature(&workspace, &client, arguments, Crash::PowerLoss).await
+                    >= 3
+            );
+        }
         workspace.write_file(marker_name, "");
-        count_logs_of_signature(&workspace, &client, &arguments, crash).await
-    }
-
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue: a kill during a stall loses audit events")]
-    async fn signature_during_a_stall_of_all_volumes_survives_a_kill() {
-        let log_count = count_logs_during_stall("write-stalls", Crash::Kill).await;
-        assert!(log_count > 0, "known issue: a kill during a stall loses audit events");
-    }
-
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue: a power loss during a stall loses audit events")]
-    async fn signature_during_a_stall_of_all_syncs_survives_a_power_loss() {
-        let log_count = count_logs_during_stall("sync-stalls", Crash::PowerLoss).await;
-        assert!(log_count > 0, "known issue: a power loss during a stall loses audit events");
+        let results = client.sign_batch(keys.to_vec()).await;
+        assert!(results.iter().all(Result::is_err), "{marker_name}: {results:?}");
+        fs::remove_file(workspace.get_path(marker_name)).unwrap();
     }
 }

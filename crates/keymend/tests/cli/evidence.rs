@@ -446,40 +446,42 @@ async fn query_reports_a_numbered_backup_but_no_temporary_file() {
     workspace.run_command("audit query --logs archive");
 }
 
-mod known_issues {
-    use super::*;
-
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue: the query misses a restore within the open file")]
-    async fn query_reports_three_logs_restored_within_their_open_files() {
-        let workspace = Workspace::new();
-        let cluster = workspace.start_cluster(5).await;
-        cluster.kill_all_nodes();
-        for node_id in 1..=3 {
-            let read_key =
-                || SigningKey::from_seed(open_directory(&cluster, node_id).get_incarnation_seed());
-            let directory = workspace.get_path(&format!("logs/{node_id}"));
-            fs::create_dir_all(&directory).unwrap();
-            extend_log(&directory, read_key());
-            let open_path = list_log_files(&directory).unwrap().pop().unwrap().get_path();
-            let (backup, key) = (fs::read(&open_path).unwrap(), read_key());
-            let public_key = key.get_public_key().0;
-            let signer = CheckpointSigner::new(public_key, move |bytes| key.sign_message(bytes).0);
-            let options = AuditOptions { min_free_bytes: 0, ..AuditOptions::default() };
-            let mut log = AuditLog::open(&directory, options, signer).unwrap();
-            log.append_events(&["{}"]).unwrap();
-            log.write_checkpoint().unwrap();
-            drop(log);
-            assert!(fs::read(&open_path).unwrap().len() > backup.len());
-            fs::write(open_path, backup).unwrap();
-        }
-        let output = workspace.build_command("audit query --logs logs").output().unwrap();
-        let exit_code = output.status.code();
-        assert_ne!(
-            exit_code,
-            Some(0),
-            "known issue: the query misses a restore within the open file"
-        );
-        assert_eq!(exit_code, Some(4));
+#[tokio::test(flavor = "multi_thread")]
+async fn query_reports_three_logs_restored_within_their_open_files() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    let paths = [1, 2, 3, 4, 5].map(|node_id| find_log_file(&workspace, &node_id.into()));
+    let backups = paths.each_ref().map(|path| fs::read(path).unwrap());
+    workspace.run_command(&format!("sign {key_id} --message c0ffee"));
+    let [row] = wait_for_checkpoints(&workspace, 1).try_into().unwrap();
+    let signers: Vec<usize> = serde_json::from_value(row["logged_by"].clone()).unwrap();
+    wait_until("each node has logged the checkpoints of 2 signers, or 3 if it is none", || {
+        paths.iter().zip(1..).all(|(path, node_id)| {
+            let event_count = fs::read_to_string(path).unwrap().matches("peer_checkpoint").count();
+            event_count >= signers.iter().filter(|signer| **signer != node_id).count()
+        })
+    });
+    cluster.kill_all_nodes();
+    for node_id in &signers[..3] {
+        workspace.run_command("audit query --logs .");
+        fs::write(&paths[node_id - 1], &backups[node_id - 1]).unwrap();
     }
+    let query_with_advice = |option: &str| {
+        let (_, message) = workspace.run_with_code(4, "audit query --logs .");
+        let time = message.split_once(option).expect(&message).1.split(' ').next().unwrap();
+        workspace.run_command(&format!("audit query --logs . {option}{time}"));
+    };
+    query_with_advice("--until ");
+
+    for node_id in cluster.get_node_ids() {
+        cluster.restart_node(node_id).await.unwrap();
+    }
+    wait_until("each log has a checkpoint after its restart", || {
+        paths.iter().map(|path| fs::read_to_string(path).unwrap()).all(|text| {
+            text.split_once(r#""restart":"#)
+                .is_some_and(|(_, rest)| rest.contains(r#","checkpoint":{"time_ms""#))
+        })
+    });
+    query_with_advice("--since ");
 }

@@ -16,7 +16,7 @@ const KEY_IDS_PER_LINE: usize = 5;
 #[derive(Clone, Copy)]
 enum Backlog {
     General,
-    /// Repair never waits for the log (R10), so it must not use up the space of signatures.
+    /// Repairs and peers never wait for the log (R10), so they must not use up the space of signatures.
     Repair,
 }
 
@@ -32,6 +32,7 @@ impl Reservation {
     pub fn from_event(event: &AuditEvent) -> Self {
         let (backlog, line_count) = match event {
             AuditEvent::Contributed { .. } | AuditEvent::Repaired { .. } => (Backlog::Repair, 1),
+            AuditEvent::PeerCheckpoint { .. } => (Backlog::Repair, 1),
             AuditEvent::ContributedRange { key_ids, .. }
             | AuditEvent::RepairedRange { key_ids } => {
                 (Backlog::Repair, 1 + key_ids.len() / KEY_IDS_PER_LINE)

@@ -7,6 +7,7 @@ mod archive;
 mod backlog;
 mod capacity;
 mod quota;
+mod spill;
 mod sync;
 #[cfg(test)]
 mod tests;
@@ -22,9 +23,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use keymend_crypto::identity::SigningKey;
-use keymend_protocol::{AuditAccount, AuditEvent};
+use keymend_crypto::identity::{PublicKey, Signature};
+use keymend_protocol::{AuditAccount, AuditCheckpoint, AuditEvent, ClusterId};
 use keymend_store::StoreError;
-use keymend_store::audit::{AuditLog, AuditOptions, CheckpointSigner, count_free_bytes};
+use keymend_store::audit::{
+    AuditLog, AuditOptions, Checkpoint, CheckpointSigner, count_free_bytes,
+};
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -35,26 +39,32 @@ use self::capacity::{
     GrowthRate, MAX_REMAINING_DAYS, compute_remaining_days, estimate_stored_bytes,
 };
 use self::quota::AccountUsage;
+use self::spill::{SpillLocation, SpillQueue, read_spilled_events};
 use self::sync::{SyncRequest, report_durable_releases, start_sync_thread};
 use super::JoinGuard;
 use crate::driver::{Event, EventSender};
 use crate::metrics::Metrics;
-use crate::{Config, NodeError};
+use crate::{Config, NodeError, StallPolicy};
 
 /// The time between two attempts of a failing write.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The log is signed and synced after this time or [`CHECKPOINT_BYTES`]. A release is synced at once.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 const CHECKPOINT_BYTES: usize = 2 << 20;
+/// D3: once an event has been pending this long, it is spilled, and by default nothing waits for it. A
+/// signature can wait at a signer and then at its coordinator, and must still take less than 300 ms.
+pub(crate) const WRITE_TIMEOUT: Duration = Duration::from_millis(100);
 /// D3: once an event or an operation has been pending this long, the log is stalled.
-const MAX_PENDING_AGE: Duration = Duration::from_secs(3);
+pub(crate) const MAX_PENDING_AGE: Duration = Duration::from_secs(3);
 
 /// Sends events to the audit thread. Dropping it waits for a final checkpoint.
 pub(crate) struct AuditWriter {
     unsubmitted_events: Vec<TimedEvent>,
     recorded_release_count: u64,
+    pub stall_policy: StallPolicy,
     sender: Sender<Input>,
     _thread: JoinGuard,
+    spill_queue: SpillQueue,
     health: HealthGuard,
     _archiver: Archiver,
 }
@@ -70,6 +80,7 @@ pub(crate) struct ReleaseCounts {
 #[derive(Default)]
 struct Health {
     backlog: BacklogCounts,
+    written_batch_count: Arc<AtomicU64>,
     written_release_count: AtomicU64,
     durable_release_count: AtomicU64,
     free_bytes: AtomicU64,
@@ -101,7 +112,7 @@ struct TimedEvent {
 }
 
 enum Input {
-    Events(Vec<TimedEvent>),
+    Events(Arc<Vec<TimedEvent>>),
     SyncFinished(Result<(), StoreError>),
     Stop,
 }
@@ -111,6 +122,8 @@ struct PendingSync {
     started_at: Instant,
     /// How many of the unsynced lines it covers.
     line_count: usize,
+    /// The checkpoint that the peers may learn once it is durable.
+    checkpoint: Option<Checkpoint>,
 }
 
 struct Line {
@@ -128,6 +141,9 @@ struct AuditThread {
     health: Arc<Health>,
     events: EventSender,
     metrics: Arc<Metrics>,
+    /// The spill files of earlier processes.
+    spilled_paths: Vec<PathBuf>,
+    received_batch_count: u64,
     unwritten_lines: Vec<Line>,
     /// A line takes memory until it is durable.
     unsynced_lines: Vec<Reservation>,
@@ -136,6 +152,9 @@ struct AuditThread {
     sync_sender: Sender<SyncRequest>,
     unsigned_byte_count: usize,
     last_checkpoint: Instant,
+    has_unsigned_release: bool,
+    /// The latest checkpoint that covers a new release, until a sync takes it.
+    unsynced_checkpoint: Option<Checkpoint>,
     growth_rate: GrowthRate,
     usage: AccountUsage,
     exhausted_accounts: BTreeSet<AuditAccount>,
@@ -145,6 +164,7 @@ impl AuditWriter {
     /// Starts the thread, which opens the log and signs its checkpoints with `key`.
     pub fn start_thread(
         config: &Config,
+        cluster_id: ClusterId,
         key: SigningKey,
         events: EventSender,
         metrics: Arc<Metrics>,
@@ -159,7 +179,9 @@ impl AuditWriter {
         )?;
         let (sender, receiver) = mpsc::channel();
         let sync_sender = start_sync_thread(Arc::clone(&health), events.clone(), sender.clone())?;
-        let thread = AuditThread::new(
+        let location =
+            SpillLocation::new(get_runtime_directory(), cluster_id, &config.get_audit_directory());
+        let mut thread = AuditThread::new(
             config.get_audit_directory(),
             config.audit.get_options(),
             key,
@@ -168,10 +190,16 @@ impl AuditWriter {
             metrics,
             sync_sender,
         );
+        thread.spilled_paths = location.list_files().unwrap_or_else(|error| {
+            tracing::error!(%error, "cannot list the audit events in the runtime directory");
+            Vec::new()
+        });
         let _thread = JoinGuard::spawn_thread("audit", move || thread.run_loop(&receiver))?;
         Ok(Self {
             unsubmitted_events: Vec::new(),
             recorded_release_count: 0,
+            stall_policy: config.audit.on_stall.unwrap_or_default(),
+            spill_queue: SpillQueue::new(location, Arc::clone(&health.written_batch_count)),
             sender,
             _thread,
             health: HealthGuard(health),
@@ -188,13 +216,16 @@ impl AuditWriter {
         self.unsubmitted_events.push(TimedEvent { queued_at: Instant::now(), time_ms, event });
     }
 
-    /// Makes the thread write the queued events.
-    pub fn submit_events(&mut self) {
+    /// Makes the thread write the queued events. If it is [`WRITE_TIMEOUT`] behind at `now`, all
+    /// unwritten events survive a kill once this returns.
+    pub fn submit_events(&mut self, now: Instant) {
         if !self.unsubmitted_events.is_empty() {
-            let result =
-                self.sender.send(Input::Events(std::mem::take(&mut self.unsubmitted_events)));
+            let batch = Arc::new(std::mem::take(&mut self.unsubmitted_events));
+            self.spill_queue.push_batch(now, Arc::clone(&batch));
+            let result = self.sender.send(Input::Events(batch));
             assert!(result.is_ok(), "the audit thread runs until the writer is dropped");
         }
+        self.spill_queue.update_files(now, WRITE_TIMEOUT);
     }
 
     /// Counts the admitted events for which [`AuditEvent::is_release`] holds. Each write and each
@@ -219,7 +250,8 @@ impl AuditWriter {
 
     /// D3: returns whether the volume and the backlog have space for the events of signatures.
     pub fn is_available(&self) -> bool {
-        !self.health.0.lacks_space.load(Relaxed) && !self.health.0.backlog.is_full()
+        let may_sign = self.stall_policy == StallPolicy::Sign || !self.is_stalled();
+        !self.health.0.lacks_space.load(Relaxed) && !self.health.0.backlog.is_full() && may_sign
     }
 
     /// D3: returns whether events wait in memory, because writes are slow or fail.
@@ -249,7 +281,7 @@ impl AsRef<[u8]> for Line {
 
 impl Drop for AuditWriter {
     fn drop(&mut self) {
-        self.submit_events();
+        self.submit_events(Instant::now());
         drop(self.sender.send(Input::Stop));
     }
 }
@@ -258,7 +290,7 @@ impl Drop for HealthGuard {
     fn drop(&mut self) {
         let event_count = self.0.backlog.count_unwritten_events();
         if event_count > 0 {
-            tracing::error!(event_count, "the node exits with audit events that it cannot write");
+            tracing::error!(event_count, "the node exits with audit events that are not durable");
         }
     }
 }
@@ -281,6 +313,8 @@ impl AuditThread {
             health,
             events,
             metrics,
+            spilled_paths: Vec::new(),
+            received_batch_count: 0,
             unwritten_lines: Vec::new(),
             unsynced_lines: Vec::new(),
             needs_sync: false,
@@ -289,6 +323,8 @@ impl AuditThread {
             // The first checkpoint is due at once.
             unsigned_byte_count: CHECKPOINT_BYTES,
             last_checkpoint: Instant::now(),
+            has_unsigned_release: false,
+            unsynced_checkpoint: None,
             growth_rate: GrowthRate::default(),
             usage: AccountUsage::new(Instant::now()),
             exhausted_accounts: BTreeSet::new(),
@@ -312,6 +348,7 @@ impl AuditThread {
             for input in first_input.into_iter().chain(receiver.try_iter()) {
                 match input {
                     Input::Events(batch) => {
+                        self.received_batch_count += 1;
                         self.unwritten_lines.extend(batch.iter().map(Line::from_event))
                     }
                     Input::SyncFinished(result) => {
@@ -345,7 +382,7 @@ impl AuditThread {
             self.health.is_failing.store(has_failed, Relaxed);
             self.set_pending_since(None);
             if is_final {
-                return;
+                return self.save_usage();
             }
             timeout = if has_failed { RETRY_DELAY } else { CHECKPOINT_INTERVAL / 5 };
         }
@@ -359,6 +396,18 @@ impl AuditThread {
             self.unsynced_lines
                 .drain(..sync.line_count)
                 .for_each(|line| self.health.backlog.release_event(line));
+            if let Some(checkpoint) = sync.checkpoint {
+                self.events
+                    .send_event(Event::AuditCheckpointSynced(convert_checkpoint(checkpoint)));
+            }
+        } else {
+            self.unsynced_checkpoint = self.unsynced_checkpoint.or(sync.checkpoint);
+        }
+    }
+
+    fn save_usage(&mut self) {
+        if let Err(error) = self.usage.save_changes(&self.directory) {
+            tracing::warn!(%error, "cannot store the audit quota; a restart resets it");
         }
     }
 
@@ -390,6 +439,9 @@ impl AuditThread {
         let log_bytes = self.health.log_bytes.load(Relaxed);
         let accounts =
             self.usage.list_exhausted_accounts(log_bytes, remaining_bytes, Instant::now());
+        if accounts != self.exhausted_accounts || self.usage.is_save_due() {
+            self.save_usage();
+        }
         if accounts != self.exhausted_accounts {
             for account in accounts.difference(&self.exhausted_accounts) {
                 tracing::warn!(%account, remaining_bytes, "the audit quota is exhausted");
@@ -408,18 +460,35 @@ impl AuditThread {
                 let signer = CheckpointSigner::new(key.get_public_key().0, move |bytes| {
                     key.sign_message(bytes).0
                 });
-                self.log.insert(AuditLog::open(&self.directory, self.options, signer)?)
+                let log = AuditLog::open(&self.directory, self.options, signer)?;
+                self.usage.load_counts(&self.directory);
+                self.log.insert(log)
             }
         };
         // The archive thread frees space also when the next write fails.
         self.health.open_sequence.store(log.get_open_sequence(), Relaxed);
+        while let Some(path) = self.spilled_paths.first() {
+            let report_error =
+                |error| tracing::error!(%error, ?path, "cannot move spilled audit events");
+            if let Ok(events) = read_spilled_events(path).map_err(report_error) {
+                log.append_events(&events)?;
+                tracing::warn!(
+                    event_count = events.len(),
+                    "logged the events of an earlier process"
+                );
+                (self.has_unsigned_release, self.needs_sync) = (true, true);
+                std::fs::remove_file(path).unwrap_or_else(report_error);
+            }
+            self.spilled_paths.remove(0);
+        }
         log.append_events(&self.unwritten_lines)?;
+        self.health.written_batch_count.store(self.received_batch_count, Relaxed);
         let written_lines = std::mem::take(&mut self.unwritten_lines);
         let release_count = written_lines.iter().filter(|line| line.is_release).count();
         if release_count > 0 {
             self.health.written_release_count.fetch_add(release_count as u64, Relaxed);
             self.events.send_event(Event::ReleasesLogged);
-            self.needs_sync = true;
+            (self.has_unsigned_release, self.needs_sync) = (true, true);
         }
         self.unsynced_lines.extend(written_lines.iter().map(|line| line.reservation));
         let byte_count = written_lines.iter().map(|line| line.bytes.len()).sum::<usize>();
@@ -447,6 +516,9 @@ impl AuditThread {
             || self.last_checkpoint.elapsed() >= CHECKPOINT_INTERVAL
         {
             log.append_checkpoint()?;
+            if std::mem::take(&mut self.has_unsigned_release) {
+                self.unsynced_checkpoint = log.get_last_checkpoint();
+            }
             (self.unsigned_byte_count, self.last_checkpoint) = (0, Instant::now());
             self.needs_sync = true;
         }
@@ -470,11 +542,23 @@ impl AuditThread {
             let result = self.sync_sender.send((log.start_sync()?, release_count));
             assert!(result.is_ok(), "the sync thread runs until its sender is dropped");
             let line_count = self.unsynced_lines.len();
-            self.pending_sync = Some(PendingSync { started_at: Instant::now(), line_count });
+            let (started_at, checkpoint) = (Instant::now(), self.unsynced_checkpoint.take());
+            self.pending_sync = Some(PendingSync { started_at, line_count, checkpoint });
             self.needs_sync = false;
         }
         Ok(())
     }
+}
+
+/// Returns a directory in memory that outlives this process. systemd sets the variable.
+fn get_runtime_directory() -> PathBuf {
+    std::env::var_os("RUNTIME_DIRECTORY").unwrap_or_else(|| "/dev/shm".into()).into()
+}
+
+fn convert_checkpoint(checkpoint: Checkpoint) -> Box<AuditCheckpoint> {
+    let Checkpoint { sequence, previous_hash, time_ms, public_key, signature } = checkpoint;
+    let (public_key, signature) = (PublicKey(public_key), Signature(signature));
+    Box::new(AuditCheckpoint { sequence, previous_hash, time_ms, public_key, signature })
 }
 
 fn is_volume_full(error: &StoreError) -> bool {

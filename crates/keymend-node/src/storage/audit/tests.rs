@@ -32,31 +32,23 @@ fn quota_applies_only_while_no_archive_command_keeps_up() {
     }
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn exhausted_account_stays_exhausted_after_a_restart() {
+    let (directory, usable_bytes) = (tempfile::tempdir().unwrap(), 4096);
+    let mut thread = open_audit_thread(directory.path(), usable_bytes);
+    let recipients = [1, 2, 3, 4, 5].map(NodeId);
+    thread.unwritten_lines.extend((0..1000).map(|version| {
+        let event = AuditEvent::Dealt { key_id: KeyId::MIN, version, layout: 1, recipients };
+        Line::from_event(&TimedEvent { queued_at: Instant::now(), time_ms: u64::MAX, event })
+    }));
+    thread.write_lines(true, true).unwrap();
+    thread.update_exhausted_accounts(usable_bytes);
+    assert_eq!(thread.exhausted_accounts, [AuditAccount::Dealings].into());
+    let log_bytes = thread.health.log_bytes.load(Relaxed);
+    drop(thread);
 
-    #[test]
-    #[should_panic(expected = "known issue: a restart resets the audit quota")]
-    fn exhausted_account_stays_exhausted_after_a_restart() {
-        let (directory, usable_bytes) = (tempfile::tempdir().unwrap(), 4096);
-        let mut thread = open_audit_thread(directory.path(), usable_bytes);
-        let recipients = [1, 2, 3, 4, 5].map(NodeId);
-        thread.unwritten_lines.extend((0..1000).map(|version| {
-            let event = AuditEvent::Dealt { key_id: KeyId::MIN, version, layout: 1, recipients };
-            Line::from_event(&TimedEvent { queued_at: Instant::now(), time_ms: u64::MAX, event })
-        }));
-        thread.write_lines(true, true).unwrap();
-        thread.update_exhausted_accounts(usable_bytes);
-        assert_eq!(thread.exhausted_accounts, [AuditAccount::Dealings].into());
-        let log_bytes = thread.health.log_bytes.load(Relaxed);
-        drop(thread);
-
-        let mut thread = open_audit_thread(directory.path(), usable_bytes);
-        thread.health.log_bytes.store(log_bytes, Relaxed);
-        thread.update_exhausted_accounts(usable_bytes);
-        assert!(
-            thread.exhausted_accounts.contains(&AuditAccount::Dealings),
-            "known issue: a restart resets the audit quota"
-        );
-    }
+    let mut thread = open_audit_thread(directory.path(), usable_bytes);
+    thread.health.log_bytes.store(log_bytes, Relaxed);
+    thread.update_exhausted_accounts(usable_bytes);
+    assert!(thread.exhausted_accounts.contains(&AuditAccount::Dealings));
 }

@@ -9,6 +9,7 @@ use keymend_crypto::identity::PublicKey;
 use keymend_protocol::cluster::{Change, ClusterState, Incarnation, Record};
 use keymend_store::audit::ChainHead;
 
+use super::witnesses::{MissingPeriod, WitnessedCheckpoints};
 use crate::output::format_list;
 
 /// Consecutive files of one directory.
@@ -28,6 +29,7 @@ pub struct LogCoverage {
     /// The end and the last checkpoint of each directory whose newest file is compressed. A node
     /// compresses only a file that has a successor.
     pub closed_ends: BTreeMap<ChainHead, (PublicKey, u64)>,
+    pub witnessed: WitnessedCheckpoints,
     first_checkpoints_ms: BTreeMap<PublicKey, u64>,
     last_checkpoints_ms: BTreeMap<PublicKey, u64>,
     /// The time of the signer's next checkpoint, by each result of `list_uncontinued_ends`.
@@ -93,8 +95,8 @@ impl LogCoverage {
         end_times
     }
 
-    /// T4: describes the absent logs since `since_ms`, if one precedes a replacement or a restore and they can be
-    /// those of all 3 signers of a signature.
+    /// T4: describes the logs that lack lines since `since_ms`, if they can be those of all 3 signers of
+    /// a signature. One must precede a replacement or a restore, or lack a checkpoint that a peer has.
     pub fn describe_absent_logs(
         &self,
         state: &ClusterState,
@@ -103,26 +105,43 @@ impl LogCoverage {
     ) -> Option<String> {
         let end_times = self.list_end_times(state);
         let (mut node_ids, mut last_end_ms) = (BTreeSet::new(), None);
+        let mut outdated_since_ms = None::<u64>;
         for Incarnation { node_id, public_key, .. } in state.get_incarnations().values() {
             let replaced_at_ms = end_times.get(public_key).copied();
             let is_absent = !self.first_checkpoints_ms.contains_key(public_key);
+            let mut periods = self.witnessed.list_missing_periods(public_key);
+            periods.retain(|period| period.start_ms < Some(until_ms.unwrap_or(u64::MAX)));
+            for MissingPeriod { start_ms, end_ms } in &periods {
+                if let (Some(start_ms), None) = (start_ms, end_ms.or(replaced_at_ms)) {
+                    outdated_since_ms = Some(outdated_since_ms.unwrap_or(u64::MAX).min(*start_ms));
+                }
+            }
             let gap_ends_ms = (self.list_uncontinued_ends())
                 .filter(|(signer, time_ms)| {
                     signer == public_key && *time_ms < until_ms.unwrap_or(u64::MAX)
                 })
                 .map(|end| self.resumptions_ms.get(&end).copied().or(replaced_at_ms))
-                .chain(is_absent.then_some(replaced_at_ms));
+                .chain(is_absent.then_some(replaced_at_ms))
+                .chain(periods.iter().map(|period| period.end_ms.or(replaced_at_ms)));
             for end_ms in gap_ends_ms.filter(|end_ms| end_ms.unwrap_or(u64::MAX) >= since_ms) {
                 node_ids.insert(*node_id);
                 last_end_ms = last_end_ms.max(end_ms);
             }
         }
-        let since = format_timestamp(last_end_ms?.saturating_add(1000));
-        (node_ids.len() >= THRESHOLD).then(|| {
+        let remedies = [
+            last_end_ms.map(|time_ms| {
+                format!("--since {} or later", format_timestamp(time_ms.saturating_add(1000)))
+            }),
+            outdated_since_ms
+                .map(|time_ms| format!("--until {} or earlier", format_timestamp(time_ms))),
+        ];
+        let remedies = Vec::from_iter(remedies.into_iter().flatten());
+        (node_ids.len() >= THRESHOLD && !remedies.is_empty()).then(|| {
             format!(
-                "logs of nodes {} are absent or lack their newest file, some of them from before a \
-                 replacement, removal or restore; add their files, or pass --since {since} or later",
-                format_list(&node_ids)
+                "logs of nodes {} are absent or lack their newest file or other lines, as after a \
+                 replacement, a removal, a restore or an earlier copy; add their files, or pass {}",
+                format_list(&node_ids),
+                remedies.join(" and ")
             )
         })
     }

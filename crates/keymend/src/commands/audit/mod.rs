@@ -3,6 +3,7 @@
 mod gaps;
 mod query;
 mod rows;
+mod witnesses;
 
 use std::path::{Path, PathBuf};
 

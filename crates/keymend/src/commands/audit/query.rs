@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, HashSet};
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::thread;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context as _, Result, ensure};
 use clap::Args;
@@ -20,6 +21,7 @@ use parking_lot::Mutex;
 
 use super::gaps::{LogCoverage, Segment};
 use super::rows::{RowSet, SignedEvent, Verification};
+use super::witnesses::{CheckpointRun, parse_peer_checkpoint};
 use super::{find_checkpoint_signer, list_all_records};
 use crate::commands::key::KeyListArguments;
 use crate::commands::payload::PayloadArguments;
@@ -67,6 +69,8 @@ struct Query<'a> {
     has_client_name: bool,
     derivation_path: Option<Vec<u32>>,
     payload: Option<(&'a Payload, LoggedPayload)>,
+    /// A running node can add later checkpoints after its log was read.
+    started_at_ms: u64,
     rows: Mutex<RowSet>,
     /// The `item_hash` of each request that is verified to have other than the selected arguments.
     excluded_items: Mutex<HashSet<[u8; 32]>>,
@@ -91,6 +95,7 @@ impl Arguments {
             derivation_path: (self.derivation_path.as_deref().map(parse_derivation_path))
                 .transpose()?,
             payload: payload.as_ref().map(|payload| (payload, LoggedPayload::new(payload))),
+            started_at_ms: SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64,
             rows: Mutex::default(),
             excluded_items: Mutex::default(),
             coverage: Mutex::default(),
@@ -174,7 +179,7 @@ impl Query<'_> {
 
     fn add_checkpoints(&self, directory: &Path) {
         self.read_signed_log(directory, |entry| {
-            if let LogEntry::Checkpoint((_, signer), time_ms) = entry {
+            if let LogEntry::Checkpoint((_, signer), time_ms, _) = entry {
                 self.coverage.lock().add_checkpoint(signer, time_ms);
             }
         });
@@ -184,6 +189,7 @@ impl Query<'_> {
     fn read_directory(&self, index: usize, directory: &Path) {
         let (mut unsigned_events, mut segments) = (Vec::new(), Vec::<Segment>::new());
         let (mut is_full, mut last_checkpoint, mut last_file_end) = (false, None, None);
+        let (mut runs, mut run) = (Vec::new(), None::<CheckpointRun>);
         let is_closed = list_log_files(directory)
             .is_ok_and(|files| files.last().is_some_and(AuditFile::is_compressed));
         self.read_signed_log(directory, |entry| match entry {
@@ -194,9 +200,17 @@ impl Query<'_> {
                     let event = rows.add_event(index, event, verification);
                     unsigned_events.extend(matches!(entry, LogEntry::Event(_)).then_some(event));
                     is_full = rows.count_rows() > self.arguments.max_rows;
+                } else if let Some(checkpoint) = parse_peer_checkpoint(text, self.state)
+                    && checkpoint.time_ms < self.started_at_ms
+                {
+                    self.coverage.lock().witnessed.add_peer_checkpoint(&checkpoint);
                 }
             }
-            LogEntry::Checkpoint((node_id, signer), time_ms) => {
+            LogEntry::Restart => runs.extend(run.take()),
+            LogEntry::Checkpoint((node_id, signer), time_ms, sequence) => {
+                runs.extend(run.take_if(|run| run.signer != signer));
+                run.get_or_insert(CheckpointRun::new(signer, sequence, time_ms))
+                    .add_checkpoint(sequence, time_ms);
                 self.rows.lock().add_witness(node_id, unsigned_events.drain(..));
                 self.coverage.lock().add_checkpoint(signer, time_ms);
                 last_checkpoint = Some((signer, time_ms));
@@ -216,10 +230,12 @@ impl Query<'_> {
             }
             LogEntry::Error(error) => {
                 unsigned_events.clear();
+                runs.extend(run.take());
                 self.add_problem(describe_error(error));
             }
         });
         let mut coverage = self.coverage.lock();
+        coverage.witnessed.add_runs(runs.into_iter().chain(run));
         coverage.closed_ends.extend(last_file_end.zip(last_checkpoint).filter(|_| is_closed));
         // Each further segment follows an error.
         coverage.segments.extend(segments.into_iter().take(1));
