@@ -89,7 +89,7 @@ pub struct KeyBody {
     pub xpub: Option<String>,
     /// The values that `key_id` proves.
     pub descriptor: DescriptorBody,
-    /// Starts at 1 and increases with each refresh or move.
+    /// Starts at 1. A refresh or move raises it to at least its Unix time in milliseconds.
     pub version: u64,
     /// The hash of this version, which the certificate signs.
     pub record_digest: RecordDigest,

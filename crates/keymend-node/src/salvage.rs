@@ -71,7 +71,6 @@ pub fn salvage_shares(
     let (mut source_keys, mut salvaged_keys) = (BTreeSet::new(), BTreeSet::new());
     let (mut report, mut replaces_shares) = (SalvageReport::default(), false);
     let mut source_versions = BTreeMap::<KeyId, Vec<Vec<HeldVersion>>>::new();
-    let mut settlement_times_ms = BTreeMap::new();
     for file in source_files {
         let Ok(file) = file.map_err(|error| report.file_errors.push(error.to_string())) else {
             continue;
@@ -86,11 +85,7 @@ pub fn salvage_shares(
                 continue;
             }
             match verify_versions(config, &cluster, key_id, &value) {
-                Ok((versions, settled_at_ms)) => {
-                    settlement_times_ms
-                        .extend(find_settled_id(&versions).map(|id| (id, settled_at_ms)));
-                    source_versions.entry(key_id).or_default().push(versions);
-                }
+                Ok(versions) => source_versions.entry(key_id).or_default().push(versions),
                 Err(error) => drop(report.invalid_keys.insert(key_id, error.to_string())),
             }
         }
@@ -126,10 +121,6 @@ pub fn salvage_shares(
             .extend(lacks_share(&merged, sources.iter().flatten()).then_some(key_id));
         salvaged_keys.extend(has_changed.then_some(key_id));
         replaces_shares |= lacks_share(&merged, entry.versions.iter().chain(&entry.released));
-        // V7: the time tells the holders which of two settled versions is the later one.
-        if let Some(floor) = merged.get_floor().filter(|floor| Some(*floor) != entry.get_floor()) {
-            merged.settled_at_ms = settlement_times_ms.get(&floor).copied().unwrap_or_default();
-        }
         *entry = merged;
     }
     (report.source_key_count, report.salvaged_key_count) = (source_keys.len(), salvaged_keys.len());
@@ -171,14 +162,14 @@ fn erases_imported_share(entry: &KeyEntry, versions: &[HeldVersion]) -> bool {
     })
 }
 
-/// R5, R7: returns the versions in `value` and its `settled_at_ms`, after checking the shares, records and certificates.
+/// R5, R7: returns the versions in `value`, after checking the shares, records and certificates.
 fn verify_versions(
     config: &Config,
     cluster: &ClusterState,
     key_id: KeyId,
     value: &[u8],
-) -> Result<(Vec<HeldVersion>, u64), Box<dyn std::error::Error>> {
-    let KeyEntry { mut versions, released, settled_at_ms, .. } = KeyEntry::decode(value)?;
+) -> Result<Vec<HeldVersion>, Box<dyn std::error::Error>> {
+    let KeyEntry { mut versions, released, .. } = KeyEntry::decode(value)?;
     versions.extend(released);
     for version in &versions {
         match version.to_certified() {
@@ -193,5 +184,5 @@ fn verify_versions(
             );
         }
     }
-    Ok((versions, settled_at_ms))
+    Ok(versions)
 }

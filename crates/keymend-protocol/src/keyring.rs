@@ -60,7 +60,7 @@ pub(crate) struct Keyring {
     /// until a settle certificate appears.
     pub(crate) released: BTreeMap<KeyId, Vec<HeldVersion>>,
     /// V1: the unsettled versions that were on the disk at the start. If that disk is a backup, they
-    /// can have settled since. V7: so can the unsettled resharings that a repair adds here.
+    /// can have settled since.
     pub(crate) loaded_unsettled_versions: BTreeSet<VersionId>,
     write_count: u64,
     held_count: usize,
@@ -159,11 +159,7 @@ impl Context {
         if is_destroyed {
             entry = KeyEntry::default();
         } else {
-            let floor = entry.get_floor();
             change(&mut entry);
-            if entry.get_floor() != floor {
-                entry.settled_at_ms = self.compute_settlement_time_ms(&entry);
-            }
         }
         let entry = Arc::new(entry);
         let written = EntryWrite { key_id, entry: entry.clone(), is_destroyed };
@@ -180,20 +176,6 @@ impl Context {
             key_id,
             entry: (!entry.is_empty()).then_some(entry),
         });
-    }
-
-    /// V7: returns the value of [`KeyEntry::settled_at_ms`] for the new settled version of `entry`.
-    ///
-    /// A version that was repaired, or was on the disk at the start, can come from a backup, so its time
-    /// is unknown.
-    fn compute_settlement_time_ms(&self, entry: &KeyEntry) -> u64 {
-        let Some(held) = entry.get_settled().filter(|held| held.id.number > 1) else { return 0 };
-        let previous = self.keys.get_latest(&held.record.key_id);
-        let was_held = previous.is_some_and(|entry| entry.find_version(&held.id.digest).is_some());
-        match was_held && !self.keys.loaded_unsettled_versions.contains(&held.id) {
-            true => self.time.unix_ms,
-            false => 0,
-        }
     }
 
     /// Writes the cluster state once, and tells `owner` whether it is durable.

@@ -35,9 +35,7 @@ pub(crate) struct Sweep {
     pub(crate) backlog: MoveBacklog,
     /// The layouts that were active when the latest pass started.
     active_layouts: Vec<LayoutId>,
-    /// The number of known layouts that were also lifted then.
-    lifted_layout_count: usize,
-    /// Whether a forwarding record may need to be dropped or a version renewed, which takes a full pass.
+    /// Whether a forwarding record may need to be dropped, which takes a full pass.
     has_stale_record: bool,
     finished_at: Instant,
     /// When `awaiting_move` last changed, or moves were last paused.
@@ -90,15 +88,10 @@ impl Sweep {
         {
             let active_layouts: Vec<_> =
                 context.cluster.get_active_layouts().map(|placement| placement.get_id()).collect();
-            let layouts =
-                context.cluster.get_active_layouts().chain(context.cluster.get_retired_layouts());
-            let lifted_layout_count =
-                layouts.filter(|layout| context.cluster.is_layout_lifted(layout.get_id())).count();
             let is_full = std::mem::take(&mut self.has_stale_record)
-                || lifted_layout_count != self.lifted_layout_count
                 || active_layouts != self.active_layouts
                 || layout != self.finished.layout;
-            (self.active_layouts, self.lifted_layout_count) = (active_layouts, lifted_layout_count);
+            self.active_layouts = active_layouts;
             self.pass = Some(Pass {
                 counts: SweepCounts { layout, awaiting_move: 0 },
                 is_full,
@@ -217,9 +210,7 @@ impl Sweep {
         let Some(settled) = entry.get_settled() else {
             return self.drop_stale_forwarding_record(context, key_id, entry);
         };
-        let needs_renewal = context.needs_renewal(&settled.record);
-        self.has_stale_record |= needs_renewal;
-        if context.needs_move(&settled.record) || needs_renewal {
+        if context.needs_move(&settled.record) {
             let verified_holders: BTreeSet<_> =
                 health::list_verified_holders(context, reconciler, settled).collect();
             pass.counts.awaiting_move += 1;
@@ -274,9 +265,9 @@ impl Sweep {
         slot_count: &mut usize,
     ) -> bool {
         let Some(entry) = context.keys.get_entry(&key_id).cloned() else { return true };
-        let Some(settled) = (entry.get_settled()).filter(|settled| {
-            context.needs_move(&settled.record) || context.needs_renewal(&settled.record)
-        }) else {
+        let Some(settled) =
+            entry.get_settled().filter(|settled| context.needs_move(&settled.record))
+        else {
             return true;
         };
         // P6: a recipient that has the higher version refuses every dealing of this one (V7).
@@ -285,12 +276,8 @@ impl Sweep {
         }
         let newest_layout = context.cluster.get_newest_layout().map(|placement| placement.get_id());
         let rate = context.cluster.get_move_rate().keys_per_second;
-        let highest = entry.get_committed().next().filter(|highest| {
-            match context.needs_move(&settled.record) {
-                true => Some(highest.id.layout) != newest_layout,
-                false => context.needs_renewal(&highest.record),
-            }
-        });
+        let highest =
+            entry.get_committed().next().filter(|highest| Some(highest.id.layout) != newest_layout);
         let Some((parent, highest)) = settled
             .to_certified()
             .zip(highest.and_then(HeldVersion::to_certified))
@@ -361,8 +348,7 @@ impl Sweep {
         entry: &KeyEntry,
     ) {
         self.backlog.update_key(key_id, entry);
-        self.has_stale_record |= context.has_stale_forwarding_record(&key_id, entry)
-            || entry.get_settled().is_some_and(|settled| context.needs_renewal(&settled.record));
+        self.has_stale_record |= context.has_stale_forwarding_record(&key_id, entry);
     }
 }
 

@@ -11,7 +11,7 @@ fn creates_refreshes_and_signs_through_every_node() {
         let key = cluster.create_key(scheme);
         let refreshed =
             cluster.refresh_key(NodeId(7), key.record.key_id).expect("the refresh succeeds");
-        assert_eq!(refreshed.record.number, 2);
+        assert!(refreshed.record.number.abs_diff(cluster.get_unix_ms()) < 1000);
         cluster.wait_until_ready();
         for node_id in cluster.list_nodes() {
             cluster.sign_with_key(node_id, &key).expect("the key signs");

@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import hashlib
+import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 import pytest
@@ -62,7 +63,8 @@ def test_refresh_keeps_the_public_key(client):
         *client.refresh_keys(k.key_id for k in keys[1:]),
     ]
     for key, new in zip(keys, refreshed, strict=True):
-        assert (new.version, new.group_public_key) == (2, key.group_public_key)
+        assert new.group_public_key == key.group_public_key
+        assert abs(new.version / 1000 - time.time()) < 60
         assert client.get_key(key.key_id).group_public_key == key.group_public_key
 
 

@@ -165,7 +165,6 @@ impl Lifecycle {
         &mut self,
         context: &mut Context,
         reconciler: &Reconciler,
-        coordinator: NodeId,
         plan: &Plan,
         resharing: &Resharing,
         recipients: &Holders,
@@ -210,7 +209,7 @@ impl Lifecycle {
             let message = format!("node_id {} first asks the holders in later layouts", context.id);
             return Err(RequestError::new(ErrorCode::Unavailable, message));
         }
-        // T4: a dealer needs a client's request, an unsettled or restored version, or a newer layout.
+        // T4: a dealer needs a client's request, an unsettled or rolled-back version, or a newer layout.
         let is_authorized = match &resharing.reason {
             Reason::Refresh(request) => {
                 let check =
@@ -222,14 +221,12 @@ impl Lifecycle {
             }
             Reason::Supersede => {
                 entry.can_supersede(resharing.get_highest().compute_version_id())
-                    // V7: the coordinator can have a later refresh.
+                    // V7: the settled version has rolled back a later dealing in an earlier layout.
                     || (entry.get_floor() == Some(held.id)
-                        && resharing.parent.certificate.get_stage() == Stage::Settled
-                        && parent.holders.contains(&coordinator)
-                        && context.can_replace_settled(&entry))
-            }
-            Reason::Renewal => {
-                entry.get_committed().all(|held| context.needs_renewal(&held.record))
+                        && resharing.highest.as_ref().is_some_and(|later| {
+                            later.certificate.get_stage() == Stage::Settled
+                                && later.record.number > held.id.number
+                        }))
             }
             Reason::Move => {
                 parent.holders != *recipients

@@ -254,9 +254,7 @@ impl Lifecycle {
         source: ResharingSource,
     ) {
         let key_id = source.parent.record.key_id;
-        let reason =
-            if context.needs_move(&source.parent.record) { Reason::Move } else { Reason::Renewal };
-        let result = self.start_resharing(context, reconciler, source, reason);
+        let result = self.start_resharing(context, reconciler, source, Reason::Move);
         // V4: the next pass tries again. The other holders may already have moved the key.
         if result.is_err() {
             context.emit_event(Event::KeySuspected { sender: context.id, key_id });
@@ -281,8 +279,10 @@ impl Lifecycle {
         let newest = context.cluster.get_newest_layout().ok_or_else(|| {
             RequestError::new(ErrorCode::Unavailable, "the cluster has no layout")
         })?;
-        let plan =
-            Arc::new(Plan { attempt: context.rng.random(), layout: newest.get_id(), purpose });
+        // V7: the recipients would refuse the time of a wrong clock.
+        let time_ms = context.time.unix_ms.saturating_sub_signed(context.clock_offset_ms);
+        let attempt = context.rng.random();
+        let plan = Arc::new(Plan { attempt, layout: newest.get_id(), time_ms, purpose });
         let recipients = newest.select_holders(plan.get_seed());
         let mut participants: BTreeSet<_> =
             plan.get_dealers(&recipients).into_iter().chain(recipients).collect();

@@ -12,8 +12,8 @@ mod import;
 mod participant;
 mod plan;
 mod release;
-mod renewal;
 mod seed;
+mod time;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -81,8 +81,8 @@ const MIN_WINDOW: usize = 2;
 /// Client requests can always use this window, so that a few silent recipients stop no others.
 const MIN_REQUEST_WINDOW: usize = 16;
 /// The time from a plan to its settlement at which the window stops growing. Each of the rounds then
-/// ends before it would be repeated.
-const SETTLEMENT_TARGET: Duration = Duration::from_millis(1500);
+/// ends before it would be repeated, and a signing request behind them before it is refused.
+const SETTLEMENT_TARGET: Duration = Duration::from_millis(1200);
 
 pub(crate) struct Dealings {
     coordinated: BTreeMap<DealingId, coordinator::DealingCoordination>,
@@ -176,9 +176,9 @@ impl Dealings {
         key_id: KeyId,
         version: VersionId,
     ) -> bool {
-        (context.keys.get_latest(&key_id)).is_some_and(|entry| {
-            entry.has_rollback() || (entry.has_repaired_rival && Some(version) > entry.get_floor())
-        }) && !self.lineages.contains_key(&(key_id, version))
+        (context.keys.get_latest(&key_id))
+            .is_some_and(|entry| entry.has_repaired_rival && Some(version) > entry.get_floor())
+            && !self.lineages.contains_key(&(key_id, version))
     }
 
     /// Notes that this node drops `versions`, which it has admitted.

@@ -5,7 +5,6 @@ use keymend_crypto::encryption::DecryptionKey;
 use keymend_crypto::{Quorum, Scheme, SecretScalar, ShareIndex, VerifiedShare};
 use serde::{Deserialize, Serialize};
 
-use super::renewal::get_renewed_number;
 use crate::api::{Operation, Request};
 use crate::cluster::{Holders, LayoutId};
 use crate::encoding::{hash_parts, hash_value};
@@ -20,6 +19,8 @@ pub struct Plan {
     pub attempt: [u8; 16],
     /// The newest layout, which selects the recipients.
     pub layout: LayoutId,
+    /// V7: the coordinator's Unix time. It is the lowest number of a resharing or a restore.
+    pub time_ms: u64,
     /// What is dealt.
     pub purpose: Purpose,
 }
@@ -40,7 +41,8 @@ pub struct Resharing {
     pub parent: CertifiedRecord,
     /// The dealers' indexes in `parent`.
     pub dealers: Quorum,
-    /// The highest certified version known, if it is above `parent`. It justifies the new number.
+    /// The highest certified version known, if it is above `parent`, or a later dealing that `parent`
+    /// has rolled back (V7). The new number exceeds its number.
     pub highest: Option<CertifiedRecord>,
     /// V7: each holder's highest committed refresh and settled version, as far as the coordinator
     /// knows them. Their digests prove that this plan is the later one.
@@ -58,8 +60,6 @@ pub enum Reason {
     Supersede,
     /// A newer layout with other holders.
     Move,
-    /// A version that was dealt before its layout was lifted and adopted (V7).
-    Renewal,
 }
 
 impl Resharing {
@@ -93,6 +93,16 @@ impl Plan {
             && self.get_import().is_none_or(|arguments| arguments.entry.original.is_none())
     }
 
+    /// Returns whether the new version has a predecessor, and so takes its number from `time_ms`.
+    pub(super) fn has_ordered_number(&self) -> bool {
+        !self.needs_seed_votes()
+    }
+
+    /// V7: returns the number of a version that follows one with `highest_number`.
+    fn compute_next_number(&self, highest_number: u64) -> u64 {
+        self.time_ms.max(highest_number + 1)
+    }
+
     /// Returns the arguments of the request, if the dealing is an import.
     pub(super) fn get_import(&self) -> Option<&ImportArguments> {
         match &self.purpose {
@@ -116,7 +126,8 @@ impl Plan {
     ) -> Result<(KeyRecord, VerifiedShare), TransferError> {
         let (commitments, share) = arguments.combine_dealings(recipient, import_key, salt)?;
         let ImportEntry { key_id, descriptor, original } = arguments.entry.clone();
-        let number = original.map_or(1, |original| original.record.number + 1);
+        let number =
+            original.map_or(1, |original| self.compute_next_number(original.record.number));
         let (layout, origin) = (self.layout, self.get_origin());
         Ok((KeyRecord { key_id, descriptor, layout, number, origin, holders, commitments }, share))
     }
@@ -208,10 +219,8 @@ impl Plan {
                     recipient,
                     dealings,
                 )?;
-                let mut number = resharing.get_highest().number.max(parent.number) + 1;
-                if matches!(resharing.reason, Reason::Renewal) {
-                    number = number.max(get_renewed_number(parent.layout));
-                }
+                let number =
+                    self.compute_next_number(resharing.get_highest().number.max(parent.number));
                 Ok((
                     KeyRecord {
                         key_id: parent.key_id,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keymend_crypto::THRESHOLD;
 
-use crate::Context;
+use crate::{Context, NodeId};
 
 /// A third of the margin that the SDKs add to the expiry of a request.
 pub(super) const MAX_CLOCK_OFFSET_MS: u64 = 10_000;
@@ -28,16 +28,20 @@ pub(super) fn compute_median_offset(mut offsets_ms: Vec<i64>) -> i64 {
 }
 
 impl Context {
+    /// Returns the present Unix time in milliseconds of `peer`, if it has a link.
+    pub(crate) fn estimate_peer_time_ms(&self, peer: NodeId) -> Option<u64> {
+        let clock = self.links.get_report(peer)?.clock;
+        Some(clock.unix_ms.saturating_add((self.get_now() - clock.monotonic).as_millis() as u64))
+    }
+
     /// D3: returns whether `predicate` holds for the present Unix time in milliseconds of most
     /// responsive peers, and of at least 2. A step of this node's wall clock has no effect on this.
     pub(crate) fn is_confirmed_by_peer_clocks(&self, predicate: impl Fn(u64) -> bool) -> bool {
         let (mut peer_count, mut confirming_count) = (0, 0);
         for peer in self.links.list_permanent_peers().filter(|peer| self.is_responsive(*peer)) {
-            let Some(report) = self.links.get_report(peer) else { continue };
-            let elapsed_ms = (self.get_now() - report.clock.monotonic).as_millis() as u64;
+            let Some(peer_ms) = self.estimate_peer_time_ms(peer) else { continue };
             peer_count += 1;
-            confirming_count +=
-                usize::from(predicate(report.clock.unix_ms.saturating_add(elapsed_ms)));
+            confirming_count += usize::from(predicate(peer_ms));
         }
         confirming_count >= THRESHOLD - 1 && 2 * confirming_count > peer_count
     }

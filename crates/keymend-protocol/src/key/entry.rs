@@ -27,9 +27,6 @@ pub struct KeyEntry {
     pub has_confirmed_creation: bool,
     /// V7: whether a repair or a salvage has left a version above a resharing, which it may predate.
     pub has_repaired_rival: bool,
-    /// V7: the Unix time at which this node stored its settled version. It is 0 for a creation, and
-    /// if it is unknown: after a repair, after a restart during the dealing, and for earlier releases.
-    pub settled_at_ms: u64,
     /// V3: unsettled versions that no longer reserve the seed. Only the store's copy of an entry has them.
     pub released: Vec<HeldVersion>,
 }
@@ -155,17 +152,7 @@ impl KeyEntry {
 
     /// V7: adds the settled `version`, and keeps the later resharing below it until a new dealing.
     pub(crate) fn insert_rollback(&mut self, version: HeldVersion) {
-        self.has_repaired_rival = true;
         self.insert_without_erasure(version);
-    }
-
-    /// V7: returns whether the settled version may predate a resharing below it.
-    pub(crate) fn has_rollback(&self) -> bool {
-        self.has_repaired_rival && self.get_floor().is_some_and(|id| self.has_resharing_below(id))
-    }
-
-    pub(crate) fn has_resharing_below(&self, version: VersionId) -> bool {
-        self.get_committed().any(|held| held.id.number > 1 && held.id < version)
     }
 
     fn note_rival(&mut self, version: &HeldVersion) {
@@ -204,11 +191,6 @@ impl KeyEntry {
                 && (accepts_prepared || version.certificate.is_some())
             {
                 self.note_rival(&version);
-                if version.get_stage() == Stage::Settled {
-                    self.has_repaired_rival |=
-                        held_stage.is_none() && self.has_resharing_below(version.id);
-                    self.settled_at_ms = 0;
-                }
                 self.insert_without_erasure(version);
                 has_changed = true;
             }
@@ -245,8 +227,7 @@ impl KeyEntry {
 
     fn clear_obsolete_fields(&mut self) {
         let floor = self.get_floor();
-        self.has_repaired_rival &= self.versions.last().map(|version| version.id) > floor
-            || self.has_versions_below_floor();
+        self.has_repaired_rival &= self.versions.last().map(|version| version.id) > floor;
         if floor.is_some() {
             (self.has_confirmed_creation, self.released) = (false, Vec::new());
         }
@@ -280,16 +261,14 @@ impl KeyEntry {
             versions: self.versions.iter().map(store_version).collect(),
             successor: self.successor.clone(),
         };
-        let is_extended = self.has_confirmed_creation
-            || self.has_repaired_rival
-            || !self.released.is_empty()
-            || self.settled_at_ms > 0;
+        let is_extended =
+            self.has_confirmed_creation || self.has_repaired_rival || !self.released.is_empty();
         let encoded = if is_extended {
             let extension = StoredExtension {
                 has_confirmed_creation: self.has_confirmed_creation,
                 has_repaired_rival: self.has_repaired_rival,
                 released: self.released.iter().map(store_version).collect(),
-                settled_at_ms: self.settled_at_ms,
+                settled_at_ms: 0,
             };
             postcard::to_slice(&(EXTENDED_FORMAT_VERSION, &stored, &extension), buffer)
         } else {
@@ -310,7 +289,6 @@ impl KeyEntry {
             successor: stored.successor,
             has_confirmed_creation: extension.has_confirmed_creation,
             has_repaired_rival: extension.has_repaired_rival,
-            settled_at_ms: extension.settled_at_ms,
             released: (extension.released.into_iter().map(StoredVersion::verify_share))
                 .collect::<Result<_, _>>()?,
         })
@@ -354,6 +332,7 @@ struct StoredExtension {
     has_confirmed_creation: bool,
     has_repaired_rival: bool,
     released: Vec<StoredVersion>,
+    /// Only 0.2.0-alpha.3 used this.
     settled_at_ms: u64,
 }
 
@@ -408,7 +387,7 @@ mod tests {
     fn decodes_the_confirmed_creation_of_e7c2d36() {
         let entry = read_fixture("e7c2d36");
         assert!(entry.has_confirmed_creation && entry.released.is_empty());
-        assert_eq!((entry.versions[0].get_stage(), entry.settled_at_ms), (Committed, 0));
+        assert_eq!(entry.versions[0].get_stage(), Committed);
     }
 
     #[test]
@@ -418,7 +397,6 @@ mod tests {
             .map(|versions| Vec::from_iter(versions.iter().map(|held| held.id.number)));
         assert_eq!(numbers, [[2, 3], [4, 5]]);
         assert!(entry.has_repaired_rival && !entry.has_confirmed_creation);
-        assert_eq!(entry.settled_at_ms, 1_800_000_000_000);
     }
 
     #[test]

@@ -258,14 +258,14 @@ impl Reconciler {
         entry: &KeyEntry,
     ) -> bool {
         let Some(task) = self.tasks.get(&key_id) else { return false };
-        let has_objection = task.has_objection(context, entry);
+        let later = task.find_later_dealing(context, entry);
         let Some((&top_id, top)) = (task.records.last_key_value())
-            .filter(|(id, _)| has_objection || entry.can_supersede(**id))
+            .filter(|(id, _)| later.is_some() || entry.can_supersede(**id))
         else {
             return false;
         };
         let top = top.clone();
-        let has_objection = has_objection && entry.get_floor() == Some(top_id);
+        let later = later.filter(|_| entry.get_floor() == Some(top_id));
         // A holder that has only prepared a version can help with it once it has the certificate.
         let uncertified: Vec<_> = (task.records.iter())
             .flat_map(|(version, known)| {
@@ -289,9 +289,6 @@ impl Reconciler {
             let mut dealers = task.list_helpers(*version, certified);
             dealers.extend(held.map(|_| context.id));
             dealers.retain(|dealer| context.is_reachable(*dealer));
-            if has_objection || entry.has_rollback() {
-                dealers = &dealers - &task.list_refusing_dealers(top_id).collect();
-            }
             (dealers.len() >= THRESHOLD).then(|| (certified.clone(), dealers, index))
         });
         let age = context.get_now() - task.opened_at;
@@ -305,8 +302,10 @@ impl Reconciler {
             age >= STAGGER * u32::from(index.get() - 1)
         };
         if let Some((parent, dealers, _)) = parent.filter(is_turn) {
-            let source = ResharingSource { parent, highest: top, candidates: dealers };
-            if has_objection || !self.can_settle(context, &key_id, &source.highest) {
+            // V7: the dealers of a settled version need the later dealing as their reason.
+            let highest = later.filter(|_| parent.record == top.record).cloned().unwrap_or(top);
+            let source = ResharingSource { parent, highest, candidates: dealers };
+            if later.is_some() || !self.can_settle(context, &key_id, &source.highest) {
                 context.emit_event(Event::VersionStalled(Stall::Unsettleable(source)));
             } else if entry.find_committed(&top_id.digest).is_some() {
                 context.emit_event(Event::VersionStalled(Stall::Committed(source)));

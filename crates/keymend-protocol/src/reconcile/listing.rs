@@ -213,9 +213,7 @@ impl Reconciler {
         let version = task.find_unanimous_version()?;
         let entry = context.keys.get_latest(key_id);
         if entry.is_some_and(|entry| {
-            // V7: only a query shows whether the version predates a resharing here.
-            entry.get_settled().is_some_and(|held| held.id.number > 1)
-                || entry.get_floor() >= Some(version)
+            entry.get_floor() >= Some(version)
                 || entry.versions.iter().any(|held| held.id >= version)
         }) {
             return None;

@@ -7,6 +7,7 @@ use rand::RngExt;
 
 use super::decide::{DENIAL_COUNT, Decision, Outcome, RoundEvidence, classify_key};
 use super::follow_up::is_drained;
+use super::rollback::is_rollback;
 use super::task::{Phase, Task};
 use super::view::View;
 use super::{ReconcileMessage, Reconciler, RecoveryTimer, RecoveryWrite, Release};
@@ -77,15 +78,14 @@ impl Reconciler {
         let mut decision = task.decide_next_step(context.id, &entry);
         if let Decision::Finish(Outcome { updates, successor, .. }) = &mut decision {
             // V7: the new holders see the objection when they query this node.
-            let refused = successor.take_if(|known| {
-                task.objects_to_successor(context, &entry, known.record.compute_version_id())
-            });
+            let refused = successor
+                .take_if(|known| is_rollback(context, &entry, known.record.compute_version_id()));
             for holder in refused.into_iter().flat_map(|known| known.record.holders) {
                 context.send_message(holder, ReconcileMessage::Changed(key_id));
             }
             // V7: storing a rollback again would change nothing.
             updates.retain(|held| {
-                Some(held.id) != entry.get_floor() || !task.is_rollback(&entry, held)
+                Some(held.id) != entry.get_floor() || !is_rollback(context, &entry, held.id)
             });
         }
         let gains_share = matches!(decision, Decision::Repair(_)) || !task.repairs.is_empty();
@@ -139,10 +139,6 @@ impl Reconciler {
         task.has_unused_rate_unit = false;
         task.repairs.reserve_exact(1);
         task.repairs.push((version, result.clone()));
-        let is_unsettled = result.as_ref().is_ok_and(|held| held.get_stage() != Stage::Settled);
-        if is_unsettled && version.number > 1 {
-            context.keys.loaded_unsettled_versions.insert(version);
-        }
         match (&task.phase, result) {
             (Phase::RepairingListed(_), Ok(repaired)) if repaired.get_stage() == Stage::Settled => {
                 self.store_round(context, key_id, vec![repaired], None, RoundKind::Listed)
@@ -166,10 +162,13 @@ impl Reconciler {
             _ => None,
         });
         self.set_task_phase(context, key_id, Phase::Writing(listed));
-        let task = self.tasks.get(&key_id);
+        let latest = context.keys.get_latest(&key_id);
+        let rollback_ids: Vec<_> = (updates.iter().map(|version| version.id))
+            .filter(|id| latest.is_some_and(|entry| is_rollback(context, entry, *id)))
+            .collect();
         let change = |entry: &mut KeyEntry| {
             for version in updates {
-                match task.is_some_and(|task| task.is_rollback(entry, &version)) {
+                match version.get_stage() == Stage::Settled && rollback_ids.contains(&version.id) {
                     true => entry.insert_rollback(version),
                     false => entry.insert_recovered_version(version),
                 }

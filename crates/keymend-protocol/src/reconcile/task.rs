@@ -61,8 +61,6 @@ pub(super) struct Task {
     pub(super) release: Release,
     /// The results of this round's repairs.
     pub(super) repairs: Vec<(VersionId, Result<HeldVersion, BlockReason>)>,
-    /// V7: when the operators proposed this node's incarnation.
-    pub(super) approved_at_ms: u64,
     /// D1: whether the store has a damaged record of the key, which can be a share.
     pub(super) has_damaged_record: bool,
     /// R9: whether this round has used a unit of `max_repair_rate`, and started no repair for it.
@@ -135,7 +133,6 @@ impl Task {
             answered_layout_tag: None,
             release: Release::Undecided,
             repairs: Vec::new(),
-            approved_at_ms: 0,
             has_damaged_record: false,
             has_unused_rate_unit: false,
             has_unreported_repair: false,
@@ -245,9 +242,7 @@ impl Reconciler {
         } else {
             KeyState::Pending
         };
-        let mut task = Task::new(state, was_recovered, source, context.get_now());
-        let incarnation = context.cluster.get_current_incarnation(context.id);
-        task.approved_at_ms = incarnation.map_or(0, |(incarnation, _)| incarnation.proposed_at_ms);
+        let task = Task::new(state, was_recovered, source, context.get_now());
         self.queue.add_task(source, &task.phase);
         *self.task_counts.entry(task.counted_category).or_default() += 1;
         self.tasks.insert(key_id, Box::new(task));

@@ -40,10 +40,6 @@ pub struct KeyView {
     pub denied: Vec<VersionId>,
     /// What it means if the holder lacks a creation.
     pub absence: Absence,
-    /// V7: the value of [`KeyEntry::settled_at_ms`].
-    pub settled_at_ms: u64,
-    /// V7: whether the holder would deal a replacement of its settled version.
-    pub can_replace_settled: bool,
 }
 
 /// A [`KeyView`] without the claims that have no valid certificate.
@@ -53,8 +49,6 @@ pub(super) struct View {
     pub(super) successor: Option<VersionId>,
     pub(super) denied: BTreeSet<VersionId>,
     pub(super) absence: Absence,
-    pub(super) settled_at_ms: u64,
-    pub(super) can_replace_settled: bool,
     /// Whether this is an answer to the current round.
     pub(super) is_fresh: bool,
 }
@@ -232,8 +226,6 @@ impl Reconciler {
                 .filter(|version| has_recovered && is_lacking(version))
                 .collect(),
             absence: self.assess_absence(context, &key_id),
-            settled_at_ms: entry.settled_at_ms,
-            can_replace_settled: context.can_replace_settled(&entry),
         };
         context.send_message(sender, ReconcileMessage::View(view));
     }
@@ -303,15 +295,7 @@ impl Reconciler {
         let successor = successor.filter(|version| is_proved(version, Stage::Settled));
         // S6: the known versions are those of all holders together, so no constant bounds them.
         let denied = denied.into_iter().filter(|id| task.records.contains_key(id)).collect();
-        let view = View {
-            versions,
-            successor,
-            denied,
-            absence,
-            settled_at_ms: view.settled_at_ms,
-            can_replace_settled: view.can_replace_settled,
-            is_fresh: true,
-        };
+        let view = View { versions, successor, denied, absence, is_fresh: true };
         task.views.insert(holder, view);
         let fresh_count = task.views.values().filter(|view| view.is_fresh).count();
         if !task.records.is_empty() {

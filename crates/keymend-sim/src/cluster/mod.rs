@@ -4,6 +4,7 @@ mod bandwidth;
 mod client;
 mod disk;
 mod fault;
+mod generation;
 mod governance;
 mod machine;
 mod network;
@@ -102,6 +103,7 @@ pub struct Cluster {
     clients: client::Clients,
     operators: operator::Operators,
     recording: Option<observation::Recording>,
+    generations: generation::Generations,
 }
 
 impl Cluster {
@@ -118,6 +120,7 @@ impl Cluster {
             clients: client::Clients::new(&mut rng),
             operators: operator::Operators::new(&mut rng, options.has_old_genesis),
             recording: None,
+            generations: generation::Generations::default(),
             options,
             rng,
         };

@@ -221,7 +221,7 @@ impl ScriptedCreation {
         let (layout, holders) =
             (placement.get_id(), placement.select_holders(request.derive_seed()));
         let purpose = Purpose::Create(request.into());
-        let plan = Arc::new(Plan { attempt: [1; 16], layout, purpose });
+        let plan = Arc::new(Plan { attempt: [1; 16], layout, time_ms: 0, purpose });
         let (dealing_id, curve) = (plan.compute_id(CORRUPT), scheme.get_curve());
         let mut creation = Self { cluster, plan, dealing_id, curve, holders, revealed };
         creation.send_plan();

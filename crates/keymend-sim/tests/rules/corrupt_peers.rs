@@ -420,7 +420,12 @@ fn unapproved_link_holds_a_bounded_number_of_bytes() {
     let mut arguments = create_sign_arguments(&key, [1; 32]);
     arguments.payload = Payload::Message(vec![0; 15_000].into());
     let purpose = Purpose::Create(cluster.create_request(Operation::Sign(arguments)).into());
-    let plan = Arc::new(Plan { attempt: [0; 16], layout: key.record.layout, purpose });
+    let plan = Arc::new(Plan {
+        attempt: [0; 16],
+        layout: key.record.layout,
+        time_ms: cluster.get_unix_ms(),
+        purpose,
+    });
     let mut node = open_unapproved_link(&cluster);
     for _ in 0..16 {
         node.handle_frame(
@@ -455,7 +460,7 @@ fn one_request_id_refreshes_each_key_that_it_names() {
         );
         let request = Request::split_batch(authorization, items).remove(0);
         let key = cluster.execute_key_request(holders[0], request).unwrap();
-        assert_eq!(key.record.number, 2);
+        assert_eq!(get_generation(&cluster, &key), 2);
         cluster.wait_until_settled(&key);
     }
 }

@@ -465,17 +465,13 @@ fn adoption_restores_the_keys_of_a_lifted_layout_and_approval() {
     cluster.run_for(600 * SECOND);
     assert_eq!(list_all_shares(&cluster, key_id), shares);
 
-    cluster.publish_records(vec![cluster.get_cluster_state().propose_move_rate(0)]);
     adoptions.into_iter().for_each(|records| cluster.publish_records(records));
     cluster.wait_until_ready();
     cluster.sign_with_key(NodeId(1), &key).unwrap();
     assert_eq!(list_all_shares(&cluster, key_id), shares);
-
-    // V7: the renewal follows the move rate.
-    cluster.publish_records(vec![cluster.get_cluster_state().propose_move_rate(50)]);
-    cluster.run_for(5 * SECOND);
-    assert_ne!(list_all_shares(&cluster, key_id), shares);
-    cluster.sign_with_key(NodeId(1), &key).unwrap();
+    // P5: no refresh has happened in between.
+    cluster.run_for(20 * SECOND);
+    assert_eq!(list_all_shares(&cluster, key_id), shares);
 }
 
 /// T6

@@ -164,7 +164,7 @@ impl BlankAnswers {
     fn record_message(&mut self, sender: NodeId, message: &ReconcileMessage) {
         match message {
             ReconcileMessage::Query { round, known, .. }
-                if known.iter().any(|(version, _)| version.number == 2) =>
+                if known.iter().any(|(version, _)| version.number > 1) =>
             {
                 self.rounds.insert(*round);
             }

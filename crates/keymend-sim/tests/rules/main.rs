@@ -25,6 +25,7 @@ mod moves;
 mod names;
 mod omission_spread;
 mod omissions;
+mod ordered_versions;
 mod peer_access;
 mod proposals;
 mod ranges;

@@ -13,7 +13,7 @@ use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_protocol::settle::{SettleMessage, Step};
 use keymend_protocol::{KeyId, NodeId};
-use keymend_sim::{Cluster, ClusterOptions, Disk, Verdict};
+use keymend_sim::{Cluster, ClusterOptions, Disk};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -23,7 +23,7 @@ use crate::retirement::can_retire;
 use crate::support::*;
 
 /// Returns whether the holders in the newest layout have one settled version, and no other node has one.
-fn has_converged(cluster: &Cluster, key_id: KeyId) -> bool {
+pub fn has_converged(cluster: &Cluster, key_id: KeyId) -> bool {
     let holders = cluster.get_holders(key_id);
     let expected =
         cluster.get_stored_entry(holders[0], key_id).and_then(|entry| entry.get_settled());
@@ -39,7 +39,7 @@ fn has_converged(cluster: &Cluster, key_id: KeyId) -> bool {
     })
 }
 
-fn restore_disks(cluster: &mut Cluster, backups: &[(NodeId, Disk)]) {
+pub fn restore_disks(cluster: &mut Cluster, backups: &[(NodeId, Disk)]) {
     cluster.list_nodes().into_iter().for_each(|node_id| cluster.crash_node(node_id));
     for node_id in cluster.list_nodes() {
         match backups.iter().find(|(other, _)| *other == node_id) {
@@ -49,7 +49,7 @@ fn restore_disks(cluster: &mut Cluster, backups: &[(NodeId, Disk)]) {
     }
 }
 
-fn take_backups(cluster: &Cluster, node_ids: &[NodeId]) -> Vec<(NodeId, Disk)> {
+pub fn take_backups(cluster: &Cluster, node_ids: &[NodeId]) -> Vec<(NodeId, Disk)> {
     node_ids.iter().map(|node_id| (*node_id, cluster.snapshot_disk(*node_id))).collect()
 }
 
@@ -193,7 +193,7 @@ fn check_random_ages(
 }
 
 /// Refreshes the key, and returns the backups of `node_ids` from the instant at which each has version 2 in `stage`.
-fn back_up_during_refresh(
+pub fn back_up_during_refresh(
     cluster: &mut Cluster,
     key_id: KeyId,
     node_ids: &[NodeId],
@@ -203,7 +203,7 @@ fn back_up_during_refresh(
     cluster.send_request(node_ids[0], request);
     cluster.wait_until("version 2 has the stage", |cluster| {
         let has_stage = |node_id: &NodeId| {
-            list_versions(cluster, *node_id, key_id) == [(1, Settled), (2, stage)]
+            matches!(list_versions(cluster, *node_id, key_id)[..], [(1, Settled), (_, actual)] if actual == stage)
         };
         node_ids.iter().all(has_stage)
     });
@@ -406,7 +406,7 @@ fn key_converges_after_salvages_of_many_distinct_versions() {
 }
 
 /// Returns the backups of version 3, and its record, after a restore of version 1 and a new refresh.
-fn refresh_after_rollback(
+pub fn refresh_after_rollback(
     cluster: &mut Cluster,
     key_id: KeyId,
 ) -> (Vec<(NodeId, Disk)>, CertifiedRecord) {
@@ -418,12 +418,12 @@ fn refresh_after_rollback(
     let newer = take_backups(cluster, &holders);
     restore_disks(cluster, &older);
     cluster.wait_until_ready();
-    assert_eq!(refresh_and_settle(cluster, key_id).record.number, 2);
+    refresh_and_settle(cluster, key_id);
     (newer, outdated)
 }
 
 /// Waits until the key has converged, and returns whether it has another version than `outdated`.
-fn is_replaced(cluster: &mut Cluster, outdated: &CertifiedRecord) -> bool {
+pub fn is_replaced(cluster: &mut Cluster, outdated: &CertifiedRecord) -> bool {
     let (key_id, holder) = (outdated.record.key_id, outdated.record.holders[0]);
     cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
     cluster.get_stored_entry(holder, key_id).unwrap().versions[0].record != outdated.record
@@ -443,7 +443,7 @@ fn settled_version_from_backups_does_not_undo_a_refresh() {
     }
 }
 
-/// V7: no holder of version 3 knows when it settled.
+/// V7: every holder of version 3 has repaired it.
 #[test]
 fn repaired_version_from_backups_does_not_undo_a_refresh() {
     let (mut cluster, _, key_id, holders) = start_with_key(5);
@@ -469,9 +469,9 @@ fn backups_from_the_last_round_of_a_dealing_do_not_undo_a_refresh() {
     assert!(is_replaced(&mut cluster, &outdated));
 }
 
-/// V7: the only holder that knows when version 3 settled is down when the refresh returns.
+/// V7: the only holder whose backup has version 3 as settled is down when the refresh returns.
 #[test]
-fn backups_without_a_settlement_time_do_not_undo_a_refresh() {
+fn backups_without_a_settle_certificate_do_not_undo_a_refresh() {
     let (mut cluster, outdated) = restore_backups_from_the_last_round(SECOND);
     let [first, .., last] = outdated.record.holders;
     cluster.crash_node(first);
@@ -489,7 +489,7 @@ fn version_that_is_repaired_before_its_certificate_does_not_undo_a_refresh() {
     // As on the new holders of a move. Above a resharing, the repair would also note a rival.
     for (_, disk) in &mut backups {
         let entry = Arc::make_mut(disk.entries.get_mut(&key_id).unwrap());
-        entry.versions.retain(|held| held.id.number == 3);
+        entry.versions.retain(|held| held.record == outdated.record);
     }
     holders.iter().for_each(|holder| cluster.crash_node(*holder));
     backups[..3].iter().for_each(|(node_id, backup)| cluster.restore_disk(*node_id, backup));
@@ -600,20 +600,14 @@ fn refresh_outlasts_a_restored_move() {
     assert!(is_replaced(&mut cluster, &outdated), "a restored move undoes a refresh");
 }
 
-/// V7: only 3 new holders would deal, and no round of a former holder hears all of those.
+/// V7: no round of a former holder hears all new holders.
 #[test]
 fn refresh_outlasts_a_restored_move_whose_holders_answer_in_turn() {
     let (mut cluster, outdated) = restore_earlier_move();
     let holders = outdated.record.holders;
     for silent in [holders[0], holders[1]] {
-        cluster.set_frame_hook(move |sender, _, frame| {
-            if let Message::Reconcile(ReconcileMessage::View(view)) = &mut frame.message {
-                view.can_replace_settled &= !holders[3..].contains(&sender);
-                if sender == silent {
-                    return Verdict::Drop;
-                }
-            }
-            Verdict::Deliver
+        drop_messages(&mut cluster, move |sender, _, message| {
+            sender == silent && matches!(message, Message::Reconcile(ReconcileMessage::View(_)))
         });
         cluster.run_for(60 * SECOND);
     }
@@ -756,41 +750,9 @@ fn deals_after_restore(replaced_count: usize, is_rebuilt: bool) -> bool {
 /// P5
 #[test]
 fn restore_beside_replacements_causes_no_dealing() {
-    for (replaced_count, is_rebuilt) in [(2, false), (3, false), (0, true), (4, true)] {
+    for (replaced_count, is_rebuilt) in [(2, false), (3, false), (4, false), (0, true), (4, true)] {
         assert!(!deals_after_restore(replaced_count, is_rebuilt), "{replaced_count} {is_rebuilt}");
     }
-}
-
-/// V7: the holders of the refresh have no time for it, as after a repair.
-#[test]
-fn refresh_without_a_time_outlasts_backups_with_the_same_number() {
-    assert!(is_refresh_without_a_time_kept(1));
-}
-
-/// The backups have the version after `refresh_count` earlier refreshes.
-fn is_refresh_without_a_time_kept(refresh_count: usize) -> bool {
-    let (mut cluster, key, key_id, holders) = start_with_key(5);
-    cluster.wait_until_settled(&key);
-    let older = take_backups(&cluster, &holders);
-    let mut outdated = key;
-    for _ in 0..refresh_count {
-        outdated = refresh_and_settle(&mut cluster, key_id);
-    }
-    let mut backups = take_backups(&cluster, &holders[..3]);
-    loop {
-        restore_disks(&mut cluster, &older);
-        cluster.wait_until_ready();
-        let refreshed = refresh_and_settle(&mut cluster, key_id);
-        if refreshed.record.compute_version_id() < outdated.record.compute_version_id() {
-            break;
-        }
-    }
-    backups.extend(take_backups(&cluster, &holders[3..]));
-    for (_, disk) in &mut backups[3..] {
-        Arc::make_mut(disk.entries.get_mut(&key_id).unwrap()).settled_at_ms = 0;
-    }
-    restore_disks(&mut cluster, &backups);
-    is_replaced(&mut cluster, &outdated)
 }
 
 /// V7: the only holder with the refresh has repaired it.
@@ -806,105 +768,6 @@ fn refresh_on_a_replacement_outlasts_settled_backups() {
 
 mod known_issues {
     use super::*;
-
-    /// V7: a repair stores no time, so a higher number can also be a later refresh.
-    #[test]
-    #[should_panic(expected = "known issue: a higher version undoes a repaired refresh")]
-    fn repaired_refresh_outlasts_backups_with_a_higher_number() {
-        assert!(
-            is_refresh_without_a_time_kept(2),
-            "known issue: a higher version undoes a repaired refresh"
-        );
-    }
-
-    /// V7: an entry of an earlier release has no time to compare.
-    #[test]
-    #[should_panic(expected = "known issue: backups undo a refresh of an earlier release")]
-    fn refresh_of_an_earlier_release_outlasts_settled_backups() {
-        let (mut cluster, _, key_id, holders) = start_with_key(5);
-        let (mut backups, outdated) = refresh_after_rollback(&mut cluster, key_id);
-        backups.splice(3.., take_backups(&cluster, &holders[3..]));
-        for (_, disk) in &mut backups {
-            Arc::make_mut(disk.entries.get_mut(&key_id).unwrap()).settled_at_ms = 0;
-        }
-        restore_disks(&mut cluster, &backups);
-        assert!(
-            is_replaced(&mut cluster, &outdated),
-            "known issue: backups undo a refresh of an earlier release"
-        );
-    }
-
-    /// P5: the disks equal those in `repaired_version_from_backups_does_not_undo_a_refresh`.
-    #[test]
-    #[should_panic(expected = "known issue: a restore beside 4 replacements causes a dealing")]
-    fn restore_beside_four_replacements_causes_no_dealing() {
-        let has_dealt = deals_after_restore(4, false);
-        assert!(!has_dealt, "known issue: a restore beside 4 replacements causes a dealing");
-    }
-
-    /// V7, T4: the new holders have run since the move, so they deal no replacement.
-    #[test]
-    #[should_panic(expected = "known issue: running holders of a move undo a refresh")]
-    fn refresh_outlasts_a_move_to_paused_holders() {
-        let options = ClusterOptions { node_count: 12, cell_count: 2, ..Default::default() };
-        let mut cluster = Cluster::start(options);
-        let key = cluster.create_key(Scheme::Ed25519);
-        cluster.wait_until_settled(&key);
-        let (key_id, mut older) =
-            (key.record.key_id, take_backups(&cluster, &cluster.list_nodes()));
-        swap_cells(&mut cluster);
-        cluster.wait_until("the key has moved", |cluster| has_converged(cluster, key_id));
-        let paused = cluster.get_holders(key_id);
-        let outdated = cluster.get_key(paused[0], key_id).unwrap();
-        paused.iter().for_each(|holder| cluster.pause_node(*holder));
-        older.retain(|(node_id, _)| !paused.contains(node_id));
-        older.iter().for_each(|(node_id, backup)| cluster.restore_disk(*node_id, backup));
-        cluster.run_for(10 * SECOND);
-        let refreshed = cluster.refresh_key(key.record.holders[0], key_id).unwrap();
-        assert_eq!(refreshed.record.layout, key.record.layout);
-        cluster.run_for(SECOND);
-        cluster.resume_all_machines();
-        assert!(
-            is_replaced(&mut cluster, &outdated),
-            "known issue: running holders of a move undo a refresh"
-        );
-    }
-
-    /// V7: the holders' clocks date the refresh before version 3.
-    #[test]
-    #[should_panic(expected = "known issue: backups undo a refresh that a wrong clock has dated")]
-    fn refresh_with_a_wrong_time_outlasts_settled_backups() {
-        let (mut cluster, _, key_id, _) = start_with_key(5);
-        let (mut backups, outdated) = refresh_after_rollback(&mut cluster, key_id);
-        for (_, disk) in &mut backups {
-            Arc::make_mut(disk.entries.get_mut(&key_id).unwrap()).settled_at_ms += 3_600_000;
-        }
-        restore_disks(&mut cluster, &backups[..3]);
-        assert!(
-            is_replaced(&mut cluster, &outdated),
-            "known issue: backups undo a refresh that a wrong clock has dated"
-        );
-    }
-
-    /// V7: the last holder has missed the settle certificate of the confirmed refresh.
-    #[test]
-    #[should_panic(expected = "known issue: backups undo a refresh that is only committed")]
-    fn committed_refresh_outlasts_settled_backups() {
-        let (mut cluster, key, key_id, holders) = start_with_key(5);
-        cluster.wait_until_settled(&key);
-        let older = take_backups(&cluster, &holders);
-        refresh_and_settle(&mut cluster, key_id);
-        let outdated = refresh_and_settle(&mut cluster, key_id);
-        let mut backups = take_backups(&cluster, &holders[..4]);
-        restore_disks(&mut cluster, &older);
-        cluster.wait_until_ready();
-        backups.extend(back_up_during_refresh(&mut cluster, key_id, &holders[4..], Committed));
-        restore_disks(&mut cluster, &backups);
-        assert!(
-            is_replaced(&mut cluster, &outdated),
-            "known issue: backups undo a refresh that is only committed"
-        );
-    }
 
     /// The holders confirm the status of the entry node's record, but not its version.
     #[test]

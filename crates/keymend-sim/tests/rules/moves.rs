@@ -109,7 +109,10 @@ fn only_the_keys_of_a_dead_drained_node_move() {
     });
     for key in keys {
         let current = cluster.get_key(NodeId(2), key.record.key_id).unwrap();
-        assert_eq!(current.record.number, 1 + u64::from(key.record.holders.contains(&NodeId(1))));
+        assert_eq!(
+            get_generation(&cluster, &current),
+            1 + u64::from(key.record.holders.contains(&NodeId(1)))
+        );
         cluster.sign_with_key(NodeId(2), &key).unwrap();
     }
 }

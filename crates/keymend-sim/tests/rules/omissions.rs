@@ -307,8 +307,10 @@ fn adoption_of_a_lifted_layout_undoes_no_refresh() {
     assert_ne!(current.commitments, moved.commitments);
     cluster.run_for(20 * SECOND);
     for node_id in cluster.list_nodes() {
-        let expected =
-            current.holders.contains(&node_id).then_some((current.number, Stage::Settled));
+        let expected = current
+            .holders
+            .contains(&node_id)
+            .then_some((cluster.get_generation(key_id, current.number), Stage::Settled));
         assert_eq!(list_versions(&cluster, node_id, key_id), Vec::from_iter(expected));
     }
 }

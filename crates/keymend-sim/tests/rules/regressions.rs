@@ -156,7 +156,7 @@ fn one_holder_cannot_end_a_forwarded_refresh_with_a_final_error() {
         Verdict::Deliver
     });
     let key = cluster.refresh_key(find_outsider(&cluster, &holders), key_id).unwrap();
-    assert_eq!(key.record.number, 2);
+    assert_eq!(get_generation(&cluster, &key), 2);
 }
 
 /// R6

@@ -57,7 +57,7 @@ impl Transcript {
 pub fn create_plan(cluster: &Cluster, request: &Request, attempt: u8) -> Arc<Plan> {
     let layout = cluster.get_cluster_state().get_newest_layout().unwrap().get_id();
     let purpose = Purpose::Create(request.clone().into());
-    Arc::new(Plan { attempt: [attempt; 16], layout, purpose })
+    Arc::new(Plan { attempt: [attempt; 16], layout, time_ms: cluster.get_unix_ms(), purpose })
 }
 
 fn send_messages(

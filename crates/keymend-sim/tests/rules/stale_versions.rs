@@ -56,13 +56,14 @@ impl CorruptHolder {
         });
     }
 
-    /// Plans a dealing of `key` by the first 3 holders.
+    /// Plans a dealing of `key` by the first 3 holders, and dates it ahead of the next refresh.
     fn create_plan(&mut self, highest: Option<CertifiedRecord>, reason: Reason) -> Arc<Plan> {
         let (parent, dealers) = (self.key.clone(), Quorum::ALL[0]);
         assert_eq!(parent.record.get_members(dealers), self.honest[..3]);
         Arc::new(Plan {
             attempt: self.cluster.get_rng().random(),
             layout: self.cluster.get_cluster_state().get_newest_layout().unwrap().get_id(),
+            time_ms: self.cluster.get_unix_ms() + 29_000,
             purpose: Purpose::Reshare(Resharing {
                 parent,
                 dealers,
@@ -172,7 +173,7 @@ fn confirmed_refresh_makes_the_shares_of_a_fenced_holder_useless() {
     fixture.cluster.clear_frame_hook();
     fixture.cluster.wait_until_ready();
     let refreshed = refresh_and_settle(&mut fixture.cluster, fixture.key_id);
-    assert_eq!(refreshed.record.number, 2);
+    assert!(refreshed.record.number < withheld.record.number);
     fixture.assert_refresh_lasts(&refreshed, &withheld);
 }
 
@@ -191,7 +192,8 @@ fn backups_from_a_dealing_do_not_undo_a_refresh() {
     let (corrupt, honest) = (fixture.corrupt, fixture.honest);
     let is_repaired = (0..1000).any(|_| {
         fixture.send_certificate(corrupt, &honest, &withheld);
-        list_versions(&fixture.cluster, honest[3], fixture.key_id).iter().any(|held| held.0 == 5)
+        let entry = fixture.cluster.get_stored_entry(honest[3], fixture.key_id).unwrap();
+        entry.versions.iter().any(|held| held.record == withheld.record)
     });
     assert!(is_repaired);
     [corrupt, honest[3]].into_iter().for_each(|node_id| fixture.cluster.restart_node(node_id));
@@ -221,7 +223,7 @@ fn refresh_does_not_give_way_to_a_rival_forever() {
     fixture.cluster.run_for(SECOND / 10);
     let request = fixture.cluster.create_request(Operation::RefreshKey(key_id));
     let error = fixture.cluster.execute_key_request(honest[0], request).unwrap_err();
-    assert!(error.message.contains("a concurrent dealing replaces version 2"), "{error}");
+    assert!(error.message.contains("a concurrent dealing replaces version"), "{error}");
     fixture.cluster.wait_until("the refresh settles", |cluster| {
         honest.iter().all(|holder| list_versions(cluster, *holder, key_id) == [(2, Stage::Settled)])
     });
@@ -279,7 +281,7 @@ fn dealing_that_began_before_a_refresh_is_not_prepared_after_it() {
     }
 }
 
-/// The network delays the sub-shares for 5 minutes, and the settle certificate never arrives.
+/// The network delays the sub-shares for almost the minute in which their plan is valid, and the settle certificate never arrives.
 #[test]
 fn delayed_dealing_is_not_prepared_after_an_unsettled_refresh() {
     let mut fixture = CorruptHolder::start();
@@ -305,8 +307,8 @@ fn delayed_dealing_is_not_prepared_after_an_unsettled_refresh() {
     let early_votes = fixture.votes.take();
     assert_eq!(early_votes.len(), 3);
     let refreshed = fixture.cluster.refresh_key(honest[0], key_id).unwrap();
-    fixture.cluster.run_for(300 * SECOND);
-    let unsettled = (refreshed.record.number, Stage::Committed);
+    fixture.cluster.run_for(55 * SECOND);
+    let unsettled = (get_generation(&fixture.cluster, &refreshed), Stage::Committed);
     assert!(list_versions(&fixture.cluster, victim, key_id).contains(&unsettled));
     fixture.votes.replace(early_votes);
     fixture.send_plan(&plan, &[victim]);
@@ -427,7 +429,9 @@ fn check_chain_of_supersessions(replays_refresh: bool) {
         _ => None,
     };
     let events = fixture.cluster.get_audit_events(holders[0]);
-    let numbers: Vec<_> = events.iter().filter_map(get_settled_number).collect();
+    let numbers: Vec<_> = (events.iter().filter_map(get_settled_number))
+        .map(|number| fixture.cluster.get_generation(key_id, number))
+        .collect();
     assert!(numbers.starts_with(&[1, 2, 3]) && numbers.len() < 150, "{numbers:?}");
     // The client's refresh is logged although the budget is spent.
     fixture.cluster.clear_frame_hook();

@@ -32,11 +32,18 @@ pub fn find_outsider(cluster: &Cluster, holders: &[NodeId]) -> NodeId {
     cluster.list_nodes().into_iter().find(|node_id| !holders.contains(node_id)).unwrap()
 }
 
-/// Returns the numbers and stages of the versions on the disk of `node_id`.
+/// Returns 1 for a creation, 2 for the first resharing, and so on.
+pub fn get_generation(cluster: &Cluster, key: &CertifiedRecord) -> u64 {
+    cluster.get_generation(key.record.key_id, key.record.number)
+}
+
+/// Returns the generations and stages of the versions on the disk of `node_id`.
 pub fn list_versions(cluster: &Cluster, node_id: NodeId, key_id: KeyId) -> Vec<(u64, Stage)> {
     let versions =
         cluster.get_stored_entry(node_id, key_id).into_iter().flat_map(|entry| &entry.versions);
-    versions.map(|version| (version.id.number, version.get_stage())).collect()
+    versions
+        .map(|held| (cluster.get_generation(key_id, held.id.number), held.get_stage()))
+        .collect()
 }
 
 /// Returns the shares on the disk of `node_id`, by ascending version.

@@ -222,8 +222,12 @@ fn dealers_refuse_a_coordinator_without_authorization() {
             )
             .then_some(())
         });
-        let plan =
-            std::sync::Arc::new(Plan { attempt: [0; 16], layout: key.record.layout, purpose });
+        let plan = std::sync::Arc::new(Plan {
+            attempt: [0; 16],
+            layout: key.record.layout,
+            time_ms: cluster.get_unix_ms(),
+            purpose,
+        });
         for holder in holders {
             assert!(cluster.inject_message(coordinator, holder, DealMessage::Start(plan.clone())));
         }
@@ -241,7 +245,7 @@ fn repeated_refresh_request_deals_one_version() {
     let execute_request = |cluster: &mut Cluster, node_id| {
         let key = cluster.execute_key_request(node_id, request.clone()).unwrap();
         cluster.wait_until_settled(&key);
-        key.record.number
+        get_generation(cluster, &key)
     };
     assert_eq!(holders.map(|holder| execute_request(&mut cluster, holder)), [2; 5]);
     refresh_and_settle(&mut cluster, key_id);

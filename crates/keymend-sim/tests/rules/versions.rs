@@ -296,7 +296,8 @@ fn refresh_deals_nothing_while_a_recipient_is_down_and_signing_continues() {
     assert_eq!(dealings.borrow().len(), 0);
     cluster.restart_node(down);
     cluster.wait_until_ready();
-    assert_eq!(refresh_and_settle(&mut cluster, key_id).record.number, 2);
+    let refreshed = refresh_and_settle(&mut cluster, key_id);
+    assert_eq!(get_generation(&cluster, &refreshed), 2);
 }
 
 /// P6: a refresh that loses to another one is answered without a timeout.

@@ -77,7 +77,8 @@ pub struct KeyRecord {
     pub descriptor: KeyDescriptor,
     /// The layout that selected `holders`.
     pub layout: LayoutId,
-    /// 1 for a creation; otherwise one more than the highest certified number known to the dealing.
+    /// 1 for a creation. Otherwise the Unix time of the dealing in milliseconds or, if that is more,
+    /// 1 plus the highest certified number known to the dealing.
     pub number: u64,
     /// The seed of the client request that caused this version. A refresh is deduplicated by it.
     pub origin: Seed,

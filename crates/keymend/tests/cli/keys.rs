@@ -102,7 +102,7 @@ async fn resumes_bulk_creation_and_refresh() {
         |key: &Value, node_id: u32| key["holders"].as_array().unwrap().contains(&node_id.into());
     workspace.run_command("key refresh --held-by 2");
     let before = read_keys();
-    assert!(before.iter().all(|key| key["version"] == 1 + u32::from(is_held_by(key, 2))));
+    assert!(before.iter().all(|key| (key["version"] != 1) == is_held_by(key, 2)));
 
     // V4: the keys of a stopped node cannot be refreshed.
     cluster.kill_node(NodeId(4)).await.unwrap();

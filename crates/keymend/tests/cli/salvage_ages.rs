@@ -31,38 +31,24 @@ async fn salvage_newer_version(
     (cluster, key_id.parse().unwrap())
 }
 
-fn list_version_numbers(workspace: &Workspace, cluster: &LocalCluster, key_id: KeyId) -> Vec<u64> {
+/// Returns whether each version on node 1 is a refresh, in ascending order.
+fn list_refresh_flags(workspace: &Workspace, cluster: &LocalCluster, key_id: KeyId) -> Vec<bool> {
     let entries = read_entries(cluster, 1).1;
     workspace.wait_for_unlock(1);
     let (_, entry) = entries.iter().find(|(key, _)| *key == key_id.0).unwrap();
-    entry.versions.iter().map(|version| version.id.number).collect()
+    entry.versions.iter().map(|version| version.record.is_refresh()).collect()
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn share_that_a_salvage_replaced_can_be_salvaged_again() {
     let workspace = Workspace::new();
     let (cluster, key_id) = salvage_newer_version(&workspace, true).await;
-    assert!(list_version_numbers(&workspace, &cluster, key_id).contains(&2));
+    assert!(list_refresh_flags(&workspace, &cluster, key_id).contains(&true));
     let entries = fs::read_dir(workspace.get_path("node-1/data")).unwrap();
     let mut names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
     let name = names.find(|name| name.starts_with("shares.replaced-")).expect("a set-aside file");
     workspace.run_command(&format!("{SALVAGE} node-1/data/{name} --replace {key_id}"));
-    assert_eq!(list_version_numbers(&workspace, &cluster, key_id), [1]);
-}
-
-/// V7: with another time, the holders could take this version for an earlier one.
-#[tokio::test(flavor = "multi_thread")]
-async fn salvage_keeps_the_time_at_which_a_refresh_settled() {
-    let workspace = Workspace::new();
-    let (cluster, key_id) = salvage_newer_version(&workspace, false).await;
-    let read_time_ms = || {
-        let entries = read_entries(&cluster, 1).1;
-        workspace.wait_for_unlock(1);
-        entries.iter().find(|(key, _)| *key == key_id.0).unwrap().1.settled_at_ms
-    };
-    let actual = read_time_ms();
-    fs::rename(workspace.get_path("newer"), workspace.get_path("node-1/data/shares")).unwrap();
-    assert_eq!(actual, read_time_ms());
+    assert_eq!(list_refresh_flags(&workspace, &cluster, key_id), [false]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -80,7 +66,7 @@ async fn replacement_takes_every_version_in_a_directory() {
             .unwrap();
         for option in [&format!("--replace {key_id}"), ""].repeat(2) {
             workspace.run_command(&format!("{SALVAGE} {source} {option}"));
-            assert_eq!(list_version_numbers(&workspace, &cluster, key_id), [1, 2]);
+            assert_eq!(list_refresh_flags(&workspace, &cluster, key_id), [false, true]);
         }
     }
 }
@@ -111,8 +97,8 @@ async fn salvage_names_a_key_with_more_versions_than_peers_accept() {
         (1..33).map(|index| workspace.run_json(&format!("{SALVAGE} backup-{index}"))),
     );
     assert_eq!(
-        list_version_numbers(&workspace, &cluster, key_id.parse().unwrap()),
-        Vec::from_iter(1..=32)
+        list_refresh_flags(&workspace, &cluster, key_id.parse().unwrap()),
+        Vec::from_iter((0..32).map(|index| index > 0))
     );
     assert_eq!(reports[31]["conflicting_keys"][0], key_id);
 }
@@ -131,14 +117,14 @@ async fn forwarding_record_is_a_conflict_and_can_be_replaced() {
     let report = workspace.run_json(&format!("{SALVAGE} node-1/data"));
     assert_eq!(report["conflicting_keys"][0], key_id.to_string());
     workspace.run_command(&format!("{SALVAGE} node-1/data --replace {key_id}"));
-    assert_eq!(list_version_numbers(&workspace, &cluster, key_id), [1]);
+    assert_eq!(list_refresh_flags(&workspace, &cluster, key_id), [false]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn node_holds_each_salvaged_version_until_one_has_three_shares() {
     let workspace = Workspace::new();
     let (cluster, key_id) = salvage_newer_version(&workspace, false).await;
-    assert_eq!(list_version_numbers(&workspace, &cluster, key_id), [1, 2]);
+    assert_eq!(list_refresh_flags(&workspace, &cluster, key_id), [false, true]);
     cluster.restart_node(NodeId(1)).await.unwrap();
     let sealing_key = cluster.get_node_files(NodeId(1)).unwrap().read_sealing_key().unwrap();
     let (path, cluster_id) =
@@ -152,5 +138,5 @@ async fn node_holds_each_salvaged_version_until_one_has_three_shares() {
             .is_some_and(|value| KeyEntry::decode(value).unwrap().versions.len() == 1)
     });
     cluster.kill_node(NodeId(1)).await.unwrap();
-    assert_eq!(list_version_numbers(&workspace, &cluster, key_id), [2]);
+    assert_eq!(list_refresh_flags(&workspace, &cluster, key_id), [true]);
 }

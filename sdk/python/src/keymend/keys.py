@@ -105,7 +105,7 @@ class Key(KeyDescriptor):
     """A key's settled version, whose certificate the SDK has verified.
 
     Attributes:
-        version: Starts at 1 and increases with each refresh or move.
+        version: Starts at 1. A refresh or move raises it to at least its Unix time in milliseconds.
         holders: The 5 node IDs by share index.
         status: Whether the key can sign, as the answering node reports it; `unknown` if it reports
             no known value. Issue deposit addresses only while it is `enabled`.
