@@ -34,6 +34,8 @@ pub async fn build_tap_binary() -> Result<PathBuf> {
     eprintln!("building keymend with the feature plaintext-tap in {}", target_directory.display());
     let child = Command::new(std::env::var_os("CARGO").unwrap_or("cargo".into()))
         .args(["build", "--quiet", "--profile", profile, "--workspace", "--bin", "keymend"])
+        // An example selects the features of `cargo test`, whose dependencies are then reused.
+        .args(cfg!(debug_assertions).then_some("--examples"))
         .args(["--features", "keymend/plaintext-tap", "--target-dir"])
         .arg(&target_directory)
         .env("CARGO_BUILD_BUILD_DIR", build_directory)
