@@ -17,15 +17,13 @@ const REFRESH_TIMEOUT: Duration = Duration::from_millis(50);
 /// The time between the starts of two connection attempts, as RFC 8305 recommends.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
-type LookupFunction = dyn Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync;
-
 /// Resolves `host:port`, with one lookup in flight for each, and keeps the last addresses.
 ///
 /// A lookup continues when its caller times out. The C library waits 5 s for a silent name server
 /// before it asks the next one, which is longer than any dial may take.
 #[derive(Clone)]
 pub struct Resolver {
-    lookup: Arc<LookupFunction>,
+    start_lookup: Arc<dyn Fn(PendingLookup) + Send + Sync>,
     hosts: Arc<Mutex<HashMap<String, watch::Sender<Host>>>>,
 }
 
@@ -36,6 +34,14 @@ struct Host {
     /// Why the last lookup failed.
     failure: Option<String>,
     is_looking_up: bool,
+}
+
+/// A lookup that a [`Resolver`] waits for.
+#[derive(Clone)]
+pub struct PendingLookup {
+    /// The name to resolve.
+    pub host_and_port: String,
+    sender: watch::Sender<Host>,
 }
 
 /// A host name of which no address is known.
@@ -57,7 +63,20 @@ impl Resolver {
     pub fn new(
         lookup: impl Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync + 'static,
     ) -> Self {
-        Self { lookup: Arc::new(lookup), hosts: Arc::default() }
+        let lookup = Arc::new(lookup);
+        Self::with_callback(move |pending| {
+            let (lookup, moved) = (lookup.clone(), pending.clone());
+            let run_lookup = move || moved.record_result(lookup(&moved.host_and_port));
+            // The thread is not Tokio's, because a runtime waits for its blocking tasks before it exits.
+            if let Err(error) = std::thread::Builder::new().name("dns".into()).spawn(run_lookup) {
+                pending.record_result(Err(error));
+            }
+        })
+    }
+
+    /// Uses `start_lookup`, which must not block, instead of the system's resolver.
+    pub fn with_callback(start_lookup: impl Fn(PendingLookup) + Send + Sync + 'static) -> Self {
+        Self { start_lookup: Arc::new(start_lookup), hosts: Arc::default() }
     }
 
     /// Returns at least one address. Only a name that has never resolved waits for a slow lookup.
@@ -70,7 +89,8 @@ impl Resolver {
         }
         let sender = self.hosts.lock().entry(host_and_port.into()).or_default().clone();
         if sender.send_if_modified(|host| !std::mem::replace(&mut host.is_looking_up, true)) {
-            self.start_lookup(host_and_port, &sender);
+            let (host_and_port, sender) = (host_and_port.into(), sender.clone());
+            (self.start_lookup)(PendingLookup { host_and_port, sender });
         }
         let max_wait =
             if sender.borrow().addresses.is_empty() { Duration::MAX } else { REFRESH_TIMEOUT };
@@ -98,35 +118,24 @@ impl Resolver {
             host.is_looking_up && host.addresses.is_empty()
         })
     }
-
-    /// The thread is not Tokio's, because a runtime waits for its blocking tasks before it exits.
-    fn start_lookup(&self, host_and_port: &str, sender: &watch::Sender<Host>) {
-        let (lookup, name, result_sender) =
-            (self.lookup.clone(), host_and_port.to_owned(), sender.clone());
-        let run_lookup = move || record_lookup(&name, &result_sender, lookup(&name));
-        if let Err(error) = std::thread::Builder::new().name("dns".into()).spawn(run_lookup) {
-            record_lookup(host_and_port, sender, Err(error));
-        }
-    }
 }
 
-fn record_lookup(
-    host_and_port: &str,
-    sender: &watch::Sender<Host>,
-    result: io::Result<Vec<SocketAddr>>,
-) {
-    sender.send_modify(|host| {
-        host.is_looking_up = false;
-        let reason = match result {
-            Ok(addresses) if addresses.is_empty() => "the name has no address".to_owned(),
-            Ok(addresses) => return (host.addresses, host.failure) = (addresses, None),
-            Err(error) => error.to_string(),
-        };
-        if host.failure.is_none() {
-            tracing::warn!(host_and_port, reason, "the DNS lookup failed");
-        }
-        host.failure = Some(reason);
-    });
+impl PendingLookup {
+    /// Ends the lookup.
+    pub fn record_result(&self, result: io::Result<Vec<SocketAddr>>) {
+        self.sender.send_modify(|host| {
+            host.is_looking_up = false;
+            let reason = match result {
+                Ok(addresses) if addresses.is_empty() => "the name has no address".to_owned(),
+                Ok(addresses) => return (host.addresses, host.failure) = (addresses, None),
+                Err(error) => error.to_string(),
+            };
+            if host.failure.is_none() {
+                tracing::warn!(host_and_port = self.host_and_port, reason, "the DNS lookup failed");
+            }
+            host.failure = Some(reason);
+        });
+    }
 }
 
 /// Returns the first success of `connect` among `addresses`, or else the last error.
@@ -141,6 +150,7 @@ pub async fn connect_first<T, F: Future<Output = io::Result<T>>>(
     loop {
         attempts.extend(addresses.next().map(&connect));
         tokio::select! {
+            biased;
             result = attempts.next() => match result {
                 Some(Ok(connection)) => return Ok(connection),
                 Some(Err(error)) => last_error = error,

@@ -6,6 +6,7 @@
 mod cosignature;
 mod decode;
 mod dial;
+mod environment;
 mod file;
 mod hint;
 mod locked_file;
@@ -18,7 +19,8 @@ mod transfer;
 
 pub use cosignature::{COSIGNATURE_HEADER, PreparedBatch, format_cosignatures, parse_cosignatures};
 pub use decode::{decode_json, decode_query};
-pub use dial::{LookupError, Resolver, connect_first};
+pub use dial::{LookupError, PendingLookup, Resolver, connect_first};
+pub use environment::{Environment, Socket};
 pub use file::{
     ClusterFile, FileError, KEY_FILE_HEADER, WriteMode, parse_key_file, read_key_file, write_file,
     write_key_file,

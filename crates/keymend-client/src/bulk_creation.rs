@@ -96,7 +96,7 @@ impl Client {
             state.get_newest_layout().into_iter().flat_map(|layout| &layout.get_layout().cells);
         let mut cell_ids: Vec<_> = cells.map(|cell| cell.cell_id).collect();
         // Concurrent clients work on different cells.
-        cell_ids.shuffle(&mut rand::rng());
+        cell_ids.shuffle(&mut self.get_rng());
         let mut batches = Vec::new();
         for (scheme, count) in counts {
             let parts = plan_batches(*count, batch_size, &cell_ids);

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use keymend_api::{ClusterFile, FileError, Resolver, read_key_file, validate_sign_arguments};
+use keymend_api::{ClusterFile, Environment, FileError, read_key_file, validate_sign_arguments};
 use keymend_crypto::identity::{PreparedPublicKey, PublicKey, SigningKey};
 use keymend_types::api::{
     ErrorCode, Item, MAX_CLOCK_SKEW, MAX_EXPIRY_MS, Operation, Request, Response, SignArguments,
@@ -23,6 +23,7 @@ use crate::batch::map_chunks;
 use crate::cluster::Cluster;
 use crate::combining::WaitingCall;
 use crate::dealing_reports::DealingReports;
+use crate::environment::{EnvironmentRng, SystemEnvironment};
 use crate::pacing::Pacing;
 use crate::upload::UploadTraffic;
 use crate::{Error, Key, Result};
@@ -96,19 +97,20 @@ impl Client {
         signing_key: Option<SigningKey>,
         options: ClientOptions,
     ) -> Self {
-        Self::with_resolver(state, signing_key, options, Resolver::default())
+        Self::with_environment(state, signing_key, options, Arc::new(SystemEnvironment))
     }
 
-    pub(crate) fn with_resolver(
+    /// Like [`Self::new`], with another network, wall clock and random generator, for simulations.
+    pub fn with_environment(
         state: ClusterState,
         signing_key: Option<SigningKey>,
         options: ClientOptions,
-        resolver: Resolver,
+        environment: Arc<dyn Environment>,
     ) -> Self {
         let cluster_id = state.get_cluster_id();
         Self::with_cluster(
             cluster_id,
-            Cluster::new(state, &options, resolver),
+            Cluster::new(state, &options, environment),
             signing_key,
             options,
         )
@@ -186,7 +188,7 @@ impl Client {
 
     /// Signs, and verifies the signature under the key that the key ID proves.
     pub async fn sign(&self, arguments: SignArguments) -> Result<SignatureOutput> {
-        self.sign_with_id(RequestId(rand::random()), arguments).await
+        self.sign_with_id(self.generate_request_id(), arguments).await
     }
 
     /// Like [`Self::sign`], with the caller's `request_id`, which the signers' audit logs record.
@@ -204,7 +206,7 @@ impl Client {
     ///
     /// The timeout applies to each chunk of 256 items.
     pub async fn sign_batch(&self, batch: Vec<SignArguments>) -> Vec<Result<SignatureOutput>> {
-        let add_id = |arguments| (RequestId(rand::random()), arguments);
+        let add_id = |arguments| (self.generate_request_id(), arguments);
         self.sign_batch_with_ids(batch.into_iter().map(add_id).collect()).await
     }
 
@@ -248,7 +250,7 @@ impl Client {
 
     async fn refresh_chunk(&self, key_ids: Vec<KeyId>) -> Vec<Result<Key>> {
         let deadline = self.compute_deadline();
-        let build_refresh = |key_id: &KeyId| build_item(Operation::RefreshKey(*key_id));
+        let build_refresh = |key_id: &KeyId| self.build_item(Operation::RefreshKey(*key_id));
         let items = key_ids.iter().map(build_refresh).collect();
         let mut results = self.execute_dealings(items, deadline).await;
         for (result, key_id) in results.iter_mut().zip(&key_ids) {
@@ -265,12 +267,12 @@ impl Client {
     }
 
     pub(crate) async fn execute_operation(&self, operation: Operation) -> Result<Response> {
-        self.execute_item(build_item(operation)).await
+        self.execute_item(self.build_item(operation)).await
     }
 
     /// T4: signs `items` as one batch.
     pub(crate) fn sign_items(&self, items: Vec<Item>) -> Result<Vec<Request>> {
-        self.sign_items_until(items, compute_expiry(self.timeout))
+        self.sign_items_until(items, self.compute_expiry(self.timeout))
     }
 
     pub(crate) fn sign_items_until(
@@ -291,6 +293,26 @@ impl Client {
         self.shared.signing_key.as_ref().ok_or(Error::MissingClientKey)
     }
 
+    pub(crate) fn get_rng(&self) -> EnvironmentRng<'_> {
+        EnvironmentRng(&*self.shared.cluster.environment)
+    }
+
+    pub(crate) fn generate_request_id(&self) -> RequestId {
+        RequestId(self.get_rng().draw_bytes())
+    }
+
+    /// Gives `operation` a random request ID.
+    pub(crate) fn build_item(&self, operation: Operation) -> Item {
+        Item { request_id: self.generate_request_id(), operation }
+    }
+
+    /// Returns the `expires_at_ms` of a batch that must stay valid for `lifetime`.
+    pub(crate) fn compute_expiry(&self, lifetime: Duration) -> u64 {
+        let now = self.shared.cluster.environment.get_system_time();
+        let now = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        (now + lifetime + MAX_CLOCK_SKEW).as_millis() as u64
+    }
+
     pub(crate) fn compute_deadline(&self) -> Instant {
         Instant::now() + self.timeout
     }
@@ -308,17 +330,6 @@ impl fmt::Debug for Client {
             .field("timeout", &self.timeout)
             .finish_non_exhaustive()
     }
-}
-
-/// Returns the `expires_at_ms` of a batch that must stay valid for `lifetime`.
-pub(crate) fn compute_expiry(lifetime: Duration) -> u64 {
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    (now + lifetime + MAX_CLOCK_SKEW).as_millis() as u64
-}
-
-/// Gives `operation` a random request ID.
-pub(crate) fn build_item(operation: Operation) -> Item {
-    Item { request_id: RequestId(rand::random()), operation }
 }
 
 pub(crate) fn extract_key(result: Result<Response>) -> Result<Key> {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use http::HeaderValue;
-use keymend_api::{Resolver, format_entity_tag};
+use keymend_api::{Environment, Resolver, format_entity_tag};
 use keymend_types::NodeId;
 use keymend_types::cluster::{ClusterState, MergeOutcome, SignedChange};
 use parking_lot::{Mutex, RwLock};
@@ -21,6 +21,7 @@ use self::download_gate::DownloadGate;
 use self::pages::{Download, download_state};
 use crate::connection::{HttpRequest, HttpResponse};
 use crate::endpoint::Endpoint;
+use crate::environment::EnvironmentRng;
 use crate::state_file::StateFile;
 use crate::{ClientOptions, Error, Result};
 
@@ -29,6 +30,7 @@ const MIN_SYNC_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The cluster state and the endpoints, shared by all clones of a client.
 pub(crate) struct Cluster {
+    pub(crate) environment: Arc<dyn Environment>,
     pub(crate) resolver: Resolver,
     view: RwLock<Arc<View>>,
     /// Serializes merges, so that readers of `view` never wait for signature checks.
@@ -44,23 +46,30 @@ pub(crate) struct Cluster {
 pub(crate) struct View {
     pub(crate) state: Arc<ClusterState>,
     pub(crate) endpoints: BTreeMap<NodeId, Arc<Endpoint>>,
+    environment: Arc<dyn Environment>,
 }
 
 impl View {
-    fn new(state: ClusterState, cluster: &Weak<Cluster>, previous: Option<&Self>) -> Arc<Self> {
+    fn new(
+        state: ClusterState,
+        cluster: &Weak<Cluster>,
+        environment: Arc<dyn Environment>,
+        previous: Option<&Self>,
+    ) -> Arc<Self> {
         let get_endpoint = |node_id: NodeId| {
             let existing = previous.and_then(|view| view.endpoints.get(&node_id)).cloned();
-            (node_id, existing.unwrap_or_else(|| Arc::new(Endpoint::new(node_id, cluster.clone()))))
+            let create_endpoint = || Endpoint::new(node_id, cluster.clone(), environment.clone());
+            (node_id, existing.unwrap_or_else(|| Arc::new(create_endpoint())))
         };
         let nodes = state.get_nodes().values().filter(|node| !node.removed);
         let endpoints = nodes.map(|node| get_endpoint(node.node_id)).collect();
-        Arc::new(Self { state: Arc::new(state), endpoints })
+        Arc::new(Self { state: Arc::new(state), endpoints, environment })
     }
 
     /// Returns all endpoints in random order, those with a responsive connection first.
     pub(crate) fn shuffle_endpoints(&self) -> Vec<Arc<Endpoint>> {
         let mut endpoints: Vec<_> = self.endpoints.values().cloned().collect();
-        endpoints.shuffle(&mut rand::rng());
+        endpoints.shuffle(&mut EnvironmentRng(&*self.environment));
         endpoints.sort_by_cached_key(|endpoint| !endpoint.is_connected());
         endpoints
     }
@@ -71,12 +80,13 @@ impl Cluster {
     pub(crate) fn new(
         state: ClusterState,
         options: &ClientOptions,
-        resolver: Resolver,
+        environment: Arc<dyn Environment>,
     ) -> Arc<Self> {
         let file = options.cluster_file.clone().map(|path| StateFile::new(path, &state));
         let cluster = Arc::new_cyclic(|cluster| Self {
-            resolver,
-            view: RwLock::new(View::new(state, cluster, None)),
+            resolver: environment.create_resolver(),
+            view: RwLock::new(View::new(state, cluster, environment.clone(), None)),
+            environment,
             merge_lock: Mutex::default(),
             merged_tags: Mutex::default(),
             download_gate: DownloadGate::new(options.timeout / 3 * 2),
@@ -112,7 +122,8 @@ impl Cluster {
         let mut state = ClusterState::clone(&previous.state);
         let outcome = state.merge_changes(changes);
         if !outcome.accepted.is_empty() {
-            let view = View::new(state, &Arc::downgrade(self), Some(&previous));
+            let view =
+                View::new(state, &Arc::downgrade(self), self.environment.clone(), Some(&previous));
             *self.view.write() = view.clone();
             for endpoint in previous.endpoints.values() {
                 endpoint.revalidate_connection(&view.state);

@@ -9,14 +9,14 @@ use bytes::Bytes;
 use h2::client::SendRequest;
 use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{HeaderName, HeaderValue, Method, Uri};
-use keymend_api::{INCARNATION_SERVER_NAME, Resolver, connect_first};
+use keymend_api::{INCARNATION_SERVER_NAME, connect_first};
 use keymend_crypto::identity::PublicKey;
 use parking_lot::Mutex;
-use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::io::InspectReader;
 
+use crate::cluster::Cluster;
 use crate::tls::{CONNECTOR, extract_public_key};
 use crate::{Error, Result};
 
@@ -114,20 +114,19 @@ impl HttpRequest {
 
 impl Connection {
     /// Connects to `address`, a `host:port`.
-    pub(crate) async fn open(resolver: &Resolver, address: &str) -> Result<Self> {
-        Self::run_handshakes(resolver, address)
+    pub(crate) async fn open(cluster: &Cluster, address: &str) -> Result<Self> {
+        Self::run_handshakes(cluster, address)
             .await
             .map_err(|error| describe_failure(address, &error))
     }
 
-    async fn run_handshakes(resolver: &Resolver, address: &str) -> Result<Self, BoxError> {
+    async fn run_handshakes(cluster: &Cluster, address: &str) -> Result<Self, BoxError> {
         let connect = async |socket_address: SocketAddr| {
             let started = Instant::now();
-            Ok((TcpStream::connect(socket_address).await?, started.elapsed()))
+            Ok((cluster.environment.connect_socket(socket_address).await?, started.elapsed()))
         };
         let (socket, round_trip) =
-            connect_first(resolver.resolve_address(address).await?, connect).await?;
-        socket.set_nodelay(true)?;
+            connect_first(cluster.resolver.resolve_address(address).await?, connect).await?;
         let transfers = Arc::new(Mutex::new(Transfers::default()));
         let socket_transfers = transfers.clone();
         let socket = InspectReader::new(socket, move |_| {
@@ -139,7 +138,12 @@ impl Connection {
             .and_then(|certificates| extract_public_key(certificates.first()?))
             .ok_or("the certificate has no Ed25519 key")?;
         let authority = address.parse()?;
-        let (sender, driver) = h2::client::Builder::new()
+        let mut builder = h2::client::Builder::new();
+        if cluster.environment.is_deterministic() {
+            // h2 measures this duration with the real clock.
+            builder.reset_stream_duration(Duration::MAX);
+        }
+        let (sender, driver) = builder
             .enable_push(false)
             .initial_window_size(FLOW_CONTROL_WINDOW_BYTES)
             .initial_connection_window_size(FLOW_CONTROL_WINDOW_BYTES)

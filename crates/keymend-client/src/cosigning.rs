@@ -4,14 +4,16 @@ use keymend_types::RequestId;
 use keymend_types::api::{Cosignature, Item, Operation, SignArguments, SignatureOutput};
 
 use crate::batch::map_chunks;
-use crate::client::{MAX_TIMEOUT, compute_expiry, extract_signature};
+use crate::client::{MAX_TIMEOUT, extract_signature};
 use crate::{Client, PreparedBatch, Result};
 
 impl Client {
     /// Fixes the request IDs and the expiry of 1 to 4,096 items, for co-signers to approve. This
     /// contacts no node. [`Self::sign_prepared`] must finish within the next 240 s.
     pub fn prepare_batch(&self, batch: Vec<SignArguments>) -> Result<PreparedBatch> {
-        self.prepare_batch_with_ids(batch.into_iter().map(|item| (RequestId(rand::random()), item)))
+        self.prepare_batch_with_ids(
+            batch.into_iter().map(|item| (self.generate_request_id(), item)),
+        )
     }
 
     /// Like [`Self::prepare_batch`], with the caller's request IDs.
@@ -23,7 +25,12 @@ impl Client {
             |(request_id, arguments)| Item { request_id, operation: Operation::Sign(arguments) };
         let client = self.get_signing_key()?.get_public_key();
         let items = batch.into_iter().map(build_item).collect();
-        Ok(PreparedBatch::new(self.shared.cluster_id, client, compute_expiry(MAX_TIMEOUT), items)?)
+        Ok(PreparedBatch::new(
+            self.shared.cluster_id,
+            client,
+            self.compute_expiry(MAX_TIMEOUT),
+            items,
+        )?)
     }
 
     /// Signs the items of `batch` with the approval of `cosignatures`, and returns one result for

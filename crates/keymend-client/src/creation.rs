@@ -45,7 +45,7 @@ impl RequestIdSequence {
 impl Client {
     /// Creates a key. It is durable, and its public key is verified, when this returns.
     pub async fn create_key(&self, namespace: Namespace, scheme: Scheme) -> Result<Key> {
-        self.create_key_with_fallback(namespace, scheme, rand::random()).await
+        self.create_key_with_fallback(namespace, scheme, self.get_rng().draw_bytes()).await
     }
 
     /// Creates the one key of `token`, or returns it if an earlier call created it.
@@ -90,7 +90,7 @@ impl Client {
         let operation = Operation::CreateKey { namespace, scheme };
         let client = Self { holder_timeout: self.timeout / 2, ..self.clone() };
         map_chunks(0..count, |chunk| {
-            client.create_chunk(operation.clone(), chunk.len(), rand::random())
+            client.create_chunk(operation.clone(), chunk.len(), self.get_rng().draw_bytes())
         })
         .await
     }
@@ -126,7 +126,7 @@ impl Client {
             count,
             cell_id,
             self.compute_deadline(),
-            &mut RequestIdSequence::new(rand::random()),
+            &mut RequestIdSequence::new(self.get_rng().draw_bytes()),
         )
         .await
     }
@@ -320,7 +320,7 @@ mod tests {
     use super::*;
     use crate::tests::MockCluster;
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn draws_no_request_id_while_no_cell_can_place_a_key() {
         let mut cluster = MockCluster::start().await;
         let client = cluster.create_client();

@@ -12,6 +12,7 @@ use keymend_types::api::{AttemptHint, ErrorCode, Operation, Request, RequestErro
 use keymend_types::attempts::{Cause, Situation, Token, plan_attempts};
 use keymend_types::cluster::has_quorum;
 use keymend_types::{NodeId, Seed};
+use rand::RngExt;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep_until};
 
@@ -413,7 +414,7 @@ impl<'a> Dispatch<'a> {
 
     fn delay_retry(&mut self, now: Instant) {
         let backoff = MAX_BACKOFF.min(MIN_BACKOFF * (1 << self.delay_count.min(8)));
-        self.retry_at = Some(now + backoff.mul_f32(rand::random_range(0.5..1.0)));
+        self.retry_at = Some(now + backoff.mul_f32(self.client.get_rng().random_range(0.5..1.0)));
         self.delay_count += 1;
     }
 
@@ -590,18 +591,18 @@ fn select_other_endpoint(view: &View, tried: &[NodeId], now: Instant) -> Option<
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::client::build_item;
     use crate::pacing::MAX_LATE_RETRY_COUNT;
     use crate::tests::MockCluster;
     use keymend_types::api::RequestError;
 
     /// S5 and S6
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn first_hedge_reaches_a_third_holder_unless_the_budget_is_spent() {
         let cluster = MockCluster::start().await;
         let client = cluster.create_client();
         let (arguments, holders) = cluster.build_arguments(1, b"message");
-        let requests = client.sign_items(vec![build_item(Operation::Sign(arguments))]).unwrap();
+        let requests =
+            client.sign_items(vec![client.build_item(Operation::Sign(arguments))]).unwrap();
         let now = Instant::now();
         // After this time, a second hedge would miss the latency target.
         let hedge_at = now + client.latency_target * 3 / 4;
@@ -621,12 +622,13 @@ mod tests {
     }
 
     /// P4 and S6
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn limits_retries_of_late_requests_but_not_of_new_ones() {
         let cluster = MockCluster::start().await;
         let client = cluster.create_client();
         let (arguments, _) = cluster.build_arguments(1, b"message");
-        let requests = client.sign_items(vec![build_item(Operation::Sign(arguments))]).unwrap();
+        let requests =
+            client.sign_items(vec![client.build_item(Operation::Sign(arguments))]).unwrap();
         let late_start = Instant::now();
         let now = late_start + 2 * client.latency_target;
         let retry_request = |started| {
@@ -648,12 +650,13 @@ mod tests {
     }
 
     /// S7
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn counts_only_holders_toward_a_final_refusal() {
         let cluster = MockCluster::start().await;
         let client = cluster.create_client();
         let (arguments, holders) = cluster.build_arguments(1, b"message");
-        let requests = client.sign_items(vec![build_item(Operation::Sign(arguments))]).unwrap();
+        let requests =
+            client.sign_items(vec![client.build_item(Operation::Sign(arguments))]).unwrap();
         let mut dispatch =
             Dispatch::new(&client, &requests[0], false, Instant::now(), client.compute_deadline());
         let view = client.shared.cluster.get_view();

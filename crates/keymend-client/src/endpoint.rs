@@ -8,16 +8,18 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use keymend_api::WARM_UP_HEADER;
+use keymend_api::{Environment, WARM_UP_HEADER};
 use keymend_types::NodeId;
 use keymend_types::cluster::ClusterState;
 use parking_lot::Mutex;
+use rand::RngExt;
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::Cluster;
 use crate::connection::{Connection, HttpRequest, HttpResponse, STALL_TIMEOUT};
+use crate::environment::EnvironmentRng;
 use crate::{Error, Result};
 
 /// A node that has not answered a probe for this long, plus 2 round trips, is silent.
@@ -54,6 +56,7 @@ pub(crate) struct Endpoint {
     /// The start of the last complete download of the node's cluster state. It is locked during one.
     pub(crate) synced_at: tokio::sync::Mutex<Option<Instant>>,
     cluster: Weak<Cluster>,
+    environment: Arc<dyn Environment>,
     health: Mutex<Health>,
     probe_progress: Notify,
 }
@@ -171,11 +174,16 @@ impl Health {
 }
 
 impl Endpoint {
-    pub(crate) fn new(node_id: NodeId, cluster: Weak<Cluster>) -> Self {
+    pub(crate) fn new(
+        node_id: NodeId,
+        cluster: Weak<Cluster>,
+        environment: Arc<dyn Environment>,
+    ) -> Self {
         Self {
             node_id,
             synced_at: Default::default(),
             cluster,
+            environment,
             health: Mutex::default(),
             probe_progress: Notify::new(),
         }
@@ -202,7 +210,7 @@ impl Endpoint {
             + health.in_flight_count * ITEM_COST_US
             + (2 * u64::from(is_warming_up) + u64::from(health.penalty_end > Some(now)))
                 * PENALTY_COST_US;
-        (reachability, cost_us + rand::random_range(0..ITEM_COST_US))
+        (reachability, cost_us + EnvironmentRng(&*self.environment).random_range(0..ITEM_COST_US))
     }
 
     /// Returns the node's reachability, and probes it unless it has answered within `max_age`.
@@ -358,7 +366,7 @@ impl Endpoint {
         let cluster = self.cluster.upgrade().ok_or(Error::UnknownNode(node_id))?;
         let node = cluster.get_state().get_nodes().get(&node_id).cloned();
         let address = node.ok_or(Error::UnknownNode(node_id))?.api_address;
-        let connection = Arc::new(Connection::open(&cluster.resolver, &address).await?);
+        let connection = Arc::new(Connection::open(&cluster, &address).await?);
         if !self.is_approved(&connection, &cluster.get_state()) {
             // The cluster state authenticates itself, so even this server may supply it.
             cluster.request_sync();
@@ -412,6 +420,7 @@ impl Endpoint {
             let mut interval = std::pin::pin!(sleep(REDIAL_INTERVAL));
             loop {
                 let failure = tokio::select! {
+                    biased;
                     Some(result) = attempts.next() => match result {
                         Ok(Ok(())) => return,
                         Ok(Err(error)) => error,
@@ -469,7 +478,7 @@ mod tests {
     use super::*;
     use crate::tests::{MockCluster, wait_until};
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn avoids_a_node_until_a_probe_shows_that_it_has_warmed_up() {
         let cluster = MockCluster::start().await;
         let client = cluster.create_client();
@@ -483,7 +492,7 @@ mod tests {
     }
 
     /// L2: a creation whose holder counts as unreachable is abandoned, and leaves a surplus key.
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn reachability_timeout_follows_the_round_trip_behind_a_proxy() {
         let cluster = MockCluster::start().await;
         cluster.set_delay(Some(Duration::from_millis(600)));
@@ -509,7 +518,7 @@ mod tests {
         }
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn measures_a_node_again_after_a_slow_handshake() {
         let cluster = MockCluster::start().await;
         let client = cluster.create_client();

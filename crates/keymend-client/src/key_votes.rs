@@ -90,6 +90,7 @@ impl Client {
             }
             let hedge_delay = HEDGE_DELAY * requested.len().max(1) as u32;
             tokio::select! {
+                biased;
                 Some((node_id, changes)) = syncs.next() => {
                     merged.push(node_id);
                     omissions.extend(changes);

@@ -10,10 +10,10 @@ use keymend_types::api::{ErrorCode, KeyPage, Operation, Request, Response};
 use keymend_types::cluster::{MAX_HOLDERS_PER_ZONE, Member, count_placeable};
 use keymend_types::list::{Cursor, Filter, Frontier};
 use keymend_types::{KeyId, Namespace, NodeId};
+use rand::Rng;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::client::build_item;
 use crate::endpoint::{Endpoint, Reachability};
 use crate::exchange::{decode_results, encode_requests};
 use crate::key_votes::count_independent;
@@ -84,12 +84,13 @@ impl Client {
             // The cursor may come from a client that knows a newer layout.
             Err(_) => Filter::new(&*self.sync_cluster_state().await?, namespace, cursor)?,
         };
-        let item = build_item(Operation::ListKeys { namespace, cursor: cursor.encode(), limit });
+        let item =
+            self.build_item(Operation::ListKeys { namespace, cursor: cursor.encode(), limit });
         let mut page = PageRequest {
             client: self,
             request: self.sign_items(vec![item])?.swap_remove(0),
             filter,
-            cell_selector: rand::random::<u32>() as usize,
+            cell_selector: self.get_rng().next_u32() as usize,
             attempts: BTreeMap::new(),
             responses: JoinSet::new(),
             keys: BTreeMap::new(),
@@ -197,7 +198,7 @@ impl PageRequest<'_> {
         expected_zones.extend(slow_zones.iter().skip(MAX_SLOW_NODE_COUNT).map(|(_, zone)| zone));
         candidates.sort_by_cached_key(|(endpoint, zone)| {
             let is_zone_slow = slow_zones.iter().any(|(_, slow_zone)| slow_zone == zone);
-            (endpoint.compute_rank(now).0, is_zone_slow, rand::random::<u32>())
+            (endpoint.compute_rank(now).0, is_zone_slow, self.client.get_rng().next_u32())
         });
         for (endpoint, zone) in candidates {
             if count_placeable(expected_zones.iter().copied()) < THRESHOLD

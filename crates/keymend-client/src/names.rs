@@ -11,7 +11,7 @@ use keymend_types::key::{KeyName, NameVotes};
 use keymend_types::{Namespace, NodeId};
 use tokio::time::{sleep, timeout_at};
 
-use crate::client::{build_item, extract_key};
+use crate::client::extract_key;
 use crate::exchange::{decode_results, encode_requests};
 use crate::{Client, Error, Key, Result};
 
@@ -36,7 +36,7 @@ impl Client {
             }
             Err(Error::Refused(error)) if error.code == ErrorCode::KeyNotFound => {
                 let operation = Operation::CreateNamedKey { namespace, scheme, name: name.clone() };
-                let items = vec![build_item(operation)];
+                let items = vec![self.build_item(operation)];
                 self.execute_dealings(items, self.compute_deadline()).await.swap_remove(0)
             }
             result => result,
@@ -46,7 +46,7 @@ impl Client {
     /// Returns the key with `name` in `namespace`, once 3 of its current holders vouch for it.
     pub async fn get_key_by_name(&self, namespace: Namespace, name: &KeyName) -> Result<Key> {
         let operation = Operation::GetNamedKey { namespace, name: name.clone() };
-        let request = self.sign_items(vec![build_item(operation)])?.swap_remove(0);
+        let request = self.sign_items(vec![self.build_item(operation)])?.swap_remove(0);
         let deadline = self.compute_deadline();
         let key = extract_key(self.dispatch_request(&request, None, deadline).await)?;
         let (state, mut votes) = (self.get_cluster_state(), NameVotes::default());
@@ -74,7 +74,7 @@ impl Client {
                         return Ok(key);
                     }
                     // S7: the status of `other` is that of one holder.
-                    let items = vec![build_item(Operation::GetKey(key_id))];
+                    let items = vec![self.build_item(Operation::GetKey(key_id))];
                     let request = self.sign_items(items)?.swap_remove(0);
                     return extract_key(self.dispatch_request(&request, None, deadline).await);
                 }

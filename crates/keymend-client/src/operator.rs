@@ -17,7 +17,6 @@ use keymend_types::api::{
 use keymend_types::cluster::{ChangeError, ClusterState, MergeOutcome, SignedChange, has_quorum};
 use keymend_types::{ChangeDigest, KeyId, NodeId};
 
-use crate::client::build_item;
 use crate::cluster::pages::{download_state, upload_changes};
 use crate::connection::{Connection, HttpRequest, HttpResponse};
 use crate::exchange::{decode_response, decode_results, encode_post, encode_requests};
@@ -204,7 +203,7 @@ impl Client {
     /// node printed (T1).
     pub async fn probe_address(&self, address: &str) -> Result<(PublicKey, NodeStatus)> {
         self.apply_timeout(async {
-            let connection = Connection::open(&self.shared.cluster.resolver, address).await?;
+            let connection = Connection::open(&self.shared.cluster, address).await?;
             let response = connection.send_request(HttpRequest::from_path("/v1/status")).await?;
             Ok((connection.public_key, decode_response(&response)?))
         })
@@ -223,7 +222,7 @@ impl Client {
         salt: Option<[u8; 16]>,
     ) -> Result<InspectionPage> {
         let operation = Operation::InspectKeys { filter, cursor, limit, salt };
-        let requests = self.sign_items(vec![build_item(operation)])?;
+        let requests = self.sign_items(vec![self.build_item(operation)])?;
         let response =
             self.call_node(node_id, encode_requests(&requests, &Default::default())).await?;
         match decode_results(&requests, &response)?.swap_remove(0)? {

@@ -5,7 +5,7 @@ use keymend_types::transfer::{ImportArguments, TransferOutput, TransferStep};
 use keymend_types::{Namespace, NodeId};
 
 use crate::batch::map_chunks;
-use crate::client::{build_item, extract_key};
+use crate::client::extract_key;
 use crate::exchange::{decode_results, encode_requests};
 use crate::{Client, Key, Result};
 
@@ -14,7 +14,7 @@ impl Client {
     pub async fn import_keys(&self, batch: Vec<ImportArguments>) -> Vec<Result<Key>> {
         let items: Vec<_> = batch
             .into_iter()
-            .map(|arguments| build_item(Operation::ImportKey(arguments.into())))
+            .map(|arguments| self.build_item(Operation::ImportKey(arguments.into())))
             .collect();
         let results =
             map_chunks(items, |items| self.execute_items(items, self.compute_deadline())).await;
@@ -32,7 +32,7 @@ impl Client {
             return Ok(Vec::new());
         }
         let items = steps.into_iter().map(|(namespace, step)| {
-            build_item(Operation::Transfer { namespace, step: step.into() })
+            self.build_item(Operation::Transfer { namespace, step: step.into() })
         });
         let requests = self.sign_items(items.collect())?;
         let response =

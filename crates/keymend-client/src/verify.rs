@@ -76,16 +76,21 @@ impl Client {
     }
 
     async fn verify_in_parallel(&self, request: &Request, keys: &[Key]) -> Result<()> {
+        if self.shared.cluster.environment.is_deterministic() {
+            return self.verify_certificates(request, keys);
+        }
         let thread_count = available_parallelism().map_or(1, NonZero::get);
         let chunk_size = keys.len().div_ceil(thread_count).max(MIN_KEYS_PER_THREAD);
         let jobs = keys.chunks(chunk_size).map(|keys| {
             let (client, request, keys) = (self.clone(), request.clone(), keys.to_vec());
-            tokio::task::spawn_blocking(move || {
-                let state = client.shared.cluster.get_state();
-                keys.iter().try_for_each(|key| client.verify_certificate(&state, &request, key))
-            })
+            tokio::task::spawn_blocking(move || client.verify_certificates(&request, &keys))
         });
         unwrap_output(try_join_all(jobs).await).await.into_iter().collect()
+    }
+
+    fn verify_certificates(&self, request: &Request, keys: &[Key]) -> Result<()> {
+        let state = self.shared.cluster.get_state();
+        keys.iter().try_for_each(|key| self.verify_certificate(&state, request, key))
     }
 
     fn verify_certificate(&self, state: &ClusterState, request: &Request, key: &Key) -> Result<()> {

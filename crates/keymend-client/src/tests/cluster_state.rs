@@ -9,12 +9,12 @@ use keymend_types::cluster::{Change, ChangeError, Record};
 use super::fixture::*;
 use super::mock::{MockCluster, wait_until};
 use crate::cluster::pages::download_state;
-use crate::{Client, ClientOptions, Error, NodeId};
+use crate::{ClientOptions, Error, NodeId};
 
 const NODE: NodeId = NodeId(7);
 
 /// T2
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn uses_a_replacement_only_after_its_approval() {
     let mut cluster = MockCluster::start().await;
     let client = cluster.create_client();
@@ -31,7 +31,7 @@ async fn uses_a_replacement_only_after_its_approval() {
 }
 
 /// T2
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn drops_the_connection_to_a_fenced_incarnation() {
     let cluster = MockCluster::start().await;
     let client = cluster.create_client();
@@ -41,15 +41,12 @@ async fn drops_the_connection_to_a_fenced_incarnation() {
     assert_eq!(client.connect_all().await, [NODE]);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn fetches_the_cluster_state_periodically() {
     let cluster = MockCluster::start().await;
     let sync_interval = Duration::from_millis(10);
-    let client = Client::new(
-        cluster.get_state(),
-        None,
-        ClientOptions { sync_interval, ..Default::default() },
-    );
+    let client =
+        cluster.create_client_with(None, ClientOptions { sync_interval, ..Default::default() });
     let change = approve_records(cluster.get_state().get_cluster_id(), vec![build_layout(2)]);
     cluster.shared.state.lock().merge_changes(&[change]);
     wait_until(async || {
@@ -59,7 +56,7 @@ async fn fetches_the_cluster_state_periodically() {
 }
 
 /// T6
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn keeps_its_operator_chain_when_nodes_serve_a_fork() {
     let cluster = MockCluster::start().await;
     let client = cluster.create_client();
@@ -76,11 +73,11 @@ async fn keeps_its_operator_chain_when_nodes_serve_a_fork() {
 }
 
 /// T3
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn reports_the_nodes_that_have_not_stored_a_change() {
     let mut cluster = MockCluster::start().await;
     cluster.stop_node(NODE).await;
-    let client = Client::new(cluster.get_state(), None, ClientOptions::default());
+    let client = cluster.create_client_with(None, ClientOptions::default());
     let cluster_id = cluster.get_state().get_cluster_id();
     let change = Change::Records { cluster_id, records: vec![build_layout(2)] };
 
@@ -97,7 +94,7 @@ async fn reports_the_nodes_that_have_not_stored_a_change() {
 }
 
 /// T3
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn merges_all_pages_together_and_ends_a_download_that_repeats_a_page() {
     let state = MockCluster::start().await.get_state();
     let changes =
@@ -123,7 +120,7 @@ async fn merges_all_pages_together_and_ends_a_download_that_repeats_a_page() {
 }
 
 /// C3
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn signs_after_a_change_of_a_later_release_unless_that_needs_a_newer_client() {
     let cluster = MockCluster::start().await;
     let (client, state) = (cluster.create_client(), cluster.get_state());
@@ -170,12 +167,12 @@ fn unknown_key_status_is_not_resolved_to_enabled() {
 }
 
 /// T6
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn learns_a_change_that_its_only_connected_node_lacks() {
     let cluster = MockCluster::start().await;
     let (state, sync_interval) = (cluster.get_state(), Duration::from_millis(10));
     let client =
-        Client::new(state.clone(), None, ClientOptions { sync_interval, ..Default::default() });
+        cluster.create_client_with(None, ClientOptions { sync_interval, ..Default::default() });
     let list_connected = || {
         let endpoints = client.shared.cluster.get_view().shuffle_endpoints();
         Vec::from_iter(endpoints.iter().filter(|node| node.is_connected()).map(|node| node.node_id))
@@ -188,7 +185,7 @@ async fn learns_a_change_that_its_only_connected_node_lacks() {
     wait_until(async || client.get_cluster_state().get_digest() != state.get_digest()).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn concurrent_reads_share_one_download_of_a_missed_change() {
     let cluster = MockCluster::start().await;
     let options = ClientOptions {
@@ -197,7 +194,7 @@ async fn concurrent_reads_share_one_download_of_a_missed_change() {
         ..Default::default()
     };
     let (state, key_id) = (cluster.get_state(), cluster.build_arguments(1, b"").0.key_id);
-    let client = Client::new(state.clone(), Some(derive_key("client", 1)), options);
+    let client = cluster.create_client_with(Some(derive_key("client", 1)), options);
     client.connect_all().await;
     let record = state.propose_key_status(key_id, keymend_types::cluster::KeyStatus::Disabled);
     let change = approve_records(state.get_cluster_id(), vec![record]);

@@ -33,7 +33,7 @@ fn count_signatures(cluster: &MockCluster) -> usize {
     signatures.collect::<BTreeSet<_>>().len()
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn call_is_sent_at_once_if_a_holder_has_no_request_in_flight() {
     let cluster = MockCluster::start().await;
     let (client, reservations) = create_busy_client(&cluster).await;
@@ -43,7 +43,7 @@ async fn call_is_sent_at_once_if_a_holder_has_no_request_in_flight() {
 }
 
 /// S5
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn stalled_call_delays_no_call_that_shares_its_signature_and_its_node() {
     let cluster = MockCluster::start().await;
     let (client, _reservations) = create_busy_client(&cluster).await;
@@ -66,7 +66,7 @@ async fn stalled_call_delays_no_call_that_shares_its_signature_and_its_node() {
 }
 
 /// S6: nodes would otherwise queue the retry behind single requests, as an item of a batch.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn retry_of_a_combined_call_has_the_hint_too() {
     let cluster = MockCluster::start().await;
     let (client, _reservations) = create_busy_client(&cluster).await;
@@ -81,7 +81,7 @@ async fn retry_of_a_combined_call_has_the_hint_too() {
 }
 
 /// T4
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn calls_with_different_timeouts_keep_their_own_deadline_and_expiry() {
     let cluster = MockCluster::start().await;
     let (client, _reservations) = create_busy_client(&cluster).await;
@@ -105,7 +105,7 @@ async fn calls_with_different_timeouts_keep_their_own_deadline_and_expiry() {
     assert!(short_expiry + 10_000 < long_expiry, "{short_expiry} and {long_expiry}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn call_that_is_cancelled_while_it_waits_is_never_signed() {
     let cluster = MockCluster::start().await;
     let (client, _reservations) = create_busy_client(&cluster).await;

@@ -11,7 +11,7 @@ use keymend_types::cluster::{ClusterState, Record};
 use keymend_types::key::{Claim, KeyDescriptor, KeyRecord};
 
 use super::fixture::*;
-use super::mock::{MockCluster, Reply};
+use super::mock::{MockCluster, Reply, wait_until};
 use crate::{Error, ErrorCode, Key, NodeId, Scheme};
 
 const SETTLE: Claim = Claim::Settle([0; 16]);
@@ -48,7 +48,7 @@ async fn assert_rejects(
 }
 
 /// V2
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn rejects_a_new_key_that_is_not_the_requested_and_settled_one() {
     let forgeries: [fn(&ClusterState, KeyRecord) -> Key; 8] = [
         |state, record| certify_record(state, record, Claim::Prepare),
@@ -100,7 +100,7 @@ async fn rejects_a_new_key_that_is_not_the_requested_and_settled_one() {
 }
 
 /// V2: fenced incarnations still sign validly, but cannot certify a new key.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn rejects_a_new_key_from_fenced_incarnations() {
     let mut cluster = MockCluster::start().await;
     let old = cluster.get_state();
@@ -117,7 +117,7 @@ async fn rejects_a_new_key_from_fenced_incarnations() {
 }
 
 /// V2: a certificate of an old layout counts only if the newest layout has the same 5 holders.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn accepts_a_key_of_an_old_layout_only_from_the_newest_holders() {
     let create_key = async |cluster: &MockCluster| {
         let client = cluster.create_client();
@@ -140,7 +140,7 @@ async fn accepts_a_key_of_an_old_layout_only_from_the_newest_holders() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn rejects_an_earlier_version_as_the_result_of_a_refresh() {
     let cluster = MockCluster::start().await;
     let client = cluster.create_client();
@@ -153,7 +153,7 @@ async fn rejects_an_earlier_version_as_the_result_of_a_refresh() {
 }
 
 /// P8
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn rejects_another_key_as_the_result_of_a_lookup() {
     let cluster = MockCluster::start().await;
     let client = cluster.create_client();
@@ -166,13 +166,13 @@ async fn rejects_another_key_as_the_result_of_a_lookup() {
 }
 
 /// L2
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn places_new_keys_outside_a_silent_zone() {
     let cluster = MockCluster::start().await;
     let client = cluster.create_client();
     client.connect_all().await;
     let silent = find_zone_members(&[1]);
-    cluster.shared.paused.send_replace(silent.clone());
+    cluster.shared.set_paused(silent.clone());
     // Until an answer is this old, the client may still take its node for reachable.
     tokio::time::sleep(crate::creation::MAX_ANSWER_AGE).await;
     let creation = async move { client.create_keys(get_namespace(), Scheme::Ed25519, 40).await };
@@ -183,14 +183,14 @@ async fn places_new_keys_outside_a_silent_zone() {
 }
 
 /// L2: a new key needs the votes of all its holders in an older layout.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn draws_no_request_id_that_needs_the_vote_of_a_silent_drained_node() {
     let (cluster, drained) = (MockCluster::start().await, NodeId(1));
     let old_placement = cluster.get_state().get_newest_layout().unwrap().clone();
     let layout = build_layout_without(2, &[drained]);
     let change = approve_records(cluster.get_state().get_cluster_id(), vec![layout]);
     cluster.shared.state.lock().merge_changes(&[change]);
-    cluster.shared.paused.send_replace(vec![drained]);
+    cluster.shared.set_paused(vec![drained]);
     for key in cluster.create_client().create_keys(get_namespace(), Scheme::Ed25519, 20).await {
         let seed = key.unwrap().record.key_id.get_seed();
         assert!(!old_placement.select_holders(seed).contains(&drained));
@@ -198,7 +198,7 @@ async fn draws_no_request_id_that_needs_the_vote_of_a_silent_drained_node() {
 }
 
 /// L2: the search is bounded.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn sends_no_creation_while_only_two_zones_are_reachable() {
     let mut cluster = MockCluster::start().await;
     for node_id in find_zone_members(&[1, 2]) {
@@ -212,7 +212,7 @@ async fn sends_no_creation_while_only_two_zones_are_reachable() {
 }
 
 /// L2: a node's word that others are down does not change the placement; a conflict does.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn changes_the_request_id_after_a_conflict_only() {
     let cluster = MockCluster::start().await;
     let client = cluster.create_client();
@@ -230,7 +230,7 @@ async fn changes_the_request_id_after_a_conflict_only() {
 }
 
 /// L2: a holder can fail every dealing without reporting a fault.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn changes_the_request_id_after_three_holders_have_failed() {
     let cluster = MockCluster::start().await;
     let first_id = std::sync::OnceLock::new();
@@ -245,7 +245,7 @@ async fn changes_the_request_id_after_three_holders_have_failed() {
 }
 
 /// L2
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn never_hedges_a_creation() {
     let cluster = MockCluster::start().await;
     cluster.set_script(|_, _, _| Reply::Stall);
@@ -258,23 +258,23 @@ async fn never_hedges_a_creation() {
 }
 
 /// L2
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn abandons_a_creation_whose_holder_goes_silent() {
     let cluster = MockCluster::start().await;
     let shared = Arc::downgrade(&cluster.shared);
     cluster.set_script(move |index, _, response| match &response {
         Response::Key(key) if index == 0 => {
-            shared.upgrade().unwrap().paused.send_replace(vec![key.record.holders[0]]);
+            shared.upgrade().unwrap().set_paused(vec![key.record.holders[0]]);
             Reply::Stall
         }
         _ => Reply::Answer(response),
     });
     let key = cluster.create_client().create_key(get_namespace(), Scheme::Ed25519).await.unwrap();
-    assert!(!key.record.holders.contains(&cluster.shared.paused.borrow()[0]));
+    assert!(!key.record.holders.contains(&cluster.shared.paused.lock()[0]));
 }
 
 /// L2: a token yields one key or an error, whichever nodes are reachable.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn repeats_a_creation_with_the_same_token() {
     let mut cluster = MockCluster::start().await;
     let create_key = async |client: crate::Client, token| {
@@ -293,7 +293,7 @@ async fn repeats_a_creation_with_the_same_token() {
 }
 
 /// T4: holders answer a repeated refresh with the version that has replaced its own.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn repeats_an_overtaken_refresh_with_a_new_request_id() {
     let cluster = MockCluster::start().await;
     let client = cluster.create_client();
@@ -306,24 +306,24 @@ async fn repeats_an_overtaken_refresh_with_a_new_request_id() {
     assert_eq!(client.refresh_key(key_id).await.unwrap().record.number, 2);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn bulk_creation_keeps_its_request_id_through_a_pause() {
     let cluster = MockCluster::start().await;
-    let paused = cluster.shared.paused.clone();
+    let shared = cluster.shared.clone();
     cluster.set_script(move |index, _, response| {
         if let (0, Response::Key(key)) = (index, &response) {
-            paused.send_replace(vec![key.record.holders[0]]);
+            shared.set_paused(vec![key.record.holders[0]]);
         }
-        if paused.borrow().is_empty() {
+        if shared.paused.lock().is_empty() {
             return Reply::Answer(response);
         }
         Reply::Refuse(RequestError::new(ErrorCode::Unavailable, "a holder is silent"))
     });
     let client = cluster.create_client();
     let resume = async {
-        cluster.shared.paused.subscribe().wait_for(|paused| !paused.is_empty()).await.unwrap();
+        wait_until(async || !cluster.shared.paused.lock().is_empty()).await;
         tokio::time::sleep(Duration::from_millis(1500)).await;
-        cluster.shared.paused.send_replace(Vec::new());
+        cluster.shared.set_paused(Vec::new());
     };
     let (keys, ()) = tokio::join!(client.create_keys(get_namespace(), Scheme::Ed25519, 1), resume);
     assert_eq!(keys[0].as_ref().unwrap().record.origin, cluster.get_log()[0].1.derive_seed());

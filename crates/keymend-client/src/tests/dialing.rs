@@ -3,70 +3,50 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use keymend_api::Resolver;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use keymend_sim_network::Link;
 use tokio::time::timeout;
 
 use super::fixture::*;
-use super::mock::{MockCluster, pace_paused_clock};
+use super::mock::{MockCluster, get_address};
 use crate::connection::HttpRequest;
-use crate::{Client, ClientOptions, NodeId};
+use crate::{Client, NodeId};
 
-/// Returns a client that knows the nodes by name. `edit_addresses` runs in each lookup.
+/// Returns a client that knows the nodes by name. A lookup lists `first_addresses` before the node's own.
 fn create_named_client(
     cluster: &MockCluster,
-    edit_addresses: impl Fn(&mut Vec<SocketAddr>) + Send + Sync + 'static,
+    first_addresses: &[SocketAddr],
+    lookup_duration: Duration,
 ) -> Client {
-    let state = cluster.get_state();
-    let addresses: Vec<SocketAddr> =
-        state.get_nodes().values().map(|node| node.api_address.parse().unwrap()).collect();
     let names: Vec<_> = (1..=NODE_COUNT).map(|id| format!("node-{id}.invalid:7400")).collect();
-    let state = build_state(&names);
-    *cluster.shared.state.lock() = state.clone();
-    let resolver = Resolver::new(move |name| {
-        let mut addresses = vec![addresses[names.iter().position(|other| other == name).unwrap()]];
-        edit_addresses(&mut addresses);
-        Ok(addresses)
-    });
-    let options = ClientOptions { timeout: Duration::from_secs(30), ..ClientOptions::default() };
-    Client::with_resolver(state, Some(derive_key("client", 1)), options, resolver)
-}
-
-/// Returns a listener whose full accept queue makes the kernel drop further handshakes.
-async fn bind_silent_listener() -> (TcpListener, Vec<TcpStream>) {
-    let socket = TcpSocket::new_v4().unwrap();
-    socket.bind(SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
-    let (listener, mut queued) = (socket.listen(1).unwrap(), Vec::new());
-    let address = listener.local_addr().unwrap();
-    while let Ok(stream) = timeout(Duration::from_millis(500), TcpStream::connect(address)).await {
-        queued.push(stream.unwrap());
+    for (node_id, name) in (1..).map(NodeId).zip(&names) {
+        let addresses = [first_addresses, &[get_address(node_id)]].concat();
+        cluster.network.set_host(name, &addresses, lookup_duration);
     }
-    (listener, queued)
+    *cluster.shared.state.lock() = build_state(&names);
+    cluster.create_client()
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn signs_although_every_lookup_outlasts_the_dial_timeout() {
     let cluster = MockCluster::start().await;
-    let client = create_named_client(&cluster, |_| std::thread::sleep(Duration::from_secs(5)));
+    let client = create_named_client(&cluster, &[], Duration::from_secs(5));
     let hasty_client = client.with_timeout(Duration::from_millis(1));
     let error = hasty_client.get_node_status(NodeId(1)).await.unwrap_err();
     assert!(error.to_string().contains("DNS lookup"), "{error}");
     client.sign(cluster.build_arguments(1, b"message").0).await.unwrap();
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn signs_although_the_first_address_drops_packets() {
     let cluster = MockCluster::start().await;
-    let (listener, _queued) = bind_silent_listener().await;
-    let silent_address = listener.local_addr().unwrap();
-    let client =
-        create_named_client(&cluster, move |addresses| addresses.insert(0, silent_address));
+    let silent_address = SocketAddr::from(([127, 0, 0, 1], 1));
+    cluster.network.set_link(silent_address, Link::CUT);
+    let client = create_named_client(&cluster, &[silent_address], Duration::ZERO);
     client.sign(cluster.build_arguments(1, b"message").0).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
 async fn signs_although_every_handshake_outlasts_the_dial_timeout() {
-    pace_paused_clock();
     let cluster = MockCluster::start().await;
     cluster.set_delay(Some(Duration::from_millis(3100)));
     let client = cluster.create_client();
@@ -77,7 +57,6 @@ async fn signs_although_every_handshake_outlasts_the_dial_timeout() {
 
 #[tokio::test(start_paused = true)]
 async fn direct_request_closes_the_replaced_connection_only_if_it_is_dead() {
-    pace_paused_clock();
     for is_dead in [false, true] {
         let cluster = MockCluster::start().await;
         let client = cluster.create_client();

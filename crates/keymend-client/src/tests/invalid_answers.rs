@@ -52,7 +52,7 @@ fn negate_response(mut output: SignatureOutput) -> SignatureOutput {
     SignatureOutput { recovery_id: output.recovery_id.map(|id| id ^ 1), ..output }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn never_returns_a_forged_secp256k1_signature() {
     for scheme in [Scheme::Bip340, Scheme::EcdsaSecp256k1] {
         let cluster = MockCluster::start().await;
@@ -83,7 +83,7 @@ async fn never_returns_a_forged_secp256k1_signature() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn batch_repeats_the_items_of_a_malformed_response() {
     let edits: [BodyEdit; 8] = [
         |body| *body = json!([]),
@@ -111,7 +111,7 @@ async fn batch_repeats_the_items_of_a_malformed_response() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn avoids_a_node_after_its_invalid_answer() {
     let cluster = MockCluster::start().await;
     let client = cluster.create_client().with_latency_target(std::time::Duration::from_secs(20));

@@ -27,7 +27,7 @@ fn script_status(cluster: &MockCluster, lying_index: usize, status: EffectiveSta
     });
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn takes_the_status_of_the_operators_from_their_signed_changes() {
     let cluster = MockCluster::start().await;
     let client = cluster.create_client();
@@ -49,7 +49,7 @@ async fn takes_the_status_of_the_operators_from_their_signed_changes() {
     assert_eq!(client.get_key(key_id).await.unwrap().status, EffectiveStatus::PendingDestruction);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn two_nodes_cannot_list_a_key_that_cannot_sign_as_enabled() {
     let cluster = MockCluster::start().await;
     for status in [EffectiveStatus::Unrecoverable, EffectiveStatus::Disabled] {
@@ -62,7 +62,7 @@ async fn two_nodes_cannot_list_a_key_that_cannot_sign_as_enabled() {
 }
 
 /// The client's cluster state does not confirm `destroyed`.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn false_status_in_a_later_page_does_not_enable_a_disabled_key() {
     let cluster = MockCluster::start().await;
     for honest_index in 0..3 {
@@ -81,7 +81,7 @@ async fn false_status_in_a_later_page_does_not_enable_a_disabled_key() {
 }
 
 /// S7: the first 2 holders give a false status.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn two_nodes_cannot_decide_the_status_of_a_read() {
     use EffectiveStatus::{Disabled, Enabled, Unrecoverable};
     let cluster = MockCluster::start().await;
@@ -120,7 +120,7 @@ async fn start_with_replaced_holders() -> (MockCluster, KeyName, Key) {
 }
 
 /// S7: the holders vouch for another status than the first read has returned.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn last_vouching_holder_does_not_decide_the_status_of_a_named_key() {
     let (cluster, name, key) = start_with_replaced_holders().await;
     let shared = Arc::downgrade(&cluster.shared);
@@ -138,7 +138,7 @@ async fn last_vouching_holder_does_not_decide_the_status_of_a_named_key() {
     assert_eq!(key.status, EffectiveStatus::Disabled);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn read_by_name_asks_replaced_holders_again_until_its_timeout() {
     let (cluster, name, key) = start_with_replaced_holders().await;
     let expected = key.clone();
@@ -167,7 +167,7 @@ async fn read_by_name_asks_replaced_holders_again_until_its_timeout() {
 }
 
 /// The answering node and one other hide the disabling, which the client has not seen.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn two_nodes_cannot_hide_a_restriction_in_the_result_of_a_dealing() {
     let cluster = MockCluster::start().await;
     let clients = [(); 2].map(|()| cluster.create_client());
@@ -193,7 +193,7 @@ async fn two_nodes_cannot_hide_a_restriction_in_the_result_of_a_dealing() {
 }
 
 /// T6: the disabling is in no cluster state, and every answer has the status `enabled`.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn two_nodes_cannot_hide_an_omitted_restriction_in_the_result_of_a_dealing() {
     let cluster = MockCluster::start().await;
     let (state, (arguments, holders)) = (cluster.get_state(), cluster.build_arguments(1, b""));
@@ -209,7 +209,7 @@ async fn two_nodes_cannot_hide_an_omitted_restriction_in_the_result_of_a_dealing
     assert_eq!(key.status, EffectiveStatus::Disabled);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn one_zone_confirms_no_cluster_state() {
     let mut cluster = MockCluster::start().await;
     cluster.create_client().confirm_cluster_state().await.unwrap();

@@ -17,7 +17,7 @@ const KEY_COUNT: u32 = 40;
 type Forgery = fn(&ClusterState, &[Key], &Key) -> Key;
 
 /// P8: the first entry node replaces the last key of its page, so the client must ask another.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn rejects_a_page_with_a_key_that_is_not_certified_or_not_requested() {
     let forgeries: [Forgery; 4] = [
         |state, _, key| {
@@ -61,7 +61,7 @@ async fn rejects_a_page_with_a_key_that_is_not_certified_or_not_requested() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn two_nodes_cannot_omit_a_key_or_stall_a_listing() {
     let cluster = MockCluster::start().await;
     let faults: [fn(Response) -> Reply; 2] = [
@@ -79,7 +79,7 @@ async fn two_nodes_cannot_omit_a_key_or_stall_a_listing() {
 }
 
 /// The density of the key IDs and the length of the pages vary, so many predictions are wrong.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn scan_returns_every_key_once_and_in_order_and_continues_after_an_error() {
     let cluster = MockCluster::start().await;
     let state = cluster.get_state();
@@ -112,7 +112,7 @@ async fn scan_returns_every_key_once_and_in_order_and_continues_after_an_error()
 }
 
 /// P6
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn one_page_with_a_tiny_frontier_does_not_prolong_a_scan() {
     let cluster = MockCluster::start().await;
     let state = cluster.get_state();
@@ -130,7 +130,7 @@ async fn one_page_with_a_tiny_frontier_does_not_prolong_a_scan() {
 }
 
 /// S7: a zone that has missed the client's enrolment refuses it.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn refusals_of_one_zone_do_not_end_a_listing() {
     let cluster = MockCluster::start().await;
     let shared = std::sync::Arc::downgrade(&cluster.shared);
@@ -150,7 +150,7 @@ async fn refusals_of_one_zone_do_not_end_a_listing() {
 }
 
 /// S7: the third node to refuse has missed the client's enrolment.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn final_error_of_a_listing_is_one_that_three_nodes_gave() {
     let cluster = MockCluster::start().await;
     cluster.set_script(|arrival_index, _, _| match arrival_index {
@@ -163,7 +163,7 @@ async fn final_error_of_a_listing_is_one_that_three_nodes_gave() {
     assert_eq!(error.get_code(), Some(ErrorCode::PermissionDenied));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn listing_leaves_a_cell_of_entry_nodes_that_is_down() {
     let mut cluster = MockCluster::start().await;
     let build_member = |node_id| Member { node_id, zone: get_zone(node_id) };

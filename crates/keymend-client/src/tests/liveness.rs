@@ -1,5 +1,6 @@
 //! Calls end, and succeed where they can: on slow links, with a stalled node, and across runtimes.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Waker};
@@ -10,12 +11,11 @@ use keymend_types::KeyId;
 use keymend_types::api::Response;
 use keymend_types::cluster::KeyStatus;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 
 use super::fixture::*;
-use super::mock::{MockCluster, Reply, pace_paused_clock, wait_until};
-use crate::{EffectiveStatus, NodeId};
+use super::mock::{MockCluster, Reply, get_address, wait_until};
+use crate::{EffectiveStatus, Environment, NodeId};
 
 /// Gives each node the address of a proxy that delivers at most 200 KB/s on each connection.
 async fn throttle_responses(cluster: &MockCluster) {
@@ -28,31 +28,30 @@ async fn limit_response_rate(cluster: &MockCluster, chunk_bytes: usize, interval
 }
 
 /// Limits the requests if `is_upload`, and else the responses. Returns the count of their bytes.
-///
-/// The clock must be paused, or the CPU time of the mock nodes counts as a delay of the link.
 async fn limit_rate(
     cluster: &MockCluster,
     chunk_bytes: usize,
     interval: Duration,
     is_upload: bool,
 ) -> Arc<AtomicUsize> {
-    pace_paused_clock();
     let total_bytes = Arc::new(AtomicUsize::new(0));
     let mut addresses = Vec::new();
-    for node in cluster.get_state().get_nodes().values() {
-        let (listener, target) =
-            (TcpListener::bind("127.0.0.1:0").await.unwrap(), node.api_address.clone());
-        addresses.push(listener.local_addr().unwrap().to_string());
-        let total_bytes = total_bytes.clone();
+    for target in (1..=NODE_COUNT).map(NodeId).map(get_address) {
+        let address = SocketAddr::new(target.ip(), target.port() + 1);
+        let mut listener = cluster.network.bind_listener(address);
+        addresses.push(address.to_string());
+        let (network, total_bytes) = (cluster.network.clone(), total_bytes.clone());
         tokio::spawn(async move {
-            while let Ok((socket, _)) = listener.accept().await {
-                let mut sockets = [socket, TcpStream::connect(&target).await.unwrap()];
-                sockets.iter().for_each(|socket| socket.set_nodelay(true).unwrap());
+            while let Some(socket) = listener.accept_socket().await {
+                let mut sockets = [Box::new(socket), network.connect_socket(target).await.unwrap()];
                 sockets.rotate_left(is_upload.into());
                 let [(mut requests, mut client), (mut responses, mut node)] =
-                    sockets.map(TcpStream::into_split);
+                    sockets.map(tokio::io::split);
                 let total_bytes = total_bytes.clone();
-                tokio::spawn(async move { tokio::io::copy(&mut requests, &mut node).await });
+                tokio::spawn(async move {
+                    let _ = tokio::io::copy(&mut requests, &mut node).await;
+                    node.shutdown().await
+                });
                 tokio::spawn(async move {
                     let mut buffer = vec![0; chunk_bytes];
                     while let Ok(length @ 1..) = responses.read(&mut buffer).await {
@@ -62,6 +61,7 @@ async fn limit_rate(
                             break;
                         }
                     }
+                    client.shutdown().await
                 });
             }
         });
@@ -160,7 +160,6 @@ async fn connection_stays_open_while_a_tls_record_arrives() {
 /// No node counts as unreachable within 400 ms.
 #[tokio::test(start_paused = true)]
 async fn page_is_first_requested_from_three_nodes() {
-    pace_paused_clock();
     let cluster = MockCluster::start().await;
     cluster.set_script(|_, _, _| Reply::Stall);
     let client = cluster.create_client();
@@ -213,7 +212,7 @@ async fn state_download_outlasts_a_long_round_trip() {
     client.shared.cluster.sync_unless_stalled(&endpoint).await.unwrap();
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn listing_ends_although_a_node_stalls_after_its_page() {
     let cluster = MockCluster::start().await;
     for (timeout_ms, must_succeed) in [(30_000, true), (500, false)] {
@@ -222,7 +221,7 @@ async fn listing_ends_although_a_node_stalls_after_its_page() {
             if let (0, Response::KeyPage(page)) = (index, &mut response) {
                 // The client asks this node for the change that explains the status.
                 page.keys[0].status = EffectiveStatus::Destroyed;
-                shared.paused.send_replace(vec![shared.log.lock()[0].0]);
+                shared.set_paused(vec![shared.log.lock()[0].0]);
             }
             Reply::Answer(response)
         });
@@ -233,23 +232,23 @@ async fn listing_ends_although_a_node_stalls_after_its_page() {
     }
 }
 
-fn create_short_lived_runtime() -> Runtime {
-    Builder::new_current_thread().enable_all().build().unwrap()
+fn create_runtime() -> Runtime {
+    Builder::new_current_thread().enable_time().start_paused(true).build().unwrap()
 }
 
 #[test]
 fn probe_restarts_after_the_runtime_of_its_caller_has_ended() {
-    let runtime = Runtime::new().unwrap();
+    let runtime = create_runtime();
     let (mut cluster, node_id) = (runtime.block_on(MockCluster::start()), NodeId(1));
     let options = crate::ClientOptions { sync_interval: Duration::MAX, ..Default::default() };
-    let client = runtime.block_on(async { crate::Client::new(cluster.get_state(), None, options) });
+    let client = runtime.block_on(async { cluster.create_client_with(None, options) });
     runtime.block_on(async {
         client.connect_all().await;
         cluster.stop_node(node_id).await;
     });
     let endpoint = client.shared.cluster.get_endpoint(node_id).unwrap();
     let is_reachable = async || endpoint.confirm_reachable(Duration::ZERO).await;
-    assert!(!create_short_lived_runtime().block_on(is_reachable()));
+    assert!(!create_runtime().block_on(is_reachable()));
     runtime.block_on(async {
         cluster.restart_node(node_id, 1).await;
         wait_until(is_reachable).await;
@@ -258,10 +257,10 @@ fn probe_restarts_after_the_runtime_of_its_caller_has_ended() {
 
 #[test]
 fn key_scan_continues_after_the_runtime_of_an_earlier_call_has_ended() {
-    let runtime = Runtime::new().unwrap();
+    let runtime = create_runtime();
     let cluster = runtime.block_on(MockCluster::start());
     let mut scan = runtime.block_on(async { cluster.create_client().scan_keys(None).unwrap() });
-    create_short_lived_runtime().block_on(async {
+    create_runtime().block_on(async {
         assert!(futures_util::FutureExt::now_or_never(scan.fetch_page()).is_none());
     });
     let page = runtime
@@ -272,14 +271,14 @@ fn key_scan_continues_after_the_runtime_of_an_earlier_call_has_ended() {
 /// A multi-threaded runtime can poll a call once more after it has cancelled the call's tasks.
 #[test]
 fn batch_does_not_panic_when_its_runtime_shuts_down() {
-    let runtime = Runtime::new().unwrap();
+    let runtime = create_runtime();
     let cluster = runtime.block_on(MockCluster::start());
     let client = runtime.block_on(async { cluster.create_client() });
     let arguments = (0..2).map(|seed_byte| cluster.build_arguments(seed_byte, b"").0).collect();
     let mut batch = Box::pin(client.sign_batch(arguments));
     let mut is_pending =
         || batch.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending();
-    let ending_runtime = create_short_lived_runtime();
+    let ending_runtime = create_runtime();
     let handle = ending_runtime.handle().clone();
     let _guard = handle.enter();
     assert!(is_pending());
@@ -288,7 +287,7 @@ fn batch_does_not_panic_when_its_runtime_shuts_down() {
 }
 
 /// Each further request ID can leave a key that the caller never sees.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn bulk_creation_retries_its_request_id_after_a_long_timeout() {
     let cluster = MockCluster::start().await;
     let first_expiry = std::sync::OnceLock::new();
@@ -347,12 +346,11 @@ async fn concurrent_large_messages_on_a_slow_link_are_uploaded_once() {
 /// Returns the latency of a message whose first holder falls silent. Its upload's estimate is 8 s.
 async fn measure_interrupted_upload(round_trip: Option<Duration>) -> Duration {
     static MESSAGE: [u8; 200_000] = [7; 200_000];
-    pace_paused_clock();
     let cluster = MockCluster::start().await;
     cluster.set_delay(round_trip);
     let shared = cluster.shared.clone();
     cluster.set_script(move |index, _, response| {
-        shared.paused.send_replace(vec![shared.log.lock()[0].0]);
+        shared.set_paused(vec![shared.log.lock()[0].0]);
         if index == 0 { Reply::Stall } else { Reply::Answer(response) }
     });
     let client = cluster.create_client();
@@ -372,16 +370,15 @@ async fn large_message_is_hedged_if_its_holder_falls_silent_on_an_idle_link() {
 #[tokio::test(start_paused = true)]
 async fn large_messages_are_on_time_beside_two_paused_holders() {
     static MESSAGE: [u8; 64 << 10] = [7; 64 << 10];
-    pace_paused_clock();
     let cluster = MockCluster::start().await;
     let (arguments, holders) = cluster.build_arguments(1, &MESSAGE);
     for (is_connected, item_count) in [(false, 1), (true, 1), (false, 3), (true, 3)] {
         let client = cluster.create_client();
-        cluster.shared.paused.send_replace(Vec::new());
+        cluster.shared.set_paused(Vec::new());
         if is_connected {
             assert_eq!(client.connect_all().await, []);
         }
-        cluster.shared.paused.send_replace(holders[..2].to_vec());
+        cluster.shared.set_paused(holders[..2].to_vec());
         tokio::time::sleep(Duration::from_millis(100)).await;
         // The penalty makes the paused holders the first choices.
         let view = client.shared.cluster.get_view();

@@ -1,44 +1,31 @@
-//! Mock nodes on loopback sockets.
+//! Mock nodes on a simulated network.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use axum::Router;
 use axum::body::Bytes;
-use axum::extract::{Path, RawQuery, State};
+use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
-use axum::routing::{get, post};
-use hyper_util::rt::{TokioExecutor, TokioIo};
-use hyper_util::service::TowerToHyperService;
-use keymend_api::{
-    BatchBody, BatchResults, ClusterFile, CreateKeyBody, ErrorResponse, GetKeyQuery, HINT_HEADER,
-    ItemBody, KeyBody, KeyPageBody, ListKeysQuery, NamedKeyQuery, RefreshKeyBody, ResponseBody,
-    SignBody, SignatureBody, decode_json, decode_query, parse_authorization, parse_hint,
-};
-use keymend_crypto::identity::SigningKey;
+use axum::routing::get;
+use keymend_api::{ClusterFile, decode_json};
+use keymend_sim_network::{HttpsServer, Network, RequestHandler, route_signed_requests};
 use keymend_types::api::{
-    AttemptHint, Authorization, Item, KeyPage, Operation, Request, RequestError, Response,
+    AttemptHint, Authorization, KeyPage, Operation, Request, RequestError, Response,
     SignatureOutput,
 };
 use keymend_types::cluster::{ClusterState, Holders, SignedChange};
 use keymend_types::key::{Claim, KeyRecord};
 use keymend_types::{KeyId, NodeId, Seed};
 use parking_lot::Mutex;
-use rustls::pki_types::PrivatePkcs8KeyDer;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-use tokio::net::TcpListener;
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
 use super::fixture::*;
-use crate::{Client, ClientOptions, Payload, SignArguments, Tweak};
+use crate::{Client, ClientOptions, Payload, SignArguments, SigningKey, Tweak};
 
-/// Generous, because no test that should succeed may depend on the machine's speed.
 const TIMEOUT: Duration = Duration::from_secs(30);
-const ED25519_PKCS8_PREFIX: &[u8] =
-    b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 /// What a node does with a request.
 pub(super) enum Reply {
@@ -55,7 +42,7 @@ pub(super) type BodyEdit = fn(&mut serde_json::Value);
 
 pub(crate) struct MockCluster {
     pub(super) shared: Arc<Shared>,
-    addresses: Vec<String>,
+    pub(super) network: Network,
     servers: BTreeMap<NodeId, JoinSet<()>>,
 }
 
@@ -75,7 +62,8 @@ pub(super) struct Shared {
     /// The hint of every signing request.
     pub(super) hints: Mutex<Vec<AttemptHint>>,
     /// Nodes that keep their connections open and answer nothing.
-    pub(super) paused: watch::Sender<Vec<NodeId>>,
+    pub(super) paused: Mutex<Vec<NodeId>>,
+    resumption: Notify,
     /// The delay of every TLS handshake and every response.
     delay: Mutex<Option<Duration>>,
     /// Makes the established connections silent for good, as a firewall that loses its state does.
@@ -83,19 +71,23 @@ pub(super) struct Shared {
     script: Mutex<Script>,
 }
 
-type MockNode = State<(NodeId, Arc<Shared>)>;
+type MockNode = State<Handler>;
+
+#[derive(Clone)]
+struct Handler(NodeId, Arc<Shared>);
+
+pub(super) fn get_address(node_id: NodeId) -> SocketAddr {
+    SocketAddr::from(([127, 0, 0, node_id.0 as u8], 7400))
+}
 
 impl MockCluster {
+    /// `KEYMEND_NETWORK_SEED` selects other random choices of the client.
     pub(crate) async fn start() -> Self {
-        let mut listeners = Vec::new();
-        for _ in 0..NODE_COUNT {
-            // On a shared address, a parallel test could take the port of a stopped node.
-            let address = [127, rand::random_range(1..255), rand::random(), 1];
-            listeners
-                .push(TcpListener::bind(std::net::SocketAddr::from((address, 0))).await.unwrap());
-        }
-        let addresses: Vec<_> =
-            listeners.iter().map(|listener| listener.local_addr().unwrap().to_string()).collect();
+        let seed = std::env::var("KEYMEND_NETWORK_SEED").map_or(0, |text| text.parse().unwrap());
+        let network =
+            Network::new(seed, SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_000_000));
+        let addresses =
+            Vec::from_iter((1..=NODE_COUNT).map(|id| get_address(NodeId(id)).to_string()));
         let shared = Arc::new(Shared {
             state: Mutex::new(build_state(&addresses)),
             outdated_states: Mutex::default(),
@@ -104,21 +96,28 @@ impl MockCluster {
             body_edits: Mutex::default(),
             log: Mutex::default(),
             hints: Mutex::default(),
-            paused: watch::Sender::default(),
+            paused: Mutex::default(),
+            resumption: Notify::new(),
             delay: Mutex::default(),
             firewall_reset: Notify::new(),
             script: Mutex::new(Box::new(|_, _, response| Reply::Answer(response))),
         });
-        let mut cluster = Self { shared, addresses, servers: BTreeMap::new() };
-        for (node_id, listener) in (1..).map(NodeId).zip(listeners) {
-            cluster.spawn_server(node_id, 1, listener);
-        }
+        let mut cluster = Self { shared, network, servers: BTreeMap::new() };
+        (1..=NODE_COUNT).for_each(|id| cluster.spawn_server(NodeId(id), 1));
         cluster
     }
 
     pub(crate) fn create_client(&self) -> Client {
         let options = ClientOptions { timeout: TIMEOUT, ..ClientOptions::default() };
-        Client::new(self.get_state(), Some(derive_key("client", 1)), options)
+        self.create_client_with(Some(derive_key("client", 1)), options)
+    }
+
+    pub(super) fn create_client_with(
+        &self,
+        key: Option<SigningKey>,
+        options: ClientOptions,
+    ) -> Client {
+        Client::with_environment(self.get_state(), key, options, Arc::new(self.network.clone()))
     }
 
     pub(super) fn get_state(&self) -> ClusterState {
@@ -150,8 +149,7 @@ impl MockCluster {
     /// Serves the node's address with the key of `incarnation`, whether or not that is approved.
     pub(super) async fn restart_node(&mut self, node_id: NodeId, incarnation: u64) {
         self.stop_node(node_id).await;
-        let listener = TcpListener::bind(&self.addresses[node_id.0 as usize - 1]).await.unwrap();
-        self.spawn_server(node_id, incarnation, listener);
+        self.spawn_server(node_id, incarnation);
     }
 
     /// Returns the arguments that sign `message` with the key of `seed_byte`, and its holders.
@@ -170,43 +168,31 @@ impl MockCluster {
         (arguments, record.holders)
     }
 
-    fn spawn_server(&mut self, node_id: NodeId, incarnation: u64, listener: TcpListener) {
-        let acceptor = create_acceptor(&derive_node_key(node_id, incarnation));
-        let router = Router::new()
+    fn spawn_server(&mut self, node_id: NodeId, incarnation: u64) {
+        let router = route_signed_requests()
             .route("/livez", get(async |node: MockNode| node.0.1.delay_response(node.0.0).await))
             .route("/v1/cluster", get(get_cluster).post(merge_changes))
             .route("/v1/cluster/omitted", get(get_omitted_changes))
-            .route("/v1/keys", get(list_keys))
-            .route("/v1/keys/{key_id}", get(get_key))
-            .route("/v1/names", get(get_named_key))
-            .route("/v1/sign", post(execute_batch::<SignBody, SignatureBody>))
-            .route("/v1/create", post(execute_batch::<CreateKeyBody, KeyBody>))
-            .route("/v1/refresh", post(execute_batch::<RefreshKeyBody, KeyBody>))
             .fallback(async |node: MockNode| {
                 node.0.1.delay_response(node.0.0).await;
                 StatusCode::NOT_FOUND
             })
-            .with_state((node_id, self.shared.clone()));
-        let shared = self.shared.clone();
+            .with_state(Handler(node_id, self.shared.clone()));
+        let server = HttpsServer::new(&derive_node_key(node_id, incarnation), router);
+        let (shared, mut listener) =
+            (self.shared.clone(), self.network.bind_listener(get_address(node_id)));
         self.servers.entry(node_id).or_default().spawn(async move {
             let mut connections = JoinSet::new();
-            while let Ok((socket, _)) = listener.accept().await {
+            while let Some(socket) = listener.accept_socket().await {
                 shared.wait_until_resumed(node_id).await;
-                socket.set_nodelay(true).unwrap();
-                let (acceptor, service) =
-                    (acceptor.clone(), TowerToHyperService::new(router.clone()));
-                let shared = shared.clone();
+                let (shared, server) = (shared.clone(), server.clone());
                 connections.spawn(async move {
                     shared.wait_for_link().await;
-                    let stream = TokioIo::new(acceptor.accept(socket).await.ok()?);
-                    let mut builder =
-                        hyper::server::conn::http2::Builder::new(TokioExecutor::new());
-                    builder.max_concurrent_streams(None).max_pending_accept_reset_streams(4096);
-                    let mut connection = std::pin::pin!(builder.serve_connection(stream, service));
+                    let mut connection = std::pin::pin!(server.serve_connection(socket));
                     tokio::select! {
                         biased;
                         () = shared.firewall_reset.notified() => std::future::pending().await,
-                        result = &mut connection => result.ok(),
+                        () = &mut connection => {}
                     }
                 });
             }
@@ -215,6 +201,12 @@ impl MockCluster {
 }
 
 impl Shared {
+    /// Pauses `node_ids`, and resumes the other nodes.
+    pub(super) fn set_paused(&self, node_ids: Vec<NodeId>) {
+        *self.paused.lock() = node_ids;
+        self.resumption.notify_waiters();
+    }
+
     async fn delay_response(&self, node_id: NodeId) {
         self.wait_for_link().await;
         self.wait_until_resumed(node_id).await;
@@ -226,7 +218,13 @@ impl Shared {
     }
 
     async fn wait_until_resumed(&self, node_id: NodeId) {
-        self.paused.subscribe().wait_for(|paused| !paused.contains(&node_id)).await.unwrap();
+        loop {
+            let resumption = self.resumption.notified();
+            if !self.paused.lock().contains(&node_id) {
+                return;
+            }
+            resumption.await;
+        }
     }
 
     fn build_record(&self, seed: Seed) -> KeyRecord {
@@ -259,11 +257,11 @@ impl Shared {
         Response::Key(certify_record(&self.state.lock(), record, Claim::Settle([0; 16])))
     }
 
-    async fn execute_request<T: ResponseBody>(
+    async fn execute_request(
         &self,
         node_id: NodeId,
         request: Request,
-    ) -> Result<T, RequestError> {
+    ) -> Result<Response, RequestError> {
         let Authorization { client, signature, .. } = request.authorization;
         let message = request.get_signed_message(self.state.lock().get_cluster_id());
         client.verify_signature(&message, &signature).unwrap();
@@ -275,78 +273,38 @@ impl Shared {
         self.delay_response(node_id).await;
         let reply = self.script.lock()(arrival_index, &request, self.compute_response(&request));
         match reply {
-            Reply::Answer(response) => T::from_response(&request.item.operation, response),
+            Reply::Answer(response) => Ok(response),
             Reply::Refuse(error) => Err(error),
             Reply::Stall => std::future::pending().await,
         }
     }
 }
 
-async fn execute_batch<I: ItemBody + DeserializeOwned, T: ResponseBody + Serialize>(
-    State((node_id, shared)): MockNode,
-    headers: HeaderMap,
-    body: Bytes,
-) -> Vec<u8> {
-    let batch: BatchBody<I> = decode_json(&body).unwrap();
-    let hint = headers.get(HINT_HEADER).map(|value| parse_hint(value.to_str().unwrap()).unwrap());
-    shared.hints.lock().extend(hint);
-    let mut results = Vec::new();
-    for request in batch.into_requests(read_authorization(&headers)).unwrap() {
-        results.push(shared.execute_request::<T>(node_id, request).await.into());
+impl RequestHandler for Handler {
+    async fn execute_requests(
+        &self,
+        requests: Vec<Request>,
+        hint: Option<AttemptHint>,
+    ) -> Vec<Result<Response, RequestError>> {
+        let Self(node_id, shared) = self;
+        shared.hints.lock().extend(hint);
+        let mut results = Vec::new();
+        for request in requests {
+            results.push(shared.execute_request(*node_id, request).await);
+        }
+        results
     }
-    let mut body = serde_json::to_value(BatchResults { results }).unwrap();
-    if let Some(edit_body) = shared.body_edits.lock().pop() {
-        edit_body(&mut body);
-    }
-    serde_json::to_vec(&body).unwrap()
-}
 
-async fn get_key(
-    node: MockNode,
-    Path(key_id): Path<KeyId>,
-    RawQuery(query): RawQuery,
-    headers: HeaderMap,
-) -> Result<Vec<u8>, (StatusCode, Vec<u8>)> {
-    let GetKeyQuery { request_id, .. } = decode_query(&query.unwrap()).unwrap();
-    let item = Item { request_id, operation: Operation::GetKey(key_id) };
-    execute_read::<KeyBody>(node, item, &headers).await
-}
-
-async fn get_named_key(
-    node: MockNode,
-    RawQuery(query): RawQuery,
-    headers: HeaderMap,
-) -> Result<Vec<u8>, (StatusCode, Vec<u8>)> {
-    let NamedKeyQuery { request_id, namespace, name } = decode_query(&query.unwrap()).unwrap();
-    let item = Item { request_id, operation: Operation::GetNamedKey { namespace, name } };
-    execute_read::<KeyBody>(node, item, &headers).await
-}
-
-async fn list_keys(
-    node: MockNode,
-    RawQuery(query): RawQuery,
-    headers: HeaderMap,
-) -> Result<Vec<u8>, (StatusCode, Vec<u8>)> {
-    let query: ListKeysQuery = decode_query(&query.unwrap()).unwrap();
-    execute_read::<KeyPageBody>(node, query.into_item().unwrap(), &headers).await
-}
-
-async fn execute_read<T: ResponseBody + Serialize>(
-    State((node_id, shared)): MockNode,
-    item: Item,
-    headers: &HeaderMap,
-) -> Result<Vec<u8>, (StatusCode, Vec<u8>)> {
-    let request = Request::new(item, read_authorization(headers), Vec::new());
-    match shared.execute_request::<T>(node_id, request).await {
-        Ok(body) => Ok(serde_json::to_vec(&body).unwrap()),
-        Err(error) => {
-            let body = ErrorResponse { error: error.into() };
-            Err((StatusCode::BAD_REQUEST, serde_json::to_vec(&body).unwrap()))
+    fn edit_batch_body(&self, body: &mut Vec<u8>) {
+        if let Some(edit_body) = self.1.body_edits.lock().pop() {
+            let mut value = serde_json::from_slice(body).unwrap();
+            edit_body(&mut value);
+            *body = serde_json::to_vec(&value).unwrap();
         }
     }
 }
 
-async fn get_cluster(State((node_id, shared)): MockNode, headers: HeaderMap) -> Vec<u8> {
+async fn get_cluster(State(Handler(node_id, shared)): MockNode, headers: HeaderMap) -> Vec<u8> {
     shared.delay_response(node_id).await;
     let outdated_state = shared.outdated_states.lock().get(&node_id).cloned();
     let state = outdated_state.unwrap_or_else(|| shared.state.lock().clone());
@@ -357,48 +315,15 @@ async fn get_cluster(State((node_id, shared)): MockNode, headers: HeaderMap) -> 
     serde_json::to_vec(&ClusterFile::from_state(&state)).unwrap()
 }
 
-async fn get_omitted_changes(State((node_id, shared)): MockNode) -> Vec<u8> {
+async fn get_omitted_changes(State(Handler(node_id, shared)): MockNode) -> Vec<u8> {
     let mut file = ClusterFile::from_state(&shared.state.lock());
     let is_outdated = shared.outdated_states.lock().contains_key(&node_id);
     file.changes = if is_outdated { Vec::new() } else { shared.omitted_changes.lock().clone() };
     serde_json::to_vec(&file).unwrap()
 }
 
-async fn merge_changes(State((_, shared)): MockNode, body: Bytes) {
+async fn merge_changes(State(Handler(_, shared)): MockNode, body: Bytes) {
     shared.state.lock().merge_changes(&decode_json::<ClusterFile>(&body).unwrap().changes);
-}
-
-fn read_authorization(headers: &HeaderMap) -> Authorization {
-    parse_authorization(headers["authorization"].to_str().unwrap()).unwrap()
-}
-
-fn create_acceptor(key: &SigningKey) -> tokio_rustls::TlsAcceptor {
-    let private_key = PrivatePkcs8KeyDer::from([ED25519_PKCS8_PREFIX, key.expose_seed()].concat());
-    let key_pair = rcgen::KeyPair::try_from(&private_key).unwrap();
-    let certificate = rcgen::CertificateParams::default().self_signed(&key_pair).unwrap();
-    let mut config = rustls::ServerConfig::builder_with_provider(Arc::new(
-        rustls::crypto::aws_lc_rs::default_provider(),
-    ))
-    .with_safe_default_protocol_versions()
-    .unwrap()
-    .with_no_client_auth()
-    .with_single_cert(vec![certificate.into()], private_key.into())
-    .unwrap();
-    config.alpn_protocols = vec![b"h2".to_vec()];
-    Arc::new(config).into()
-}
-
-/// Advances a paused clock only while all tasks are idle, and no faster than real time.
-///
-/// Computation then takes no time on any machine, and no timer overtakes a loopback socket.
-pub(super) fn pace_paused_clock() {
-    const TICK: Duration = Duration::from_millis(1);
-    tokio::spawn(async {
-        loop {
-            std::thread::sleep(TICK);
-            tokio::time::sleep(TICK).await;
-        }
-    });
 }
 
 /// Repeats `attempt` until it returns true.

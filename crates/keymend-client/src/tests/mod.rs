@@ -1,4 +1,5 @@
-//! Tests against mock nodes that speak the real transport and can be silent, slow or dishonest.
+//! Tests against mock nodes that speak TLS and HTTP/2 on a simulated network, in virtual time.
+//! They can be silent, slow or dishonest.
 
 mod cluster_state;
 mod combining;

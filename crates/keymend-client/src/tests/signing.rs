@@ -19,7 +19,7 @@ fn assert_signs(output: &SignatureOutput, message: &[u8]) {
     assert_eq!(output.signature, derive_key("group", 1).sign_message(message).0);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn spreads_a_hot_key_over_its_holders_only() {
     let cluster = MockCluster::start().await;
     let client = cluster.create_client();
@@ -32,19 +32,19 @@ async fn spreads_a_hot_key_over_its_holders_only() {
 }
 
 /// S5
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn hedges_around_paused_holders_and_returns_to_them() {
     let cluster = MockCluster::start().await;
     let client = cluster.create_client();
     assert_eq!(client.connect_all().await, []);
     let (arguments, holders) = cluster.build_arguments(1, b"message");
-    cluster.shared.paused.send_replace(holders[..4].to_vec());
+    cluster.shared.set_paused(holders[..4].to_vec());
     for result in join_all((0..20).map(|_| client.sign(arguments.clone()))).await {
         assert_signs(&result.unwrap(), b"message");
     }
     client.get_key(arguments.key_id).await.unwrap();
 
-    cluster.shared.paused.send_replace(Vec::new());
+    cluster.shared.set_paused(Vec::new());
     cluster.shared.log.lock().clear();
     wait_until(async || {
         client.sign(arguments.clone()).await.unwrap();
@@ -54,7 +54,7 @@ async fn hedges_around_paused_holders_and_returns_to_them() {
 }
 
 /// S5: a node that answers probes but never the request.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn hedges_around_stalling_holders() {
     let cluster = MockCluster::start().await;
     cluster.set_script(
@@ -64,7 +64,7 @@ async fn hedges_around_stalling_holders() {
     assert_signs(&cluster.create_client().sign(arguments).await.unwrap(), b"message");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn reaches_a_key_through_another_node_when_its_holders_refuse_connections() {
     let mut cluster = MockCluster::start().await;
     let client = cluster.create_client();
@@ -78,7 +78,7 @@ async fn reaches_a_key_through_another_node_when_its_holders_refuse_connections(
 }
 
 /// P1 and P8
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn never_returns_a_forged_signature() {
     let cluster = MockCluster::start().await;
     let (arguments, _) = cluster.build_arguments(1, b"message");
@@ -105,7 +105,7 @@ async fn never_returns_a_forged_signature() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn accepts_a_final_refusal_only_from_three_nodes() {
     let cluster = MockCluster::start().await;
     let client = cluster.create_client();
@@ -122,7 +122,7 @@ async fn accepts_a_final_refusal_only_from_three_nodes() {
 }
 
 /// S7: the third holder to answer has missed the client's enrolment, and learns of it later.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn final_error_has_the_code_that_three_holders_gave() {
     let mut cluster = MockCluster::start().await;
     let (arguments, holders) = cluster.build_arguments(1, b"message");
@@ -139,7 +139,7 @@ async fn final_error_has_the_code_that_three_holders_gave() {
 }
 
 /// S6
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn reports_an_overload_instead_of_waiting_for_the_timeout() {
     let cluster = MockCluster::start().await;
     cluster.set_script(|_, _, _| refuse(ErrorCode::Overloaded));
@@ -149,7 +149,7 @@ async fn reports_an_overload_instead_of_waiting_for_the_timeout() {
 }
 
 /// S6
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn waits_for_a_short_overload_to_end() {
     let cluster = MockCluster::start().await;
     cluster.set_script(|index, _, response| {
@@ -160,7 +160,7 @@ async fn waits_for_a_short_overload_to_end() {
 }
 
 /// S6
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn batch_outlasts_an_overload() {
     let cluster = MockCluster::start().await;
     cluster.set_script(|index, _, response| {
@@ -173,7 +173,7 @@ async fn batch_outlasts_an_overload() {
 }
 
 /// S5
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn hedge_names_the_silent_node_and_the_age() {
     let cluster = MockCluster::start().await;
     let shared = Arc::downgrade(&cluster.shared);
@@ -182,7 +182,7 @@ async fn hedge_names_the_silent_node_and_the_age() {
             return Reply::Answer(response);
         }
         let shared = shared.upgrade().unwrap();
-        shared.paused.send_replace(vec![shared.log.lock()[0].0]);
+        shared.set_paused(vec![shared.log.lock()[0].0]);
         Reply::Stall
     });
     // With this target, silence causes a hedge long before slowness does.
@@ -197,7 +197,7 @@ async fn hedge_names_the_silent_node_and_the_age() {
     assert!(second.age_ms > first.age_ms && second.remaining_ms < first.remaining_ms);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn ends_at_the_deadline() {
     let cluster = MockCluster::start().await;
     cluster.set_script(|_, _, _| Reply::Stall);
@@ -224,7 +224,7 @@ async fn batch_returns_each_result_at_its_index() {
         }
         _ => Reply::Answer(response),
     });
-    cluster.shared.paused.send_replace(vec![crate::NodeId(1)]);
+    cluster.shared.set_paused(vec![crate::NodeId(1)]);
     // A spawned call shows that the future is `Send`.
     let results = tokio::spawn(async move { client.sign_batch(batch).await }).await.unwrap();
     assert_eq!(results.len(), 600);
