@@ -50,7 +50,8 @@ pub struct DescriptorBody {
 }
 
 impl DescriptorBody {
-    fn new(descriptor: &KeyDescriptor) -> Self {
+    /// Returns the JSON form of `descriptor`.
+    pub fn new(descriptor: &KeyDescriptor) -> Self {
         Self {
             namespace: descriptor.namespace,
             scheme: descriptor.scheme,
@@ -61,7 +62,8 @@ impl DescriptorBody {
         }
     }
 
-    fn to_descriptor(&self) -> Result<KeyDescriptor, RequestError> {
+    /// Decodes the descriptor. The caller must verify it against its key ID.
+    pub fn to_descriptor(&self) -> Result<KeyDescriptor, RequestError> {
         Ok(KeyDescriptor {
             namespace: self.namespace,
             scheme: self.scheme,

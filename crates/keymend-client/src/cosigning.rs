@@ -1,5 +1,6 @@
 //! T9: signing with keys whose policy requires co-signers.
 
+use keymend_crypto::identity::{PublicKey, Signature};
 use keymend_types::RequestId;
 use keymend_types::api::{Cosignature, Item, Operation, SignArguments, SignatureOutput};
 
@@ -7,7 +8,19 @@ use crate::batch::map_chunks;
 use crate::client::{MAX_TIMEOUT, extract_signature};
 use crate::{Client, PreparedBatch, Result};
 
+/// Returns the bytes that authenticate a request to `keymend cosigner serve` whose body has the
+/// SHA-256 hash `body_hash`. No node accepts a signature with this label.
+pub fn build_cosigner_request_message(body_hash: &[u8; 32]) -> Vec<u8> {
+    [&b"keymend/1/cosigner-request\0"[..], body_hash].concat()
+}
+
 impl Client {
+    /// Signs [`build_cosigner_request_message`] with the client key.
+    pub fn sign_cosigner_request(&self, body_hash: &[u8; 32]) -> Result<(PublicKey, Signature)> {
+        let key = self.get_signing_key()?;
+        Ok((key.get_public_key(), key.sign_message(&build_cosigner_request_message(body_hash))))
+    }
+
     /// Fixes the request IDs and the expiry of 1 to 4,096 items, for co-signers to approve. This
     /// contacts no node. [`Self::sign_prepared`] must finish within the next 240 s.
     pub fn prepare_batch(&self, batch: Vec<SignArguments>) -> Result<PreparedBatch> {

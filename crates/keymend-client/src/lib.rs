@@ -52,6 +52,7 @@ mod upload;
 mod verify;
 
 pub use client::{Client, ClientOptions};
+pub use cosigning::build_cosigner_request_message;
 pub use error::{Error, Result};
 pub use key_scan::KeyScan;
 pub use keymend_api::{Environment, PreparedBatch, format_cosignatures, parse_cosignatures};

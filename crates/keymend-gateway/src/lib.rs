@@ -1,21 +1,24 @@
-//! An AWS KMS-compatible endpoint for a keymend cluster.
+//! AWS KMS, Ethereum JSON-RPC and JSON endpoints for a keymend cluster.
 //!
 //! A [`Gateway`] runs beside one client and holds that client's key. It authenticates each request
-//! with Signature Version 4 and executes it with the SDK, which verifies every answer of the cluster.
-//! It keeps no state. `docs/gateway.md` lists the operations and the differences from AWS KMS.
+//! with Signature Version 4 or a token, and executes it with the SDK, which verifies every answer of
+//! the cluster. It keeps no state. `docs/gateway.md` lists the operations.
 
 mod access_key;
 mod error;
+mod ethereum_rpc;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod key_reference;
-mod monitoring;
 mod namespace_guard;
 mod operations;
 mod public_key;
 mod request;
 mod server;
+mod token_api;
 
 pub use access_key::{AccessKey, AccessKeyError};
+pub use ethereum_rpc::EthereumRpc;
 pub use public_key::encode_public_key;
 pub use server::Gateway;
+pub use token_api::TokenApi;

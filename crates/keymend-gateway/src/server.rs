@@ -2,99 +2,80 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Instant, SystemTime};
 
-use bytes::Bytes;
 use http::header::CONTENT_TYPE;
-use http::{Method, Request, Response, StatusCode};
-use http_body_util::{BodyExt, Full, Limited};
-use hyper::body::Incoming;
-use hyper::server::conn::http1;
-use hyper::service::service_fn;
-use hyper_util::rt::{TokioIo, TokioTimer};
+use http::{HeaderValue, Method, StatusCode};
 use keymend_client::{Client, Namespace, RequestId};
+use keymend_http::{Monitor, Request, Response, build_json_response, read_body, serve_connections};
 use serde_json::{Value, json};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::net::TcpListener;
 use uuid::{Builder, Uuid};
 
+use crate::TokenApi;
 use crate::access_key::{AccessKey, TARGET_HEADER};
 use crate::error::{Exception, KmsError, Result};
-use crate::monitoring::Monitor;
 use crate::namespace_guard::NamespaceGuard;
 use crate::operations::Call;
 
-/// S6: a connection carries one request at a time, so this also bounds the requests in flight.
-const MAX_CONNECTION_COUNT: usize = 8192;
 /// The largest supported request, a `Sign` of 4,096 bytes with the longest `KeyId`, has 8 KiB.
 const MAX_BODY_BYTES: usize = 64 << 10;
-const MAX_HEAD_BYTES: usize = 32 << 10;
-/// Bounds the wait for a request's head, which includes a connection's idle time, and for its body.
-const READ_TIMEOUT: Duration = Duration::from_secs(120);
-/// Keeps the accept loop from spinning while the process has no free file descriptor.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
-/// Serves the keys of one namespace to callers that know the access key.
+/// Serves the keys of one namespace to callers that know the access key or the token.
 #[derive(Debug)]
 pub struct Gateway {
     /// Executes the requests. Its permissions bound what any caller can do.
     pub client: Client,
     /// The namespace of created, listed and used keys.
     pub namespace: Namespace,
-    /// Authenticates callers.
-    pub access_key: AccessKey,
+    /// Authenticates the callers of the KMS API. `None` disables it.
+    pub access_key: Option<AccessKey>,
+    /// Serves `/v1/sign` and `/ethereum`. It is initially `None`.
+    pub token_api: Option<TokenApi>,
+    monitor: Monitor,
     guard: NamespaceGuard,
 }
 
 impl Gateway {
     /// Returns a gateway with these values of its public fields.
-    pub fn new(client: Client, namespace: Namespace, access_key: AccessKey) -> Self {
-        Self { client, namespace, access_key, guard: NamespaceGuard::default() }
+    pub fn new(
+        client: Client,
+        namespace: Namespace,
+        access_key: impl Into<Option<AccessKey>>,
+    ) -> Self {
+        let (access_key, monitor) = (access_key.into(), Monitor::new("keymend_gateway"));
+        Self {
+            client,
+            namespace,
+            access_key,
+            token_api: None,
+            monitor,
+            guard: NamespaceGuard::default(),
+        }
     }
 
     /// Serves plain HTTP/1.1 on `listener`. It accepts connections until the future is dropped.
     pub async fn serve_connections(self, listener: TcpListener) -> Infallible {
-        let (gateway, monitor) = (Arc::new(self), Arc::new(Monitor::new()));
-        let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
-        loop {
-            let permit = permits.clone().acquire_owned().await.expect("nothing closes it");
-            let Ok((stream, _)) = listener.accept().await else {
-                sleep(ACCEPT_RETRY_DELAY).await;
-                continue;
-            };
-            let gateway = gateway.clone();
-            let monitor = monitor.clone();
-            tokio::spawn(async move {
-                gateway.serve_connection(stream, &monitor).await;
-                drop(permit);
-            });
-        }
+        serve_connections(listener, Arc::new(self), Self::answer_request).await
     }
 
-    /// A connection's error concerns only its caller, which sees it too.
-    async fn serve_connection(&self, stream: TcpStream, monitor: &Monitor) {
-        let _ = stream.set_nodelay(true);
-        let _ = http1::Builder::new()
-            .timer(TokioTimer::new())
-            .header_read_timeout(READ_TIMEOUT)
-            .max_buf_size(MAX_HEAD_BYTES)
-            .serve_connection(
-                TokioIo::new(stream),
-                service_fn(|request| self.answer_request(request, monitor)),
-            )
-            .await;
-    }
-
-    async fn answer_request(
-        &self,
-        request: Request<Incoming>,
-        monitor: &Monitor,
-    ) -> http::Result<Response<Full<Bytes>>> {
-        if let Some(response) = monitor.answer_request(&request) {
+    async fn answer_request(self: Arc<Self>, request: Request) -> Response {
+        if let Some(response) = self.monitor.answer_request(&request) {
             return response;
         }
         let start = Instant::now();
+        let (response, outcome) = match &self.token_api {
+            Some(api) if TokenApi::has_route(request.uri().path()) => {
+                api.answer_request(self.namespace, request).await
+            }
+            _ => self.answer_kms_request(request).await,
+        };
+        self.monitor.record_request(&outcome, start.elapsed());
+        response
+    }
+
+    /// Also returns the outcome for the metrics.
+    async fn answer_kms_request(&self, request: Request) -> (Response, String) {
         let invocation_id = (request.headers().get("amz-sdk-invocation-id"))
             .and_then(|value| Uuid::try_parse_ascii(value.as_bytes()).ok())
             .unwrap_or_else(|| Builder::from_random_bytes(rand::random()).into_uuid());
@@ -106,36 +87,28 @@ impl Gateway {
                 json!({ "__type": exception.format_type(), "message": message }),
             ),
         };
-        monitor.record_request(body["__type"].as_str().unwrap_or("ok"), start.elapsed());
-        Response::builder()
-            .status(status)
-            .header(CONTENT_TYPE, "application/x-amz-json-1.1")
-            .header("x-amzn-requestid", invocation_id.to_string())
-            .body(serde_json::to_vec(&body).expect("a JSON value is serializable").into())
+        let mut response = build_json_response(status, &body);
+        let headers = response.headers_mut();
+        headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/x-amz-json-1.1"));
+        let invocation_id = invocation_id.to_string().try_into().expect("a UUID is ASCII");
+        headers.insert("x-amzn-requestid", invocation_id);
+        (response, body["__type"].as_str().unwrap_or("ok").into())
     }
 
-    async fn execute_request(
-        &self,
-        request: Request<Incoming>,
-        request_id: RequestId,
-    ) -> Result<Value> {
+    async fn execute_request(&self, request: Request, request_id: RequestId) -> Result<Value> {
         let (head, body) = request.into_parts();
         if head.method != Method::POST || head.uri.path() != "/" || head.uri.query().is_some() {
             return Err(Exception::UnknownOperation.with_message("expected POST / without a query"));
         }
-        let body = read_body(body).await?;
-        let region = self.access_key.verify_request(&head.headers, &body, SystemTime::now())?;
+        let access_key = self.access_key.as_ref().ok_or_else(|| {
+            Exception::UnrecognizedClient.with_message("this gateway has no --access-key-id")
+        })?;
+        let body = read_body(body, MAX_BODY_BYTES).await;
+        let body = body.map_err(|problem| Exception::Validation.with_message(problem))?;
+        let region = access_key.verify_request(&head.headers, &body, SystemTime::now())?;
         let target = head.headers.get(TARGET_HEADER).and_then(|value| value.to_str().ok());
         let Self { client, guard, namespace, .. } = self;
         let call = Call { client, guard, namespace: *namespace, region, request_id };
         call.execute_operation(target.unwrap_or_default(), &body).await
-    }
-}
-
-async fn read_body(body: Incoming) -> Result<Bytes> {
-    match timeout(READ_TIMEOUT, Limited::new(body, MAX_BODY_BYTES).collect()).await {
-        Ok(Ok(body)) => Ok(body.to_bytes()),
-        _ => Err(Exception::Validation
-            .with_message(format!("the body is incomplete or exceeds {MAX_BODY_BYTES} bytes"))),
     }
 }

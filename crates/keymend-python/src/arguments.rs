@@ -88,7 +88,7 @@ pub(crate) fn extract_text(name: &str, value: &Bound<PyAny>) -> PyResult<PyBacke
     value.extract().map_err(|_| reject_type(name, value, "str"))
 }
 
-fn extract_bytes(name: &str, value: &Bound<PyAny>) -> PyResult<PyBackedBytes> {
+pub(crate) fn extract_bytes(name: &str, value: &Bound<PyAny>) -> PyResult<PyBackedBytes> {
     value.extract().map_err(|_| reject_type(name, value, "bytes"))
 }
 

@@ -13,7 +13,7 @@ use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use tokio::task::JoinHandle;
 
-use crate::error::{KeymendError, convert_error};
+use crate::error::{KeymendError, convert_wallet_error};
 use crate::runtime::{ProcessLocal, Runtime, Warnings, lock_mutex};
 
 /// How often a blocked call lets the interpreter run its signal handlers.
@@ -34,11 +34,12 @@ impl Call {
     pub(crate) fn start<T: for<'py> IntoPyObject<'py> + Send + 'static>(
         runtime: &Runtime,
         warnings: Arc<Warnings>,
-        operation: impl Future<Output = keymend_client::Result<T>> + Send + 'static,
+        operation: impl Future<Output = keymend_wallet::Result<T>> + Send + 'static,
     ) -> Self {
         let task = runtime.get_handle().spawn(async {
             let result = operation.await;
-            Box::new(|py: Python| result.map_err(convert_error)?.into_py_any(py)) as Conversion
+            Box::new(|py: Python| result.map_err(convert_wallet_error)?.into_py_any(py))
+                as Conversion
         });
         Self { task: ProcessLocal::new(Mutex::new(Some(task))), warnings }
     }

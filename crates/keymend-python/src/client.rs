@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use keymend_client::{ClientOptions, NodeId, parse_cosignatures};
+use keymend_wallet::Wallet;
 use pyo3::prelude::*;
 
 use crate::arguments::{SignRequest, extract_array, extract_text, parse_text};
@@ -16,6 +17,9 @@ use crate::error::{convert_error, reject_input};
 use crate::identity::ClientKey;
 use crate::keys::{Key, Signature};
 use crate::runtime::{ProcessLocal, Runtime, Warnings, lock_mutex};
+use crate::transaction::{
+    SignedTransaction, parse_accounts, parse_cosigner_urls, parse_transaction,
+};
 
 /// With the clock skew, a longer call would outlive the latest expiry that nodes accept.
 const MAX_TIMEOUT_S: f64 = 240.0;
@@ -24,7 +28,7 @@ const MAX_TIMEOUT_S: f64 = 240.0;
 #[pyclass(frozen, module = "keymend._native")]
 pub(crate) struct Client {
     /// `None` once the client is closed.
-    inner: ProcessLocal<Mutex<Option<(keymend_client::Client, Runtime)>>>,
+    inner: ProcessLocal<Mutex<Option<(Wallet, Runtime)>>>,
     warnings: Arc<Warnings>,
 }
 
@@ -41,10 +45,21 @@ impl Client {
         T: for<'py> IntoPyObject<'py> + Send + 'static,
         F: Future<Output = keymend_client::Result<T>> + Send + 'static,
     {
+        self.start_wallet_call(|wallet| {
+            let operation = build_operation(wallet.get_client().clone());
+            async { Ok(operation.await?) }
+        })
+    }
+
+    fn start_wallet_call<T, F>(&self, build_operation: impl FnOnce(&Wallet) -> F) -> PyResult<Call>
+    where
+        T: for<'py> IntoPyObject<'py> + Send + 'static,
+        F: Future<Output = keymend_wallet::Result<T>> + Send + 'static,
+    {
         let inner = lock_mutex(self.inner.get_value()?);
-        let (client, runtime) =
+        let (wallet, runtime) =
             inner.as_ref().ok_or_else(|| reject_input("the client is closed"))?;
-        Ok(Call::start(runtime, self.warnings.clone(), build_operation(client.clone())))
+        Ok(Call::start(runtime, self.warnings.clone(), build_operation(wallet)))
     }
 }
 
@@ -56,7 +71,9 @@ impl Client {
         cluster_file: Option<PathBuf>,
         client_key: &ClientKey,
         timeout_s: f64,
+        cosigner_urls: &Bound<PyAny>,
     ) -> PyResult<Self> {
+        let cosigners = parse_cosigner_urls(cosigner_urls)?;
         if !(timeout_s > 0.0 && timeout_s <= MAX_TIMEOUT_S) {
             return Err(reject_input(format_args!(
                 "timeout_s {timeout_s} is outside 0 to {MAX_TIMEOUT_S}"
@@ -73,7 +90,8 @@ impl Client {
             let _guard = runtime.get_handle().enter();
             keymend_client::Client::new(state.state.clone(), Some(client_key.0.clone()), options)
         };
-        Ok(Self { inner: ProcessLocal::new(Mutex::new(Some((client, runtime)))), warnings })
+        let wallet = Wallet::new(client, cosigners);
+        Ok(Self { inner: ProcessLocal::new(Mutex::new(Some((wallet, runtime)))), warnings })
     }
 
     /// Return whether this process has created the client, and has not stopped it.
@@ -113,6 +131,20 @@ impl Client {
             let results =
                 items.into_iter().zip(outputs).map(|(item, output)| Signature::new(item, output?));
             Ok(Outcomes { rejections, results: results.collect() })
+        })
+    }
+
+    fn sign_transaction(
+        &self,
+        accounts: &Bound<PyAny>,
+        format: &str,
+        content: &Bound<PyAny>,
+    ) -> PyResult<Call> {
+        let (accounts, transaction) =
+            (parse_accounts(accounts)?, parse_transaction(format, content)?);
+        self.start_wallet_call(|wallet| {
+            let wallet = wallet.clone();
+            async move { wallet.sign_transaction(&accounts, &transaction).await.map(SignedTransaction) }
         })
     }
 

@@ -11,6 +11,7 @@ use pyo3::{PyErr, import_exception};
 use crate::keys::format_variant;
 
 import_exception!(keymend.errors, KeymendError);
+import_exception!(keymend.errors, ApprovalPendingError);
 import_exception!(keymend.errors, InvalidInputError);
 import_exception!(keymend.errors, RefusedError);
 import_exception!(keymend.errors, RequestTimeoutError);
@@ -34,6 +35,19 @@ pub(crate) fn convert_error(error: Error) -> PyErr {
         // Each of the remaining ones names nodes that do not answer or cannot hold a key.
         _ if is_retryable => UnreachableError::new_err(message),
         _ => reject_input(message),
+    }
+}
+
+pub(crate) fn convert_wallet_error(error: keymend_wallet::Error) -> PyErr {
+    use keymend_wallet::Error;
+    match error {
+        Error::Cluster(error) => convert_error(error),
+        Error::InvalidInput(message) => reject_input(message),
+        Error::CosignerUnavailable(message) => UnreachableError::new_err(message),
+        Error::ApprovalPending { approval_id, message } => {
+            ApprovalPendingError::new_err((approval_id, message))
+        }
+        _ => RefusedError::new_err((error.get_code(), error.is_retryable(), error.to_string())),
     }
 }
 

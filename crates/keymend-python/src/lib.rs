@@ -13,6 +13,7 @@ mod error;
 mod identity;
 mod keys;
 mod runtime;
+mod transaction;
 
 #[pyo3::pymodule]
 mod _native {

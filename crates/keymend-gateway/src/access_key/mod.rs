@@ -37,6 +37,15 @@ pub enum AccessKeyError {
     MalformedSecret,
 }
 
+/// Returns `text` without a byte order mark and surrounding whitespace, if it is long enough.
+pub(crate) fn parse_secret(text: &str) -> Result<&str, AccessKeyError> {
+    let secret = text.trim_start_matches('\u{feff}').trim();
+    if secret.len() < MIN_SECRET_LENGTH || !secret.bytes().all(|byte| byte.is_ascii_graphic()) {
+        return Err(AccessKeyError::MalformedSecret);
+    }
+    Ok(secret)
+}
+
 /// The fields of an `Authorization` header.
 struct Authorization<'a> {
     access_key_id: &'a str,
@@ -51,11 +60,7 @@ impl AccessKey {
         if !is_identifier(access_key_id) {
             return Err(AccessKeyError::MalformedId(access_key_id.into()));
         }
-        let secret = secret.trim_start_matches('\u{feff}').trim();
-        if secret.len() < MIN_SECRET_LENGTH || !secret.bytes().all(|byte| byte.is_ascii_graphic()) {
-            return Err(AccessKeyError::MalformedSecret);
-        }
-        Ok(Self(Credentials::new(access_key_id, secret, None, None, "keymend")))
+        Ok(Self(Credentials::new(access_key_id, parse_secret(secret)?, None, None, "keymend")))
     }
 
     /// Returns the signature of `POST /` to KMS in `region`, with exactly these headers and body.

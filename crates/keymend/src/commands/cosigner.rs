@@ -1,15 +1,19 @@
 //! `keymend cosigner` (T9).
 
 use std::fs;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, bail, ensure};
-use clap::Subcommand;
+use clap::{Args, Subcommand};
 use keymend_admin::OperatorKey;
 use keymend_admin::get_unix_time_ms;
 use keymend_admin::text::format_timestamp;
 use keymend_api::{PreparedBatch, format_cosignatures};
+use keymend_cosigner::{Cosigner, Ledger, Rules};
+use keymend_http::bind_listener;
 use keymend_protocol::api::{Cosignature, ErrorCode};
+use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use serde_json::json;
 
 use super::operator::EncryptedKeygenArguments;
@@ -22,6 +26,8 @@ use crate::private_key::PrivateKey;
 pub enum Command {
     /// Write a new private key, and print its public key
     Keygen(EncryptedKeygenArguments),
+    /// Co-sign the transactions that a rules file allows, and keep their ledger
+    Serve(ServeArguments),
     /// Show a prepared batch, ask for confirmation and print a co-signature of it, offline
     Approve {
         /// The file of `keymend sign --prepare`
@@ -39,6 +45,7 @@ impl Command {
     pub fn run(self, context: &Context) -> Result<()> {
         match self {
             Self::Keygen(arguments) => arguments.run(context),
+            Self::Serve(arguments) => arguments.run(context),
             Self::Approve { file, cosigner_key, yes } => {
                 let batch = read_prepared_batch(&file)?;
                 if !yes {
@@ -54,6 +61,60 @@ impl Command {
                 context.output.print_result(&json!({ "cosignature": text }), &text)
             }
         }
+    }
+}
+
+#[derive(Debug, Args)]
+pub struct ServeArguments {
+    /// The rules, in TOML
+    #[arg(long, value_name = "FILE")]
+    rules: PathBuf,
+    /// The co-signer's private key [default: cosigner.key beside the rules]
+    #[arg(long, value_name = "FILE")]
+    cosigner_key: Option<PathBuf>,
+    /// The SQLite database [default: ledger.sqlite beside the rules]
+    #[arg(long, value_name = "FILE")]
+    ledger: Option<PathBuf>,
+    /// Start a new ledger, in which nothing has been spent; fails if the file exists
+    #[arg(long)]
+    create_ledger: bool,
+    /// Serves plain HTTP; port 0 selects a free port
+    #[arg(long, default_value = "127.0.0.1:4600", value_name = "IP:PORT")]
+    listen: SocketAddr,
+}
+
+impl ServeArguments {
+    /// Serves until SIGINT or SIGTERM. Callers repeat the requests that these signals interrupt.
+    fn run(self, context: &Context) -> Result<()> {
+        // A core dump would contain the co-signer's key.
+        set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
+        let rules = Rules::load_file(&self.rules).context("--rules")?;
+        let key_path =
+            self.cosigner_key.unwrap_or_else(|| self.rules.with_file_name("cosigner.key"));
+        let PrivateKey::Local(key) = PrivateKey::load_file(&key_path).context("--cosigner-key")?
+        else {
+            bail!("--cosigner-key {key_path:?} names a signing command; expected a private key");
+        };
+        let path = self.ledger.unwrap_or_else(|| self.rules.with_file_name("ledger.sqlite"));
+        context.run_server(async {
+            let listener = bind_listener(self.listen).with_context(|| format!("--listen {}", self.listen))?;
+            if self.create_ledger {
+                Ledger::create_file(&path).context("--create-ledger")?;
+            }
+            ensure!(
+                path.exists(),
+                "the ledger {path:?} does not exist; pass --create-ledger on the first start. A new \
+                 ledger resets every daily limit"
+            );
+            let public_key = const_hex::encode(key.get_public_key().0);
+            let cosigner = Cosigner::new(key, Ledger::open_file(&path, rules, get_unix_time_ms())?)?;
+            let url = format!("http://{}", listener.local_addr()?);
+            context.output.print_result(
+                &json!({ "cosigner_url": url, "public_key": public_key }),
+                format_args!("Co-signing as {public_key} at {url}"),
+            )?;
+            Err(cosigner.serve_connections(listener).await)
+        })
     }
 }
 

@@ -2,31 +2,48 @@
 
 use std::fs;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
 use clap::Args;
-use keymend_gateway::{AccessKey, Gateway};
+use keymend_client::Client;
+use keymend_gateway::{AccessKey, EthereumRpc, Gateway, TokenApi};
+use keymend_http::bind_listener;
 use keymend_protocol::Namespace;
+use keymend_wallet::{Endpoint, Wallet};
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use serde_json::json;
-use tokio::net::TcpSocket;
 use zeroize::Zeroizing;
 
 use super::key::DEFAULT_NAMESPACE;
+use super::transaction::{AccountReference, convert_wallet_error};
 use crate::context::Context;
-
-/// Callers open one connection per concurrent request, so a stall causes a burst of connections.
-const BACKLOG: u32 = 4096;
 
 #[derive(Debug, Args)]
 pub struct Arguments {
-    /// The AWS_ACCESS_KEY_ID of callers
-    #[arg(long, value_name = "ID")]
-    access_key_id: String,
+    /// The AWS_ACCESS_KEY_ID of callers; enables the KMS API
+    #[arg(
+        long,
+        value_name = "ID",
+        requires = "secret_file",
+        required_unless_present = "token_file"
+    )]
+    access_key_id: Option<String>,
     /// Holds the AWS_SECRET_ACCESS_KEY of callers: at least 32 random characters
+    #[arg(long, value_name = "FILE", requires = "access_key_id")]
+    secret_file: Option<PathBuf>,
+    /// Holds the token of callers, at least 32 random characters; enables /v1/sign and /ethereum
     #[arg(long, value_name = "FILE")]
-    secret_file: PathBuf,
+    token_file: Option<PathBuf>,
+    /// A co-signer that must approve each transaction; repeat for each co-signer
+    #[arg(long, value_name = "URL", requires = "token_file")]
+    cosigner_url: Vec<Endpoint>,
+    /// An account of /ethereum: KEY_ID, KEY_ID/m/0/1 or NAMESPACE/NAME; repeat for each account
+    #[arg(long, value_name = "ACCOUNT", requires = "token_file")]
+    ethereum_account: Vec<AccountReference>,
+    /// The Ethereum node that completes and receives transactions, and answers all other methods
+    #[arg(long, value_name = "URL", env = "KEYMEND_ETHEREUM_RPC", hide_env_values = true)]
+    ethereum_rpc: Option<String>,
     /// The namespace of the keys that the gateway creates, lists and uses
     #[arg(long, default_value = DEFAULT_NAMESPACE)]
     namespace: Namespace,
@@ -45,7 +62,7 @@ impl Arguments {
     }
 
     async fn serve_requests(self, context: &Context) -> Result<()> {
-        let Self { access_key_id, secret_file, namespace, listen, allow_remote } = self;
+        let Self { namespace, listen, allow_remote, .. } = self;
         ensure!(
             listen.ip().is_loopback() || allow_remote,
             "--listen {listen} is not a loopback address. Responses are not authenticated, so the \
@@ -53,16 +70,16 @@ impl Arguments {
         );
         // A core dump would contain the client key.
         set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
-        let secret = fs::read_to_string(&secret_file).map(Zeroizing::new);
-        let secret = secret.context("cannot read the file that --secret-file names")?;
-        let access_key = AccessKey::new(&access_key_id, &secret)
-            .with_context(|| format!("--access-key-id or --secret-file {secret_file:?}"))?;
+        let load_access_key = |(id, path): (&String, &PathBuf)| {
+            AccessKey::new(id, &read_secret("--secret-file", path)?)
+                .with_context(|| format!("--access-key-id or --secret-file {path:?}"))
+        };
+        let access_key = self.access_key_id.as_ref().zip(self.secret_file.as_ref());
+        let access_key = access_key.map(load_access_key).transpose()?;
         let client = context.create_client()?;
+        let token_api = self.create_token_api(context, &client).await?;
 
-        let socket = if listen.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        let listener = socket.bind(listen).and_then(|()| socket.listen(BACKLOG));
-        let listener = listener.with_context(|| format!("--listen {listen}"))?;
+        let listener = bind_listener(listen).with_context(|| format!("--listen {listen}"))?;
         let warming_client = client.clone();
         tokio::spawn(async move { warming_client.connect_all().await });
 
@@ -71,7 +88,35 @@ impl Arguments {
             &json!({ "endpoint_url": url, "namespace": namespace }),
             format_args!("Serving namespace {namespace} at {url}"),
         )?;
-        let gateway = Gateway::new(client, namespace, access_key);
+        let mut gateway = Gateway::new(client, namespace, access_key);
+        gateway.token_api = token_api;
         match gateway.serve_connections(listener).await {}
     }
+
+    async fn create_token_api(
+        self,
+        context: &Context,
+        client: &Client,
+    ) -> Result<Option<TokenApi>> {
+        let Some(path) = &self.token_file else { return Ok(None) };
+        let token = read_secret("--token-file", path)?;
+        // The parser of arguments would quote the URL, which can contain an API key.
+        let node = self.ethereum_rpc.map(|url| url.parse()).transpose();
+        let mut rpc = EthereumRpc::new(node.map_err(anyhow::Error::msg).context("--ethereum-rpc")?);
+        let wallet = Wallet::new(client.clone(), self.cosigner_url);
+        for reference in &self.ethereum_account {
+            let account = reference.resolve_account(context).await.context("--ethereum-account")?;
+            let result = rpc.add_account(&wallet, self.namespace, account).await;
+            result.map_err(convert_wallet_error).context("--ethereum-account")?;
+        }
+        TokenApi::new(&token, wallet, rpc)
+            .map(Some)
+            .with_context(|| format!("--token-file {path:?}"))
+    }
+}
+
+/// The error omits `path`, which could be the secret itself.
+fn read_secret(option: &str, path: &Path) -> Result<Zeroizing<String>> {
+    let secret = fs::read_to_string(path).map(Zeroizing::new);
+    secret.with_context(|| format!("cannot read the file that {option} names"))
 }

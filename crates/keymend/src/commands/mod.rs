@@ -1,5 +1,6 @@
 //! One module per command.
 
+mod approval_queue;
 mod audit;
 mod backup;
 mod bench;
@@ -22,6 +23,7 @@ mod policy;
 mod proposal;
 mod report;
 mod sign;
+mod transaction;
 mod verify;
 
 use std::io::{self, Write};
@@ -42,7 +44,7 @@ pub enum Command {
     /// Create, read, refresh, disable and destroy keys
     #[command(subcommand)]
     Key(key::Command),
-    /// Sign a message, a digest or a batch
+    /// Sign a transaction, a message, a digest or a batch
     Sign(sign::Arguments),
     /// Verify a signature
     Verify(verify::Arguments),
@@ -54,7 +56,7 @@ pub enum Command {
     Backup(backup::Command),
     /// Measure signing latency under open-loop load
     Bench(bench::Arguments),
-    /// Serve an AWS KMS-compatible endpoint for one client
+    /// Serve AWS KMS, Ethereum JSON-RPC and JSON endpoints for one client
     Gateway(gateway::Arguments),
     /// Create a cluster and check its health
     #[command(subcommand)]
@@ -81,6 +83,8 @@ pub enum Command {
     /// Approve a client's signing requests as a co-signer
     #[command(subcommand)]
     Cosigner(cosigner::Command),
+    /// Review the transactions that wait at a co-signer for people
+    Approval(approval_queue::Arguments),
     /// Review, approve and submit a change that was written with --propose
     #[command(subcommand)]
     Proposal(proposal::Command),
@@ -120,6 +124,7 @@ impl Command {
             Self::Unfreeze(arguments) => context.run_until_interrupted(arguments.run(context)),
             Self::Policy(command) => context.run_until_interrupted(command.run(context)),
             Self::Cosigner(command) => command.run(context),
+            Self::Approval(arguments) => arguments.run(context),
             Self::Proposal(command) => command.run(context),
             Self::Report(command) => command.run(context),
             Self::Audit(command) => command.run(context),

@@ -31,8 +31,9 @@ pub struct PayloadArguments {
 impl PayloadArguments {
     /// Reads the payload.
     pub fn read_payload(&self) -> Result<Payload> {
-        let read_file =
-            |path: &Path| read_message(path).with_context(|| format!("--message-file {path:?}"));
+        let read_file = |path: &Path| {
+            read_input(path, MAX_MESSAGE_BYTES).with_context(|| format!("--message-file {path:?}"))
+        };
         let content = self.message_file.as_deref().map(read_file).transpose()?;
         select_payload(self.message.clone().or(content), self.digest)
     }
@@ -59,12 +60,12 @@ pub fn select_payload(message: Option<Bytes>, digest: Option<[u8; 32]>) -> Resul
     }
 }
 
-/// Reads at most one byte more than the limit.
-fn read_message(path: &Path) -> io::Result<Bytes> {
+/// Reads at most one byte more than `max_bytes`. The path `-` is standard input.
+pub fn read_input(path: &Path, max_bytes: usize) -> io::Result<Bytes> {
     let reader: Box<dyn Read> =
         if path == "-" { Box::new(io::stdin()) } else { Box::new(File::open(path)?) };
     let mut message = Vec::new();
-    reader.take(MAX_MESSAGE_BYTES as u64 + 1).read_to_end(&mut message)?;
+    reader.take(max_bytes as u64 + 1).read_to_end(&mut message)?;
     Ok(message.into())
 }
 

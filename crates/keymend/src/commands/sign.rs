@@ -4,7 +4,7 @@ use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, bail};
-use clap::Args;
+use clap::{ArgGroup, Args};
 use futures_util::{Stream, StreamExt, stream};
 use keymend_api::{
     Hex, SignatureBody, parse_cosignatures, parse_derivation_path, parse_hex, parse_tweak,
@@ -13,6 +13,7 @@ use keymend_client::Client;
 use keymend_protocol::api::{SignArguments, SignatureOutput};
 use keymend_protocol::encoding::parse_hex_array;
 use keymend_protocol::{KeyId, RequestId};
+use keymend_wallet::Account;
 use serde::Serialize;
 use serde_json::json;
 use tokio::task::JoinError;
@@ -20,6 +21,7 @@ use tokio::task::JoinError;
 use super::cosigner::read_prepared_batch;
 use super::key::reference::KeyReference;
 use super::payload::{DerivationArguments, PayloadArguments, parse_tweak_name, select_payload};
+use super::transaction::TransactionArguments;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::parsers::parse_request_id;
@@ -37,12 +39,15 @@ type SignRow = (RequestId, SignArguments);
 type ChunkResults = Vec<keymend_client::Result<SignatureOutput>>;
 
 #[derive(Debug, Args)]
+#[command(group = ArgGroup::new("input").args(["message", "message_file", "digest"]).args(TransactionArguments::FILE_OPTIONS))]
 pub struct Arguments {
     /// The key ID, or NAMESPACE/NAME
-    #[arg(required_unless_present_any = ["batch", "prepared"], requires = "payload")]
+    #[arg(required_unless_present_any = ["batch", "prepared"], requires = "input")]
     key_id: Option<KeyReference>,
     #[command(flatten)]
     payload: PayloadArguments,
+    #[command(flatten)]
+    transaction: TransactionArguments,
     #[command(flatten)]
     derivation: DerivationArguments,
     /// Identifies the request in the audit logs: 32 hex digits or a UUID [default: random]
@@ -67,6 +72,14 @@ impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
         if let Some(path) = &self.prepared {
             return sign_prepared_file(context, path, &self.cosignature).await;
+        }
+        if let (Some(reference), Some(transaction)) =
+            (&self.key_id, self.transaction.read_transaction()?)
+        {
+            let (derivation_path, _) = self.derivation.parse_derivation()?;
+            let account =
+                Account { key_id: reference.resolve_key_id(context).await?, derivation_path };
+            return self.transaction.sign_transaction(context, account, &transaction).await;
         }
         // The whole file is parsed before anything is signed.
         let rows = match (&self.batch, self.key_id) {

@@ -9,6 +9,7 @@ from keymend.async_client import AsyncClient
 from keymend.client import Client
 from keymend.cluster import ClusterState
 from keymend.errors import (
+    ApprovalPendingError,
     InvalidInputError,
     KeymendError,
     RefusedError,
@@ -19,8 +20,10 @@ from keymend.errors import (
 )
 from keymend.identity import ClientKey
 from keymend.keys import Key, KeyDescriptor, KeyStatus, Scheme, Signature, SignRequest, Taproot
+from keymend.transactions import SignedTransaction
 
 __all__ = [
+    "ApprovalPendingError",
     "AsyncClient",
     "Client",
     "ClientKey",
@@ -36,6 +39,7 @@ __all__ = [
     "Scheme",
     "SignRequest",
     "Signature",
+    "SignedTransaction",
     "Taproot",
     "UnreachableError",
     "UpgradeRequiredError",

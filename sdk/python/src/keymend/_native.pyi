@@ -5,6 +5,7 @@ from typing import Any, Generic, Self, TypeVar, final
 
 from keymend.errors import KeymendError
 from keymend.keys import Key, KeyDescriptor, KeyStatus, Scheme, Signature, SignRequest, Taproot
+from keymend.transactions import SignedTransaction
 
 __all__ = [
     "Call",
@@ -84,6 +85,7 @@ class Client:
         cluster_file: os.PathLike[str] | None,
         client_key: ClientKey,
         timeout_s: float,
+        cosigner_urls: Iterable[str],
     ) -> Self: ...
     def is_open(self) -> bool: ...
     def stop_threads(self) -> None: ...
@@ -92,6 +94,9 @@ class Client:
     def sign_batch(
         self, requests: Iterable[SignRequest]
     ) -> Call[list[Signature | KeymendError]]: ...
+    def sign_transaction(
+        self, accounts: Iterable[str], format: str, content: bytes
+    ) -> Call[SignedTransaction]: ...
     def prepare_batch(self, requests: Iterable[SignRequest]) -> Call[PreparedBatch]: ...
     def sign_prepared(
         self, batch: PreparedBatch, cosignatures: str

@@ -2,7 +2,7 @@
 
 import json
 import os
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Iterable, Mapping
 from concurrent.futures import Executor
 from typing import Self
 
@@ -12,6 +12,7 @@ from keymend._waiting import Wait, await_call
 from keymend.cluster import ClusterState, Json
 from keymend.errors import KeymendError
 from keymend.keys import Key, Scheme, Signature, SignRequest, Taproot
+from keymend.transactions import SignedTransaction, encode_base64, encode_json, list_texts
 
 DEFAULT_TIMEOUT_S = 10.0
 
@@ -22,14 +23,23 @@ class AsyncClient:
     Single operations raise a `KeymendError`. Batch operations return one result or one error per
     item, in order, and their timeout applies to each chunk of 256 items.
 
+    The methods that sign whole transactions take accounts, `KEY_ID` or `KEY_ID/m/0/1`, and first
+    obtain the approval of each of `cosigner_urls`.
+
     It has threads of its own, which a forked process lacks: there, each call raises
     `InvalidInputError`.
     """
 
     def __init__(
-        self, state: ClusterState, client_key: ClientKey, timeout_s: float = DEFAULT_TIMEOUT_S
+        self,
+        state: ClusterState,
+        client_key: ClientKey,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+        *,
+        cosigner_urls: str | Iterable[str] = (),
     ) -> None:
-        self._native = _native.Client(state._native, state.path, client_key, timeout_s)
+        urls = list_texts(cosigner_urls)
+        self._native = _native.Client(state._native, state.path, client_key, timeout_s, urls)
         self._wait: Wait = await_call
 
     @classmethod
@@ -38,9 +48,12 @@ class AsyncClient:
         cluster_path: str | os.PathLike[str],
         key_path: str | os.PathLike[str],
         timeout_s: float = DEFAULT_TIMEOUT_S,
+        *,
+        cosigner_urls: str | Iterable[str] = (),
     ) -> Self:
         """Read a cluster file and a private key file."""
-        return cls(ClusterState.from_file(cluster_path), ClientKey.from_file(key_path), timeout_s)
+        state, client_key = ClusterState.from_file(cluster_path), ClientKey.from_file(key_path)
+        return cls(state, client_key, timeout_s, cosigner_urls=cosigner_urls)
 
     async def __aenter__(self) -> Self:
         return self
@@ -80,6 +93,40 @@ class AsyncClient:
     async def sign_batch(self, requests: Iterable[SignRequest]) -> list[Signature | KeymendError]:
         """Sign each of `requests`. Keys and schemes may differ."""
         return await self._wait(self._native.sign_batch(requests))
+
+    async def sign_ethereum_transaction(
+        self, account: str, transaction: Mapping[str, object] | bytes | str
+    ) -> SignedTransaction:
+        """Sign the complete fields of `eth_signTransaction`, or an encoded unsigned transaction."""
+        return await self._sign_content(account, "ethereum_transaction", encode_json(transaction))
+
+    async def sign_typed_data(
+        self, account: str, typed_data: Mapping[str, object] | str
+    ) -> SignedTransaction:
+        """Sign EIP-712 data, which has `types`, `primaryType`, `domain` and `message`."""
+        return await self._sign_content(account, "typed_data", encode_json(typed_data))
+
+    async def sign_personal_message(self, account: str, message: bytes) -> SignedTransaction:
+        """Sign `message` with the prefix of EIP-191."""
+        return await self._sign_content(account, "personal_message", message)
+
+    async def sign_psbt(
+        self, accounts: str | Iterable[str], psbt: bytes | str
+    ) -> SignedTransaction:
+        """Sign each segwit or Taproot input of `accounts` and their children. Text is base64."""
+        return await self._sign_content(accounts, "psbt", encode_base64(psbt))
+
+    async def sign_solana_transaction(
+        self, accounts: str | Iterable[str], transaction: bytes | str
+    ) -> SignedTransaction:
+        """Add the signatures of `accounts` to a serialized transaction. Text is base64."""
+        return await self._sign_content(accounts, "solana_transaction", encode_base64(transaction))
+
+    async def _sign_content(
+        self, accounts: str | Iterable[str], format_name: str, content: bytes
+    ) -> SignedTransaction:
+        call = self._native.sign_transaction(list_texts(accounts), format_name, content)
+        return await self._wait(call)
 
     async def prepare_batch(self, requests: Iterable[SignRequest]) -> PreparedBatch:
         """Fix the IDs and the expiry of 1 to 4,096 `requests`, for co-signers to approve.

@@ -3,7 +3,7 @@
 import copy
 import functools
 import os
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from concurrent.futures import Executor
 from typing import Concatenate, ParamSpec, Self
 
@@ -53,9 +53,13 @@ class Client:
         cluster_path: str | os.PathLike[str],
         key_path: str | os.PathLike[str],
         timeout_s: float = DEFAULT_TIMEOUT_S,
+        *,
+        cosigner_urls: str | Iterable[str] = (),
     ) -> Self:
         """Read a cluster file and a private key file."""
-        return cls(AsyncClient.from_files(cluster_path, key_path, timeout_s))
+        return cls(
+            AsyncClient.from_files(cluster_path, key_path, timeout_s, cosigner_urls=cosigner_urls)
+        )
 
     def __enter__(self) -> Self:
         return self
@@ -66,6 +70,11 @@ class Client:
     close = _make_blocking(AsyncClient.close)
     sign = _make_blocking(AsyncClient.sign)
     sign_batch = _make_blocking(AsyncClient.sign_batch)
+    sign_ethereum_transaction = _make_blocking(AsyncClient.sign_ethereum_transaction)
+    sign_typed_data = _make_blocking(AsyncClient.sign_typed_data)
+    sign_personal_message = _make_blocking(AsyncClient.sign_personal_message)
+    sign_psbt = _make_blocking(AsyncClient.sign_psbt)
+    sign_solana_transaction = _make_blocking(AsyncClient.sign_solana_transaction)
     prepare_batch = _make_blocking(AsyncClient.prepare_batch)
     sign_prepared = _make_blocking(AsyncClient.sign_prepared)
     create_key = _make_blocking(AsyncClient.create_key)

@@ -14,7 +14,7 @@ class InvalidInputError(KeymendError, ValueError):
 
 
 class RefusedError(KeymendError):
-    """A node refused the request. `code` is one of the stable codes in docs/api.md."""
+    """A node or a co-signer refused. `code` is `denied` or a stable code of docs/api.md."""
 
     def __init__(self, code: str, retryable: bool, message: str) -> None:
         super().__init__(code, retryable, message)
@@ -26,8 +26,20 @@ class RefusedError(KeymendError):
         return f"{self.code}: {self.message}"
 
 
+class ApprovalPendingError(KeymendError):
+    """People must approve the transaction under `approval_id`. Then the same call succeeds."""
+
+    def __init__(self, approval_id: str, message: str) -> None:
+        super().__init__(approval_id, message)
+        self.approval_id = approval_id
+        self.message = message
+
+    def __str__(self) -> str:
+        return self.message
+
+
 class UnreachableError(KeymendError):
-    """A node does not answer, or its TLS key is not its approved incarnation."""
+    """A node or a co-signer does not answer, or a node's TLS key is not the approved one."""
 
 
 class VerificationError(KeymendError):

@@ -1,0 +1,100 @@
+//! A client that posts JSON to one HTTP or HTTPS server.
+
+use std::error::Error;
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::header::{AUTHORIZATION, CONTENT_TYPE};
+use http::{Request, StatusCode, Uri};
+use http_body_util::{BodyExt, Full, Limited};
+use hyper_rustls::{ConfigBuilderExt, HttpsConnector};
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use rustls::crypto::aws_lc_rs;
+use rustls::{ClientConfig, RootCertStore};
+
+/// An Ethereum node's answer to `eth_getLogs` can be this large.
+const MAX_RESPONSE_BYTES: usize = 128 << 20;
+
+/// A server's URL and a pool of connections to it. Clones share the pool.
+///
+/// It is displayed as its host and port, because a path or a query can be an API key.
+#[derive(Clone)]
+pub struct Endpoint {
+    uri: Uri,
+    client: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+}
+
+impl FromStr for Endpoint {
+    type Err = String;
+
+    /// Parses an `http` or `https` URL. The latter needs TLS 1.3 and uses the system's root certificates.
+    fn from_str(url: &str) -> Result<Self, String> {
+        let expected = "expected a URL such as http://127.0.0.1:4600, without a user name";
+        let uri: Uri = url.trim().parse().map_err(|error| format!("{error}; {expected}"))?;
+        let config = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
+            .with_safe_default_protocol_versions()
+            .expect("the provider supports TLS 1.3");
+        let has_host = uri.authority().is_some_and(|authority| !authority.as_str().contains('@'));
+        let config = match uri.scheme_str().filter(|_| has_host) {
+            Some("http") => config.with_root_certificates(RootCertStore::empty()),
+            Some("https") => config.with_native_roots().map_err(|error| error.to_string())?,
+            _ => return Err(expected.into()),
+        };
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        connector.enforce_http(false);
+        let client = (Client::builder(TokioExecutor::new()).pool_timer(TokioTimer::new()))
+            .build((connector, config.with_no_client_auth()).into());
+        Ok(Self { uri, client })
+    }
+}
+
+impl Endpoint {
+    /// Posts `body` to the URL with the suffix `route`. An error means that the outcome is unknown.
+    pub async fn post_json(
+        &self,
+        route: &str,
+        authorization: Option<&str>,
+        body: Bytes,
+        timeout: Duration,
+    ) -> Result<(StatusCode, Bytes), String> {
+        let mut request = match route {
+            "" => Request::post(&self.uri),
+            _ => Request::post(format!("{}{route}", self.uri.to_string().trim_end_matches('/'))),
+        };
+        if let Some(authorization) = authorization {
+            request = request.header(AUTHORIZATION, authorization);
+        }
+        let exchange = async {
+            let request = request.header(CONTENT_TYPE, "application/json").body(body.into())?;
+            let (head, body) = self.client.request(request).await?.into_parts();
+            let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await?;
+            Ok::<_, Box<dyn Error + Send + Sync>>((head.status, body.to_bytes()))
+        };
+        match tokio::time::timeout(timeout, exchange).await {
+            Ok(result) => result.map_err(|error| format!("{self}: {}", find_root_cause(&*error))),
+            Err(_) => Err(format!("{self} did not answer within the timeout")),
+        }
+    }
+}
+
+fn find_root_cause<'a>(error: &'a (dyn Error + 'static)) -> &'a dyn Error {
+    error.source().map_or(error, find_root_cause)
+}
+
+impl fmt::Display for Endpoint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.uri.authority().map_or("", |authority| authority.as_str()))
+    }
+}
+
+impl fmt::Debug for Endpoint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Endpoint({self})")
+    }
+}

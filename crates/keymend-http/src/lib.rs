@@ -1,0 +1,14 @@
+//! The HTTP/1.1 server and client of the gateway, the co-signer and the programs that call them.
+//!
+//! Nodes use neither: their API is HTTP/2 with pinned keys.
+
+mod client;
+mod monitoring;
+mod server;
+
+pub use client::Endpoint;
+pub use monitoring::Monitor;
+pub use server::{
+    Request, RequestBody, Response, bind_listener, build_json_response, read_body,
+    serve_connections,
+};

@@ -1,0 +1,97 @@
+//! A plain HTTP/1.1 server with bounded connections, heads and bodies.
+
+use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::header::CONTENT_TYPE;
+use http::{HeaderValue, StatusCode};
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use serde::Serialize;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+/// Callers open one connection per concurrent request, so a stall causes a burst of connections.
+const BACKLOG: u32 = 4096;
+/// S6: a connection carries one request at a time, so this also bounds the requests in flight.
+const MAX_CONNECTION_COUNT: usize = 8192;
+const MAX_HEAD_BYTES: usize = 32 << 10;
+/// Bounds the wait for a request's head, which includes a connection's idle time, and for its body.
+const READ_TIMEOUT: Duration = Duration::from_secs(120);
+/// Keeps the accept loop from spinning while the process has no free file descriptor.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// A body that has not been read yet.
+pub type RequestBody = hyper::body::Incoming;
+/// A request to the server.
+pub type Request = http::Request<RequestBody>;
+/// A response of the server.
+pub type Response = http::Response<Full<Bytes>>;
+
+/// Listens on `address`.
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+/// Calls `answer_request` for each request. It accepts connections until the future is dropped.
+pub async fn serve_connections<S, F>(
+    listener: TcpListener,
+    state: Arc<S>,
+    answer_request: fn(Arc<S>, Request) -> F,
+) -> Infallible
+where
+    S: Send + Sync + 'static,
+    F: Future<Output = Response> + Send + 'static,
+{
+    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    loop {
+        let permit = permits.clone().acquire_owned().await.expect("nothing closes it");
+        let Ok((stream, _)) = listener.accept().await else {
+            sleep(ACCEPT_RETRY_DELAY).await;
+            continue;
+        };
+        let state = state.clone();
+        let service = service_fn(move |request| {
+            let response = answer_request(state.clone(), request);
+            async { Ok::<_, Infallible>(response.await) }
+        });
+        tokio::spawn(async move {
+            // A connection's error concerns only its caller, which sees it too.
+            let _ = stream.set_nodelay(true);
+            let _ = http1::Builder::new()
+                .timer(TokioTimer::new())
+                .header_read_timeout(READ_TIMEOUT)
+                .max_buf_size(MAX_HEAD_BYTES)
+                .serve_connection(TokioIo::new(stream), service)
+                .await;
+            drop(permit);
+        });
+    }
+}
+
+/// Reads at most `max_bytes`. The error is a message for the caller.
+pub async fn read_body(body: RequestBody, max_bytes: usize) -> Result<Bytes, String> {
+    match timeout(READ_TIMEOUT, Limited::new(body, max_bytes).collect()).await {
+        Ok(Ok(body)) => Ok(body.to_bytes()),
+        _ => Err(format!("the body is incomplete or exceeds {max_bytes} bytes")),
+    }
+}
+
+/// Returns a response with `body` as JSON.
+pub fn build_json_response(status: StatusCode, body: &impl Serialize) -> Response {
+    let mut response =
+        Response::new(serde_json::to_vec(body).expect("a body has only string keys").into());
+    *response.status_mut() = status;
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+    response
+}

@@ -1,0 +1,106 @@
+//! EIP-712 typed data.
+
+use alloy_dyn_abi::{DynSolType, Resolver, TypedData};
+use alloy_primitives::B256;
+use keymend_api::quote_value;
+use serde::Deserialize;
+use serde_json::{Map, Value};
+
+use super::{Quantity, parse_address};
+use crate::TransactionFormat;
+use crate::error::{Result, reject_field};
+use crate::transaction::decode_value;
+
+const FORMAT: TransactionFormat = TransactionFormat::TypedData;
+const DOMAIN_TYPE: &str = "EIP712Domain";
+
+/// The library's own decoder ignores unknown fields, and its errors name no field.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+struct TypedDataBody {
+    domain: DomainBody,
+    types: Resolver,
+    primary_type: String,
+    #[serde(default)]
+    message: Map<String, Value>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+struct DomainBody {
+    name: Option<String>,
+    version: Option<String>,
+    chain_id: Option<Quantity>,
+    verifying_contract: Option<String>,
+    salt: Option<B256>,
+}
+
+/// Returns the typed data and its digest.
+pub(crate) fn decode_typed_data(value: &Value) -> Result<(TypedData, B256)> {
+    let TypedDataBody { domain, types, primary_type, message } = decode_value(FORMAT, value)?;
+    let reject = |field: &str, problem: &dyn std::fmt::Display| {
+        reject_field(format_args!("{FORMAT}: {field}"), problem)
+    };
+    let contract = domain.verifying_contract.map(|text| parse_address(&text)).transpose();
+    let typed_data = TypedData {
+        domain: alloy_dyn_abi::Eip712Domain::new(
+            domain.name.map(Into::into),
+            domain.version.map(Into::into),
+            domain.chain_id.map(|quantity| quantity.0),
+            contract.map_err(|error| reject("domain.verifyingContract", &error))?,
+            domain.salt,
+        ),
+        resolver: types,
+        primary_type,
+        message: message.into(),
+    };
+    // The library hashes the fields that `domain` has, and other signers those that `types` declares.
+    let domain_type = typed_data.domain.encode_type();
+    if let Ok(declared) = typed_data.resolver.encode_type(DOMAIN_TYPE)
+        && declared != domain_type
+    {
+        let problem = format!("it declares {declared}, but domain has {domain_type}");
+        return Err(reject("types.EIP712Domain", &problem));
+    }
+    if typed_data.primary_type != DOMAIN_TYPE {
+        let message_type = typed_data.resolver.resolve(&typed_data.primary_type);
+        let message_type = message_type.map_err(|error| reject("types or primaryType", &error))?;
+        check_value(&message_type, &typed_data.message)
+            .map_err(|(path, problem)| reject(&format!("message{path}"), &problem))?;
+    }
+    let digest = typed_data.eip712_signing_hash().map_err(|error| reject("message", &error))?;
+    Ok((typed_data, digest))
+}
+
+/// Returns the path of the first invalid field of `value`, and its problem.
+fn check_value(expected: &DynSolType, value: &Value) -> Result<(), (String, String)> {
+    match (expected, value) {
+        (DynSolType::CustomStruct { prop_names, tuple, .. }, Value::Object(fields)) => {
+            prop_names.iter().zip(tuple).try_for_each(|(name, expected)| {
+                check_value(expected, fields.get(name).unwrap_or(&Value::Null))
+                    .map_err(|(path, problem)| (format!(".{name}{path}"), problem))
+            })
+        }
+        (
+            DynSolType::Array(expected) | DynSolType::FixedArray(expected, _),
+            Value::Array(items),
+        ) => items.iter().enumerate().try_for_each(|(index, item)| {
+            check_value(expected, item)
+                .map_err(|(path, problem)| (format!("[{index}]{path}"), problem))
+        }),
+        (_, Value::Null) => Err((String::new(), "it is missing".into())),
+        (DynSolType::Address, Value::String(text)) => {
+            parse_address(text).map(drop).map_err(|problem| (String::new(), problem))
+        }
+        _ => {
+            // The library reads an empty string as the integer 0.
+            let is_integer = matches!(expected, DynSolType::Int(_) | DynSolType::Uint(_));
+            if expected.coerce_json(value).is_ok() && !(is_integer && value == "") {
+                return Ok(());
+            }
+            let advice = if is_integer { "; write integers above 2^64 as strings" } else { "" };
+            let value = quote_value(&value.to_string());
+            Err((String::new(), format!("{value} does not have the type {expected}{advice}")))
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! Signs transactions with a client, after its co-signers have approved them.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use keymend_client::{Client, Cosignature, KeyId, parse_cosignatures};
+use keymend_http::Endpoint;
+use keymend_types::api::MAX_BATCH_SIZE;
+use keymend_types::key::KeyDescriptor;
+use parking_lot::Mutex;
+
+use crate::cosigning::{COSIGN_ROUTE, CosignRequest, CosignResponse, Credential, call_cosigner};
+use crate::error::{Error, Result, reject_field};
+use crate::{Account, AccountKey, SignedTransaction, SigningPlan, Transaction};
+
+/// Bounds the cache to about 100 MB.
+const MAX_CACHED_KEY_COUNT: usize = 400_000;
+const CONCURRENT_READ_COUNT: usize = 64;
+
+/// A client that signs whole transactions. Clones are cheap and share their connections.
+#[derive(Clone, Debug)]
+pub struct Wallet {
+    client: Client,
+    cosigners: Arc<[Endpoint]>,
+    /// A key ID proves its descriptor, so no entry becomes outdated.
+    descriptors: Arc<Mutex<HashMap<KeyId, KeyDescriptor>>>,
+}
+
+impl Wallet {
+    /// Returns a wallet for which each of `cosigners` must approve every transaction.
+    ///
+    /// `client` needs the permissions `read` and `sign`. Its timeout applies to each step: reading
+    /// a key for the first time, asking the co-signers, and signing.
+    pub fn new(client: Client, cosigners: Vec<Endpoint>) -> Self {
+        Self { client, cosigners: cosigners.into(), descriptors: Arc::default() }
+    }
+
+    /// Returns the client.
+    pub fn get_client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Returns the public values of `account`. They do not show whether the key can still sign.
+    pub async fn fetch_account_key(&self, account: Account) -> Result<AccountKey> {
+        if let Some(descriptor) = self.descriptors.lock().get(&account.key_id).cloned() {
+            return Ok(AccountKey { account, descriptor });
+        }
+        let descriptor = self.client.get_key(account.key_id).await?.record.descriptor.clone();
+        let mut descriptors = self.descriptors.lock();
+        if descriptors.len() >= MAX_CACHED_KEY_COUNT {
+            descriptors.clear();
+        }
+        descriptors.insert(account.key_id, descriptor.clone());
+        Ok(AccountKey { account, descriptor })
+    }
+
+    /// Returns the public values of each distinct element of `accounts`, in sorted order.
+    pub async fn fetch_account_keys(&self, accounts: &[Account]) -> Result<Vec<AccountKey>> {
+        if !(1..=MAX_BATCH_SIZE).contains(&accounts.len()) {
+            let problem = format!("there are {}; expected 1 to {MAX_BATCH_SIZE}", accounts.len());
+            return Err(reject_field("accounts", problem));
+        }
+        // A co-signer recognizes a repeated transaction by its sequence of signing requests.
+        let mut accounts = accounts.to_vec();
+        accounts.sort();
+        accounts.dedup();
+        let reads = stream::iter(accounts).map(|account| self.fetch_account_key(account));
+        reads.buffered(CONCURRENT_READ_COUNT).try_collect().await
+    }
+
+    /// Signs `transaction` with `accounts`, and returns it with the verified signatures.
+    ///
+    /// Ethereum takes one account. In a PSBT, every input is signed that belongs to an account, or to
+    /// a child of its key that the input's BIP-32 derivation names. After any error, the call can be
+    /// repeated: a co-signer counts the same transaction once.
+    pub async fn sign_transaction(
+        &self,
+        accounts: &[Account],
+        transaction: &Transaction,
+    ) -> Result<SignedTransaction> {
+        let keys = self.fetch_account_keys(accounts).await?;
+        let plan = SigningPlan::new(&keys, transaction)?;
+        let results = if !self.cosigners.is_empty() {
+            let batch = self.client.prepare_batch(plan.arguments.clone())?;
+            let request = CosignRequest::new(batch, &keys, transaction.clone());
+            let cosignatures = self.request_cosignatures(&request).await?;
+            self.client.sign_prepared(&request.batch, &cosignatures).await?
+        } else if let [arguments] = &plan.arguments[..] {
+            // The client combines concurrent single calls.
+            vec![self.client.sign(arguments.clone()).await]
+        } else {
+            self.client.sign_batch(plan.arguments.clone()).await
+        };
+        Ok(plan.insert_signatures(&results.into_iter().collect::<Result<Vec<_>, _>>()?))
+    }
+
+    async fn request_cosignatures(&self, request: &CosignRequest) -> Result<Vec<Cosignature>> {
+        let body = Bytes::from(serde_json::to_vec(request).expect("it has only string keys"));
+        let credential = Credential::new(&body, |hash| self.client.sign_cosigner_request(hash))?;
+        let (body, credential, timeout) = (&body, &credential, self.client.get_timeout());
+        let requests = self.cosigners.iter().map(|cosigner| async move {
+            let response: CosignResponse =
+                call_cosigner(cosigner, COSIGN_ROUTE, credential, body.clone(), timeout).await?;
+            parse_cosignatures(&response.cosignature).map_err(|error| {
+                Error::CosignerUnavailable(format!("co-signer {cosigner}: {error}"))
+            })
+        });
+        // Every co-signer must see the request, so that all approval queues fill at once.
+        let mut results = join_all(requests.collect::<Vec<_>>()).await;
+        results.sort_by_key(|result| result.as_ref().is_err_and(Error::is_retryable));
+        Ok(results.into_iter().collect::<Result<Vec<_>>>()?.concat())
+    }
+}

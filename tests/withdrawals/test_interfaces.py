@@ -1,0 +1,409 @@
+"""`keymend sign`, `keymend approval`, `keymend cosigner serve` and the gateway's token routes."""
+
+import base64
+import json
+import os
+import re
+import socket
+import subprocess
+import textwrap
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import chains
+import pytest
+import requests
+from chains import ETHER, Coin, Solana, build_ethereum_transaction, build_psbt, verify_inputs
+from custodian import expect_denial, format_rule
+from embit import ec, script
+from embit.finalizer import finalize_psbt
+from embit.psbt import PSBT
+from embit.transaction import SIGHASH, TransactionOutput
+from eth_account import Account
+from eth_account.messages import encode_defunct, encode_typed_data
+from local_cluster import BINARY, TIMEOUT_S
+from processes import NAMESPACE
+from solders.system_program import transfer
+from solders.transaction import VersionedTransaction
+
+from keymend import ApprovalPendingError
+
+RECIPIENT = chains.ETHEREUM_RECIPIENT
+ETHEREUM = {"chain": chains.ETHEREUM_CHAIN, "recipients": [RECIPIENT]}
+
+
+@pytest.fixture(scope="module")
+def keys(custodian):
+    """Return a key of each scheme in the namespace `default`, which has no policy."""
+    with custodian.cluster.create_client() as client:
+        return [
+            client.create_key("default", scheme)
+            for scheme in ("ecdsa-secp256k1", "bip340", "ed25519")
+        ]
+
+
+@pytest.fixture
+def sign_text(custodian):
+    def run_sign(key, option, text, *options):
+        result = custodian.run_command(
+            "sign", key.key_id, option, "-", *options, standard_input=text
+        )
+        assert result.returncode == 0, result.stderr
+        return result.stdout.strip()
+
+    return run_sign
+
+
+def test_command_signs_each_ethereum_format(sign_text, keys, token):
+    address, options = chains.derive_ethereum_address(keys[0], "m/3"), ["--derivation-path=m/3"]
+    legacy = {"chainId": "0x1", "nonce": 0, "to": RECIPIENT.lower(), "gas": "21000", "gasPrice": 1}
+    access_list = [{"address": RECIPIENT, "storageKeys": ["0x" + "11" * 32]}]
+    # Eight signatures of each type have both parities, except with a chance of 1 in 128.
+    for fields in [legacy, legacy | {"accessList": access_list}, build_ethereum_transaction()] * 8:
+        text = "\ufeff" + json.dumps(fields | {"from": address}, indent=1).replace("\n", "\r\n")
+        assert (
+            Account.recover_transaction(
+                sign_text(keys[0], "--ethereum-transaction", text, *options)
+            )
+            == address
+        )
+    permit = chains.build_permit(token, address, RECIPIENT, 1)
+    permit["message"]["deadline"] = 5
+    for option, text, message in [
+        ("--typed-data", json.dumps(permit), encode_typed_data(full_message=permit)),
+        ("--personal-message", "0x12\n", encode_defunct(text="0x12\n")),
+    ]:
+        signature = sign_text(keys[0], option, text, *options)
+        assert Account.recover_message(message, signature=signature) == address
+
+
+def test_command_signs_for_two_solana_signers(custodian, sign_text, keys):
+    with custodian.cluster.create_client() as client:
+        payer_key = client.get_or_create_key("default", "fee/payer", "ed25519")
+    payer, owner = Solana(payer_key), Solana(keys[2]).owner
+    instruction = transfer({"from_pubkey": owner, "to_pubkey": payer.owner, "lamports": 1})
+    text = base64.encodebytes(payer.build_transaction(instruction)).decode()
+    for options, expected in ([], [False, True]), (["--account=default/fee/payer"], [True, True]):
+        signed = base64.b64decode(sign_text(keys[2], "--solana-transaction", text, *options))
+        assert VersionedTransaction.from_bytes(signed).verify_with_results() == expected
+
+
+def test_command_signs_each_kind_of_bitcoin_input(sign_text, keys):
+    ecdsa, taproot = Coin(keys[0], "m/0/5", 1000), Coin(keys[1], "m/0/6", 1000)
+    ecdsa_key, taproot_key = ecdsa.derive_public_key(), taproot.derive_public_key()
+    other_key = ec.PrivateKey(bytes([3]) * 32).get_public_key()
+    multisig, leaf = (
+        script.multisig(1, [other_key, ecdsa_key]),
+        b"\x20" + taproot_key.xonly() + b"\xac",
+    )
+    leaf_hash = chains.hash_with_tag("TapLeaf", b"\xc0\x22" + leaf)
+    scripts = [script.p2sh(script.p2wpkh(ecdsa_key)), script.p2wsh(multisig)]
+    scripts += [
+        script.Script(b"\x51\x20" + key.taproot_tweak(leaf_hash).xonly())
+        for key in (taproot_key, other_key)
+    ]
+    inputs = [TransactionOutput(1000, spent_script) for spent_script in scripts]
+    psbt = build_psbt([*inputs, taproot, Coin(keys[0], "m", 1000)], [ecdsa])
+    for coin, scope in zip([ecdsa, ecdsa, taproot, taproot], psbt.inputs, strict=False):
+        coin.add_origin(scope)
+    psbt.inputs[1].witness_script = multisig
+    psbt.inputs[2].taproot_merkle_root = psbt.inputs[3].taproot_merkle_root = leaf_hash
+    psbt.inputs[3].taproot_internal_key = other_key
+    psbt.inputs[3].taproot_bip32_derivations[taproot_key][0].append(leaf_hash)
+    psbt.inputs[4].sighash_type = SIGHASH.ALL
+    psbt.inputs[5].bip32_derivations.clear()
+
+    text = "\r\n".join(textwrap.wrap(psbt.serialize().hex().upper()))
+    result = json.loads(sign_text(keys[0], "--psbt", text, "--account", keys[1].key_id, "--json"))
+    assert "raw_transaction" not in result
+    signed = PSBT.from_base64(result["signed"])
+    # embit finalizes only the ECDSA inputs, and knows no field for a key-path signature.
+    for scope in signed.inputs[2], signed.inputs[4]:
+        scope.final_scriptwitness = script.Witness([scope.unknown[b"\x13"]])
+    (signature,) = signed.inputs[3].taproot_sigs.values()
+    signed.inputs[3].final_scriptwitness = script.Witness(
+        [signature, leaf, b"\xc0" + other_key.xonly()]
+    )
+    accepted = []
+    for parity in 0, 1:
+        signed.inputs[3].final_scriptwitness.items[2] = bytes([0xC0 + parity]) + other_key.xonly()
+        accepted.append(all(verify_inputs(finalize_psbt(signed).serialize(), psbt)))
+    assert sorted(accepted) == [False, True]
+
+    psbt = build_psbt(inputs[:1], [ecdsa])
+    ecdsa.add_origin(psbt.inputs[0])
+    result = json.loads(sign_text(keys[0], "--psbt", psbt.to_base64(), "--json"))
+    assert verify_inputs(bytes.fromhex(result["raw_transaction"]), psbt) == [True]
+
+
+def test_malformed_transactions_name_the_field(custodian, keys, token):
+    def change_transaction(**fields):
+        return keys[0], "--ethereum-transaction", json.dumps(build_ethereum_transaction(**fields))
+
+    def change_permit(part, **fields):
+        permit = chains.build_permit(token, RECIPIENT, RECIPIENT, 1)
+        permit["message"]["deadline"] = 5
+        return keys[0], "--typed-data", json.dumps(permit | {part: permit[part] | fields})
+
+    signed = Account.sign_transaction(
+        {"chainId": 1, "nonce": 0, "gas": 1, "gasPrice": 1}, bytes([1]) * 32
+    )
+    psbt = build_psbt([Coin(keys[0], "m/0/0", 1)], [])
+    without_amount = build_psbt([Coin(keys[0], "m/0/0", 1)], [])
+    without_amount.inputs[0].witness_utxo = without_amount.inputs[0].non_witness_utxo = None
+    solana = Solana(custodian.ed25519_key).build_transaction()
+    for expected, key, option, text in [
+        ("nonce is missing", *change_transaction(nonce=None)),
+        ('value: "1.5" is not an integer', *change_transaction(value=1.5)),
+        ('value: "" is not an integer', *change_transaction(value="")),
+        ("unknown field `amount`", *change_transaction(amount=1)),
+        ("to: 0xab", *change_transaction(to="0xab" + RECIPIENT[4:].swapcase())),
+        ("to is missing", *change_transaction(to=None)),
+        ("gasPrice", *change_transaction(gasPrice=1)),
+        ("gas 18446744073709551616 is too large", *change_transaction(gas=hex(2**64))),
+        (f"from is {RECIPIENT}", *change_transaction(**{"from": RECIPIENT})),
+        ("it is signed", keys[0], "--ethereum-transaction", signed.raw_transaction.hex()),
+        ("chainId is missing", keys[0], "--ethereum-transaction", "c6800101808080"),
+        ("needs ecdsa-secp256k1", keys[1], *change_transaction()[1:]),
+        ('message.value: "-1"', *change_permit("message", value=-1)),
+        ("message.spender: it is missing", *change_permit("message", spender=None)),
+        ("unknown field `chainID`", *change_permit("domain", chainID=1)),
+        (
+            "types.EIP712Domain",
+            *change_permit("types", EIP712Domain=[{"name": "name", "type": "string"}]),
+        ),
+        ("psbt: expected base64", keys[0], "--psbt", "cHNidP8!"),
+        ("inputs[0]: it has neither witness_utxo", keys[0], "--psbt", without_amount.to_base64()),
+        ("no unsigned segwit or Taproot input", keys[1], "--psbt", psbt.to_base64()),
+        ("is not a signer", keys[2], "--solana-transaction", base64.b64encode(solana).decode()),
+        (
+            "trailing bytes",
+            keys[2],
+            "--solana-transaction",
+            base64.b64encode(solana + b"\0").decode(),
+        ),
+        (
+            "signatures: expected",
+            keys[2],
+            "--solana-transaction",
+            base64.b64encode(solana[65:]).decode(),
+        ),
+    ]:
+        result = custodian.run_command("sign", key.key_id, option, "-", standard_input=text)
+        assert (result.returncode, result.stdout) == (2, ""), expected
+        assert expected in result.stderr
+
+
+def test_large_transfer_waits_for_two_people(custodian, chain, sender):
+    key_id, balance = custodian.ecdsa_key.key_id, chain.eth.get_balance(RECIPIENT)
+    fields = build_ethereum_transaction(
+        nonce=chain.eth.get_transaction_count(sender), value=25 * ETHER // 10
+    )
+    rule = format_rule("ether", **ETHEREUM, approval={"threshold": 2, "above": "1"})
+    with custodian.start_cosigner(rule) as cosigner:
+
+        def run_sign():
+            options = "--ethereum-transaction=-", "--cosigner-url", cosigner.url
+            return custodian.run_command(
+                "sign", key_id, *options, standard_input=json.dumps(fields)
+            )
+
+        assert run_sign().returncode == 3
+        (approval,) = json.loads(cosigner.run_approver("alice", "list", "--json").stdout)
+        approval_id = approval["approval_id"]
+        for arguments in ["list"], ["show", approval_id]:
+            assert (
+                f"transfer 2.5 native to {RECIPIENT}"
+                in cosigner.run_approver("bob", *arguments).stdout
+            )
+        assert "not a terminal" in cosigner.run_approver("alice", "approve", approval_id).stderr
+        client_name = custodian.cluster.directory / "client"
+        assert (
+            "not in approvers"
+            in cosigner.run_approver(client_name, "approve", approval_id, "--yes").stderr
+        )
+        for _ in range(2):
+            assert (
+                "pending, 1 of 2"
+                in cosigner.run_approver("alice", "approve", approval_id, "--yes").stdout
+            )
+        assert "has 1 of 2 approvals" in run_sign().stderr
+        cosigner.kill_process()
+        cosigner.start_process()
+        assert (
+            "approved, 2 of 2"
+            in cosigner.run_approver("bob", "approve", approval_id, "--yes").stdout
+        )
+
+        # The approval does not extend to the same transfer with another nonce.
+        other_fields = fields | {"nonce": fields["nonce"] + 1}
+        with pytest.raises(ApprovalPendingError) as raised:
+            cosigner.client.sign_ethereum_transaction(key_id, other_fields)
+        for name in "alice", "bob":
+            cosigner.run_approver(name, "approve", raised.value.approval_id, "--yes")
+        assert cosigner.run_approver("carol", "reject", raised.value.approval_id).returncode == 0
+        with expect_denial("carol has rejected"):
+            cosigner.client.sign_ethereum_transaction(key_id, other_fields)
+
+        chain.eth.wait_for_transaction_receipt(
+            chain.eth.send_raw_transaction(run_sign().stdout.strip())
+        )
+        assert chain.eth.get_balance(RECIPIENT) == balance + fields["value"]
+        assert "is already signed" in cosigner.run_approver("carol", "reject", approval_id).stderr
+        assert json.loads(cosigner.run_approver("alice", "list", "--json").stdout) == []
+
+
+def test_message_stays_text_for_an_approver(custodian):
+    rule = format_rule(
+        "login", action="sign_message", message_prefix="Log in", approval={"threshold": 1}
+    )
+    with custodian.start_cosigner(rule) as cosigner:
+        with pytest.raises(ApprovalPendingError) as raised:
+            cosigner.client.sign_personal_message(
+                custodian.ecdsa_key.key_id, "Log in\n\x1b[2J\u202e".encode()
+            )
+        assert (
+            r"Log in\n\u{1b}[2J\u{202e}"
+            in cosigner.run_approver("alice", "show", raised.value.approval_id).stdout
+        )
+
+
+def test_cosigner_starts_only_with_its_own_ledger(custodian, tmp_path):
+    with custodian.start_cosigner() as cosigner:
+        (tmp_path / "empty").touch()
+        for expected, options in [
+            ("another co-signer uses the ledger", []),
+            ("--create-ledger: cannot create", ["--create-ledger"]),
+            ("resets every daily limit", ["--ledger", tmp_path / "missing"]),
+            ("not a co-signer's ledger", ["--ledger", tmp_path / "empty"]),
+        ]:
+            result = custodian.run_command(
+                *cosigner.list_arguments(), "--listen=127.0.0.1:0", *options
+            )
+            assert (result.returncode, expected in result.stderr) == (2, True), result.stderr
+        with expect_denial("no rule allows"):
+            cosigner.client.sign_ethereum_transaction(
+                custodian.ecdsa_key.key_id, build_ethereum_transaction()
+            )
+        response = requests.post(f"{cosigner.url}/v1/cosign", json={})
+        assert (response.status_code, response.json()["error"]["code"]) == (403, "denied")
+        assert 'count{outcome="denied"} 2' in requests.get(f"{cosigner.url}/metrics").text
+
+
+def test_gateway_signs_with_every_scheme(custodian, keys):
+    digest = bytes(range(32))
+    items = [
+        {"key_id": keys[0].key_id, "digest": digest.hex(), "derivation_path": "m/1"},
+        {
+            "key_id": keys[1].key_id,
+            "digest": digest.hex(),
+            "tweak": "taproot",
+            "request_id": "ab" * 16,
+        },
+        {"key_id": keys[2].key_id, "message": digest.hex()},
+        {"key_id": keys[2].key_id, "digest": digest.hex()},
+    ]
+    with custodian.start_gateway() as (url, token):
+
+        def post_body(body, authorization=f"Bearer {token}", route="/v1/sign"):
+            response = requests.post(
+                url + route, json=body, headers={"Authorization": authorization}
+            )
+            return response.status_code, response.json()
+
+        status, body = post_body({"items": items})
+        assert (status, body["results"][1]["request_id"]) == (200, "ab" * 16)
+        assert body["results"][3]["error"]["code"] == "invalid_request"
+        for item, result in zip(items[:3], body["results"], strict=False):
+            options = [
+                f"--{name.replace('_', '-')}={item[name]}"
+                for name in item.keys() - {"key_id", "request_id"}
+            ]
+            verification = custodian.run_command(
+                "verify", item["key_id"], "--signature", result["result"]["signature"], *options
+            )
+            assert verification.returncode == 0, verification.stderr
+        transaction = {"ethereum_transaction": build_ethereum_transaction()}
+        _, body = post_body({"accounts": [f"{keys[0].key_id}/m/2"], "transaction": transaction})
+        assert Account.recover_transaction(body["signed"]) == chains.derive_ethereum_address(
+            keys[0], "m/2"
+        )
+
+        for route in "/v1/sign", "/ethereum":
+            for authorization in None, f"Bearer {token[:-1]}", f"Basic {token}", f"Token {token}":
+                assert post_body({"items": items}, authorization, route)[0] == 401
+        foreign_id = custodian.ecdsa_key.key_id
+        for expected_status, expected_text, request in [
+            (404, "not in namespace default", {"items": [items[0] | {"key_id": foreign_id}]}),
+            (
+                404,
+                "not in namespace default",
+                {"accounts": [foreign_id], "transaction": transaction},
+            ),
+            (
+                400,
+                "items[1]: missing field `message`",
+                {"items": [items[0], {"key_id": keys[0].key_id}]},
+            ),
+            (400, "expected either", {"items": items, "transaction": transaction}),
+        ]:
+            status, body = post_body(request)
+            assert (status, expected_text in body["error"]["message"]) == (expected_status, True), (
+                body
+            )
+
+
+def test_gateway_assigns_nonces_and_returns_what_people_must_approve(custodian, chain, sender):
+    rule = format_rule("ether", **ETHEREUM, approval={"threshold": 1, "above": "1"})
+    options = ["--namespace", NAMESPACE, "--ethereum-account", custodian.ecdsa_key.key_id]
+    options += ["--ethereum-rpc", chain.provider.endpoint_uri]
+    balance = chain.eth.get_balance(RECIPIENT)
+    with (
+        custodian.start_cosigner(rule) as cosigner,
+        custodian.start_gateway(*options, "--cosigner-url", cosigner.url) as (url, token),
+    ):
+
+        def call_method(method, *params):
+            body = {"jsonrpc": "2.0", "id": 1, "method": method, "params": params}
+            return requests.post(f"{url}/ethereum", json=body, auth=("", token)).json()
+
+        def send_ether(value, to=RECIPIENT):
+            return call_method(
+                "eth_sendTransaction", {"from": sender, "to": to, "value": hex(value)}
+            )
+
+        with ThreadPoolExecutor(10) as executor:
+            answers = list(executor.map(send_ether, [1] * 10))
+        error = send_ether(2 * ETHER)["error"]
+        assert (error["code"], error["data"]["code"]) == (-32002, "approval_pending")
+        cosigner.run_approver("alice", "approve", error["data"]["approval_id"], "--yes")
+        answers.append(call_method("eth_sendTransaction", error["data"]["transaction"]))
+        for answer in answers:
+            chain.eth.wait_for_transaction_receipt(answer["result"])
+        assert chain.eth.get_balance(RECIPIENT) == balance + 2 * ETHER + 10
+        assert send_ether(1, chains.ETHEREUM_THIEF)["error"]["code"] == -32003
+        assert call_method("anvil_setBalance", sender, "0x0")["error"]["code"] == -32601
+        # The node's own accounts are not reachable.
+        assert call_method("eth_sign", chain.eth.accounts[0], "0x")["error"]["code"] == -32602
+
+
+def test_documented_commands_protect_a_wallet(tmp_path):
+    document = (Path(__file__).parents[2] / "docs" / "cosigner.md").read_text()
+    script = "".join(re.findall("```sh\n(.*?)```", document, re.DOTALL))
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    script = script.replace("127.0.0.1:4600", address).replace(
+        "--create-ledger", f"--create-ledger --listen {address}"
+    )
+    cleanup = "trap 'kill %1 || true; keymend local down || true' EXIT\n"
+    environment = {
+        "PATH": f"{Path(BINARY).parent}:{os.environ['PATH']}",
+        "KEYMEND_COSIGNER_URL": f"http://{address}",
+    }
+    command = ["bash", "-euo", "pipefail", "-c", cleanup + script]
+    output = subprocess.check_output(
+        command, cwd=tmp_path, env=environment, text=True, timeout=TIMEOUT_S
+    )
+    assert re.search(
+        "exit code 3.*transfer 2 native.*approved, 1 of 1.*\n0x02f8", output, re.DOTALL
+    ), output
