@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, thread};
 
+pub use keymend_protocol::StallPolicy;
 use keymend_protocol::{EcdsaMode, Limits, NodeId, redact_secrets};
 use keymend_store::audit::{AUDIT_DIRECTORY_NAME, AuditOptions};
 use serde::{Deserialize, Serialize};
@@ -111,21 +112,6 @@ pub struct AuditConfig {
     pub expected_events_per_second: Option<u32>,
     /// What the node does while the volume is stalled.
     pub on_stall: Option<StallPolicy>,
-}
-
-/// What a node does while its audit volume is stalled.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum StallPolicy {
-    /// It signs ahead of the log. A power loss during the stall loses those events.
-    #[default]
-    #[serde(alias = "SIGN")]
-    Sign,
-    /// It releases nothing before the event is durable, so no power loss loses one. This is off because
-    /// 3 stalled holders then stop a key (P4). Turn it on where a signature without a record is worse
-    /// than an outage. See `journal/audit-event-loss.md`.
-    #[serde(alias = "REFUSE")]
-    Refuse,
 }
 
 impl AuditConfig {

@@ -129,6 +129,7 @@ impl NodeServer {
             max_repair_rate: config.max_repair_rate.map(u32::from),
             limits,
             ecdsa_mode: config.ecdsa_mode,
+            stall_policy: config.audit.on_stall.unwrap_or_default(),
         };
         let time = clock.get_time(Instant::now());
         for change in file_changes {

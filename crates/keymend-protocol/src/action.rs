@@ -87,8 +87,15 @@ pub enum Action {
         /// The answer.
         result: Result<Response, RequestError>,
     },
-    /// Append to the audit log.
+    /// Append to the audit log. If [`AuditEvent::is_release`] holds, write and sync the event at
+    /// once, and report both to [`crate::Node::handle_audit_durable`].
     Audit(AuditEvent),
+    /// D3: the next outputs go ahead of their audit events, which are overdue. Unless `is_written`,
+    /// first copy all unwritten events to where they survive a kill (T4).
+    BypassAuditLog {
+        /// Whether only the sync of those events is outstanding.
+        is_written: bool,
+    },
     /// Write a line about a slow or failed request to the operational log.
     LogRequest {
         /// The client's ID of the request.
@@ -103,9 +110,9 @@ pub enum Action {
 }
 
 impl Action {
-    /// T4: returns whether this outputs a signature, a part of one or an exported dealing. The driver
-    /// first writes each earlier event for which [`AuditEvent::is_release`] holds.
-    pub fn is_release(&self) -> bool {
+    /// T4: returns whether this outputs a signature, a part of one or an exported dealing. It waits
+    /// for each earlier event for which [`AuditEvent::is_release`] holds.
+    pub(crate) fn is_release(&self) -> bool {
         let response = match self {
             Self::Respond { result: Ok(response), .. } => response,
             Self::Send { frame, .. } => match &frame.message {
@@ -282,7 +289,7 @@ impl AuditEvent {
         }
     }
 
-    /// Returns whether this records an output for which [`Action::is_release`] holds.
+    /// Returns whether this records the output of a signature, a part of one or an exported dealing.
     pub fn is_release(&self) -> bool {
         matches!(self, Self::Signed { .. } | Self::Exported { .. })
     }

@@ -34,6 +34,7 @@ mod peer_health;
 mod policy;
 pub mod reconcile;
 pub mod recovery_report;
+mod releases;
 pub mod repair;
 mod report;
 pub mod route;
@@ -64,4 +65,5 @@ pub use keymend_types::{
 pub use limits::Limits;
 pub use link::LinkInfo;
 pub use node::{Node, NodeConfig};
+pub use releases::{AUDIT_STALL_TIMEOUT, AUDIT_WAIT_TIMEOUT, AuditProgress, StallPolicy};
 pub use time::{Instant, Time};

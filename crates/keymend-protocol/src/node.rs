@@ -28,6 +28,7 @@ use crate::list::Listings;
 use crate::message::{Frame, Message};
 use crate::reconcile::Reconciler;
 use crate::recovery_report::prepare_part;
+use crate::releases::{AuditProgress, ReleaseQueue, StallPolicy};
 use crate::report::NodeView;
 use crate::route::{self, AuthorizedRequest, Handler, Origin, Requester, Routes, Service};
 use crate::schedule::{JobResult, Timer};
@@ -50,6 +51,8 @@ pub struct NodeConfig {
     pub limits: Limits,
     /// The ECDSA protocols that the node takes part in.
     pub ecdsa_mode: crate::EcdsaMode,
+    /// What the node does while its audit volume is stalled.
+    pub stall_policy: StallPolicy,
 }
 
 /// The whole logic of one node.
@@ -65,6 +68,7 @@ pub struct Node {
     reconciler: Reconciler,
     sweep: Sweep,
     health: Health,
+    releases: ReleaseQueue,
     audit_witness: AuditWitness,
 }
 
@@ -88,6 +92,7 @@ impl Node {
             reconciler: Reconciler::new(config.max_repair_rate),
             sweep: Sweep::default(),
             health: Health::default(),
+            releases: ReleaseQueue::new(config.stall_policy),
             audit_witness: AuditWitness::default(),
             context,
         };
@@ -121,6 +126,7 @@ impl Node {
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self) {
         let now = self.context.get_now();
+        self.releases.release_outputs(now);
         while let Some(timer) = self.context.timers.pop_due_timer(now) {
             let Self { context, reconciler, .. } = self;
             match timer {
@@ -212,6 +218,20 @@ impl Node {
 
     /// Returns the next output.
     pub fn poll_action(&mut self) -> Option<Action> {
+        if let Some(output) = self.releases.pop_output() {
+            return Some(output);
+        }
+        loop {
+            let action = self.take_action()?;
+            if !self.releases.observe_action(&action, self.context.get_now()) {
+                return Some(action);
+            }
+            self.releases.push_output(action);
+        }
+    }
+
+    #[inline]
+    fn take_action(&mut self) -> Option<Action> {
         self.dispatch_events();
         while self.context.actions.is_empty() {
             let message = self.context.loopback.pop_front()?;
@@ -323,10 +343,14 @@ impl Node {
         self.health.set_audit_stalled(&mut self.context, &self.reconciler, is_stalled);
     }
 
-    /// S5: notes that the audit event of a release became durable after `delay`.
-    pub fn record_audit_delay(&mut self, delay: Duration) {
+    /// T4: ends the wait of each output whose audit events are durable by `progress`, or overdue.
+    pub fn handle_audit_durable(&mut self, progress: AuditProgress) {
         let now = self.context.get_now();
-        self.context.audit_delay.record_sample(now, delay);
+        if let Some(delay) = self.releases.record_progress(progress, now) {
+            // S5: the hedge timeouts allow for it.
+            self.context.audit_delay.record_sample(now, delay);
+        }
+        self.releases.release_outputs(now);
     }
 
     /// R8: passes on what earlier processes have stored. A driver calls this before any input.
@@ -599,6 +623,7 @@ impl Node {
             sweep,
             health,
             audit_witness: _,
+            releases: _,
         } = self;
         NodeView { context, signing, listings, routes, lifecycle, reconciler, sweep, health }
     }
@@ -608,7 +633,13 @@ impl Node {
 impl Node {
     /// Returns when [`Self::handle_timeout`] is due.
     pub fn get_next_timeout(&self) -> Option<Instant> {
-        self.context.timers.get_next_timeout()
+        self.context.timers.get_next_timeout().into_iter().chain(self.get_release_deadline()).min()
+    }
+
+    /// Returns when the first output that waits for the audit log is due. A driver that stops calls
+    /// [`Self::handle_audit_durable`] until there is none.
+    pub fn get_release_deadline(&self) -> Option<Instant> {
+        self.releases.get_deadline()
     }
 
     /// Returns the node's cluster state.

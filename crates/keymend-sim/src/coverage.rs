@@ -20,6 +20,8 @@ define_rare_states!(
     SignatureReturned,
     /// It did so while a holder of the key was unrecovered.
     SignatureDuringRecovery,
+    /// It did so before the sync of a signer whose audit volume had stalled (D3).
+    SignedAheadOfAuditLog,
     /// An honest holder released a fragment of the five-holder protocol (S8).
     FiveHolderFragmentSent,
     /// An honest holder aborted an attempt of that protocol.

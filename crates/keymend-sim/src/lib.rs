@@ -17,8 +17,8 @@ mod samples;
 pub use campaign::{CampaignReport, run_campaign};
 pub use check::Violation;
 pub use cluster::{
-    Cluster, ClusterOptions, Disk, FrameFaults, FrameHook, KeySource, MachineId, Reply, Verdict,
-    create_sign_arguments,
+    AuditTiming, Cluster, ClusterOptions, Disk, FrameFaults, FrameHook, KeySource, MachineId,
+    OutboundFaults, Reply, Verdict, create_sign_arguments,
 };
 pub use contributions::{edit_contributions, list_contribution_targets};
 pub use coverage::{Coverage, RareState};

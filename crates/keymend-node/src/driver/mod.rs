@@ -9,7 +9,6 @@ mod clock;
 mod commands;
 mod event;
 mod pacing;
-mod releases;
 mod requests;
 mod scheduler;
 mod status_log;
@@ -21,13 +20,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use keymend_protocol::api::{ErrorCode, NodeState, RequestError};
+use keymend_protocol::api::NodeState;
 use keymend_protocol::cluster::{ClusterState, MergeOutcome, VoteResponse};
 use keymend_protocol::link::PendingVote;
 use keymend_protocol::message::Frame;
 use keymend_protocol::{
-    Action, AuditEvent, ClientVerifier, Completion, Job, LinkId, LinkInfo, Node, NodeId, Priority,
-    StateDigest, WriteId,
+    AUDIT_WAIT_TIMEOUT, Action, AuditEvent, ClientVerifier, Completion, Job, LinkId, LinkInfo,
+    Node, NodeId, Priority, StateDigest, WriteId,
 };
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::watch;
@@ -37,7 +36,6 @@ pub(crate) use self::clock::Clock;
 pub(crate) use self::event::{Event, EventSender};
 use self::pacing::Pacer;
 pub(crate) use self::pacing::{pause_thread, record_wake_up};
-use self::releases::{Output, ReleaseQueue};
 use self::requests::PendingRequests;
 use self::scheduler::Scheduler;
 use self::status_log::StatusLog;
@@ -61,7 +59,6 @@ pub(crate) struct Driver {
     pacer: Pacer,
     background: BackgroundInputs,
     requests: PendingRequests,
-    releases: ReleaseQueue<Action>,
     /// Votes that wait until they are durable.
     pending_votes: Vec<(PendingVote, tokio::sync::oneshot::Sender<VoteResponse>)>,
     /// Merges that wait until the cluster state is durable.
@@ -102,7 +99,6 @@ impl Driver {
             links: LinkSet::new(services.events.clone(), Arc::clone(&services.metrics)),
             scheduler: Scheduler::new(worker_thread_count, Job::run, deliver_completions),
             requests: PendingRequests::new(Arc::clone(&services.metrics)),
-            releases: ReleaseQueue::new(services.audit.stall_policy),
             services,
             pacer: Pacer::new(Instant::now()),
             background: BackgroundInputs::default(),
@@ -146,8 +142,10 @@ impl Driver {
         self.node.flush_audit_summaries(None);
         self.execute_actions();
         loop {
-            self.execute_releases(Instant::now());
-            let Some(deadline) = self.releases.get_deadline() else { break };
+            let now = self.update_time();
+            self.execute_releases(now);
+            let Some(deadline) = self.node.get_release_deadline() else { break };
+            let deadline = self.services.clock.convert_instant(deadline);
             drop(tokio::time::timeout_at(deadline.into(), receiver.recv()).await);
         }
         drop((receiver, self.requests, self.pending_merges, self.pending_votes));
@@ -184,12 +182,7 @@ impl Driver {
         let node_deadline = self.node.get_next_timeout();
         let node_deadline = node_deadline.map(|time| self.services.clock.convert_instant(time));
         let slice_deadline = self.has_background_work().then_some(now);
-        let deadlines = [
-            node_deadline,
-            self.links.get_flush_deadline(),
-            self.releases.get_deadline(),
-            slice_deadline,
-        ];
+        let deadlines = [node_deadline, self.links.get_flush_deadline(), slice_deadline];
         (now, deadlines.into_iter().flatten().fold(now + MAX_SLEEP, Instant::min))
     }
 
@@ -229,7 +222,9 @@ impl Driver {
                 drop(reply.send(key_ids));
             }
             Event::FileChanged(path) => self.node.report_changed_file(path.display().to_string()),
-            Event::ReleasesLogged => {}
+            Event::ReleasesLogged => {
+                self.node.handle_audit_durable(self.services.audit.get_progress())
+            }
             Event::AuditCheckpointSynced(checkpoint) => {
                 self.node.announce_audit_checkpoint(&checkpoint)
             }
@@ -284,33 +279,15 @@ impl Driver {
 
     fn execute_actions(&mut self) {
         while let Some(action) = self.node.poll_action() {
-            if action.is_release() {
-                self.releases.push_output(self.services.audit.count_releases().recorded, action);
-            } else {
-                self.execute_action(action);
-            }
+            self.execute_action(action);
         }
     }
 
     /// Passes this turn's events to the audit thread, and executes the releases that need not wait.
     fn execute_releases(&mut self, now: Instant) {
-        self.services.audit.submit_events(now);
-        let counts = self.services.audit.count_releases();
-        while let Some(output) = self.releases.pop_output(counts, now) {
-            match output {
-                Output::Released(action) => self.execute_action(action),
-                Output::Refused(Action::Respond { handle, .. }) => {
-                    let message = "the audit log is stalled, and audit.on_stall is \"refuse\"";
-                    let error = RequestError::new(ErrorCode::Unavailable, message);
-                    self.requests.add_result(handle, Err(error));
-                }
-                // The coordinator or the entry node has given this node up by now.
-                Output::Refused(_) => {}
-            }
-        }
-        if let Some(delay) = self.releases.take_sync_delay() {
-            self.node.record_audit_delay(delay);
-        }
+        self.node.handle_audit_durable(self.services.audit.get_progress());
+        self.execute_actions();
+        self.services.audit.submit_events(now, AUDIT_WAIT_TIMEOUT);
     }
 
     fn execute_action(&mut self, action: Action) {
@@ -320,6 +297,7 @@ impl Driver {
             Action::Compute(job) => self.scheduler.add_job(job.priority, job),
             Action::Respond { handle, result } => self.requests.add_result(handle, result),
             Action::Audit(event) => self.record_event(event),
+            Action::BypassAuditLog { is_written } => self.services.audit.bypass_log(is_written),
             Action::PersistKey { write_id, key_id, entry } => {
                 self.writes.push((write_id, Write::Key(key_id, entry)));
             }

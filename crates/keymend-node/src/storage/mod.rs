@@ -11,8 +11,8 @@ mod writer;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+pub(crate) use audit::AuditWriter;
 pub use audit::{AUDIT_WARNING_DAYS, AuditCapacity};
-pub(crate) use audit::{AuditWriter, MAX_PENDING_AGE, ReleaseCounts, WRITE_TIMEOUT};
 pub(crate) use cluster::ClusterStore;
 pub use cluster::read_starting_state;
 pub use damage::erase_damage;

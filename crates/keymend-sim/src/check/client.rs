@@ -100,6 +100,7 @@ impl Checker {
             return Ok(());
         };
         let (operation, seed) = (request.item.operation.clone(), request.derive_seed());
+        let request_id = request.item.request_id;
         let key_seed = request.get_placement_seed().unwrap_or(seed);
         let is_destroyed = self
             .keys
@@ -128,6 +129,7 @@ impl Checker {
                 let is_recovering = key.is_some_and(|key| !(key.unrecovered & holders).is_empty());
                 self.coverage.mark(RareState::SignatureReturned);
                 self.coverage.mark_if(RareState::SignatureDuringRecovery, is_recovering);
+                self.check_signature_logged(cluster, request_id)?;
             }
             (Operation::CreateKey { namespace, scheme }, Ok(Response::Key(key))) => {
                 let KeyRecord { key_id, descriptor, .. } = &*key.record;

@@ -3,6 +3,7 @@
 //! Apart from its invariants, the checks use no internal state of a node. They never trust what a
 //! Byzantine node does.
 
+mod audit;
 mod client;
 mod dealing;
 mod durability;

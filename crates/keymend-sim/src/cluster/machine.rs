@@ -9,6 +9,7 @@ use keymend_protocol::{
 };
 use rand::RngExt;
 
+use super::audit::{AuditQueue, AuditTiming};
 use super::disk::{Disk, Write, WriteQueue};
 use super::queue::Event;
 use super::{Cluster, Observation};
@@ -33,6 +34,7 @@ pub(super) struct Machine {
     pub(super) is_destroyed: bool,
     pub(super) is_disk_full: bool,
     pub(super) disk_step_time: Duration,
+    pub(super) audit_timing: AuditTiming,
     pub(super) job_time: Duration,
     pub(super) clock_skew_ms: i64,
     pub(super) audit_events: Vec<AuditEvent>,
@@ -45,6 +47,7 @@ pub(super) struct Process {
     /// The events that arrived during a pause.
     pub(super) backlog: Vec<Event>,
     pub(super) writes: WriteQueue,
+    pub(super) audit: AuditQueue,
     started_at: Duration,
     /// The earliest queued [`Event::Timeout`].
     timeout_at: Option<Instant>,
@@ -100,6 +103,7 @@ impl Cluster {
             is_destroyed: false,
             is_disk_full: false,
             disk_step_time: self.options.disk_step_time,
+            audit_timing: self.options.audit_timing,
             job_time: self.options.job_time,
             clock_skew_ms: 0,
             audit_events: Vec::new(),
@@ -118,6 +122,7 @@ impl Cluster {
                 node_id: machine.node_id,
                 max_repair_rate: self.options.max_repair_rate,
                 limits: self.options.limits,
+                stall_policy: self.options.stall_policy,
                 ecdsa_mode: *self
                     .ecdsa_modes
                     .get(&machine.node_id)
@@ -139,6 +144,7 @@ impl Cluster {
             is_paused: false,
             backlog: Vec::new(),
             writes: WriteQueue::default(),
+            audit: AuditQueue::default(),
             started_at: self.queue.get_time(),
             timeout_at: None,
             jobs: Default::default(),
@@ -183,6 +189,7 @@ impl Cluster {
             Event::LinkClosed(link_id) => self.announce_close(process_id, link_id),
             Event::Frame(link_id, bytes) => self.deliver_frame(process_id, link_id, bytes),
             Event::DiskStep => self.advance_writes(process_id),
+            Event::AuditStep { is_sync } => self.finish_audit_operation(process_id, is_sync),
             Event::JobFinished(job) => {
                 process.busy_worker_count -= 1;
                 let completion = job.run();
@@ -209,6 +216,7 @@ impl Cluster {
         let skew_ms = self.machines[machine_id.0].clock_skew_ms;
         let unix_ms = self.get_unix_ms().saturating_add_signed(skew_ms);
         process.node.set_time(Time { monotonic, unix_ms });
+        self.report_audit_stall(&mut process);
         let output = operation(&mut process.node);
         let mut has_exited = false;
         while let Some(action) = process.node.poll_action() {
@@ -235,7 +243,12 @@ impl Cluster {
                     self.record_reply(handle, result);
                     self.record_observation(machine_id, Observation::Responded(handle));
                 }
+                Action::BypassAuditLog { is_written: true } => {}
+                Action::BypassAuditLog { is_written: false } => {
+                    self.spill_audit_events(&process.audit)
+                }
                 Action::Audit(event) => {
+                    self.queue_audit_event(&mut process, &event);
                     self.record_observation(machine_id, Observation::Audited(event.clone()));
                     self.machines[machine_id.0].audit_events.push(event);
                 }
@@ -257,6 +270,7 @@ impl Cluster {
 
     /// Queues the events for the process's next timeout, jobs and writes.
     fn schedule_work(&mut self, process_id: ProcessId, process: &mut Process, now: Instant) {
+        self.start_audit_operations(process_id, process.machine_id, &mut process.audit);
         let machine = &self.machines[process.machine_id.0];
         if let Some(due) = process.node.get_next_timeout()
             && process.timeout_at.is_none_or(|queued| due < queued)

@@ -1,5 +1,6 @@
 //! The simulated cluster and its event loop.
 
+mod audit;
 mod bandwidth;
 mod client;
 mod disk;
@@ -20,15 +21,17 @@ use std::time::Duration;
 use keymend_crypto::identity::SigningKey;
 use keymend_protocol::cluster::{ClusterState, Holders};
 use keymend_protocol::key::KeyEntry;
-use keymend_protocol::{Alarm, AuditEvent, EcdsaMode, KeyId, Limits, Node, NodeId};
+use keymend_protocol::{Alarm, AuditEvent, EcdsaMode, KeyId, Limits, Node, NodeId, StallPolicy};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+pub use audit::AuditTiming;
+pub(crate) use audit::ReleaseEvent;
 pub use client::{Reply, create_sign_arguments};
 pub use disk::Disk;
 pub(crate) use governance::RotationProposal;
 pub use machine::MachineId;
-pub use network::{FrameFaults, FrameHook, Verdict};
+pub use network::{FrameFaults, FrameHook, OutboundFaults, Verdict};
 pub(crate) use observation::Observation;
 pub use transfer::KeySource;
 
@@ -52,6 +55,10 @@ pub struct ClusterOptions {
     pub link_delay: Duration,
     /// The duration of each step of a write: write, fsync and acknowledgement.
     pub disk_step_time: Duration,
+    /// The speed of every audit volume, unless [`Cluster::set_audit_timing`] overrides it.
+    pub audit_timing: AuditTiming,
+    /// The policy of every node.
+    pub stall_policy: StallPolicy,
     /// The virtual CPU time of each job.
     pub job_time: Duration,
     /// The jobs that one node runs at once.
@@ -75,6 +82,8 @@ impl Default for ClusterOptions {
             cell_count: 1,
             link_delay: Duration::from_micros(250),
             disk_step_time: Duration::from_micros(500),
+            audit_timing: AuditTiming::default(),
+            stall_policy: StallPolicy::default(),
             job_time: Duration::ZERO,
             worker_count: 2,
             max_repair_rate: None,
@@ -102,6 +111,7 @@ pub struct Cluster {
     network: network::Network,
     clients: client::Clients,
     operators: operator::Operators,
+    release_events: Vec<ReleaseEvent>,
     recording: Option<observation::Recording>,
     generations: generation::Generations,
 }
@@ -119,6 +129,7 @@ impl Cluster {
             network: network::Network::default(),
             clients: client::Clients::new(&mut rng),
             operators: operator::Operators::new(&mut rng, options.has_old_genesis),
+            release_events: Vec::new(),
             recording: None,
             generations: generation::Generations::default(),
             options,

@@ -45,6 +45,15 @@ pub struct FrameFaults {
     pub max_delay: Duration,
 }
 
+/// Faults of everything that one node sends to its peers.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OutboundFaults {
+    /// Added to the delay of each link.
+    pub delay: Duration,
+    /// The probability that a frame is lost.
+    pub loss_probability: f64,
+}
+
 #[derive(Default)]
 pub(super) struct Network {
     /// By link ID. An even one dialed.
@@ -57,6 +66,7 @@ pub(super) struct Network {
     are_new_connections_silent: bool,
     hook: Option<FrameHook>,
     faults: FrameFaults,
+    outbound_faults: BTreeMap<NodeId, OutboundFaults>,
     held_frames: Vec<(LinkId, Vec<u8>)>,
     spare_buffers: Vec<Vec<u8>>,
     /// When the last frame that the hook has delayed arrives.
@@ -116,6 +126,15 @@ impl Cluster {
         self.network.faults = faults;
     }
 
+    /// Sets the faults of what `sender` sends.
+    pub fn set_outbound_faults(&mut self, sender: NodeId, faults: OutboundFaults) {
+        self.network.outbound_faults.insert(sender, faults);
+    }
+
+    fn get_outbound_faults(&self, sender: NodeId) -> OutboundFaults {
+        self.network.outbound_faults.get(&sender).copied().unwrap_or_default()
+    }
+
     /// Sets the one-way delay from `sender` to `recipient`.
     pub fn set_link_delay(&mut self, sender: NodeId, recipient: NodeId, delay: Duration) {
         self.network.delays.insert((sender, recipient), delay);
@@ -161,6 +180,7 @@ impl Cluster {
 
     fn get_link_delay(&self, sender: NodeId, recipient: NodeId) -> Duration {
         self.network.delays.get(&(sender, recipient)).copied().unwrap_or(self.options.link_delay)
+            + self.get_outbound_faults(sender).delay
     }
 
     /// Sets whether new connections fail, as behind a stateful firewall. Established ones still work.
@@ -296,7 +316,9 @@ impl Cluster {
         let max_delay = self.draw_fault(faults.delay_probability).then_some(faults.max_delay);
         let delay =
             max_delay.map_or(delay, |max| delay + self.rng.random_range(Duration::ZERO..=max));
-        if !self.draw_fault(faults.loss_probability) {
+        if !self.draw_fault(faults.loss_probability)
+            && !self.draw_fault(self.get_outbound_faults(sender).loss_probability)
+        {
             self.transmit(link_id, delay, |link_id| Event::Frame(link_id, bytes));
         }
     }

@@ -22,6 +22,10 @@ pub(super) enum Event {
     LinkClosed(LinkId),
     Frame(LinkId, Vec<u8>),
     DiskStep,
+    /// A write or a sync of the audit volume has finished.
+    AuditStep {
+        is_sync: bool,
+    },
     JobFinished(Job),
     Request(RequestHandle, Box<Request>, AttemptHint),
 }

@@ -52,6 +52,7 @@ impl Simulation {
                 });
             }
             Activity::SlowDisk => self.slow_disk(node_id, duration),
+            Activity::SlowPeers => self.slow_peers(node_id, duration),
             Activity::SkewClock => {
                 let skew_ms = choose(&mut self.rng, &[-3_600_000, -100_000, 0, 100_000, 3_600_000]);
                 note!(self, "skew the clock of node {node_id} by {skew_ms} ms");

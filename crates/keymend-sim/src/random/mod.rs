@@ -13,6 +13,7 @@ mod phase;
 mod profile;
 mod retirement;
 mod rushing;
+mod slow_peer;
 mod trace;
 mod workload;
 

@@ -93,6 +93,7 @@ impl Simulation {
             self.cluster.set_disk_full(node_id, false);
             self.cluster.set_disk_step_time(node_id, self.profile.options.disk_step_time);
             self.cluster.set_clock_skew(node_id, 0);
+            self.restore_speed(node_id);
         }
         self.wait_until(RESUMPTION_TIMEOUT, |simulation| {
             simulation.checker.check_nodes_serve(&simulation.cluster)?;

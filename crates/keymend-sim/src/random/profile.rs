@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use keymend_crypto::{Scheme, USES_STAND_IN_ARITHMETIC};
-use keymend_protocol::EcdsaMode;
+use keymend_protocol::{EcdsaMode, StallPolicy};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
 use super::limits::draw_limits;
-use crate::{ClusterOptions, FrameFaults};
+use crate::{AuditTiming, ClusterOptions, FrameFaults};
 
 /// Something that the generator can start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +28,7 @@ pub(super) enum Activity {
     Disconnect,
     FillDisk,
     SlowDisk,
+    SlowPeers,
     SkewClock,
     TakeBackup,
     LoseDisk,
@@ -122,6 +123,15 @@ impl Profile {
             link_delay: Duration::from_micros(choose(rng, &[100, 500, 5_000, 30_000])),
             disk_step_time: Duration::from_micros(choose(rng, &[50, 1_000, 10_000])),
             job_time: Duration::from_micros(choose(rng, &[0, 200, 3_000])),
+            audit_timing: AuditTiming {
+                write_time: Duration::from_micros(50),
+                sync_time: Duration::from_micros(choose(rng, &[50, 3_000, 50_000])),
+            },
+            stall_policy: if rng.random_bool(0.2) {
+                StallPolicy::Refuse
+            } else {
+                StallPolicy::Sign
+            },
             max_repair_rate: rng.random_bool(0.1).then_some(20),
             ..ClusterOptions::default()
         };
@@ -145,6 +155,7 @@ impl Profile {
             Disconnect,
             FillDisk,
             SlowDisk,
+            SlowPeers,
             SkewClock,
             TakeBackup,
             LoseDisk,

@@ -363,6 +363,7 @@ fn open_unapproved_link(cluster: &Cluster) -> Node {
         max_repair_rate: None,
         limits: Limits::default(),
         ecdsa_mode: Default::default(),
+        stall_policy: Default::default(),
     };
     let (identity, state) =
         (cluster.get_incarnation_key(NodeId(1)).clone(), cluster.get_cluster_state().clone());

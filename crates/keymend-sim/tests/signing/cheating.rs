@@ -260,6 +260,7 @@ fn substitute_share(fixture: &mut Fixture, node_id: NodeId, other: HeldVersion) 
             max_repair_rate: None,
             limits: Limits::default(),
             ecdsa_mode: Default::default(),
+            stall_policy: Default::default(),
         },
         cluster.get_incarnation_key(node_id).clone(),
         cluster.get_cluster_state().clone(),

@@ -10,7 +10,7 @@ use keymend_protocol::message::Message;
 use keymend_protocol::sign::SignMessage;
 use keymend_protocol::sign::five_holder::FiveHolderMessage;
 use keymend_protocol::{EcdsaMode, NodeId};
-use keymend_sim::{Cluster, ClusterOptions, FrameFaults};
+use keymend_sim::{AuditTiming, Cluster, ClusterOptions, FrameFaults};
 
 const REQUEST_COUNT: u32 = 600;
 
@@ -19,8 +19,8 @@ struct Case {
     round_trip_ms: u64,
     /// Each frame is delayed by up to this long, as on a machine with a long run queue.
     max_jitter_ms: u64,
-    /// How long each part of a signature waits for its signer's audit log.
-    audit_delay_ms: u64,
+    /// The duration of each sync of the audit volumes.
+    sync_time_ms: u64,
     /// The nodes that are paused in the middle of the run.
     paused_nodes: &'static [NodeId],
     max_latency_ms: u128,
@@ -41,7 +41,7 @@ fn bounds_latency_and_attempts() {
         let case = Case {
             round_trip_ms,
             max_jitter_ms,
-            audit_delay_ms: 0,
+            sync_time_ms: 0,
             paused_nodes,
             max_latency_ms,
             max_hedge_count,
@@ -66,18 +66,19 @@ fn bounds_latency_and_attempts() {
     }
 }
 
-/// `node preflight` accepts a volume whose syncs take 50 ms.
+/// `node preflight` accepts a volume whose syncs take 50 ms. An event waits for the running sync and
+/// its own, first at the signers and then at the coordinator, so a request takes up to 4 syncs.
 #[test]
 fn slow_audit_volumes_cause_no_hedges() {
-    for (ecdsa_mode, audit_delay_ms, paused_nodes, max_latency_ms, max_hedge_count) in [
-        (EcdsaMode::Baseline, 30, &[][..], 50, 0),
-        (EcdsaMode::default(), 30, &[], 50, 0),
-        (EcdsaMode::default(), 80, &[NodeId(4), NodeId(5)], 220, 100),
+    for (ecdsa_mode, sync_time_ms, paused_nodes, max_latency_ms, max_hedge_count) in [
+        (EcdsaMode::Baseline, 30, &[][..], 125, 0),
+        (EcdsaMode::default(), 30, &[], 125, 0),
+        (EcdsaMode::default(), 40, &[NodeId(4), NodeId(5)], 250, 100),
     ] {
         let case = Case {
             round_trip_ms: 1,
             max_jitter_ms: 0,
-            audit_delay_ms,
+            sync_time_ms,
             paused_nodes,
             max_latency_ms,
             max_hedge_count,
@@ -108,20 +109,21 @@ fn check_case(case: &Case, scheme: Scheme, ecdsa_mode: EcdsaMode, seed: u64) {
     cluster.run_for(Duration::from_secs(5));
     let attempts = Rc::new(RefCell::new(BTreeSet::new()));
     let recorded_attempts = Rc::clone(&attempts);
-    let audit_delay = Duration::from_millis(case.audit_delay_ms);
+    let sync_time = Duration::from_millis(case.sync_time_ms);
+    for node_id in cluster.list_nodes() {
+        cluster.set_audit_timing(node_id, AuditTiming { sync_time, ..AuditTiming::default() });
+    }
+    // The coordinators learn the delay from their own volumes.
+    for index in 0..if sync_time.is_zero() { 0 } else { REQUEST_COUNT / 4 } {
+        cluster.send_sign_request(NodeId(1 + index % 3), &key);
+        cluster.run_for(Duration::from_millis(2));
+    }
     cluster.set_frame_hook(move |sender, _, frame| {
         let attempt_id = match &frame.message {
             Message::Sign(SignMessage::FrostStart(start)) => start.proposal.attempt_id,
             Message::Sign(SignMessage::EcdsaStart { proposal, .. }) => proposal.attempt_id,
             Message::Sign(SignMessage::FiveHolder(FiveHolderMessage::Start(start))) => {
                 start.proposal.attempt_id
-            }
-            Message::Sign(
-                SignMessage::FrostShare { .. }
-                | SignMessage::EcdsaFragment { .. }
-                | SignMessage::FiveHolder(FiveHolderMessage::Fragment { .. }),
-            ) if !audit_delay.is_zero() => {
-                return keymend_sim::Verdict::Delay(audit_delay);
             }
             _ => return keymend_sim::Verdict::Deliver,
         };
@@ -134,9 +136,6 @@ fn check_case(case: &Case, scheme: Scheme, ecdsa_mode: EcdsaMode, seed: u64) {
             case.paused_nodes.iter().for_each(|node_id| cluster.pause_node(*node_id));
         }
         let node_id = NodeId(1 + index % 3);
-        if !audit_delay.is_zero() {
-            cluster.with_node(node_id, |node| node.record_audit_delay(audit_delay));
-        }
         handles.push(cluster.send_sign_request(node_id, &key));
         cluster.run_for(Duration::from_millis(2));
     }

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a helper's failure fails its test")]
 
+mod audit_wait;
 mod cheating;
 mod connectivity;
 mod faults;

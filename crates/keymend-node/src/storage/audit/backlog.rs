@@ -60,10 +60,12 @@ pub(super) struct BacklogCounts {
 
 impl BacklogCounts {
     /// Counts `event` as queued, or as dropped if this returns false.
+    ///
+    /// The node counts each release event (T4), so none is dropped. [`Self::is_full`] bounds them.
     pub fn admit_event(&self, event: &AuditEvent) -> bool {
         let Reservation { backlog, line_count } = Reservation::from_event(event);
         let queued_count = &self.queued_counts[backlog as usize];
-        if queued_count.load(Relaxed) >= MAX_EVENT_COUNT {
+        if queued_count.load(Relaxed) >= MAX_EVENT_COUNT && !event.is_release() {
             self.dropped_count.fetch_add(1, Relaxed);
             return false;
         }

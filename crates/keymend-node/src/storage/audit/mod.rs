@@ -24,7 +24,10 @@ use std::time::{Duration, Instant};
 
 use keymend_crypto::identity::SigningKey;
 use keymend_crypto::identity::{PublicKey, Signature};
-use keymend_protocol::{AuditAccount, AuditCheckpoint, AuditEvent, ClusterId};
+use keymend_protocol::{
+    AUDIT_STALL_TIMEOUT, AUDIT_WAIT_TIMEOUT, AuditAccount, AuditCheckpoint, AuditEvent,
+    AuditProgress, ClusterId,
+};
 use keymend_store::StoreError;
 use keymend_store::audit::{
     AuditLog, AuditOptions, Checkpoint, CheckpointSigner, count_free_bytes,
@@ -51,30 +54,19 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The log is signed and synced after this time or [`CHECKPOINT_BYTES`]. A release is synced at once.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 const CHECKPOINT_BYTES: usize = 2 << 20;
-/// D3: once an event has been pending this long, it is spilled, and by default nothing waits for it. A
-/// signature can wait at a signer and then at its coordinator, and must still take less than 300 ms.
-pub(crate) const WRITE_TIMEOUT: Duration = Duration::from_millis(100);
-/// D3: once an event or an operation has been pending this long, the log is stalled.
-pub(crate) const MAX_PENDING_AGE: Duration = Duration::from_secs(3);
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Sends events to the audit thread. Dropping it waits for a final checkpoint.
 pub(crate) struct AuditWriter {
     unsubmitted_events: Vec<TimedEvent>,
-    recorded_release_count: u64,
-    pub stall_policy: StallPolicy,
+    /// The last warning about an overdue write, and about an overdue sync.
+    bypass_warned_at: [Option<Instant>; 2],
+    stall_policy: StallPolicy,
     sender: Sender<Input>,
     _thread: JoinGuard,
     spill_queue: SpillQueue,
     health: HealthGuard,
     _archiver: Archiver,
-}
-
-/// How many release events have reached each stage since the start.
-#[derive(Clone, Copy)]
-pub(crate) struct ReleaseCounts {
-    pub recorded: u64,
-    pub written: u64,
-    pub durable: u64,
 }
 
 #[derive(Default)]
@@ -197,7 +189,7 @@ impl AuditWriter {
         let _thread = JoinGuard::spawn_thread("audit", move || thread.run_loop(&receiver))?;
         Ok(Self {
             unsubmitted_events: Vec::new(),
-            recorded_release_count: 0,
+            bypass_warned_at: [None; 2],
             stall_policy: config.audit.on_stall.unwrap_or_default(),
             spill_queue: SpillQueue::new(location, Arc::clone(&health.written_batch_count)),
             sender,
@@ -212,29 +204,41 @@ impl AuditWriter {
         if !self.health.0.backlog.admit_event(&event) {
             return;
         }
-        self.recorded_release_count += u64::from(event.is_release());
         self.unsubmitted_events.push(TimedEvent { queued_at: Instant::now(), time_ms, event });
     }
 
-    /// Makes the thread write the queued events. If it is [`WRITE_TIMEOUT`] behind at `now`, all
+    /// Makes the thread write the queued events. If it is `spill_timeout` behind at `now`, all
     /// unwritten events survive a kill once this returns.
-    pub fn submit_events(&mut self, now: Instant) {
+    pub fn submit_events(&mut self, now: Instant, spill_timeout: Duration) {
         if !self.unsubmitted_events.is_empty() {
             let batch = Arc::new(std::mem::take(&mut self.unsubmitted_events));
             self.spill_queue.push_batch(now, Arc::clone(&batch));
             let result = self.sender.send(Input::Events(batch));
             assert!(result.is_ok(), "the audit thread runs until the writer is dropped");
         }
-        self.spill_queue.update_files(now, WRITE_TIMEOUT);
+        self.spill_queue.update_files(now, spill_timeout);
     }
 
-    /// Counts the admitted events for which [`AuditEvent::is_release`] holds. Each write and each
-    /// sync of some sends [`Event::ReleasesLogged`].
-    pub fn count_releases(&self) -> ReleaseCounts {
-        ReleaseCounts {
-            recorded: self.recorded_release_count,
-            written: self.health.0.written_release_count.load(Relaxed),
-            durable: self.health.0.durable_release_count.load(Relaxed),
+    /// Executes [`keymend_protocol::Action::BypassAuditLog`].
+    pub fn bypass_log(&mut self, is_written: bool) {
+        let now = Instant::now();
+        if !is_written {
+            self.submit_events(now, Duration::ZERO);
+        }
+        let warned_at = &mut self.bypass_warned_at[usize::from(is_written)];
+        if warned_at.is_none_or(|time| now >= time + WARNING_INTERVAL) {
+            *warned_at = Some(now);
+            let stage = if is_written { "sync" } else { "write" };
+            tracing::warn!(timeout = ?AUDIT_WAIT_TIMEOUT, "signing ahead of a slow audit log {stage}");
+        }
+    }
+
+    /// Counts the events for which [`AuditEvent::is_release`] holds. Each write and each sync of some
+    /// sends [`Event::ReleasesLogged`].
+    pub fn get_progress(&self) -> AuditProgress {
+        AuditProgress {
+            written_count: self.health.0.written_release_count.load(Relaxed),
+            durable_count: self.health.0.durable_release_count.load(Relaxed),
         }
     }
 
@@ -257,7 +261,7 @@ impl AuditWriter {
     /// D3: returns whether events wait in memory, because writes are slow or fail.
     pub fn is_stalled(&self) -> bool {
         let pending_since = *self.health.0.pending_since.lock();
-        pending_since.is_some_and(|since| since.elapsed() > MAX_PENDING_AGE)
+        pending_since.is_some_and(|since| since.elapsed() > AUDIT_STALL_TIMEOUT)
             || self.health.0.is_failing.load(Relaxed)
     }
 }
@@ -281,7 +285,7 @@ impl AsRef<[u8]> for Line {
 
 impl Drop for AuditWriter {
     fn drop(&mut self) {
-        self.submit_events(Instant::now());
+        self.submit_events(Instant::now(), AUDIT_WAIT_TIMEOUT);
         drop(self.sender.send(Input::Stop));
     }
 }

@@ -1,0 +1,243 @@
+//! Delays each signature, part of one and exported dealing until its audit event is durable, so that
+//! neither a kill nor a power loss can lose that event (T4).
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::api::{ErrorCode, RequestError};
+use crate::{Action, Instant};
+
+/// D3: once an event has been pending this long, nothing waits for it. A signature can wait at a signer
+/// and then at its coordinator, and must still take less than 300 ms.
+pub const AUDIT_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
+/// D3: once an event or an operation has been pending this long, the audit log is stalled.
+pub const AUDIT_STALL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// What a node does while its audit volume is stalled.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StallPolicy {
+    /// It signs ahead of the log. A power loss during the stall loses those events.
+    #[default]
+    #[serde(alias = "SIGN")]
+    Sign,
+    /// It releases nothing before the event is durable, so no power loss loses one. This is off because
+    /// 3 stalled holders then stop a key (P4). Turn it on where a signature without a record is worse
+    /// than an outage. See `journal/audit-event-loss.md`.
+    #[serde(alias = "REFUSE")]
+    Refuse,
+}
+
+/// How many of a process's release events ([`crate::AuditEvent::is_release`]) have reached each stage.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AuditProgress {
+    /// These survive a kill.
+    pub written_count: u64,
+    /// These survive a power loss.
+    pub durable_count: u64,
+}
+
+/// The outputs that wait for all release events before them.
+#[derive(Default)]
+pub(crate) struct ReleaseQueue {
+    policy: StallPolicy,
+    recorded_count: u64,
+    progress: AuditProgress,
+    /// The events that are not durable: for each time, the number of events recorded up to its end.
+    batches: VecDeque<(u64, Instant)>,
+    /// Each output with the number of release events before it.
+    outputs: VecDeque<(u64, Action)>,
+    /// This many of the first `outputs` have stopped waiting.
+    due_count: usize,
+}
+
+impl ReleaseQueue {
+    pub(crate) fn new(policy: StallPolicy) -> Self {
+        Self { policy, ..Self::default() }
+    }
+
+    /// Counts `action` if it is a release event, and returns whether it must go to [`Self::push_output`].
+    #[inline]
+    pub(crate) fn observe_action(&mut self, action: &Action, now: Instant) -> bool {
+        match action {
+            Action::Audit(event) if event.is_release() => {
+                self.recorded_count += 1;
+                self.batches.pop_back_if(|(_, time)| *time == now);
+                self.batches.push_back((self.recorded_count, now));
+                false
+            }
+            action => !self.batches.is_empty() && action.is_release(),
+        }
+    }
+
+    pub(crate) fn push_output(&mut self, output: Action) {
+        self.outputs.push_back((self.recorded_count, output));
+    }
+
+    /// Returns the next output that has stopped waiting.
+    #[inline]
+    pub(crate) fn pop_output(&mut self) -> Option<Action> {
+        self.due_count = self.due_count.checked_sub(1)?;
+        self.outputs.pop_front().map(|(_, output)| output)
+    }
+
+    /// Returns the longest wait of the events that `progress` makes durable.
+    pub(crate) fn record_progress(
+        &mut self,
+        progress: AuditProgress,
+        now: Instant,
+    ) -> Option<Duration> {
+        self.progress = progress;
+        let mut max_delay = None;
+        while let Some((_, time)) =
+            self.batches.pop_front_if(|batch| batch.0 <= progress.durable_count)
+        {
+            max_delay = max_delay.max(Some(now - time));
+        }
+        max_delay
+    }
+
+    /// Ends the wait of each output whose events are durable, or overdue at `now`.
+    pub(crate) fn release_outputs(&mut self, now: Instant) {
+        let mut announced_stage = None;
+        while let Some(&(event_count, _)) = self.outputs.get(self.due_count) {
+            match (self.get_deadline(), self.policy) {
+                (None, _) => {}
+                (Some(deadline), _) if now < deadline => return,
+                (Some(_), StallPolicy::Sign) => {
+                    let is_written = event_count <= self.progress.written_count;
+                    if announced_stage.replace(is_written) != Some(is_written) {
+                        self.outputs
+                            .insert(self.due_count, (0, Action::BypassAuditLog { is_written }));
+                        self.due_count += 1;
+                    }
+                }
+                (Some(_), StallPolicy::Refuse) => {
+                    let Action::Respond { result, .. } = &mut self.outputs[self.due_count].1 else {
+                        // The coordinator or the entry node has given this node up by now.
+                        self.outputs.remove(self.due_count);
+                        continue;
+                    };
+                    let message = "the audit log is stalled, and audit.on_stall is \"refuse\"";
+                    *result = Err(RequestError::new(ErrorCode::Unavailable, message));
+                }
+            }
+            self.due_count += 1;
+        }
+    }
+
+    /// Returns when the first waiting output is due, unless its events are durable.
+    pub(crate) fn get_deadline(&self) -> Option<Instant> {
+        let AuditProgress { written_count, durable_count } = self.progress;
+        let event_count =
+            self.outputs.get(self.due_count).filter(|output| output.0 > durable_count)?.0;
+        // While only syncs are overdue, outputs still wait for the write.
+        let finished_count =
+            if event_count > written_count { written_count } else { durable_count };
+        let (_, start) =
+            self.batches[self.batches.partition_point(|batch| batch.0 <= finished_count)];
+        Some(
+            start
+                + match self.policy {
+                    StallPolicy::Sign => AUDIT_WAIT_TIMEOUT,
+                    StallPolicy::Refuse => AUDIT_STALL_TIMEOUT,
+                },
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keymend_crypto::identity::PublicKey;
+
+    use super::*;
+    use crate::{AuditEvent, KeyId, RecoverySetId, RequestHandle};
+
+    /// Records one event for each count up to `recorded_count`, each followed by the response with
+    /// that handle. Reports `[written_count, durable_count]`, and describes the delay and the outputs.
+    fn advance_queue(
+        queue: &mut ReleaseQueue,
+        time_ms: u64,
+        recorded_count: u64,
+        [written_count, durable_count]: [u64; 2],
+    ) -> (Option<u128>, String) {
+        let now = Instant(time_ms * 1000);
+        for count in queue.recorded_count + 1..=recorded_count {
+            let (client, key_id) = (PublicKey([0; 32]), KeyId([0; 40]));
+            let recovery_set = RecoverySetId(Default::default());
+            let event = AuditEvent::Exported { client, key_id, version: 1, recovery_set };
+            assert!(!queue.observe_action(&Action::Audit(event), now));
+            let result = Err(RequestError::new(ErrorCode::Overloaded, "stands for a signature"));
+            queue.push_output(Action::Respond { handle: RequestHandle(count), result });
+        }
+        let delay = queue.record_progress(AuditProgress { written_count, durable_count }, now);
+        queue.release_outputs(now);
+        let outputs = std::iter::from_fn(|| queue.pop_output()).map(|output| match output {
+            Action::BypassAuditLog { is_written: true } => "unsynced".to_owned(),
+            Action::BypassAuditLog { is_written: false } => "unwritten".to_owned(),
+            Action::Respond { result: Err(error), .. } if error.code == ErrorCode::Unavailable => {
+                "refused".to_owned()
+            }
+            Action::Respond { handle, .. } => handle.0.to_string(),
+            output => panic!("{output:?}"),
+        });
+        (delay.map(|delay| delay.as_millis()), Vec::from_iter(outputs).join(" "))
+    }
+
+    #[test]
+    fn reports_the_longest_wait_of_each_sync_once() {
+        let mut queue = ReleaseQueue::default();
+        for (time_ms, recorded, durable, expected_ms) in
+            [(0, 1, 0, None), (10, 2, 0, None), (30, 3, 2, Some(30)), (40, 3, 2, None)]
+        {
+            assert_eq!(
+                advance_queue(&mut queue, time_ms, recorded, [recorded, durable]).0,
+                expected_ms
+            );
+        }
+    }
+
+    #[test]
+    fn outputs_wait_for_their_events_unless_the_oldest_write_is_overdue() {
+        let mut queue = ReleaseQueue::default();
+        for (time_ms, recorded, durable, expected) in [
+            (0, 1, 0, ""),
+            (50, 2, 1, "1"),
+            (149, 3, 1, ""),
+            (150, 3, 1, "unwritten 2 3"),
+            (151, 4, 1, "unwritten 4"),
+            (152, 5, 4, ""),
+            (153, 5, 5, "5"),
+        ] {
+            let (_, outputs) = advance_queue(&mut queue, time_ms, recorded, [durable; 2]);
+            assert_eq!(outputs, expected, "at {time_ms} ms");
+        }
+    }
+
+    #[test]
+    fn outputs_wait_for_their_write_while_only_syncs_are_overdue() {
+        let mut queue = ReleaseQueue::default();
+        for (time_ms, recorded, written, expected) in [
+            (0, 1, 1, ""),
+            (100, 2, 1, "unsynced 1"),
+            (199, 3, 1, ""),
+            (199, 3, 2, "unsynced 2"),
+            (299, 3, 2, "unwritten 3"),
+        ] {
+            let (_, outputs) = advance_queue(&mut queue, time_ms, recorded, [written, 0]);
+            assert_eq!(outputs, expected, "at {time_ms} ms");
+        }
+    }
+
+    #[test]
+    fn refusing_queue_releases_only_durable_outputs() {
+        let mut queue = ReleaseQueue::new(StallPolicy::Refuse);
+        for (time_ms, durable, expected) in
+            [(0, 0, ""), (2999, 0, ""), (2999, 1, "1"), (2999, 1, ""), (3000, 1, "refused")]
+        {
+            assert_eq!(advance_queue(&mut queue, time_ms, 2, [2, durable]).1, expected);
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! T4: a signature that a client has is in the audit log of each of its signers.
+
+use std::time::Duration;
+
+use keymend_protocol::{NodeId, RequestId, StallPolicy};
+
+use super::{CheckResult, Checker, require};
+use crate::cluster::ReleaseEvent;
+use crate::{Cluster, RareState};
+
+/// The stall after which `docs/guarantees.md` lets a signer go ahead of its log.
+const MIN_STALL: Duration = Duration::from_millis(100);
+
+impl Checker {
+    /// Each signer of some attempt of `request_id` has a durable event. With [`StallPolicy::Sign`],
+    /// one whose volume stalled needs only an event that survives a kill.
+    pub(super) fn check_signature_logged(
+        &mut self,
+        cluster: &Cluster,
+        request_id: RequestId,
+    ) -> CheckResult {
+        let events: Vec<(&ReleaseEvent, &Vec<NodeId>)> = (cluster.get_release_events().iter())
+            .filter_map(|event| match &event.signature {
+                Some((logged_id, signers)) if *logged_id == request_id => Some((event, signers)),
+                _ => None,
+            })
+            .collect();
+        let has_attempt = |is_safe: &dyn Fn(&ReleaseEvent) -> bool| {
+            let has_safe_event = |signer: &NodeId| {
+                events.iter().any(|(event, _)| event.node_id == *signer && is_safe(event))
+            };
+            events.iter().any(|(_, signers)| signers.iter().all(has_safe_event))
+        };
+        if has_attempt(&|event| event.is_durable) {
+            return Ok(());
+        }
+        self.coverage.mark(RareState::SignedAheadOfAuditLog);
+        let is_excused = |event: &ReleaseEvent| event.max_stall >= MIN_STALL && event.survives_kill;
+        require!(
+            cluster.get_stall_policy() == StallPolicy::Sign
+                && has_attempt(&|event| event.is_durable || is_excused(event)),
+            "T4",
+            "the client has the signature of request_id {request_id}, whose events are {:?}",
+            Vec::from_iter(events.iter().map(|(event, _)| event))
+        );
+        Ok(())
+    }
+}
