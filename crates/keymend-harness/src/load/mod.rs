@@ -25,7 +25,7 @@ pub use self::clients::Clients;
 use self::source::{Draft, KeyPool, RequestSource};
 use crate::clock::Clock;
 use crate::history::{History, Interval, Item, Key, Outcome, Request};
-use crate::scenario::{Action, Operation, Scenario, Stream};
+use crate::scenario::{Operation, Scenario, Stream};
 
 /// A request that outlasts this has hung: it is far above the SDK's own timeout.
 const HANG_TIMEOUT: Duration = Duration::from_secs(60);
@@ -95,8 +95,7 @@ impl Load {
 
     /// Returns a positive weight for each node: 1 plus the items of the load whose key it holds.
     pub fn estimate_node_loads(&self, scenario: &Scenario) -> Result<BTreeMap<NodeId, f64>> {
-        let nodes = scenario.cluster.list_nodes().chain(scenario.find_targets(Action::AddNodes));
-        let mut loads: BTreeMap<_, _> = nodes.map(|node| (node, 1.0)).collect();
+        let mut loads: BTreeMap<_, _> = scenario.list_all_nodes().map(|node| (node, 1.0)).collect();
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(scenario.seed);
         for (index, stream) in scenario.streams.iter().enumerate() {
             let mut source = RequestSource::new(scenario, index, &self.keys)?;

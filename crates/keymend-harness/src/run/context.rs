@@ -17,6 +17,7 @@ use tokio::sync::watch;
 
 use super::affinity::CoreAssignment;
 use super::power_loss::DurableStates;
+use super::runtime_directory::RuntimeDirectories;
 use crate::check::{Rule, Violations};
 use crate::clock::Clock;
 use crate::events::{ClientChange, Event, EventKind, EventLog, ExecutedFault, ImageIndex};
@@ -44,6 +45,7 @@ pub struct RunContext {
     /// Receives the copies of data directories.
     pub(super) image_directory: PathBuf,
     pub(super) durable_states: DurableStates,
+    pub(super) runtime_directories: RuntimeDirectories,
     cores: CoreAssignment,
     suspensions: Mutex<HashMap<NodeId, Arc<Mutex<BTreeSet<Suspension>>>>>,
     conditions: Mutex<BTreeMap<NodeId, Condition>>,
@@ -84,6 +86,7 @@ impl RunContext {
         keys: &[Key],
         image_directory: PathBuf,
         durable_states: DurableStates,
+        runtime_directories: RuntimeDirectories,
     ) -> Result<Self> {
         let mut initial_share_counts = HashMap::new();
         for node in keys.iter().flat_map(|key| key.holders) {
@@ -101,6 +104,7 @@ impl RunContext {
             progress: watch::Sender::default(),
             image_directory,
             durable_states,
+            runtime_directories,
             cores: CoreAssignment::default(),
             suspensions: Mutex::default(),
             conditions: Mutex::default(),

@@ -11,6 +11,7 @@ mod layout;
 mod monitor;
 mod node_driver;
 mod power_loss;
+mod runtime_directory;
 mod slow_disk;
 mod stores;
 mod throttle;
@@ -35,6 +36,7 @@ pub use context::RunContext;
 use self::affinity::CoreAssignment;
 use self::degradation::Degradations;
 use self::power_loss::DurableStates;
+use self::runtime_directory::RuntimeDirectories;
 use self::slow_disk::SlowDisks;
 use self::stores::{copy_stores, read_images};
 use self::usage::{UsageMeter, read_cpu_times, read_node_usage};
@@ -109,6 +111,8 @@ pub async fn run_scenario(
             .find_targets(Action::PowerLoss)
             .chain(scenario.list_unthrottled_kills().map(|trigger| trigger.node)),
     )?;
+    let runtime_directories =
+        RuntimeDirectories::new(&work_directory.path().join("runtime"), scenario.list_all_nodes())?;
     let node_count = scenario.cluster.node_count;
     let started = Instant::now();
     let cluster = LocalCluster::start(ClusterOptions {
@@ -124,6 +128,7 @@ pub async fn run_scenario(
             scan.as_ref(),
             durable_states.clone(),
             slow_disks.clone(),
+            runtime_directories.clone(),
             options.sync_delay_ms,
         )),
         advertise: Some(build_advertise_hook(&scenario, proxy.clone(), network.clone())),
@@ -163,8 +168,15 @@ pub async fn run_scenario(
     let unreachable = client.connect_all().await;
     ensure!(unreachable.is_empty(), "the client cannot reach the ready nodes {unreachable:?}");
 
-    let context =
-        RunContext::new(&scenario, cluster, proxy, &keys, image_directory, durable_states)?;
+    let context = RunContext::new(
+        &scenario,
+        cluster,
+        proxy,
+        &keys,
+        image_directory,
+        durable_states,
+        runtime_directories,
+    )?;
     let sign_records = async |records| Ok(context.cluster.sign_records(records).await?);
     let client_key = context.cluster.get_client_key();
     let clients = Clients::connect(&scenario, client.clone(), &client_key, sign_records).await?;
@@ -251,6 +263,7 @@ fn build_environment_hook(
     scan: Option<&Scan>,
     durable_states: DurableStates,
     slow_disks: SlowDisks,
+    runtime_directories: RuntimeDirectories,
     sync_delay_ms: u64,
 ) -> EnvironmentHook {
     let mut variables = vec![(power_loss::DELAY_VARIABLE.to_owned(), sync_delay_ms.to_string())];
@@ -259,6 +272,7 @@ fn build_environment_hook(
         [
             durable_states.build_environment(node),
             slow_disks.build_environment(node),
+            runtime_directories.build_environment(node),
             variables.clone(),
         ]
         .concat()

@@ -99,6 +99,7 @@ impl NodeDriver {
     /// The page cache of a node that was killed earlier is lost too.
     async fn cut_power(&mut self) -> Result<()> {
         let killed_ms = self.send_sigkill().await?;
+        self.context.runtime_directories.clear_directory(self.node)?;
         if self.disk_incarnation.is_some() {
             self.update_durable_state(DurableStates::discard_unsynced_writes).await?;
             self.record_kill(killed_ms).await?;
@@ -139,6 +140,7 @@ impl NodeDriver {
 
     async fn destroy_disk(&mut self) -> Result<()> {
         self.kill_process().await?;
+        self.context.runtime_directories.clear_directory(self.node)?;
         if self.disk_incarnation.take().is_some() {
             self.begin_recovery(None);
             self.context.cluster.destroy_node(self.node).await?;

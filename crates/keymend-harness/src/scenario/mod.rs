@@ -265,6 +265,11 @@ impl Scenario {
         faults.flat_map(|fault| fault.nodes.iter().copied())
     }
 
+    /// Returns the initial nodes, and those that faults add.
+    pub fn list_all_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.cluster.list_nodes().chain(self.find_targets(Action::AddNodes))
+    }
+
     /// Returns the triggers that kill a node during its own recovery, if that has no rate limit.
     pub fn list_unthrottled_kills(&self) -> impl Iterator<Item = RecoveryTrigger> {
         self.faults.iter().filter_map(|fault| {
