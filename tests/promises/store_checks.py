@@ -113,16 +113,21 @@ def check_secrecy(history: History) -> Iterator[Finding]:
             for raw in (secret, secret[::-1]):
                 owners[raw] = owners[raw.hex().encode()] = owner
     # Wherever a secret starts, one of its first 8 windows is an aligned word of the data.
-    secrets_by_word: dict[int, list[bytes]] = {}
+    secrets_by_word: dict[int, list[tuple[bytes, int]]] = {}
     for secret in owners:
         for offset in range(WORD_SIZE):
             word = int.from_bytes(secret[offset : offset + WORD_SIZE], sys.byteorder)
-            secrets_by_word.setdefault(word, []).append(secret)
+            secrets_by_word.setdefault(word, []).append((secret, offset))
 
     def find_secrets(data: bytes) -> set[bytes]:
         words = memoryview(data + bytes(-len(data) % WORD_SIZE)).cast("Q")
-        matches = filter(secrets_by_word.__contains__, words)
-        return {secret for word in matches for secret in secrets_by_word[word] if secret in data}
+        return {
+            secret
+            for index, word in enumerate(words)
+            if word in secrets_by_word
+            for secret, offset in secrets_by_word[word]
+            if data.startswith(secret, max(index * WORD_SIZE - offset, 0))
+        }
 
     for path in history.directory.rglob("*"):
         if path.is_file():
