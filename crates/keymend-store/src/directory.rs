@@ -11,10 +11,10 @@ use std::{fmt, io};
 use zeroize::Zeroizing;
 
 use crate::cipher::{Cipher, SEAL_OVERHEAD};
+use crate::directory_lock::DirectoryLock;
 use crate::error::IoContext;
 use crate::file::{
-    create_private_directory, is_same_file, list_directory, lock_file, restore_directory,
-    write_atomically,
+    create_private_directory, is_same_file, list_directory, restore_directory, write_atomically,
 };
 use crate::header::{DIRECTORY_FORMAT_VERSION, FileHeader, HEADER_LENGTH};
 use crate::shares::create_share_file;
@@ -34,7 +34,7 @@ pub struct DataDirectory {
     incarnation_seed: Box<Zeroizing<[u8; 32]>>,
     pub(crate) header: FileHeader,
     pub(crate) share_cipher: Cipher,
-    pub(crate) lock: Arc<File>,
+    pub(crate) lock: Arc<DirectoryLock>,
     identity_cipher: Cipher,
     /// In the format of this release, which the file has once `has_current_format` is true.
     identity_content: Vec<u8>,
@@ -97,7 +97,7 @@ impl DataDirectory {
         path: &Path,
         header: FileHeader,
         sealing_key: &SealingKey,
-        lock: File,
+        lock: DirectoryLock,
     ) -> Result<Self, StoreError> {
         let names = ClusterStatePart::ALL.map(ClusterStatePart::get_file_name);
         let stamps = (names.into_iter().chain([IDENTITY_FILE_NAME]))
@@ -300,8 +300,11 @@ fn derive_identity_cipher(header: &FileHeader, sealing_key: &SealingKey) -> Ciph
 }
 
 /// Locks the directory's own inode, so that a refused open creates no lock file.
-fn lock_directory(path: &Path) -> Result<File, StoreError> {
-    lock_file(require_initialized(File::open(path), path)?.add_context("open", path)?, path)
+fn lock_directory(path: &Path) -> Result<DirectoryLock, StoreError> {
+    DirectoryLock::acquire(
+        require_initialized(File::open(path), path)?.add_context("open", path)?,
+        path,
+    )
 }
 
 /// Converts `NotFound` to [`StoreError::NotInitialized`] and passes other results through.

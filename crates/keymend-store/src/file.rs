@@ -7,6 +7,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use crate::StoreError;
+use crate::directory_lock::DirectoryLock;
 use crate::error::IoContext;
 use crate::watched_file::{FileStamp, stamp_file};
 
@@ -161,7 +162,10 @@ pub(crate) fn is_same_file(file: &File, path: &Path) -> bool {
 ///
 /// Another device is refused. After an unmount that is usually the device of the sealing key, and
 /// the next mount would hide the copy from erasure.
-pub(crate) fn restore_directory(lock: &File, path: &Path) -> Result<Option<File>, StoreError> {
+pub(crate) fn restore_directory(
+    lock: &File,
+    path: &Path,
+) -> Result<Option<DirectoryLock>, StoreError> {
     if is_same_file(lock, path) {
         return Ok(None);
     }
@@ -171,7 +175,7 @@ pub(crate) fn restore_directory(lock: &File, path: &Path) -> Result<Option<File>
         return Err(StoreError::OtherDevice { path: path.to_owned() });
     }
     create_private_directory(&target_path)?;
-    lock_file(File::open(path).add_context("open", path)?, path).map(Some)
+    DirectoryLock::acquire(File::open(path).add_context("open", path)?, path).map(Some)
 }
 
 /// Returns the absolute `path`, with the target in place of each symbolic link that names nothing.

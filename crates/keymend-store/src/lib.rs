@@ -18,6 +18,7 @@
 pub mod audit;
 mod cipher;
 mod directory;
+mod directory_lock;
 mod error;
 #[cfg(test)]
 mod faulty_file;

@@ -10,8 +10,9 @@ use super::line::{CHECKPOINT_KIND, ChainHead, Checkpoint, EVENT_KIND};
 use super::open_file::OpenFile;
 use super::{AuditFile, SyncJob, count_free_bytes, list_log_files};
 use crate::StoreError;
+use crate::directory_lock::DirectoryLock;
 use crate::error::IoContext;
-use crate::file::{create_private_directory, lock_file, restore_directory};
+use crate::file::{create_private_directory, restore_directory};
 
 /// The limit of the space that [`AuditLog::check_writable`] keeps for the events in flight.
 const MAX_HEADROOM_BYTES: u64 = 1 << 20;
@@ -33,7 +34,7 @@ pub struct AuditLog {
     /// Whether any line follows the last checkpoint.
     has_unsigned_lines: bool,
     last_checkpoint: Option<Checkpoint>,
-    directory_lock: File,
+    directory_lock: DirectoryLock,
     /// The file that was last written again because it had changed under this process.
     changed_path: Option<PathBuf>,
 }
@@ -293,9 +294,9 @@ impl AuditLog {
     }
 }
 
-fn lock_directory(directory: &Path) -> Result<File, StoreError> {
+fn lock_directory(directory: &Path) -> Result<DirectoryLock, StoreError> {
     create_private_directory(directory)?;
-    lock_file(File::open(directory).add_context("open", directory)?, directory)
+    DirectoryLock::acquire(File::open(directory).add_context("open", directory)?, directory)
 }
 
 fn get_time_ms() -> u64 {

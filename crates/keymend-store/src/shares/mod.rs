@@ -16,7 +16,7 @@ mod slot_file;
 mod tests;
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs;
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -30,6 +30,7 @@ use self::length::{PAGE_LENGTH, UNKNOWN_LENGTH, detect_truncation};
 pub use self::scrub::ScrubReport;
 use self::set_aside::{REWRITTEN_FILE_NAME, set_file_aside};
 use self::slot_file::SlotFile;
+use crate::directory_lock::DirectoryLock;
 use crate::error::IoContext;
 use crate::file::{
     StorageFile, create_atomically, is_same_file, lock_file, open_writable, sync_parent_directory,
@@ -66,7 +67,7 @@ pub struct ShareStore {
     last_call_time: Option<Instant>,
     /// When such a call last accepted a replaced key.
     last_answer_time: Option<Instant>,
-    _directory_lock: Arc<File>,
+    _directory_lock: Arc<DirectoryLock>,
 }
 
 /// One change in a [`ShareStore::write_batch`].

@@ -39,14 +39,12 @@ impl Workspace {
         self.0.path().join(name)
     }
 
-    /// Waits until the data directory that this process has closed is unlocked. A process that
-    /// another test forked meanwhile shares its locks until its `exec`.
+    /// Waits until the share file that this process has closed is unlocked. A process that
+    /// another test forked meanwhile shares its lock until its `exec`.
     pub fn wait_for_unlock(&self, node_id: u32) {
-        for name in ["data", "data/shares"] {
-            let file = fs::File::open(self.get_path(&format!("node-{node_id}/{name}"))).unwrap();
-            wait_until("the data directory is unlocked", || file.try_lock().is_ok());
-            file.unlock().unwrap();
-        }
+        let file = fs::File::open(self.get_path(&format!("node-{node_id}/data/shares"))).unwrap();
+        wait_until("the share file is unlocked", || file.try_lock().is_ok());
+        file.unlock().unwrap();
     }
 
     pub fn write_file(&self, name: &str, content: impl AsRef<[u8]>) {
