@@ -109,8 +109,7 @@ define_rare_states!(
 /// These count how often a check makes an exception. Fewer than 1 seed in 10,000 reaches each, so a
 /// run does not require them.
 /// Only the seeds from [`crate::FIRST_IMPORT_SEED`] on have imported and named keys.
-const OPTIONAL_STATES: [RareState; 6] = [
-    RareState::AbandonedCreationErased,
+const OPTIONAL_STATES: [RareState; 5] = [
     RareState::KeyImported,
     RareState::NamedKeyCreated,
     RareState::ConfirmedWithThreeFaultyHolders,

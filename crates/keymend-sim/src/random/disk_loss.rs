@@ -190,7 +190,7 @@ impl Simulation {
 
     /// Restarts `node_ids` without the creations that they have only prepared, as after their timeout.
     /// The client repeats its request while the other holders find the creation abandoned.
-    fn drop_prepared_creations(&mut self, node_ids: NodeSet) {
+    pub(super) fn drop_prepared_creations(&mut self, node_ids: NodeSet) {
         note!(self, "nodes {node_ids:?} drop their prepared creations");
         for node_id in (node_ids & self.list_running_nodes()).iter() {
             self.cluster.cut_power(node_id);

@@ -69,6 +69,7 @@ impl Simulation {
             Activity::SubmitOutdatedProposal => self.submit_outdated_proposal(),
             Activity::RotateLate => self.rotate_late(),
             Activity::ArmTrigger => self.arm_trigger(),
+            Activity::AbandonCreation => self.abandon_creation(),
             Activity::InjectLie => self.replay_message(),
         }
     }

@@ -1,5 +1,6 @@
 //! One seed of the random simulation: faults, then a degraded cluster, then a healed one.
 
+mod abandonment;
 mod byzantine;
 mod disk_loss;
 mod fault;

@@ -39,6 +39,7 @@ pub(super) enum Activity {
     RotateLate,
     /// Stalls a step of the next dealing, and loses disks meanwhile.
     ArmTrigger,
+    AbandonCreation,
     InjectLie,
 }
 
@@ -198,6 +199,7 @@ impl Profile {
         self.focus_on_races(rng);
         self.weights =
             vec![(ArmTrigger, 4), (RepeatRequest, 3), (ChangeLayout, choose(rng, &[0, 3]))];
+        self.weights.push((AbandonCreation, choose(rng, &[0, 2, 8])));
         self.byzantine_count = choose(rng, &[0, 0, 1, 2]);
         self.activity_count = rng.random_range(4..14);
         self.stalls_creations = true;
