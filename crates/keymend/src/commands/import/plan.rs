@@ -9,15 +9,15 @@ use anyhow::{Context as _, Result, anyhow, ensure};
 use clap::Args;
 use keymend_admin::get_unix_time_ms;
 use keymend_admin::text::format_timestamp;
-use keymend_api::{ClusterFile, WriteMode, derive_public_key, write_file};
+use keymend_api::{WriteMode, derive_public_key, write_file};
 use keymend_crypto::HOLDER_COUNT;
 use keymend_crypto::encryption::EncryptionKey;
-use keymend_types::cluster::ClusterState;
+use keymend_types::cluster::{ChangeError, ClusterState, SignedChange};
 use keymend_types::encoding::{decode_value, encode_value, hash_parts};
 use keymend_types::transfer::{
     Import, ImportEntry, SignedImportKey, SourceDealing, build_key_tree,
 };
-use keymend_types::{ImportId, KeyId, Namespace, VERSION};
+use keymend_types::{ClusterId, ImportId, KeyId, Namespace, VERSION};
 use serde::{Deserialize, Serialize};
 
 use crate::commands::backup::ArchivedDealings;
@@ -26,6 +26,8 @@ use crate::output::print_diagnostic;
 
 /// The first release that wrote these files.
 const FIRST_RELEASE: &str = "0.2.0-alpha.2";
+/// Its files have the present encoding.
+const SECOND_RELEASE: &str = "0.2.0-alpha.3";
 
 #[derive(Debug, Args)]
 pub struct PlanArguments {
@@ -42,11 +44,30 @@ pub struct Plan {
     /// One for each of `entries`.
     pub details: Vec<EntryDetails>,
     /// The cluster state when the import was last opened.
-    pub cluster: Option<ClusterFile>,
+    pub cluster: Option<PlanCluster>,
     pub import_keys: Vec<SignedImportKey>,
     /// Follows the other fields in the file, unless that is of [`FIRST_RELEASE`].
     #[serde(skip)]
     pub remarks: Remarks,
+}
+
+/// A cluster state without its log, which a dealer does not need.
+#[derive(Serialize, Deserialize)]
+pub struct PlanCluster {
+    cluster_id: ClusterId,
+    changes: Vec<SignedChange>,
+}
+
+impl PlanCluster {
+    pub fn from_state(state: &ClusterState) -> Self {
+        let changes = state.get_changes().values().cloned().collect();
+        Self { cluster_id: state.get_cluster_id(), changes }
+    }
+
+    /// Verifies every change and returns the merged state.
+    pub fn to_state(&self) -> Result<ClusterState, ChangeError> {
+        ClusterState::from_changes(self.cluster_id, &self.changes)
+    }
 }
 
 /// What the proposal of a restore has found, and each of its runs repeats.
@@ -204,10 +225,10 @@ fn read_binary_file<T>(
     let version = VERSION.to_string();
     let strip_header =
         |release| Some((release, bytes.strip_prefix(format_header(release, kind).as_bytes())?));
-    let (release, content) = ([FIRST_RELEASE, &version].into_iter().find_map(strip_header))
-        .ok_or_else(|| {
-            anyhow!("{path:?} is not a {kind} file of keymend {FIRST_RELEASE} to {version}")
-        })?;
+    let (release, content) =
+        ([FIRST_RELEASE, SECOND_RELEASE, &version].into_iter().find_map(strip_header)).ok_or_else(
+            || anyhow!("{path:?} is not a {kind} file of keymend {FIRST_RELEASE} to {version}"),
+        )?;
     (content.split_first_chunk())
         .filter(|(checksum, body)| **checksum == compute_checksum(body))
         .and_then(|(_, body)| decode_body(release, body))

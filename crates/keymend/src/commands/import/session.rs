@@ -3,7 +3,7 @@
 use anyhow::{Context as _, Result, ensure};
 use futures_util::future::join_all;
 use keymend_admin::cluster_status::ClusterStatus;
-use keymend_api::{ClusterFile, WriteMode};
+use keymend_api::WriteMode;
 use keymend_client::Client;
 use keymend_types::transfer::{Import, ImportKeys, SignedImportKey, TransferOutput, TransferStep};
 use keymend_types::{Namespace, NodeId};
@@ -100,7 +100,8 @@ pub async fn open_import(
     all_problems.extend(problems);
     let failures = KeyFailure::list_failures(&plan, &all_problems);
     let recipients = ImportKeys::verify_keys(&state, &plan.import, &import_keys)?;
-    (plan.cluster, plan.import_keys) = (Some(ClusterFile::from_state(&state)), import_keys);
+    (plan.cluster, plan.import_keys) =
+        (Some(super::plan::PlanCluster::from_state(&state)), import_keys);
     file.save_plan(&plan, WriteMode::ReplacePublic)?;
     let import_id = plan.import.compute_id();
     let unfinished_count = plan.list_unfinished_entries().count();
