@@ -49,5 +49,8 @@ pub const MAX_BODY_BYTES: usize = 16 << 20;
 /// A node adds this header to every response until its first recovery and its ECDSA setups are complete.
 pub const WARM_UP_HEADER: &str = "keymend-warming-up";
 
+/// With the value `1`, a listing names the keys without a verdict instead of failing (S7).
+pub const UNDETERMINED_HEADER: &str = "keymend-accept-undetermined";
+
 /// The TLS server name for which a node always presents the certificate of its incarnation key.
 pub const INCARNATION_SERVER_NAME: &str = "incarnation.keymend.invalid";

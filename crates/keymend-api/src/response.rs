@@ -260,6 +260,10 @@ impl From<&KeyRecord> for KeySummaryBody {
 pub struct KeyPageBody {
     /// A settled version of each key. A page can be short or empty before the end.
     pub keys: Vec<KeyBody>,
+    /// The keys in the page's range that may exist, and have no verifiable certificate. Only a
+    /// request with the header `keymend-accept-undetermined` gets any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unresolved_key_ids: Vec<KeyId>,
     /// Requests the next page; null after the last one.
     pub next_cursor: Option<Hex>,
 }
@@ -268,12 +272,17 @@ impl ResponseBody for KeyPageBody {
     fn from_response(_: &Operation, response: Response) -> Result<Self, RequestError> {
         let Response::KeyPage(page) = response else { return Err(describe_mismatch()) };
         let keys = page.keys.iter().map(|key| KeyBody::new(key, &[], &Tweak::None));
-        Ok(Self { keys: keys.collect::<Result<_, _>>()?, next_cursor: page.next_cursor.map(Hex) })
+        Ok(Self {
+            keys: keys.collect::<Result<_, _>>()?,
+            unresolved_key_ids: page.unresolved_key_ids,
+            next_cursor: page.next_cursor.map(Hex),
+        })
     }
 
     fn into_response(self) -> Result<Response, RequestError> {
         Ok(Response::KeyPage(KeyPage {
             keys: self.keys.into_iter().map(KeyBody::into_key).collect::<Result<_, _>>()?,
+            unresolved_key_ids: self.unresolved_key_ids,
             next_cursor: self.next_cursor.map(|cursor| cursor.0),
         }))
     }

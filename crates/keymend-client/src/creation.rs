@@ -217,7 +217,12 @@ impl Client {
                 }
             }
         };
-        let timed_out = || Err(self.describe_timeout(Some(Error::TooFewHolders)));
+        let timed_out = || {
+            let is_moving = self.get_cluster_state().get_active_layouts().nth(1).is_some();
+            let cause =
+                if is_moving { Error::TooFewHoldersDuringMove } else { Error::TooFewHolders };
+            Err(self.describe_timeout(Some(cause)))
+        };
         timeout_at(deadline, search).await.unwrap_or_else(|_| timed_out())
     }
 

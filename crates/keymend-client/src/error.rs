@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keymend_types::api::{ErrorCode, RequestError};
 use keymend_types::cluster::{ChangeError, Holders};
-use keymend_types::{NodeId, VERSION, Version};
+use keymend_types::{KeyId, NodeId, VERSION, Version};
 
 /// The result of a call.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -32,6 +32,12 @@ pub enum Error {
     CreationFailed(Holders),
     #[error("no 5 nodes of a cell, at most 2 per zone, are reachable and able to hold a new key")]
     TooFewHolders,
+    #[error(
+        "a new key needs 5 reachable nodes of a cell, at most 2 per zone, and its holders in the older active layouts; if drained nodes are lost, run `keymend layout retire`"
+    )]
+    TooFewHoldersDuringMove,
+    #[error("the listing lacks {}, which may exist: no holder shows a verifiable certificate", describe_key_ids(.0))]
+    UnresolvedKeys(Vec<KeyId>),
     #[error("a node's response is invalid: {0}")]
     InvalidResponse(String),
     #[error("invalid cluster state change: {0}")]
@@ -75,6 +81,15 @@ impl Error {
 
     pub(crate) fn from_invalid_response(reason: impl ToString) -> Self {
         Self::InvalidResponse(reason.to_string())
+    }
+}
+
+fn describe_key_ids(key_ids: &[KeyId]) -> String {
+    const MAX_NAMED_COUNT: usize = 10;
+    let named = Vec::from_iter(key_ids.iter().take(MAX_NAMED_COUNT).map(KeyId::to_string));
+    match key_ids.len() - named.len() {
+        0 => format!("the keys {}", named.join(", ")),
+        count => format!("the keys {} and {count} more", named.join(", ")),
     }
 }
 

@@ -6,8 +6,8 @@ use http::{HeaderName, HeaderValue};
 use keymend_api::{
     BatchBody, BatchResults, COSIGNATURE_HEADER, CreateKeyBody, ErrorResponse, HINT_HEADER,
     InspectionPageBody, ItemBody, KeyBody, KeyPageBody, Outcome, RefreshKeyBody, ResponseBody,
-    SignBody, SignatureBody, TransferBody, TransferOutputBody, format_authorization,
-    format_cosignatures, format_hint, format_target,
+    SignBody, SignatureBody, TransferBody, TransferOutputBody, UNDETERMINED_HEADER,
+    format_authorization, format_cosignatures, format_hint, format_target,
 };
 use keymend_types::api::{AttemptHint, Operation, Request, Response};
 use serde::Serialize;
@@ -30,7 +30,13 @@ pub(crate) fn encode_requests(requests: &[Request], hint: &AttemptHint) -> HttpR
         _ => {
             let target = format_target(&first.item).expect("every other operation is a GET");
             let target = PathAndQuery::try_from(target).expect("the query is percent-encoded");
-            HttpRequest { target, headers: Vec::new(), body: None }
+            let header = (HeaderName::from_static(UNDETERMINED_HEADER), HeaderValue::from(1));
+            let is_listing = matches!(first.item.operation, Operation::ListKeys { .. });
+            HttpRequest {
+                target,
+                headers: Vec::from_iter(is_listing.then_some(header)),
+                body: None,
+            }
         }
     };
     let hint = matches!(first.item.operation, Operation::Sign(_))

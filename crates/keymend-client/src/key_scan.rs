@@ -6,14 +6,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use keymend_types::api::MAX_PAGE_SIZE;
+use keymend_types::api::{KeyPage, MAX_PAGE_SIZE};
 use keymend_types::list::{Cursor, Filter, Frontier};
 use keymend_types::{KeyId, Namespace};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::task::unwrap_output;
-use crate::{Client, Key, Result};
+use crate::{Client, Error, Key, Result};
 
 const MAX_WINDOW: usize = 24;
 /// S6: a slower page halves the window, so that a slow link or cluster causes no timeout.
@@ -25,6 +25,8 @@ pub struct KeyScan {
     namespace: Option<Namespace>,
     /// The ranges that have not been returned, in order.
     ranges: VecDeque<KeyRange>,
+    /// The unresolved keys so far, each with a cursor in its cell.
+    unresolved: Vec<(KeyId, Cursor)>,
     /// The distance between the positions at which consecutive requests start.
     step: u64,
     /// The most ranges that have a request.
@@ -40,7 +42,7 @@ struct KeyRange {
 }
 
 struct RangePage {
-    keys: Vec<Key>,
+    page: KeyPage,
     /// How far the nodes' pages reached. It can exceed the end of the range.
     frontier: Frontier,
     duration: Duration,
@@ -55,7 +57,14 @@ impl Client {
             ranges.push_back(KeyRange { cursor, end: Frontier::End, request: JoinSet::new() });
             next_cursor = Filter::new(&state, namespace, cursor)?.find_next_cursor(Frontier::End);
         }
-        Ok(KeyScan { client: self.clone(), namespace, ranges, step: u64::MAX, window: 1 })
+        Ok(KeyScan {
+            client: self.clone(),
+            namespace,
+            ranges,
+            unresolved: Vec::new(),
+            step: u64::MAX,
+            window: 1,
+        })
     }
 }
 
@@ -63,10 +72,13 @@ impl KeyScan {
     /// Returns the next verified keys, which can be none, or `None` at the end.
     ///
     /// After an error or a cancellation, the next call continues at the same position.
+    /// [`Error::UnresolvedKeys`] follows all other keys, and the next call asks for those again.
     pub async fn fetch_page(&mut self) -> Result<Option<Vec<Key>>> {
         let (range, result) = loop {
             self.start_requests();
-            let Some(range) = self.ranges.front_mut() else { return Ok(None) };
+            let Some(range) = self.ranges.front_mut() else {
+                return self.finish_scan().map(|()| None);
+            };
             match range.request.join_next().await.expect("the first range has a request") {
                 // An earlier call started the request, and its runtime has ended.
                 Err(error) if error.is_cancelled() => tokio::task::yield_now().await,
@@ -75,7 +87,9 @@ impl KeyScan {
         };
         let is_fast = result.as_ref().is_ok_and(|page| page.duration < MAX_PAGE_DURATION);
         self.window = if is_fast { self.window + 2 } else { self.window / 2 }.min(MAX_WINDOW);
-        let RangePage { keys, frontier, .. } = result?;
+        let RangePage { page, frontier, .. } = result?;
+        self.unresolved
+            .extend(page.unresolved_key_ids.iter().map(|key_id| (*key_id, range.cursor)));
         let start = get_position(range.cursor.after);
         self.step = match frontier {
             // The widths of pages vary by a few percent, and a gap costs a round trip.
@@ -88,7 +102,19 @@ impl KeyScan {
             _ => drop(self.ranges.pop_front()),
         }
         self.start_requests();
-        Ok(Some(keys))
+        Ok(Some(page.keys))
+    }
+
+    /// Fails if keys are unresolved, and queues a range for each of them.
+    fn finish_scan(&mut self) -> Result<()> {
+        let mut key_ids = Vec::new();
+        for (key_id, mut cursor) in self.unresolved.drain(..) {
+            cursor.after = find_previous_key_id(key_id);
+            let end = Frontier::Key(key_id);
+            self.ranges.push_back(KeyRange { cursor, end, request: JoinSet::new() });
+            key_ids.push(key_id);
+        }
+        if key_ids.is_empty() { Ok(()) } else { Err(Error::UnresolvedKeys(key_ids)) }
     }
 
     /// Requests the first range, and further ones within the window. It splits each at `step`.
@@ -123,7 +149,7 @@ impl KeyRange {
         let (cursor, end, started) = (self.cursor, self.end, Instant::now());
         self.request.spawn(async move {
             let (page, frontier) = client.list_range(namespace, cursor, end, MAX_PAGE_SIZE).await?;
-            Ok(RangePage { keys: page.keys, frontier, duration: started.elapsed() })
+            Ok(RangePage { page, frontier, duration: started.elapsed() })
         });
     }
 }
@@ -131,6 +157,13 @@ impl KeyRange {
 /// Returns the first 8 bytes of `key_id`, or 0 for the start of a cell.
 fn get_position(key_id: Option<KeyId>) -> u64 {
     key_id.map_or(0, |key_id| u64::from_be_bytes(key_id.0.as_chunks().0[0]))
+}
+
+fn find_previous_key_id(mut key_id: KeyId) -> Option<KeyId> {
+    let index = key_id.0.iter().rposition(|byte| *byte > 0)?;
+    key_id.0[index] -= 1;
+    key_id.0[index + 1..].fill(u8::MAX);
+    Some(key_id)
 }
 
 /// Returns the highest key ID at `position`.

@@ -1,6 +1,6 @@
 //! Listing. Each page is the union of 3 nodes' pages, so that 2 corrupt nodes cannot omit a key.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,7 +39,10 @@ struct PageRequest<'a> {
     cell_selector: usize,
     attempts: BTreeMap<NodeId, Attempt>,
     responses: JoinSet<(Arc<Endpoint>, Result<KeyPage>)>,
+    /// The pages with undetermined or unresolved keys. They count only together with 2 others.
+    undetermined_pages: BTreeMap<NodeId, (Arc<Endpoint>, KeyPage)>,
     keys: BTreeMap<KeyId, Key>,
+    unresolved_key_ids: BTreeSet<KeyId>,
     frontier: Frontier,
     /// Keys after this are dropped without a check.
     end: Frontier,
@@ -58,7 +61,8 @@ impl Client {
     /// Returns up to `limit` keys of `namespace`, or of all namespaces, after `cursor`.
     ///
     /// Every certificate is verified. The first page has an empty cursor.
-    /// Continue until `next_cursor` is `None`.
+    /// Continue until `next_cursor` is `None`. A page with unresolved keys fails with
+    /// [`Error::UnresolvedKeys`]; [`Self::scan_keys`] continues past them.
     pub async fn list_keys(
         &self,
         namespace: Option<Namespace>,
@@ -66,7 +70,11 @@ impl Client {
         limit: u32,
     ) -> Result<KeyPage> {
         let cursor = Cursor::decode(&self.get_cluster_state(), &cursor)?;
-        Ok(self.list_range(namespace, cursor, Frontier::End, limit).await?.0)
+        let (page, _) = self.list_range(namespace, cursor, Frontier::End, limit).await?;
+        match page.unresolved_key_ids.is_empty() {
+            true => Ok(page),
+            false => Err(Error::UnresolvedKeys(page.unresolved_key_ids)),
+        }
     }
 
     /// Returns a page that stops at `end` or earlier, and where it would have stopped without `end`.
@@ -93,14 +101,17 @@ impl Client {
             cell_selector: self.get_rng().next_u32() as usize,
             attempts: BTreeMap::new(),
             responses: JoinSet::new(),
+            undetermined_pages: BTreeMap::new(),
             keys: BTreeMap::new(),
+            unresolved_key_ids: BTreeSet::new(),
             frontier: Frontier::End,
             end,
         };
         page.collect_pages(deadline).await?;
         let state = self.get_cluster_state();
         let keys = page.keys.values().map(|key| key.resolve_status(&state));
-        let result = page.filter.build_page(keys, page.frontier, limit as usize);
+        let result =
+            page.filter.build_page(keys, page.unresolved_key_ids, page.frontier, limit as usize);
         let frontier = page.filter.read_frontier(&state, &result);
         Ok((result, frontier.expect("every merged key and frontier follows the cursor")))
     }
@@ -123,14 +134,11 @@ impl PageRequest<'_> {
                 Some(joined) = self.responses.join_next() => unwrap_output(joined).await,
                 () = sleep(CHECK_INTERVAL) => continue,
             };
-            let Ok(merged) = timeout_at(deadline, self.merge_page(&endpoint, response)).await
+            let Ok(merged) = timeout_at(deadline, self.admit_page(&endpoint, response)).await
             else {
                 return Err(self.client.describe_timeout(last_error));
             };
-            let Err(error) = merged else {
-                self.attempts.insert(endpoint.node_id, Attempt::Merged);
-                continue;
-            };
+            let Err(error) = merged else { continue };
             self.client.shared.cluster.request_sync();
             let attempt = if error.is_retryable() {
                 Attempt::Failed(Instant::now())
@@ -219,12 +227,35 @@ impl PageRequest<'_> {
         Ok(true)
     }
 
+    /// S7: a page that lacks a verdict is a retryable error until 3 nodes that could hold a key together
+    /// have sent one. So 2 corrupt or isolated nodes cannot withhold a status, or invent a key ID.
+    async fn admit_page(&mut self, endpoint: &Arc<Endpoint>, page: Result<KeyPage>) -> Result<()> {
+        let page = page?;
+        let Err(error) = page.check_determined() else {
+            self.undetermined_pages.remove(&endpoint.node_id);
+            return self.merge_page(endpoint, page).await;
+        };
+        self.undetermined_pages.insert(endpoint.node_id, (endpoint.clone(), page));
+        let node_ids = self.undetermined_pages.keys().copied();
+        if count_independent(&self.client.get_cluster_state(), node_ids) < THRESHOLD {
+            return Err(error.into());
+        }
+        let mut result = Ok(());
+        for (node_id, (sender, page)) in self.undetermined_pages.clone() {
+            if self.attempts.get(&node_id) != Some(&Attempt::Merged) {
+                let merged = self.merge_page(&sender, page).await;
+                result = if node_id == endpoint.node_id { merged } else { result };
+            }
+        }
+        result
+    }
+
     /// P8: verifies the keys that no earlier page had, and adds them.
-    async fn merge_page(&mut self, endpoint: &Arc<Endpoint>, page: Result<KeyPage>) -> Result<()> {
-        let mut page = page?;
+    async fn merge_page(&mut self, endpoint: &Arc<Endpoint>, mut page: KeyPage) -> Result<()> {
         let frontier = (self.filter.read_frontier(&self.client.get_cluster_state(), &page))
             .ok_or_else(|| Error::from_invalid_response("next_cursor does not follow cursor"))?;
-        let is_selected = page.keys.iter().all(|key| self.filter.is_match(&key.record));
+        let is_selected = page.keys.iter().all(|key| self.filter.is_match(&key.record))
+            && page.unresolved_key_ids.iter().all(|key_id| self.filter.is_in_range(key_id));
         require(is_selected, "a listed key does not match the namespace or the cursor")?;
         let end = self.end.min(self.frontier);
         page.keys.retain(|key| Frontier::Key(key.record.key_id) <= end);
@@ -246,7 +277,10 @@ impl PageRequest<'_> {
                 })
         });
         self.keys.extend(page.keys.into_iter().map(|key| (key.record.key_id, key)));
+        let unresolved = page.unresolved_key_ids.into_iter();
+        self.unresolved_key_ids.extend(unresolved.filter(|key_id| Frontier::Key(*key_id) <= end));
         self.frontier = self.frontier.min(frontier);
+        self.attempts.insert(endpoint.node_id, Attempt::Merged);
         Ok(())
     }
 }

@@ -205,7 +205,9 @@ impl Call<'_> {
             EffectiveStatus::Enabled => "Enabled",
             EffectiveStatus::Disabled | EffectiveStatus::Frozen => "Disabled",
             EffectiveStatus::PendingDestruction | EffectiveStatus::Destroyed => "PendingDeletion",
-            EffectiveStatus::Unrecoverable | EffectiveStatus::Unknown => "Unavailable",
+            EffectiveStatus::Unrecoverable
+            | EffectiveStatus::Undetermined
+            | EffectiveStatus::Unknown => "Unavailable",
         };
         let mut metadata = describe_key_spec(spec);
         for (name, value) in [
@@ -247,7 +249,9 @@ fn require_enabled(key_id: KeyId, status: EffectiveStatus) -> Result<()> {
         EffectiveStatus::PendingDestruction => (Exception::KmsInvalidState, "pending deletion"),
         EffectiveStatus::Destroyed => (Exception::NotFound, "destroyed"),
         EffectiveStatus::Unrecoverable => (Exception::KmsInvalidState, "unrecoverable"),
-        EffectiveStatus::Unknown => (Exception::KmsInvalidState, "in an unknown state"),
+        EffectiveStatus::Undetermined | EffectiveStatus::Unknown => {
+            (Exception::KmsInvalidState, "in an unknown state")
+        }
     };
     Err(exception.with_message(format!("key {key_id} is {state}")))
 }

@@ -31,7 +31,9 @@ pub(crate) enum Event {
     /// This node's versions cannot serve `request`, but those of another holder may.
     RequestUnserved { requester: Requester, request: Box<Request> },
     /// A holder has answered a forwarded read with `key`. Its status is unconfirmed.
-    KeyFound { requester: Requester, key: KeyDetails },
+    KeyFound { requester: Requester, request: Box<Request>, key: KeyDetails },
+    /// A read has found `version`, but 3 holders have a higher settled one.
+    KeyOutdated { requester: Requester, request: Box<Request>, version: crate::key::VersionId },
     /// The settle certificate of a version that the node held has become durable.
     VersionSettled(Arc<KeyRecord>),
     /// `sender`, which can be this node, has a reason to think that this node's entry is outdated.

@@ -60,7 +60,7 @@ pub use invariant::InvariantError;
 pub use keymend_types::{
     BootId, ChangeDigest, ClusterId, DealingId, ImportId, IncarnationDigest, KeyId, LayoutDigest,
     Namespace, NodeId, ParseError, RecordDigest, RecoverySetId, RequestId, Seed, StateDigest,
-    VERSION, Version, attempts, cluster, encoding, redact_secrets,
+    VERSION, Version, attempts, cluster, encoding, redact_secrets, verdict,
 };
 pub use limits::Limits;
 pub use link::LinkInfo;

@@ -448,8 +448,11 @@ impl Node {
             Event::RequestUnserved { requester, request } => {
                 self.routes.reroute_request(context, reconciler, requester, *request)
             }
-            Event::KeyFound { requester, key } => {
-                self.listings.polls.confirm_key(context, requester, key)
+            Event::KeyFound { requester, request, key } => {
+                self.listings.polls.confirm_key(context, requester, request, key)
+            }
+            Event::KeyOutdated { requester, request, version } => {
+                self.routes.forward_request(context, requester, *request, None, Some(version))
             }
             Event::KeySuspected { sender, key_id } => {
                 reconciler.check_key_for(context, sender, key_id)
@@ -578,7 +581,12 @@ impl Node {
                 let key = health::describe_key(context, reconciler, certified);
                 // S7: an entry node polls the holders itself.
                 if matches!(requester.origin, Origin::Client(_)) {
-                    return self.listings.polls.confirm_key(context, requester, key);
+                    return self.listings.polls.confirm_key(
+                        context,
+                        requester,
+                        request.into(),
+                        key,
+                    );
                 }
                 Ok(Response::Key(key))
             }

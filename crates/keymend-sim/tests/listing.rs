@@ -186,7 +186,7 @@ fn omits_unsettled_and_destroyed_keys_and_other_namespaces() {
         limit: 10,
     };
     let request = cluster.create_request(operation);
-    let empty = Response::KeyPage(KeyPage { keys: Vec::new(), next_cursor: None });
+    let empty = Response::KeyPage(KeyPage::default());
     assert_eq!(cluster.execute_request(ENTRY_NODE, request), Ok(empty));
 }
 

@@ -14,6 +14,7 @@ pub mod merkle;
 pub mod recovery_report;
 mod redaction;
 pub mod transfer;
+pub mod verdict;
 mod version;
 
 pub use id::{

@@ -1,5 +1,6 @@
 //! Positions in a listing. Clients compute them too, to compare the pages of several nodes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -94,8 +95,13 @@ impl Filter {
 
     /// Returns whether the key is in the namespace and the cell, and after the cursor.
     pub fn is_match(&self, KeyRecord { key_id, descriptor, .. }: &KeyRecord) -> bool {
+        self.namespace.is_none_or(|namespace| namespace == descriptor.namespace)
+            && self.is_in_range(key_id)
+    }
+
+    /// Returns whether `key_id` is in the cell, and after the cursor.
+    pub fn is_in_range(&self, key_id: &KeyId) -> bool {
         Some(*key_id) > self.cursor.after
-            && self.namespace.is_none_or(|namespace| namespace == descriptor.namespace)
             && self.placement.select_cell(key_id.get_seed()).cell_id == self.get_cell_id()
     }
 
@@ -107,10 +113,12 @@ impl Filter {
         self.is_progress(frontier).then_some(frontier)
     }
 
-    /// Returns the page of the first `limit` of the ascending `keys` up to `frontier`.
+    /// Returns the page of the first `limit` of the ascending `keys` up to `frontier`, with those
+    /// of `unresolved_key_ids` that are in its range and not among its keys.
     pub fn build_page(
         &self,
         keys: impl Iterator<Item = KeyDetails>,
+        unresolved_key_ids: BTreeSet<KeyId>,
         frontier: Frontier,
         limit: usize,
     ) -> KeyPage {
@@ -118,8 +126,16 @@ impl Filter {
         let keys: Vec<_> = covered.by_ref().take(limit).collect();
         let last_returned =
             covered.next().and(keys.last()).map(|key| Frontier::Key(key.record.key_id));
-        let next_cursor = self.find_next_cursor(last_returned.unwrap_or(frontier));
-        KeyPage { keys, next_cursor: next_cursor.map(|cursor| cursor.encode()) }
+        let end = last_returned.unwrap_or(frontier);
+        let is_unresolved = |key_id: &KeyId| {
+            Frontier::Key(*key_id) <= end
+                && keys.binary_search_by_key(key_id, |key| key.record.key_id).is_err()
+        };
+        KeyPage {
+            unresolved_key_ids: unresolved_key_ids.into_iter().filter(is_unresolved).collect(),
+            keys,
+            next_cursor: self.find_next_cursor(end).map(|cursor| cursor.encode()),
+        }
     }
 
     /// Returns the cursor after `frontier`, or `None` at the end of the last cell.

@@ -1,5 +1,6 @@
 //! Which keys would be left with fewer than 3 holders without some nodes (R10, T8).
 
+mod missing_keys;
 mod shares;
 
 use std::collections::BTreeSet;
@@ -7,10 +8,11 @@ use std::collections::BTreeSet;
 use futures_util::future::try_join_all;
 use keymend_client::Client;
 use keymend_crypto::HOLDER_COUNT;
-use keymend_types::api::{InspectFilter, NodeFault, NodeState, NodeStatus};
+use keymend_types::api::{InspectFilter, KeyReport, KeyState, NodeFault, NodeState, NodeStatus};
 use keymend_types::cluster::{ClusterState, count_placeable};
 use keymend_types::{KeyId, NodeId};
 
+use self::missing_keys::{is_missing, list_missing_keys};
 pub use self::shares::{ShareRisk, assess_share_risk};
 use crate::Result;
 use crate::cluster_status::{ClusterStatus, find_cell_members, inspect_keys};
@@ -27,7 +29,7 @@ pub enum Risk {
 
 /// R10: returns the keys that would have fewer than 3 verified holders without `node_ids`.
 ///
-/// A node that does not answer counts as lost, in whichever cell it is.
+/// A node that does not answer, or is isolated, counts as lost, in whichever cell it is.
 pub async fn assess_signing_risk(
     client: &Client,
     cluster_status: &ClusterStatus,
@@ -35,8 +37,9 @@ pub async fn assess_signing_risk(
 ) -> Result<Risk> {
     let state = client.get_cluster_state();
     let members = find_cell_members(&state, &Vec::from_iter(state.get_nodes().keys().copied()));
+    let linked = &members - &list_isolated_nodes(&state, cluster_status);
     let select_members =
-        |predicate: fn(&NodeStatus) -> bool| cluster_status.select_nodes(&members, predicate);
+        |predicate: fn(&NodeStatus) -> bool| cluster_status.select_nodes(&linked, predicate);
     let uninformed = &members - &select_members(knows_its_keys);
     // A status is more recent than what the node's peers have heard from it.
     let mut excluded = &members - &select_members(NodeStatus::can_sign);
@@ -44,8 +47,10 @@ pub async fn assess_signing_risk(
     let filter = InspectFilter::AtRiskWithout(excluded.into_iter().collect());
     let inspected = select_members(can_be_inspected);
     let inspections = inspected.iter().map(|node_id| inspect_keys(client, *node_id, &filter, None));
-    let reports = try_join_all(inspections).await?;
-    let key_ids: BTreeSet<_> = reports.iter().flatten().map(|key| key.key_id).collect();
+    let inspections = inspected.iter().copied().zip(try_join_all(inspections).await?).collect();
+    let mut key_ids = list_missing_keys(&state, &inspections);
+    let is_counted = |key: &&KeyReport| !is_missing(key) || key.state == KeyState::Unrecoverable;
+    key_ids.extend(inspections.values().flatten().filter(is_counted).map(|key| key.key_id));
     let unheard = &uninformed | &(&members - &inspected);
     if key_ids.is_empty() && count_placeable_holders(&state, &unheard) == HOLDER_COUNT {
         return Ok(Risk::Unknown(format!(
@@ -63,6 +68,21 @@ pub fn can_overlook_keys(state: &ClusterState, cluster_status: &ClusterStatus) -
         |node_id: &NodeId| !cluster_status.statuses.get(node_id).is_some_and(knows_its_keys);
     let uninformed = state.get_nodes().keys().copied().filter(is_uninformed).collect();
     count_placeable_holders(state, &uninformed) == HOLDER_COUNT
+}
+
+/// R10: returns the nodes without any peer link, whose counts of holders describe only themselves.
+/// The result is empty if a key could have no holder that answers and has a link.
+pub fn list_isolated_nodes(
+    state: &ClusterState,
+    cluster_status: &ClusterStatus,
+) -> BTreeSet<NodeId> {
+    let node_ids = state.get_nodes().keys().copied().collect();
+    let has_link = |status: &NodeStatus| status.peers.iter().any(|peer| peer.is_responsive);
+    let unlinked = &node_ids - &cluster_status.select_nodes(&node_ids, has_link);
+    match count_placeable_holders(state, &unlinked) < HOLDER_COUNT {
+        true => cluster_status.select_nodes(&unlinked, |status| !status.peers.is_empty()),
+        false => BTreeSet::new(),
+    }
 }
 
 /// A node with a wrong clock can refuse the expiry of the request.

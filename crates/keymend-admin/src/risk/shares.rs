@@ -12,8 +12,10 @@ use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
 use keymend_types::api::{InspectFilter, KeyReport, NodeStatus};
 use keymend_types::cluster::{ClusterState, Holders, KeyRisk, Permission};
 use keymend_types::key::{Stage, VersionId};
+use keymend_types::verdict::{Denial, HolderEvidence, KeyEvidence, Verdict, decide_verdict};
 use keymend_types::{KeyId, NodeId};
 
+use super::missing_keys::{Inspections, create_evidence, list_missing_keys};
 use super::{can_be_inspected, count_placeable_holders};
 use crate::cluster_status::{ClusterStatus, find_cell_members, inspect_selected_keys};
 use crate::{Error, Result};
@@ -27,15 +29,12 @@ pub struct ShareRisk {
     pub key_ids: BTreeSet<KeyId>,
 }
 
-/// The reports of each node that answered.
-type Inspections = BTreeMap<NodeId, Vec<KeyReport>>;
-
 /// The shares of one key.
 #[derive(Default)]
 struct KeyShares {
     settled_versions: BTreeMap<VersionId, Holders>,
-    /// The nodes that are not fenced and report a committed share, by version.
-    live_holders: BTreeMap<VersionId, BTreeSet<NodeId>>,
+    /// The committed versions of each node that is not fenced.
+    live_versions: BTreeMap<NodeId, Vec<VersionId>>,
 }
 
 /// Returns the keys of which no version keeps 3 shares on live nodes without `fenced`.
@@ -90,6 +89,9 @@ pub async fn assess_share_risk(
         && !cluster_status
             .select_nodes(&(&uninformed - fenced), |status| status.has_lost_store)
             .is_empty();
+    for key_id in list_missing_keys(&state, &candidates) {
+        keys.entry(key_id).or_default();
+    }
     if keys.is_empty() {
         return Ok(risk);
     }
@@ -106,7 +108,7 @@ pub async fn assess_share_risk(
     let can_return = |node_id: &NodeId| {
         !answers.contains_key(node_id) && !fenced.contains(node_id) && !state.is_removed(*node_id)
     };
-    keys.iter().for_each(|(key_id, shares)| risk.add_key(*key_id, shares, can_return));
+    keys.iter().for_each(|(key_id, shares)| risk.add_key(&state, *key_id, shares, can_return));
     Ok(risk)
 }
 
@@ -182,7 +184,7 @@ impl KeyShares {
         for version in report.versions.iter().filter(|version| version.stage >= Stage::Committed) {
             let holders = self.settled_versions.get(&version.id).unwrap_or(&version.holders);
             if holders.contains(&node_id) {
-                self.live_holders.entry(version.id).or_default().insert(node_id);
+                self.live_versions.entry(node_id).or_default().push(version.id);
             }
         }
     }
@@ -191,23 +193,35 @@ impl KeyShares {
 impl ShareRisk {
     /// Counts the key unless a version has 3 live shares. It waits if the holders that `can_return`
     /// would complete the highest settled version, for which they may have erased the others.
-    fn add_key(&mut self, key_id: KeyId, shares: &KeyShares, can_return: impl Fn(&NodeId) -> bool) {
-        if shares.live_holders.values().any(|holders| holders.len() >= THRESHOLD) {
-            return;
+    fn add_key(
+        &mut self,
+        state: &ClusterState,
+        key_id: KeyId,
+        shares: &KeyShares,
+        can_return: impl Fn(&NodeId) -> bool,
+    ) {
+        let settled = shares.settled_versions.last_key_value();
+        let mut evidence = match settled {
+            Some((_, holders)) => KeyEvidence::new([*holders]),
+            None => create_evidence(state, key_id),
+        };
+        let decided = evidence.placements.iter().flatten().filter(|holder| !can_return(holder));
+        evidence.holders.extend(decided.map(|holder| (*holder, Denial::Lost.into())));
+        for (node_id, versions) in &shares.live_versions {
+            let lacks_settled = settled.is_some_and(|(version, _)| !versions.contains(version));
+            let denial = lacks_settled.then_some(Denial::Lost);
+            let holder = HolderEvidence { versions: versions.clone(), floor: None, denial };
+            evidence.holders.insert(*node_id, holder);
         }
-        self.key_ids.insert(key_id);
-        let awaited = shares.settled_versions.last_key_value().and_then(|(version, holders)| {
-            let awaited: Vec<_> = holders.iter().copied().filter(&can_return).collect();
-            let live_count = shares.live_holders.get(version).map_or(0, BTreeSet::len);
-            (live_count + awaited.len() >= THRESHOLD).then_some(awaited)
-        });
-        match awaited {
-            Some(awaited) => {
+        match decide_verdict(&evidence) {
+            Verdict::Present { .. } => return,
+            Verdict::Undetermined(awaited) => {
                 self.summary.waiting_key_count += 1;
                 self.summary.unreachable_nodes.extend(awaited);
             }
-            None => self.summary.lost_key_count += 1,
+            Verdict::Lost | Verdict::Absent => self.summary.lost_key_count += 1,
         }
+        self.key_ids.insert(key_id);
     }
 }
 

@@ -197,6 +197,20 @@ async fn draws_no_request_id_that_needs_the_vote_of_a_silent_drained_node() {
     }
 }
 
+/// L2: every key has a holder in the lost zones of the older layout.
+#[tokio::test(start_paused = true)]
+async fn creation_during_a_move_from_silent_nodes_names_the_retirement() {
+    let (cluster, drained) = (MockCluster::start().await, find_zone_members(&[1, 2]));
+    let layout = build_layout_without(2, &drained[..1]);
+    let change = approve_records(cluster.get_state().get_cluster_id(), vec![layout]);
+    cluster.shared.state.lock().merge_changes(&[change]);
+    cluster.shared.set_paused(drained);
+    let client = cluster.create_client().with_timeout(Duration::from_secs(2));
+    client.sync_cluster_state().await.unwrap();
+    let error = client.create_key(get_namespace(), Scheme::Ed25519).await.unwrap_err();
+    assert!(error.to_string().contains("keymend layout retire"), "{error}");
+}
+
 /// L2: the search is bounded.
 #[tokio::test(start_paused = true)]
 async fn sends_no_creation_while_only_two_zones_are_reachable() {

@@ -64,10 +64,8 @@ async fn rejects_a_page_with_a_key_that_is_not_certified_or_not_requested() {
 #[tokio::test(start_paused = true)]
 async fn two_nodes_cannot_omit_a_key_or_stall_a_listing() {
     let cluster = MockCluster::start().await;
-    let faults: [fn(Response) -> Reply; 2] = [
-        |_| Reply::Answer(Response::KeyPage(KeyPage { keys: Vec::new(), next_cursor: None })),
-        |_| Reply::Stall,
-    ];
+    let faults: [fn(Response) -> Reply; 2] =
+        [|_| Reply::Answer(Response::KeyPage(KeyPage::default())), |_| Reply::Stall];
     for apply_fault in faults {
         cluster.set_script(move |arrival_index, _, response| match arrival_index {
             0 | 1 => apply_fault(response),
@@ -96,7 +94,7 @@ async fn scan_returns_every_key_once_and_in_order_and_continues_after_an_error()
         let Operation::ListKeys { cursor, .. } = &request.item.operation else { unreachable!() };
         let filter = Filter::new(&state, None, Cursor::decode(&state, cursor).unwrap()).unwrap();
         let keys = keys.iter().filter(|key| filter.is_match(&key.record)).cloned();
-        let page = filter.build_page(keys, Frontier::End, 3 + arrival_index % 11);
+        let page = filter.build_page(keys, [].into(), Frontier::End, 3 + arrival_index % 11);
         match arrival_index {
             60..160 => super::signing::refuse(ErrorCode::PermissionDenied),
             _ => Reply::Answer(Response::KeyPage(page)),
@@ -120,7 +118,7 @@ async fn one_page_with_a_tiny_frontier_does_not_prolong_a_scan() {
         let mut cursor = Cursor::decode(&state, &[]).unwrap();
         cursor.after = Some(crate::KeyId([0; _]));
         let next_cursor = (arrival_index == 0).then(|| cursor.encode());
-        Reply::Answer(Response::KeyPage(KeyPage { keys: Vec::new(), next_cursor }))
+        Reply::Answer(Response::KeyPage(KeyPage { next_cursor, ..KeyPage::default() }))
     });
     let (mut scan, mut page_count) = (cluster.create_client().scan_keys(None).unwrap(), 0);
     while scan.fetch_page().await.unwrap().is_some() {
@@ -174,13 +172,65 @@ async fn listing_leaves_a_cell_of_entry_nodes_that_is_down() {
     let layout = Record::Layout(Layout { number: 2, cells: cells.into() });
     let change = approve_records(cluster.get_state().get_cluster_id(), vec![layout]);
     cluster.shared.state.lock().merge_changes(&[change]);
-    cluster.set_script(|_, _, _| {
-        Reply::Answer(Response::KeyPage(KeyPage { keys: Vec::new(), next_cursor: None }))
-    });
+    cluster.set_script(|_, _, _| Reply::Answer(Response::KeyPage(KeyPage::default())));
     for node_id in 7..=NODE_COUNT {
         cluster.stop_node(NodeId(node_id)).await;
     }
     let client = cluster.create_client();
     let pages = (0..20).map(|_| client.list_keys(None, Bytes::new(), 1));
     futures_util::future::try_join_all(pages).await.unwrap();
+}
+
+/// S7: the first `node_count` answers withhold the verdict about one key, and name another.
+#[tokio::test(start_paused = true)]
+async fn key_is_undetermined_or_unresolved_only_on_the_word_of_three_nodes() {
+    let unresolved_id = crate::KeyId([0xee; _]);
+    for node_count in [2, usize::MAX] {
+        let cluster = MockCluster::start().await;
+        cluster.set_script(move |arrival_index, _, mut response| {
+            if let (true, Response::KeyPage(page)) = (arrival_index < node_count, &mut response) {
+                page.keys[0].status = crate::EffectiveStatus::Undetermined;
+                page.unresolved_key_ids.push(unresolved_id);
+            }
+            Reply::Answer(response)
+        });
+        match cluster.create_client().list_keys(None, Bytes::new(), KEY_COUNT).await {
+            Ok(page) => assert_eq!((node_count, page.check_determined()), (2, Ok(()))),
+            Err(crate::Error::UnresolvedKeys(key_ids)) => {
+                assert_eq!((node_count, key_ids), (usize::MAX, vec![unresolved_id]))
+            }
+            Err(error) => panic!("{error}"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn scan_names_unresolved_keys_after_all_others_and_then_asks_for_them_again() {
+    let cluster = MockCluster::start().await;
+    let mut keys = cluster.create_client().list_keys(None, Bytes::new(), 3).await.unwrap().keys;
+    keys[2].status = crate::EffectiveStatus::Undetermined;
+    let key_id = keys[1].record.key_id;
+    let set_keys = |keys: Vec<Key>| {
+        let state = cluster.get_state();
+        cluster.set_script(move |_, request, _| {
+            let Operation::ListKeys { cursor, .. } = &request.item.operation else { panic!() };
+            let filter =
+                Filter::new(&state, None, Cursor::decode(&state, cursor).unwrap()).unwrap();
+            let keys = keys.iter().filter(|key| filter.is_match(&key.record)).cloned();
+            let page = filter.build_page(keys, [key_id].into(), Frontier::End, 10);
+            Reply::Answer(Response::KeyPage(page))
+        });
+    };
+    let resolved = vec![keys[0].clone(), keys[2].clone()];
+    set_keys(resolved.clone());
+    let mut scan = cluster.create_client().scan_keys(None).unwrap();
+    assert_eq!(scan.fetch_page().await.unwrap(), Some(resolved));
+    let result = scan.fetch_page().await;
+    assert!(
+        matches!(&result, Err(crate::Error::UnresolvedKeys(ids)) if *ids == [key_id]),
+        "{result:?}"
+    );
+    set_keys(keys.clone());
+    assert_eq!(scan.fetch_page().await.unwrap(), Some(vec![keys[1].clone()]));
+    assert_eq!(scan.fetch_page().await.unwrap(), None);
 }

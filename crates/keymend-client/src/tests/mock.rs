@@ -249,7 +249,7 @@ impl Shared {
                     certify_record(&self.state.lock(), record, Claim::Settle([0; 16]))
                 };
                 let keys = (0..*limit as u8).map(build_key).collect();
-                return Response::KeyPage(KeyPage { keys, next_cursor: None });
+                return Response::KeyPage(KeyPage { keys, ..KeyPage::default() });
             }
             Operation::RefreshKey(_) => (record.number, record.origin) = (2, request.derive_seed()),
             _ => {}

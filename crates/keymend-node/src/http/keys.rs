@@ -1,10 +1,11 @@
 //! The routes that a client signs.
 
+use axum::http::HeaderMap;
 use axum::response::IntoResponse;
 use keymend_api::{
     BatchBody, BatchResults, CreateKeyBody, GetKeyQuery, InspectKeysQuery, InspectionPageBody,
     KeyBody, KeyPageBody, ListKeysQuery, NamedKeyQuery, RefreshKeyBody, ResponseBody, SignBody,
-    SignatureBody, TransferBody, TransferOutputBody,
+    SignatureBody, TransferBody, TransferOutputBody, UNDETERMINED_HEADER,
 };
 use keymend_protocol::api::{Item, Operation, Response};
 
@@ -31,15 +32,24 @@ pub(super) async fn create_key(
 #[utoipa::path(
     get,
     path = "/v1/keys",
-    params(ListKeysQuery),
+    params(
+        ListKeysQuery,
+        ("keymend-accept-undetermined" = Option<String>, Header, description = "With `1`, a key without a verdict has the status `undetermined` or is in `unresolved_key_ids`. Otherwise it fails the page."),
+    ),
     responses((status = OK, body = KeyPageBody), HttpError),
     security(("client_signature" = [])),
 )]
 pub(super) async fn list_keys(
     submission: Submission,
+    headers: HeaderMap,
     Query(query): Query<ListKeysQuery>,
 ) -> Result<impl IntoResponse, HttpError> {
     let (operation, page) = submission.execute_item(query.into_item()?).await?;
+    if let Response::KeyPage(page) = &page
+        && headers.get(UNDETERMINED_HEADER).is_none_or(|value| value != "1")
+    {
+        page.check_determined()?;
+    }
     // R9: a page has megabytes of JSON, and this thread also runs the event loop.
     let encode_page =
         move || KeyPageBody::from_response(&operation, page).map(|body| Json(body).into_response());

@@ -79,7 +79,8 @@ pub(super) fn find_current_record<'a>(
     (!reconciler.is_superseded(key_id, version.id)).then_some(&version.record)
 }
 
-/// Returns whether fewer than 3 holders of `key_id` outside `excluded` meet `requirement`.
+/// Returns whether fewer than 3 holders of `key_id` outside `excluded` meet `requirement`, or may:
+/// a node that is blocked without a settled version cannot count them.
 pub(crate) fn is_key_at_risk(
     context: &Context,
     reconciler: &Reconciler,
@@ -88,7 +89,9 @@ pub(crate) fn is_key_at_risk(
     requirement: Requirement,
 ) -> bool {
     let Some(record) = find_current_record(context, reconciler, key_id) else {
-        return reconciler.is_unrecoverable(key_id);
+        return reconciler.is_unrecoverable(key_id)
+            || (reconciler.is_key_missing(context, key_id)
+                && context.find_settled(key_id).is_none());
     };
     let holders = list_holders(context, reconciler, record, requirement);
     holders.filter(|holder| !excluded.contains(holder)).count() < THRESHOLD

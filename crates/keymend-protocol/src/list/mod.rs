@@ -7,12 +7,15 @@
 //! Each key comes with its settle certificate, which the client verifies (P8). The entry node drops
 //! forged reports first, so that they cannot make the client reject the page. A key that fewer
 //! than 3 scans show with a share gets its status from a [`poll`], like a key that is read.
+//!
+//! If the scans of nodes with all their shares make no page, the other scans count too, and the page
+//! names the keys that they leave unresolved. So one corrupt node cannot add such a key.
 
 mod candidates;
 mod poll;
+mod scan;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,16 +27,18 @@ use serde::{Deserialize, Serialize};
 use self::candidates::{Candidate, Candidates};
 pub use self::poll::Holding;
 use self::poll::Polls;
+pub use self::scan::Scan;
+use self::scan::scan_keys;
 use crate::api::{
-    ErrorCode, MAX_PAGE_SIZE, Operation, Request, RequestError, Response, WaitList, WaitReason,
+    ErrorCode, MAX_PAGE_SIZE, Operation, Request, RequestError, WaitList, WaitReason,
 };
 use crate::cluster::{ClusterState, LayoutId, count_placeable};
 use crate::conclusion::Conclusion;
-use crate::key::{CertifiedRecord, HeldVersion, KeyDetails, KeyEntry};
+use crate::key::KeyDetails;
 use crate::reconcile::Reconciler;
 use crate::route::Requester;
 use crate::schedule::{JobResult, Timer, TimerId};
-use crate::{Context, KeyId, Namespace, NodeId, Priority, health};
+use crate::{Context, KeyId, Namespace, NodeId, Priority};
 
 /// The scans of a page arrive together, and delay the entry node's signing while it merges them (R9).
 const MAX_MERGED_KEYS: usize = 768;
@@ -91,16 +96,6 @@ impl ListMessage {
     }
 }
 
-/// The matching keys of one node, from the cursor to `frontier`.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Scan {
-    /// In ascending order of their IDs.
-    pub keys: Vec<KeyDetails>,
-    frontier: Frontier,
-    /// Whether the sender may have lost a key whose last shares are on peers that it has not heard.
-    may_overlook_keys: bool,
-}
-
 #[derive(Default)]
 pub(crate) struct Listings {
     open: BTreeMap<u64, Listing>,
@@ -117,6 +112,8 @@ struct Listing {
     frontiers: BTreeMap<NodeId, Frontier>,
     /// The nodes whose scan has `may_overlook_keys`.
     uninformed: BTreeSet<NodeId>,
+    /// The nodes whose scan is partial or has an unverifiable key, with their unresolved keys.
+    partial_scans: BTreeMap<NodeId, Vec<KeyId>>,
     candidates: Candidates,
     /// The layouts that were active at the start.
     layouts: Vec<LayoutId>,
@@ -149,24 +146,44 @@ impl Listing {
         scan: Scan,
         max_key_count: usize,
     ) -> bool {
-        let Scan { keys, frontier, may_overlook_keys } = scan;
+        let Scan { mut keys, mut unresolved_key_ids, frontier, may_overlook_keys, is_partial } =
+            scan;
+        // T6: neither this node nor a client can verify a key of a lifted layout.
+        let is_unverifiable = |key: &mut KeyDetails| {
+            key.may_name_omitted_change(cluster) && self.filter.is_match(&key.record)
+        };
+        unresolved_key_ids
+            .extend(keys.extract_if(.., is_unverifiable).map(|key| key.record.key_id));
         let is_valid_key = |key: &KeyDetails| {
             self.filter.is_match(&key.record) && self.candidates.is_plausible(cluster, key)
         };
         let is_valid = self.filter.is_progress(frontier)
-            && keys.len() <= max_key_count
+            && keys.len() + unresolved_key_ids.len() <= max_key_count
             && keys.is_sorted_by(|left, right| left.record.key_id < right.record.key_id)
-            && keys.iter().all(is_valid_key);
+            && keys.iter().all(is_valid_key)
+            && unresolved_key_ids.iter().all(|key_id| self.filter.is_in_range(key_id));
         if is_valid {
-            for key in keys {
-                if !cluster.is_key_destroyed(&key.record.key_id, self.started_at_ms) {
-                    self.candidates.insert_report(sender, key);
-                }
+            let is_listed = |key_id: &KeyId| !cluster.is_key_destroyed(key_id, self.started_at_ms);
+            for key in keys.into_iter().filter(|key| is_listed(&key.record.key_id)) {
+                self.candidates.insert_report(sender, key);
+            }
+            if is_partial || !unresolved_key_ids.is_empty() {
+                unresolved_key_ids.retain(is_listed);
+                self.partial_scans.insert(sender, unresolved_key_ids);
             }
             self.frontiers.insert(sender, frontier);
             self.uninformed.extend(may_overlook_keys.then_some(sender));
         }
         is_valid
+    }
+
+    /// Returns the end of the page. Afterwards, `partial_scans` has only the scans that it rests on.
+    fn select_frontier(&mut self, context: &Context) -> Option<Frontier> {
+        let frontier = self.find_frontier(context, false);
+        if frontier.is_some() {
+            self.partial_scans.clear();
+        }
+        frontier.or_else(|| self.find_frontier(context, true))
     }
 
     /// Returns the highest frontier up to which at least 3 holders of every key have reported.
@@ -175,7 +192,7 @@ impl Listing {
     /// A holder that has lost its share reports the key once it has found it unrecoverable, so
     /// one holder of every key must also have reported that is not `uninformed`.
     /// Up to 2 holders that report a low frontier cannot slow the listing down.
-    fn find_frontier(&self, context: &Context) -> Option<Frontier> {
+    fn find_frontier(&self, context: &Context, counts_partial_scans: bool) -> Option<Frontier> {
         let cluster = &context.cluster;
         // L4: a key can have left a retired layout after its new holders answered.
         let is_active =
@@ -191,7 +208,10 @@ impl Listing {
                     let members = cell.members.iter().filter(|member| is_included(&member.node_id));
                     count_placeable(members.map(|member| member.zone.as_str()))
                 };
-                let is_lagging = |node_id: &NodeId| self.frontiers.get(node_id) < Some(frontier);
+                let is_lagging = |node_id: &NodeId| {
+                    self.frontiers.get(node_id) < Some(frontier)
+                        || (!counts_partial_scans && self.partial_scans.contains_key(node_id))
+                };
                 count_holders(&is_lagging) <= HOLDER_COUNT - THRESHOLD
                     && count_holders(&|id| is_lagging(id) || self.uninformed.contains(id))
                         < HOLDER_COUNT
@@ -286,6 +306,7 @@ impl Listings {
             awaited,
             frontiers: BTreeMap::new(),
             uninformed: BTreeSet::new(),
+            partial_scans: BTreeMap::new(),
             candidates: Candidates::default(),
             layouts: context
                 .cluster
@@ -310,15 +331,14 @@ impl Listings {
         if !listing.awaited.remove(&sender) {
             return;
         }
-        let scan = scan.filter(|scan| {
-            !scan.keys.iter().any(|key| key.may_name_omitted_change(&context.cluster))
-        });
         let is_valid = scan.is_none_or(|scan| {
             listing.add_scan(&context.cluster, sender, scan, context.limits.listing_keys_per_scan)
         });
         if listing.awaited.is_empty() {
             self.finish_listing(context, listing_id);
-        } else if listing.phase == Phase::Scanning && listing.find_frontier(context).is_some() {
+        } else if listing.phase == Phase::Scanning
+            && listing.find_frontier(context, false).is_some()
+        {
             listing.phase = Phase::GracePeriod;
             context.start_timer(GRACE_PERIOD, Timer::Listing(listing_id));
         }
@@ -335,7 +355,7 @@ impl Listings {
         }
         listing.awaited.clear();
         // The cells are computed again, so a layout that arrived meanwhile cannot hide a key.
-        let Some(frontier) = listing.find_frontier(context) else {
+        let Some(frontier) = listing.select_frontier(context) else {
             return self.answer_listing(context, listing_id, None);
         };
         let unverified = listing.candidates.list_unverified(frontier, listing.limit);
@@ -403,8 +423,9 @@ impl Listings {
             confirmed.extend(report.is_confirmed().then_some(report.key.record.key_id));
             KeyDetails::new(report.key, &context.cluster, false)
         });
-        let page = listing.filter.build_page(keys, frontier, listing.limit);
-        self.polls.confirm_keys(context, requester, Response::KeyPage(page), &confirmed);
+        let unresolved_key_ids = listing.partial_scans.into_values().flatten().collect();
+        let page = listing.filter.build_page(keys, unresolved_key_ids, frontier, listing.limit);
+        self.polls.confirm_page(context, requester, page, &confirmed);
     }
 
     pub(crate) fn collect_waits(&self, waits: &mut WaitList) {
@@ -419,12 +440,6 @@ impl Listings {
     }
 }
 
-/// V2: an unsettled key is never shown. A key that moved away is, because its new holders may have
-/// been scanned before it arrived.
-fn find_settled_record(entry: &KeyEntry) -> Option<CertifiedRecord> {
-    entry.get_settled().and_then(HeldVersion::to_certified).or_else(|| entry.successor.clone())
-}
-
 /// T4 and T5: returns the namespace, the cursor and the limit of an authorized listing.
 fn authorize_listing(
     context: &mut Context,
@@ -435,42 +450,4 @@ fn authorize_listing(
     };
     context.authorize_request(request, *namespace)?.verify_request(request)?;
     Ok((*namespace, cursor.clone(), *limit as usize))
-}
-
-fn scan_keys(
-    context: &mut Context,
-    reconciler: &Reconciler,
-    request: &Request,
-    cursor: Cursor,
-    max_key_count: usize,
-) -> Option<Scan> {
-    let (namespace, ..) = authorize_listing(context, request).ok()?;
-    let filter = Filter::new(&context.cluster, namespace, cursor).ok()?;
-    // A recovering node must not vouch for the absence of a key, nor one that lacks its layout (T6).
-    // A node that only waits for silent holders has each of its settled keys.
-    if !health::has_settled_shares(context, reconciler)
-        || !context.can_conclude(Conclusion::NoOtherVersion)
-    {
-        return None;
-    }
-    let may_overlook_keys = reconciler.may_overlook_keys(context);
-    let start = cursor.after.map_or(Bound::Unbounded, Bound::Excluded);
-    let mut keys = Vec::new();
-    for (scanned_count, key_id) in (1..).zip(reconciler.list_known_keys(context, start)) {
-        if reconciler.may_have_lost_certificate(context, &key_id)
-            && !context.has_destruction_quorum(&key_id)
-        {
-            return None;
-        }
-        let key = (context.keys.get_entry(&key_id).and_then(find_settled_record))
-            .or_else(|| reconciler.find_lost_record(&key_id).cloned())
-            .filter(|key| filter.is_match(&key.record));
-        keys.extend(key.map(|key| health::describe_key(context, reconciler, key)));
-        if keys.len() >= max_key_count.min(context.limits.listing_keys_per_scan)
-            || scanned_count == context.limits.listing_scanned_keys
-        {
-            return Some(Scan { keys, frontier: Frontier::Key(key_id), may_overlook_keys });
-        }
-    }
-    Some(Scan { keys, frontier: Frontier::End, may_overlook_keys })
 }

@@ -1,8 +1,8 @@
 //! V2, S7: the status in a read or a listing is what 3 holders answer during the request.
 //!
 //! A settle certificate shows that a key has existed. It shows neither that 3 holders have stored it
-//! nor that the shares remain. So the entry node polls the holders, and fails the request if they
-//! confirm neither the key nor its loss.
+//! nor that the shares remain. So the entry node polls the holders, and passes their answers to
+//! [`decide_verdict`]. An undetermined key fails a read, and has that status in a page.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,13 +12,15 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use super::ListMessage;
-use crate::api::{ErrorCode, RequestError, Response, WaitList, WaitReason};
-use crate::cluster::{ClusterState, Holders, has_quorum};
-use crate::key::{CertifiedRecord, KeyDetails, KeyEntry, VersionId};
+use crate::api::{ErrorCode, KeyPage, Request, RequestError, Response, WaitList, WaitReason};
+use crate::cluster::{ClusterState, Holders};
+use crate::event::Event;
+use crate::key::{CertifiedRecord, EffectiveStatus, KeyDetails, KeyEntry, VersionId};
 use crate::reconcile::{ReconcileMessage, Reconciler};
 use crate::route::Requester;
 use crate::schedule::{Timer, TimerId};
 use crate::settle::{SettleMessage, Step};
+use crate::verdict::{Denial, HolderEvidence, KeyEvidence, Verdict, decide_verdict};
 use crate::{Context, Instant, KeyId, NodeId};
 
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -59,18 +61,20 @@ struct PolledKey {
     /// The holders of `version`, and those in every active layout.
     holders: BTreeSet<NodeId>,
     /// The latest answer of each of them.
-    holdings: BTreeMap<NodeId, Holding>,
+    evidence: KeyEvidence,
 }
 
 impl PolledKey {
     fn new(cluster: &ClusterState, certified: CertifiedRecord) -> Self {
         let record = &certified.record;
         let seed = record.key_id.get_seed();
-        let placed = cluster.get_active_layouts().map(|layout| layout.select_holders(seed));
+        let evidence = KeyEvidence::new(
+            cluster.get_active_layouts().map(|layout| layout.select_holders(seed)),
+        );
         Self {
             version: record.compute_version_id(),
-            holders: placed.chain([record.holders]).flatten().collect(),
-            holdings: BTreeMap::new(),
+            holders: evidence.placements.iter().flatten().chain(&record.holders).copied().collect(),
+            evidence,
             certified,
         }
     }
@@ -83,39 +87,40 @@ impl PolledKey {
         Some(cluster.get_layout(version.layout)?.select_holders(record.key_id.get_seed()))
     }
 
-    /// Returns whether 3 holders have a settle certificate, and 3 have shares of one version.
-    fn is_confirmed(&self, cluster: &ClusterState) -> bool {
-        let has_three_shares = |version: &VersionId| {
-            let has_share = |holder: &NodeId| {
-                self.holdings.get(holder).is_some_and(|held| held.versions.contains(version))
-            };
-            self.select_holders(cluster, *version)
-                .is_some_and(|holders| has_quorum(&holders, has_share))
+    fn add_holding(&mut self, context: &Context, sender: NodeId, holding: Holding) {
+        let is_held = |version: &VersionId| {
+            (self.select_holders(&context.cluster, *version))
+                .is_some_and(|holders| holders.contains(&sender))
         };
-        let holdings = self.holdings.values();
-        holdings.clone().filter(|held| held.floor.is_some()).count() >= THRESHOLD
-            && holdings.flat_map(|held| &held.versions).any(has_three_shares)
+        // S6: a correct holder has its settled version, and at most this many above it.
+        let versions = holding.versions.iter().take(context.limits.committed_versions_per_key + 1);
+        let answer = HolderEvidence {
+            versions: versions.copied().filter(is_held).collect(),
+            floor: holding.floor,
+            denial: holding.is_unrecoverable.then_some(Denial::Lost),
+        };
+        self.evidence.holders.insert(sender, answer);
     }
 
-    /// Returns whether each of 3 holders in one active layout has found the key lost, or is removed.
+    /// A removed holder cannot answer, and has lost its share. The placements are the present ones.
     fn is_lost(&self, cluster: &ClusterState) -> bool {
-        let has_lost_share = |holder: &NodeId| {
-            cluster.is_removed(*holder)
-                || self.holdings.get(holder).is_some_and(|held| held.is_unrecoverable)
-        };
         let seed = self.certified.record.key_id.get_seed();
-        (cluster.get_active_layouts())
-            .any(|layout| has_quorum(&layout.select_holders(seed), has_lost_share))
+        let placements = cluster.get_active_layouts().map(|layout| layout.select_holders(seed));
+        let mut evidence =
+            KeyEvidence { placements: placements.collect(), ..self.evidence.clone() };
+        let removed = evidence.placements.iter().flatten().filter(|id| cluster.is_removed(**id));
+        evidence.holders.extend(removed.map(|holder| (*holder, Denial::Lost.into())));
+        decide_verdict(&evidence) == Verdict::Lost
     }
 
     /// Tells `holder` of the highest settled version, if it should have that and does not.
     ///
     /// It then stores the certificate, or repairs the version, or finds the key unrecoverable.
     fn notify_holder(&self, context: &mut Context, holder: NodeId) {
-        let floors = self.holdings.values().filter_map(|held| held.floor);
+        let floors = self.evidence.holders.values().filter_map(|held| held.floor);
         let (key_id, highest) = (self.certified.record.key_id, floors.fold(self.version, Ord::max));
         let lacks_version = |version: VersionId| {
-            self.holdings.get(&holder).is_some_and(|held| held.floor < Some(version))
+            self.evidence.holders.get(&holder).is_some_and(|held| held.floor < Some(version))
                 && (self.select_holders(&context.cluster, version))
                     .is_some_and(|holders| holders.contains(&holder))
         };
@@ -132,6 +137,8 @@ impl PolledKey {
 struct Poll {
     requester: Requester,
     response: Response,
+    /// The request of a read, which is forwarded if its version is outdated.
+    read: Option<Box<Request>>,
     undecided: BTreeMap<KeyId, PolledKey>,
     /// The holders that owe an answer.
     awaited: BTreeSet<NodeId>,
@@ -154,7 +161,7 @@ impl Poll {
         requests.retain(|holder, _| context.is_reachable(*holder));
         for (holder, key_ids) in requests {
             let keys = key_ids.iter().map(|key_id| &self.undecided[key_id]);
-            if keys.clone().any(|key| key.holdings.contains_key(&holder))
+            if keys.clone().any(|key| key.evidence.holders.contains_key(&holder))
                 && self.notified.insert(holder)
             {
                 keys.for_each(|key| key.notify_holder(context, holder));
@@ -170,27 +177,26 @@ impl Poll {
         // Holders in another layout can still confirm a key that one layout has lost.
         !self.undecided.is_empty()
             && context.get_now() < self.deadline
-            && (!self.awaited.is_empty()
-                || (keys.clone().next().is_some()
-                    && keys.all(|key| key.holdings.len() >= THRESHOLD)))
+            && (!self.awaited.is_empty() || keys.any(|key| key.evidence.holders.len() >= THRESHOLD))
     }
 
     fn into_result(mut self, context: &Context) -> Result<Response, RequestError> {
         let cluster = &context.cluster;
-        let unknown_count = self.undecided.values().filter(|key| !key.is_lost(cluster)).count();
-        if unknown_count > 0 {
+        for key in get_keys(&mut self.response) {
+            let polled = self.undecided.get(&key.record.key_id);
+            if polled.is_some_and(|polled| !polled.is_lost(cluster)) {
+                key.status = EffectiveStatus::Undetermined;
+            } else if polled.is_some() || key.is_unrecoverable() || key.is_undetermined() {
+                *key = KeyDetails::new(key.certified.clone(), cluster, polled.is_some());
+            }
+        }
+        if matches!(&self.response, Response::Key(key) if key.is_undetermined()) {
             // V2: the message names no key, because the key may be unconfirmed.
             let message = format!(
-                "node_id {} found fewer than {THRESHOLD} holders that have the shares of {unknown_count} keys, and fewer than {THRESHOLD} that have lost them",
+                "node_id {} found fewer than {THRESHOLD} holders that have the shares of the key, and fewer than {THRESHOLD} that have lost them",
                 context.id
             );
             return Err(RequestError::new(ErrorCode::Unavailable, message));
-        }
-        for key in get_keys(&mut self.response) {
-            let is_lost = self.undecided.contains_key(&key.record.key_id);
-            if is_lost || key.is_unrecoverable() {
-                *key = KeyDetails::new(key.certified.clone(), cluster, is_lost);
-            }
         }
         Ok(self.response)
     }
@@ -213,6 +219,7 @@ impl Polls {
         &mut self,
         context: &mut Context,
         requester: Requester,
+        request: Box<Request>,
         key: KeyDetails,
     ) {
         // S6
@@ -221,15 +228,26 @@ impl Polls {
             let error = RequestError::new(ErrorCode::Overloaded, message);
             return context.send_response(requester, Err(error));
         }
-        self.confirm_keys(context, requester, Response::Key(key), &BTreeSet::new());
+        self.start_poll(context, requester, Response::Key(key), Some(request), &BTreeSet::new());
     }
 
-    /// Sends `response` once the holders have decided the status of each key outside `confirmed`.
-    pub(super) fn confirm_keys(
+    /// Sends `page` once the holders have decided the status of each key outside `confirmed`.
+    pub(super) fn confirm_page(
+        &mut self,
+        context: &mut Context,
+        requester: Requester,
+        page: KeyPage,
+        confirmed: &BTreeSet<KeyId>,
+    ) {
+        self.start_poll(context, requester, Response::KeyPage(page), None, confirmed);
+    }
+
+    fn start_poll(
         &mut self,
         context: &mut Context,
         requester: Requester,
         mut response: Response,
+        read: Option<Box<Request>>,
         confirmed: &BTreeSet<KeyId>,
     ) {
         let undecided = (get_keys(&mut response).iter())
@@ -241,6 +259,7 @@ impl Polls {
         let mut poll = Poll {
             requester,
             response,
+            read,
             undecided,
             awaited: BTreeSet::new(),
             notified: BTreeSet::new(),
@@ -263,15 +282,21 @@ impl Polls {
         if !poll.awaited.remove(&sender) {
             return;
         }
-        for mut holding in holdings {
+        for holding in holdings {
             let key_id = holding.key_id;
             let key = poll.undecided.get_mut(&key_id).filter(|key| key.holders.contains(&sender));
             let Some(key) = key else { continue };
-            // S6: a correct holder has its settled version, and at most this many above it.
-            holding.versions.truncate(context.limits.committed_versions_per_key + 1);
-            holding.versions.shrink_to_fit();
-            key.holdings.insert(sender, holding);
-            if key.is_confirmed(&context.cluster) {
+            key.add_holding(context, sender, holding);
+            if key.evidence.is_superseded(key.version)
+                && let Some(request) = poll.read.take()
+            {
+                let (requester, version) = (poll.requester, key.version);
+                context.cancel_timer(poll.timer);
+                self.0.remove(&poll_id);
+                return context.emit_event(Event::KeyOutdated { requester, request, version });
+            }
+            if matches!(decide_verdict(&key.evidence), Verdict::Present { is_confirmed: true, .. })
+            {
                 poll.undecided.remove(&key_id);
             }
         }

@@ -29,6 +29,7 @@ mod settled_shares;
 mod task;
 mod tracker;
 mod traffic;
+mod unresolved;
 mod view;
 mod wait;
 

@@ -59,7 +59,7 @@ impl Reconciler {
 }
 
 impl Task {
-    fn is_blocked_without_share(&self, context: &Context, key_id: &KeyId) -> bool {
+    pub(super) fn is_blocked_without_share(&self, context: &Context, key_id: &KeyId) -> bool {
         let mut records = self.records.iter().rev();
         let settled = records.find(|(_, known)| known.certificate.get_stage() == Stage::Settled);
         let has_no_gap = settled.is_some_and(|(version, known)| {

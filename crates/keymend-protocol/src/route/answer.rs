@@ -6,10 +6,11 @@ use super::forward::{ForwardedAttempt, Route};
 use super::{Answer, Routes, RoutingResult, is_dealing};
 use crate::api::{ErrorCode, Operation, RequestError, Response};
 use crate::attempts::{Cause, Token};
-use crate::cluster::{ClusterState, Holders, has_quorum};
+use crate::cluster::ClusterState;
 use crate::conclusion::Conclusion;
 use crate::event::Event;
 use crate::key::{KeyDetails, Stage};
+use crate::verdict::{Denial, Verdict, decide_verdict};
 use crate::{Context, KeyId, NodeId, Priority, Seed};
 
 /// The output of the job that verifies a holder's response.
@@ -31,7 +32,8 @@ impl Route {
             && !std::mem::replace(&mut self.includes_retired_layouts, true)
         {
             let key_id = KeyId::new(seed, [0; 24]);
-            let mut holders = context.cluster.list_possible_former_holders(&key_id, &self.absent);
+            let absent = self.evidence.list_deniers(Denial::Absent);
+            let mut holders = context.cluster.list_possible_former_holders(&key_id, &absent);
             holders.retain(|holder| {
                 *holder != context.id
                     && context.is_reachable(*holder)
@@ -42,19 +44,15 @@ impl Route {
         }
     }
 
-    /// S7: once 3 holders of one layout have lost their shares, the other 2 cannot sign.
-    fn find_loss_error(&self) -> Option<RequestError> {
-        let node_ids = self.placements.iter().find_map(|holders| {
-            let lost = self.unrecoverable.iter().filter(|node_id| holders.contains(node_id));
-            let node_ids: Vec<_> = lost.map(NodeId::to_string).collect();
-            (node_ids.len() >= THRESHOLD).then(|| node_ids.join(", "))
-        })?;
+    fn create_loss_error(&self) -> RequestError {
+        let node_ids = self.evidence.list_deniers(Denial::Lost);
+        let node_ids = Vec::from_iter(node_ids.iter().map(NodeId::to_string)).join(", ");
         let key = (self.request.item.operation.get_key_id())
             .map_or("the key of this request_id or name".into(), |id| format!("key_id {id}"));
         let message = format!(
             "{key} is unrecoverable: holders {node_ids} have lost their shares, and fewer than {THRESHOLD} remain"
         );
-        Some(RequestError::new(ErrorCode::KeyUnrecoverable, message))
+        RequestError::new(ErrorCode::KeyUnrecoverable, message)
     }
 
     /// I4: records the verified `key` from `holder`, and returns whether it ends the search.
@@ -81,6 +79,7 @@ impl Routes {
         let is_overloaded =
             matches!(&answer, Answer::Served(Err(error)) if error.code == ErrorCode::Overloaded);
         let is_dealing = is_dealing(&route.request.item.operation);
+        route.evidence.holders.extend(answer.get_denial().map(|denial| (holder, denial.into())));
         match answer {
             Answer::Served(Ok(response)) => {
                 return self.verify_response(context, holder, route_id, response, token);
@@ -110,23 +109,19 @@ impl Routes {
             }
             Answer::Unable => {}
             Answer::Unmoved => route.add_former_holders(context),
-            Answer::Unrecoverable => {
-                route.unrecoverable.insert(holder);
-                if let Some(error) = route.find_loss_error() {
+            Answer::Unrecoverable | Answer::Absent => {
+                let verdict = decide_verdict(&route.evidence);
+                if verdict == Verdict::Lost {
+                    let error = route.create_loss_error();
                     return self.finish_route(context, route_id, Err(error));
                 }
-            }
-            Answer::Absent => {
-                route.absent.insert(holder);
-                let is_absent =
-                    |holders: &Holders| has_quorum(holders, |holder| route.absent.contains(holder));
                 // S7: under another cluster state, the key can be with holders that were not asked.
                 let tag = context.get_conclusive_tag(Conclusion::NoOtherVersion);
                 let is_current = tag.is_some() && route.state_tag == tag;
                 if let Some(seed) = route.request.get_placement_seed()
                     && !route.request.item.operation.is_creation()
                     && is_current
-                    && route.placements.iter().all(is_absent)
+                    && verdict == Verdict::Absent
                 {
                     return self.search_retired_layouts(context, route_id, seed);
                 }
@@ -144,7 +139,8 @@ impl Routes {
         let Some(route) = self.forwarded.get(&route_id) else { return };
         let operation = &route.request.item.operation;
         let key_id = operation.get_key_id().copied().unwrap_or(KeyId::new(seed, [0; 24]));
-        if context.cluster.list_possible_former_holders(&key_id, &route.absent).is_empty() {
+        let absent = route.evidence.list_deniers(Denial::Absent);
+        if context.cluster.list_possible_former_holders(&key_id, &absent).is_empty() {
             let error = create_absence_error(context, operation, key_id);
             return self.finish_route(context, route_id, Err(error));
         }
@@ -217,6 +213,9 @@ impl Routes {
             return self.ask_holders(context, route_id, Cause::Failure);
         };
         if let Response::Key(key) = &mut response {
+            if route.outdated_version.is_some_and(|id| key.record.compute_version_id() <= id) {
+                return self.ask_holders(context, route_id, Cause::Failure);
+            }
             *key = key.resolve_status(&context.cluster);
             if !route.admit_key(&context.cluster, holder, key) {
                 return self.ask_all_holders(context, route_id);
@@ -226,7 +225,8 @@ impl Routes {
         match response {
             Response::Key(key) if is_read => {
                 if let Some(route) = self.remove_route(context, route_id) {
-                    context.emit_event(Event::KeyFound { requester: route.requester, key });
+                    let (requester, request) = (route.requester, route.request.into());
+                    context.emit_event(Event::KeyFound { requester, request, key });
                 }
             }
             response => self.finish_route(context, route_id, Ok(response)),

@@ -1,6 +1,6 @@
 //! An entry node's search for a holder that serves a request: whom it asks, and when (S5).
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
@@ -9,12 +9,13 @@ use rand::RngExt;
 use super::{Answer, Requester, RouteMessage, Routes, is_dealing};
 use crate::api::{ErrorCode, Operation, Request, RequestError, Response};
 use crate::attempts::{Cause, Situation, Token, plan_attempts};
-use crate::cluster::Holders;
 use crate::conclusion::Conclusion;
 use crate::key::NameVotes;
+use crate::key::VersionId;
 use crate::link::HEARTBEAT_INTERVAL;
 use crate::schedule::{Timer, TimerId};
 use crate::sign::SignMessage;
+use crate::verdict::{Denial, KeyEvidence};
 use crate::{Context, Counter, Instant, NodeId};
 
 /// How often a holder that owes an answer is probed and checked for silence.
@@ -50,17 +51,17 @@ pub(super) struct ForwardedAttempt {
 pub(super) struct Route {
     pub(super) requester: Requester,
     pub(super) request: Request,
-    /// The holders in each active layout.
-    pub(super) placements: Vec<Holders>,
-    /// The conclusive tag of the cluster state from which `placements` stems.
+    /// The holders in each active layout, and those of them that have denied the key.
+    pub(super) evidence: KeyEvidence,
+    /// A version that a read has already found. Only a higher one answers it.
+    pub(super) outdated_version: Option<VersionId>,
+    /// The conclusive tag of the cluster state from which the placements in `evidence` stem.
     pub(super) state_tag: Option<u64>,
     pub(super) untried: VecDeque<NodeId>,
     pub(super) awaited: BTreeMap<NodeId, ForwardedAttempt>,
     pub(super) verifying_count: usize,
-    pub(super) absent: BTreeSet<NodeId>,
     /// Whether the holders in retired layouts have been added to `untried`.
     pub(super) includes_retired_layouts: bool,
-    pub(super) unrecoverable: BTreeSet<NodeId>,
     pub(super) name_votes: NameVotes,
     pub(super) errors: Vec<RequestError>,
     hedge_timer: Option<TimerId>,
@@ -103,13 +104,14 @@ impl Route {
 }
 
 impl Routes {
-    /// `own_answer` counts like that of another holder.
-    pub(super) fn forward_request(
+    /// `own_denial` counts like that of another holder.
+    pub(crate) fn forward_request(
         &mut self,
         context: &mut Context,
         requester: Requester,
         request: Request,
-        own_answer: &Answer,
+        own_denial: Option<Denial>,
+        outdated_version: Option<VersionId>,
     ) {
         let operation = &request.item.operation;
         let admission = match operation {
@@ -160,19 +162,18 @@ impl Routes {
         }
         // Random, so that an answer to an earlier process of this node matches nothing.
         let route_id = context.rng.random();
-        let select_own_id =
-            |is_selected: bool| is_selected.then_some(context.id).into_iter().collect();
+        let mut evidence = KeyEvidence::new(placements);
+        evidence.holders.extend(own_denial.map(|denial| (context.id, denial.into())));
         let route = Route {
             requester,
             request,
-            placements,
+            evidence,
+            outdated_version,
             state_tag: context.get_conclusive_tag(Conclusion::NoOtherVersion),
             untried,
             awaited: BTreeMap::new(),
             verifying_count: 0,
-            absent: select_own_id(matches!(own_answer, Answer::Absent)),
             includes_retired_layouts: false,
-            unrecoverable: select_own_id(matches!(own_answer, Answer::Unrecoverable)),
             name_votes: NameVotes::default(),
             errors: Vec::new(),
             hedge_timer: None,
@@ -198,7 +199,7 @@ impl Routes {
             return self.fail_route(context, route_id);
         }
         // The holder takes up to 2 round trips with the others, which are about as far from it as from here.
-        let mut round_trips: Vec<_> = (route.placements.iter().take(1).flatten())
+        let mut round_trips: Vec<_> = (route.evidence.placements.iter().take(1).flatten())
             .filter_map(|holder| context.links.get_round_trip(*holder))
             .collect();
         round_trips.sort_unstable();

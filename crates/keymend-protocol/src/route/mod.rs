@@ -19,6 +19,7 @@ use crate::invariant::{InvariantResult, require_at_most, require_equal};
 use crate::key::HeldVersion;
 use crate::reconcile::Reconciler;
 use crate::schedule::JobResult;
+use crate::verdict::Denial;
 use crate::{Action, Context, KeyId, Limits, NodeId, Priority, RequestHandle, Seed, health};
 
 pub(crate) use self::forward::RoutingTimer;
@@ -62,6 +63,16 @@ pub enum Answer {
     Unrecoverable,
     /// The holder has only a forwarding record, which names a retired layout (S7).
     Unmoved,
+}
+
+impl Answer {
+    fn get_denial(&self) -> Option<Denial> {
+        match self {
+            Self::Absent => Some(Denial::Absent),
+            Self::Unrecoverable => Some(Denial::Lost),
+            _ => None,
+        }
+    }
 }
 
 impl RouteMessage {
@@ -221,7 +232,9 @@ impl Routes {
             context.emit_event(Event::KeyRequested { sender: context.id, key_id: *key_id });
         }
         match requester.origin {
-            Origin::Client(_) => self.forward_request(context, requester, request, &answer),
+            Origin::Client(_) => {
+                self.forward_request(context, requester, request, answer.get_denial(), None)
+            }
             Origin::Peer { node_id, route_id } => context.send_answer(node_id, route_id, answer),
         }
     }

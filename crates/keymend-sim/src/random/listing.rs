@@ -16,6 +16,8 @@ pub(super) struct Listing {
     expected: Vec<KeyId>,
     listed: Vec<KeyId>,
     page_count: usize,
+    /// Whether a page without a verdict about some key counts. Otherwise it is requested again.
+    accepts_undetermined: bool,
     cursor: Vec<u8>,
     /// The open request, with its entry node and the time at which it was sent.
     request: Option<(RequestHandle, NodeId, Duration)>,
@@ -27,6 +29,7 @@ impl Simulation {
             expected: Vec::new(),
             listed: Vec::new(),
             page_count: 0,
+            accepts_undetermined: true,
             cursor: Vec::new(),
             request: None,
         });
@@ -50,8 +53,12 @@ impl Simulation {
                 return Ok(());
             }
             Some(Some(reply)) => {
-                if let Ok(Response::KeyPage(page)) = &reply.result {
-                    page.keys.iter().try_for_each(|key| self.checker.check_status(key))?;
+                if let Ok(Response::KeyPage(page)) = &reply.result
+                    && (listing.accepts_undetermined || page.check_determined().is_ok())
+                {
+                    let mut determined = page.keys.iter().filter(|key| !key.is_undetermined());
+                    determined.try_for_each(|key| self.checker.check_status(key))?;
+                    listing.listed.extend(&page.unresolved_key_ids);
                     listing.listed.extend(page.keys.iter().map(|key| key.record.key_id));
                     listing.page_count += 1;
                     let Some(cursor) = &page.next_cursor else {
@@ -83,9 +90,10 @@ impl Simulation {
         Ok(())
     }
 
-    /// Finishes the listing in progress, or else a new one.
+    /// Finishes the listing in progress, or else a new one, with a verdict about each further key.
     pub(super) fn check_listing(&mut self, timeout: Duration) -> CheckResult {
         self.start_listing();
+        self.listing.iter_mut().for_each(|listing| listing.accepts_undetermined = false);
         let deadline = self.cluster.get_time() + timeout;
         while self.listing.is_some() {
             require!(self.cluster.get_time() < deadline, "P6", "a listing does not end");

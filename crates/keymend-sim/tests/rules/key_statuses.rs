@@ -17,12 +17,15 @@ use crate::support::*;
 
 type Statuses = Result<Vec<EffectiveStatus>, ErrorCode>;
 
-/// Returns the statuses in the answer of `node_id` to `operation`.
+/// Returns the statuses in the answer of `node_id` to `operation`, for a client that needs verdicts.
 fn read_statuses(cluster: &mut Cluster, node_id: NodeId, operation: Operation) -> Statuses {
     let request = cluster.create_request(operation);
     match cluster.execute_request(node_id, request).map_err(|error| error.code)? {
         Response::Key(key) => Ok(vec![key.status]),
-        Response::KeyPage(page) => Ok(page.keys.iter().map(|key| key.status).collect()),
+        Response::KeyPage(page) => {
+            page.check_determined().map_err(|error| error.code)?;
+            Ok(page.keys.iter().map(|key| key.status).collect())
+        }
         response => panic!("expected keys, got {response:?}"),
     }
 }
@@ -42,13 +45,13 @@ fn assert_statuses(cluster: &mut Cluster, key_id: KeyId, expected: &[Statuses]) 
     }
 }
 
-fn replace_nodes(cluster: &mut Cluster, node_ids: &[NodeId]) {
+pub fn replace_nodes(cluster: &mut Cluster, node_ids: &[NodeId]) {
     node_ids.iter().for_each(|node_id| cluster.destroy_node(*node_id));
     node_ids.iter().for_each(|node_id| cluster.replace_node(*node_id));
 }
 
 /// Returns a cluster whose named key has lost the shares of its first 3 holders.
-fn start_with_lost_key() -> (Cluster, KeyId, [NodeId; 5]) {
+pub fn start_with_lost_key() -> (Cluster, KeyId, [NodeId; 5]) {
     let mut cluster = Cluster::with_node_count(6);
     let key = create_named_key(&mut cluster);
     replace_nodes(&mut cluster, &key.record.holders[..3]);
@@ -801,7 +804,7 @@ fn earlier_repairs_fail_no_listing_beside_two_nodes_that_have_yet_to_start() {
 }
 
 /// Returns a cluster with a valid key, and the ID of one that was created in a lifted layout.
-fn start_with_lifted_key() -> (Cluster, KeyId) {
+pub fn start_with_lifted_key() -> (Cluster, KeyId) {
     let (mut cluster, ..) = start_with_key(5);
     cluster.publish_records(vec![cluster.get_cluster_state().propose_move_rate(0)]);
     let added = cluster.add_node();
@@ -873,38 +876,6 @@ mod known_issues {
         );
     }
 
-    /// Neither a node nor a client can verify the key's record.
-    #[test]
-    #[should_panic(expected = "known issue: a key of a lifted layout fails the listing")]
-    fn listing_succeeds_beside_a_key_of_a_lifted_layout() {
-        let (mut cluster, _) = start_with_lifted_key();
-        let statuses = read_statuses(&mut cluster, NodeId(1), build_listing());
-        assert!(statuses.is_ok(), "known issue: a key of a lifted layout fails the listing");
-    }
-
-    /// The silent replacement may have salvaged the third share.
-    #[test]
-    #[should_panic(expected = "known issue: a key with an undecided status fails the listing")]
-    fn listing_succeeds_while_a_replacement_of_a_lost_key_is_down() {
-        let (mut cluster, _, holders) = start_with_lost_key();
-        cluster.crash_node(holders[0]);
-        cluster.run_for(60 * SECOND);
-        let statuses = read_statuses(&mut cluster, holders[4], build_listing());
-        assert!(statuses.is_ok(), "known issue: a key with an undecided status fails the listing");
-    }
-
-    /// R6: the first verdict needs the answers of all holders.
-    #[test]
-    #[should_panic(expected = "known issue: a key with an undecided status fails the listing")]
-    fn listing_succeeds_if_a_survivor_was_down_before_the_loss() {
-        let (mut cluster, _, _, holders) = start_with_key(5);
-        cluster.crash_node(holders[4]);
-        replace_nodes(&mut cluster, &holders[..3]);
-        cluster.run_for(60 * SECOND);
-        let statuses = read_statuses(&mut cluster, holders[3], build_listing());
-        assert!(statuses.is_ok(), "known issue: a key with an undecided status fails the listing");
-    }
-
     /// L4: the disks equal those after a power loss from which one node does not return.
     #[test]
     #[should_panic(
@@ -959,18 +930,6 @@ mod known_issues {
                 != Err(ErrorCode::KeyNotFound),
             "known issue: restored holders with blocked repairs deny a key"
         );
-    }
-
-    /// R6: a process does not store its verdict.
-    #[test]
-    #[should_panic(expected = "known issue: a key with an undecided status fails the listing")]
-    fn listing_succeeds_after_a_replacement_restarts_while_a_survivor_is_down() {
-        let (mut cluster, _, holders) = start_with_lost_key();
-        cluster.crash_node(holders[4]);
-        cluster.restart_node(holders[0]);
-        cluster.run_for(60 * SECOND);
-        let statuses = read_statuses(&mut cluster, holders[3], build_listing());
-        assert!(statuses.is_ok(), "known issue: a key with an undecided status fails the listing");
     }
 
     /// R8: nothing revokes an inventory that was inherited from holders which prove outdated later.

@@ -44,5 +44,6 @@ mod support;
 mod trust;
 mod two_corrupt_dealers;
 mod unrecoverable;
+mod verdicts;
 mod versions;
 mod waits;

@@ -769,21 +769,6 @@ fn refresh_on_a_replacement_outlasts_settled_backups() {
 mod known_issues {
     use super::*;
 
-    /// The holders confirm the status of the entry node's record, but not its version.
-    #[test]
-    #[should_panic(expected = "known issue: a restored node returns an outdated version")]
-    fn read_at_a_restored_node_returns_no_outdated_version() {
-        let (mut cluster, key, key_id, [restored, ..]) = start_with_key(5);
-        cluster.wait_until_settled(&key);
-        let backup = cluster.snapshot_disk(restored);
-        refresh_and_settle(&mut cluster, key_id);
-        drop_messages(&mut cluster, |_, _, message| is_repair_response(message));
-        cluster.restore_disk(restored, &backup);
-        cluster.run_for(2 * SECOND);
-        let is_outdated = cluster.get_key(restored, key_id).is_ok_and(|key| key.record.number == 1);
-        assert!(!is_outdated, "known issue: a restored node returns an outdated version");
-    }
-
     /// V7: no disk shows that the refresh has happened.
     #[test]
     #[should_panic(expected = "known issue: a restore of all holders undoes a refresh")]

@@ -4,11 +4,11 @@ use bytes::Bytes;
 use keymend_crypto::derivation::{derive_target, verify_with_recovery_id};
 use serde::{Deserialize, Serialize};
 
-use super::{KeyReport, SignArguments};
-use crate::ClusterId;
+use super::{ErrorCode, KeyReport, RequestError, SignArguments};
 use crate::key::{KeyDescriptor, KeyDetails};
 use crate::recovery_report::SignedPart;
 use crate::transfer::TransferOutput;
+use crate::{ClusterId, KeyId};
 
 /// The result of an [`super::Operation`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,12 +58,28 @@ impl SignatureOutput {
 }
 
 /// One page of the cluster's keys.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyPage {
     /// A settled version of each key. A page can be short or empty before the end.
     pub keys: Vec<KeyDetails>,
+    /// The keys in the page's range that may exist, and have no verifiable certificate.
+    pub unresolved_key_ids: Vec<KeyId>,
     /// Requests the next page; `None` after the last one.
     pub next_cursor: Option<Bytes>,
+}
+
+impl KeyPage {
+    /// V2: fails if a key is undetermined or unresolved. The error names no key, which may be unconfirmed.
+    pub fn check_determined(&self) -> Result<(), RequestError> {
+        let undetermined = self.keys.iter().filter(|key| key.is_undetermined());
+        match undetermined.count() + self.unresolved_key_ids.len() {
+            0 => Ok(()),
+            key_count => Err(RequestError::new(
+                ErrorCode::Unavailable,
+                format!("3 holders confirm neither the shares nor the loss of {key_count} keys"),
+            )),
+        }
+    }
 }
 
 /// One page of a node's state per key.

@@ -106,9 +106,11 @@ impl ClusterState {
             for member in &cell.members {
                 match get_remaining_count(member.node_id) {
                     Some(0) => {}
-                    Some(count) => {
-                        blockers.push(describe_remaining_keys(&statuses[&member.node_id], count))
-                    }
+                    Some(count) => blockers.push(describe_remaining_keys(
+                        self,
+                        &statuses[&member.node_id],
+                        count,
+                    )),
                     None if lost_nodes.contains(&member.node_id)
                         && !statuses.contains_key(&member.node_id) => {}
                     None => unconfirmed.push(member),
@@ -168,12 +170,24 @@ impl ClusterState {
 }
 
 /// V2: a status needs no permission, so it cannot name the unsettled keys themselves.
-fn describe_remaining_keys(status: &NodeStatus, count: usize) -> String {
+fn describe_remaining_keys(state: &ClusterState, status: &NodeStatus, count: usize) -> String {
     let node_id = status.node_id;
     let mut description = format!("node {node_id} holds {count} keys that await a move");
     for holder in &status.keys.deciding_holders {
         description += &format!(
             "; node {holder} may have the third share of an interrupted creation, so start or replace it"
+        );
+    }
+    // V1: a former holder erases a share only after a write, and a confirmation by each new holder.
+    let is_member =
+        |id| state.get_newest_layout().is_some_and(|newest| newest.find_cell(id).is_some());
+    let unlinked = status.peers.iter().find(|peer| !peer.is_responsive && is_member(peer.node_id));
+    let fault = status.faults.iter().find(|fault| fault.prevents_storing());
+    let cause = (fault.map(ToString::to_string))
+        .or_else(|| unlinked.map(|peer| format!("it has no link to node {}", peer.node_id)));
+    if let Some(cause) = cause.filter(|_| !is_member(node_id)) {
+        description += &format!(
+            "; it cannot erase moved shares, because {cause}: correct that, or stop node {node_id} if no other node holds such keys"
         );
     }
     description

@@ -25,6 +25,9 @@ pub enum EffectiveStatus {
     Unrecoverable,
     /// An operator has frozen the key, its namespace or the cluster.
     Frozen,
+    /// The key has a settle certificate, but 3 holders confirm neither its shares nor their loss.
+    /// Only listings have this status.
+    Undetermined,
     /// A value that only a later release knows (C3).
     #[serde(other)]
     Unknown,
@@ -67,7 +70,9 @@ impl KeyDetails {
 
     /// Returns whether `cluster` explains the status. Otherwise the sender may have a newer change.
     pub fn has_status_of(&self, cluster: &ClusterState) -> bool {
-        Self::new(self.certified.clone(), cluster, self.is_unrecoverable()).status == self.status
+        self.is_undetermined()
+            || Self::new(self.certified.clone(), cluster, self.is_unrecoverable()).status
+                == self.status
     }
 
     /// Takes the operators' status from `cluster`, which they signed, instead of from the sender.
@@ -77,7 +82,9 @@ impl KeyDetails {
     /// counts as `disabled`.
     pub fn resolve_status(&self, cluster: &ClusterState) -> Self {
         let mut key = Self::new(self.certified.clone(), cluster, self.is_unrecoverable());
-        if key.status == EffectiveStatus::Enabled {
+        if self.is_undetermined() && key.status != EffectiveStatus::Destroyed {
+            key.status = EffectiveStatus::Undetermined;
+        } else if key.status == EffectiveStatus::Enabled {
             key.status = match self.status {
                 EffectiveStatus::PendingDestruction | EffectiveStatus::Destroyed => {
                     EffectiveStatus::Disabled
@@ -86,6 +93,11 @@ impl KeyDetails {
             };
         }
         key
+    }
+
+    /// Returns whether the holders confirm neither the shares nor their loss.
+    pub fn is_undetermined(&self) -> bool {
+        self.status == EffectiveStatus::Undetermined
     }
 
     /// Returns whether a holder reports that fewer than 3 shares remain.

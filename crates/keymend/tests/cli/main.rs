@@ -41,4 +41,5 @@ mod simultaneous;
 mod stale_state;
 mod support;
 mod undelivered;
+mod verdicts;
 mod weakening;

@@ -8,7 +8,14 @@ from keymend.errors import InvalidInputError
 
 Scheme = Literal["ed25519", "bip340", "ecdsa-secp256k1"]
 KeyStatus = Literal[
-    "enabled", "disabled", "frozen", "pending_destruction", "destroyed", "unrecoverable", "unknown"
+    "enabled",
+    "disabled",
+    "frozen",
+    "pending_destruction",
+    "destroyed",
+    "unrecoverable",
+    "undetermined",
+    "unknown",
 ]
 
 

@@ -47,7 +47,7 @@ fn shares_count_per_version() {
         let mut shares = collect_settled_keys(&state, &inspections, false).remove(&KEY_ID).unwrap();
         inspections.iter().for_each(|(node_id, reports)| shares.add_report(*node_id, &reports[0]));
         let mut risk = ShareRisk::default();
-        risk.add_key(KEY_ID, &shares, |node_id| *node_id == NodeId(4));
+        risk.add_key(&state, KEY_ID, &shares, |node_id| *node_id == NodeId(4));
         (risk.summary.lost_key_count, risk.summary.waiting_key_count)
     };
     assert_eq!(count_lost_and_waiting(&[2, 2, 2]), (0, 0));

@@ -29,7 +29,7 @@ use crate::commands::import::session::ask_all_nodes;
 use crate::commands::key::DEFAULT_NAMESPACE;
 use crate::context::Context;
 use crate::failure::Failure;
-use crate::key_listing::list_keys;
+use crate::key_listing::list_resolved_keys;
 use crate::output::{format_list, print_diagnostic};
 
 /// An interruption loses at most the keys of the segments in progress.
@@ -76,9 +76,12 @@ impl Arguments {
         let namespace = scope.map_or_else(|| DEFAULT_NAMESPACE.parse(), Ok)?;
         exchange_timestamps(&client, &archive, namespace).await?;
         let coverage = Coverage::read_archive(&archive, &archive.load_state()?, context.output)?;
-        let (key_count, keys) = list_missing_keys(context, &client, scopes, &coverage).await?;
-        let (mut index, missing_count) = (coverage.index, keys.len());
-        let failures = export_keys(context, &client, &archive, &mut index, keys).await?;
+        let (key_count, keys, unresolved_ids) =
+            list_missing_keys(context, &client, scopes, &coverage).await?;
+        let (mut index, missing_count) = (coverage.index, keys.len() + unresolved_ids.len());
+        let mut failures = export_keys(context, &client, &archive, &mut index, keys).await?;
+        let cause = "no holder shows a verifiable certificate";
+        failures.extend(unresolved_ids.into_iter().map(|key_id| (key_id, cause.to_owned())));
         if is_unrestricted && failures.is_empty() {
             for segment_id in &coverage.unknown_segments {
                 print_diagnostic(format_args!(
@@ -151,14 +154,14 @@ async fn exchange_timestamps(
     Ok(())
 }
 
-/// Returns the number of keys in `scopes`, and those of them that the archive lacks.
+/// Returns the number of keys in `scopes`, and the listed and the unresolved ones that the archive lacks.
 async fn list_missing_keys(
     context: &Context,
     client: &Client,
     scopes: BTreeSet<Option<Namespace>>,
     coverage: &Coverage,
-) -> Result<(usize, Vec<KeyDetails>)> {
-    let (mut key_count, mut missing) = (0, Vec::new());
+) -> Result<(usize, Vec<KeyDetails>, Vec<KeyId>)> {
+    let (mut key_count, mut missing, mut unresolved_ids) = (0, Vec::new(), Vec::new());
     let progress = context.output.start_counter("listing keys");
     for scope in scopes {
         let add_page = |keys: Vec<KeyDetails>| {
@@ -168,9 +171,11 @@ async fn list_missing_keys(
                 .extend(keys.into_iter().filter(|key| !coverage.is_verifiable(&key.record.key_id)));
             Ok(true)
         };
-        list_keys(client, scope, add_page).await?;
+        unresolved_ids.extend(list_resolved_keys(client, scope, add_page).await?);
     }
-    Ok((key_count, missing))
+    key_count += unresolved_ids.len();
+    unresolved_ids.retain(|key_id| !coverage.is_verifiable(key_id));
+    Ok((key_count, missing, unresolved_ids))
 }
 
 /// Adds the new segments to `index`. Returns why each of `keys` that is still not archived has failed.

@@ -8,12 +8,12 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use console::Term;
 use keymend_admin::cluster_status::{ClusterStatus, NO_NODES_MESSAGE, find_waiting_hosts};
-use keymend_admin::risk::can_overlook_keys;
+use keymend_admin::risk::{can_overlook_keys, list_isolated_nodes};
 use keymend_client::Client;
 use keymend_crypto::HOLDER_COUNT;
 use keymend_node::AUDIT_WARNING_DAYS;
 use keymend_protocol::api::{NodeStatus, RecoveryStatus};
-use keymend_protocol::cluster::ClusterState;
+use keymend_protocol::cluster::{ClusterState, FreezeTarget};
 use keymend_protocol::{ClusterId, NodeId};
 use serde::Serialize;
 
@@ -49,7 +49,7 @@ pub struct Arguments {
 #[derive(Serialize)]
 struct ClusterReport {
     cluster_id: ClusterId,
-    /// Whether `has_converged` holds, and no node has a recent alarm, an overdue link renewal or
+    /// Whether `has_converged` holds, the cluster is not frozen, and no node has a recent alarm, an overdue link renewal or
     /// retained damage.
     is_healthy: bool,
     /// The condition of `--wait`. Any faulty peer can cause alarms, so they must not hold it up.
@@ -120,8 +120,10 @@ impl Arguments {
 impl ClusterReport {
     fn new(state: &ClusterState, cluster_status: &ClusterStatus) -> Self {
         let statuses = || cluster_status.statuses.values();
+        let isolated = list_isolated_nodes(state, cluster_status);
         let keys_by_holder_count: [usize; HOLDER_COUNT + 1] = std::array::from_fn(|holder_count| {
-            statuses().map(|status| status.keys.by_holder_count[holder_count]).sum()
+            let linked = statuses().filter(|status| !isolated.contains(&status.node_id));
+            linked.map(|status| status.keys.by_holder_count[holder_count]).sum()
         });
         let node_count = cluster_status.statuses.len() + cluster_status.errors.len();
         let ready_count = statuses().filter(|status| status.is_ready).count();
@@ -154,6 +156,7 @@ impl ClusterReport {
         Self {
             cluster_id: state.get_cluster_id(),
             is_healthy: has_converged
+                && state.find_freeze(FreezeTarget::Cluster).is_none()
                 && !statuses().any(|status| has_alert(status) || status.retained_damage > 0),
             has_converged,
             node_count,

@@ -15,6 +15,7 @@ use keymend_types::key::{CertifiedRecord, KeyDescriptor, KeyDetails, Stage, Vers
 use keymend_types::transfer::{
     ImportEntry, MAX_LISTED_SEED_COUNT, StoredShares, TransferOutput, TransferStep,
 };
+use keymend_types::verdict::{Denial, KeyEvidence, Verdict, decide_verdict};
 use keymend_types::{KeyId, Namespace, NodeId, RecordDigest, Seed};
 use rayon::prelude::*;
 
@@ -58,18 +59,11 @@ pub enum Condition {
     Unknown(String),
 }
 
-impl Condition {
-    fn from_silent_holders(holders: &[String]) -> Self {
-        let nodes = format_list(holders);
-        Self::Unknown(format!("whether it is intact depends on the silent nodes {nodes}"))
-    }
-}
-
 impl Inventory {
     /// Lists all namespaces, because any of them can have a public key of the import (I3). Then asks
     /// the holders of `seeds` for their shares.
     ///
-    /// X3: one undecided key fails a listing, so a restore proceeds without it. It then also asks for
+    /// X3: a listing can fail, or lack unresolved keys. A restore proceeds without it, and then also asks for
     /// the keys that records name, whose restrictions a restored key with their public key inherits.
     pub async fn collect_keys(
         context: &Context,
@@ -194,74 +188,92 @@ impl Inventory {
 
     /// Returns the condition of `key_id`, whose seed the holders were asked for.
     pub fn get_condition(&self, state: &ClusterState, key_id: &KeyId) -> Condition {
-        let Some(settled) = self.settled_versions.get(key_id) else {
-            return self.get_unseen_condition(state, key_id);
-        };
-        let shares = || self.shares.get(key_id).into_iter().flatten();
-        let count_shares = |version| shares().filter(|(shown, _)| shown == version).count();
-        if let Some(holders) = self.list_unrepaired_holders(state, key_id) {
-            // A corrupt holder can claim a share that it lacks or withholds. Only a repair tests that.
-            let failed =
-                holders.iter().find(|holder| self.failed_repairs.contains(&(*key_id, **holder)));
-            let Some(holder) = failed.or(holders.first()) else { return Condition::Intact };
-            return Condition::Unknown(format!(
-                "{THRESHOLD} holders claim a share, but node {holder} {} repair its own; see \
-                 `keymend node status {holder} --unrecovered`",
-                if failed.is_some() { "cannot" } else { "has yet to" }
-            ));
+        match decide_verdict(&self.collect_evidence(state, key_id)) {
+            Verdict::Present { version, .. } => self.check_claims(state, key_id, version),
+            Verdict::Lost | Verdict::Absent => Condition::Missing,
+            Verdict::Undetermined(node_ids) => {
+                let holders = node_ids.iter().filter_map(|node_id| {
+                    Some(format!("{node_id} ({})", self.node_errors.get(node_id)?))
+                });
+                let nodes = format_list(holders);
+                Condition::Unknown(format!(
+                    "whether it is intact depends on the silent nodes {nodes}"
+                ))
+            }
         }
-        // An import needs the holders in the newest layout anyway. No other node can hold it up.
-        let newest =
-            state.get_newest_layout().map(|layout| layout.select_holders(key_id.get_seed()));
-        let silent_holders: Vec<_> = (list_holders(state, key_id, settled).into_iter())
-            .filter(|holder| newest.is_some_and(|newest| newest.contains(holder)))
-            .filter(|holder| !shares().any(|share| *share == (*settled, *holder)))
-            .filter_map(|holder| self.describe_silence(holder))
-            .collect();
-        if count_shares(settled) + silent_holders.len() < THRESHOLD {
-            return Condition::Missing;
-        }
-        Condition::from_silent_holders(&silent_holders)
     }
 
-    /// Returns the answering holders that lack a current version of which 3 others claim a share, or
-    /// `None` without such a version.
-    fn list_unrepaired_holders(&self, state: &ClusterState, key_id: &KeyId) -> Option<Vec<NodeId>> {
-        let (settled, shares) = (self.settled_versions.get(key_id)?, self.shares.get(key_id)?);
-        let count_shares = |version| shares.iter().filter(|(shown, _)| shown == version).count();
-        let (version, _) = (shares.iter())
-            .find(|(version, _)| version >= settled && count_shares(version) >= THRESHOLD)?;
+    fn collect_evidence(&self, state: &ClusterState, key_id: &KeyId) -> KeyEvidence {
+        let (seed, settled) = (key_id.get_seed(), self.settled_versions.get(key_id).copied());
+        let is_silent = |holder: &NodeId| self.node_errors.contains_key(holder);
+        let Some(settled) = settled else {
+            // Without a listing, 3 silent holders can have a key that no answer shows.
+            let layouts = state.get_active_layouts();
+            let mut evidence = KeyEvidence::new(layouts.map(|layout| layout.select_holders(seed)));
+            let holders = evidence.placements.iter().flatten();
+            let absent = holders.filter(|holder| !self.has_listing_failed || !is_silent(holder));
+            evidence.holders.extend(absent.map(|holder| (*holder, Denial::Absent.into())));
+            return evidence;
+        };
+        let holders = state.get_layout(settled.layout).map(|layout| layout.select_holders(seed));
+        let mut evidence = KeyEvidence { min_version: Some(settled), ..KeyEvidence::new(holders) };
+        // An import needs the holders in the newest layout anyway. No other node can hold it up.
+        let newest = state.get_newest_layout().map(|layout| layout.select_holders(seed));
+        let is_awaited = |id: &NodeId| is_silent(id) && newest.is_some_and(|ids| ids.contains(id));
+        let decided = holders.into_iter().flatten().filter(|holder| !is_awaited(holder));
+        evidence.holders.extend(decided.map(|holder| (holder, Denial::Lost.into())));
+        for (version, node_id) in self.shares.get(key_id).into_iter().flatten() {
+            if *version >= settled {
+                let holder = evidence.holders.entry(*node_id).or_default();
+                holder.versions.push(*version);
+                holder.denial.take_if(|_| *version == settled);
+            }
+        }
+        evidence
+    }
+
+    /// A corrupt holder can claim a share that it lacks or withholds. A repair tests that.
+    fn check_claims(&self, state: &ClusterState, key_id: &KeyId, version: VersionId) -> Condition {
+        let holders = self.list_unrepaired_holders(state, key_id, version);
+        let failed =
+            holders.iter().find(|holder| self.failed_repairs.contains(&(*key_id, **holder)));
+        let Some(holder) = failed.or(holders.first()) else { return Condition::Intact };
+        Condition::Unknown(format!(
+            "{THRESHOLD} holders claim a share, but node {holder} {} repair its own; see \
+             `keymend node status {holder} --unrecovered`",
+            if failed.is_some() { "cannot" } else { "has yet to" }
+        ))
+    }
+
+    /// Returns the answering holders of `version` that claim neither it nor a higher one.
+    fn list_unrepaired_holders(
+        &self,
+        state: &ClusterState,
+        key_id: &KeyId,
+        version: VersionId,
+    ) -> Vec<NodeId> {
+        let shares = || self.shares.get(key_id).into_iter().flatten();
         let queried = list_possible_holders(state, key_id.get_seed());
-        let mut holders = list_holders(state, key_id, version);
+        let mut holders = list_holders(state, key_id, &version);
         holders.retain(|holder| {
             queried.contains(holder)
                 && !self.node_errors.contains_key(holder)
-                && !shares.iter().any(|(shown, node_id)| node_id == holder && shown >= version)
+                && !shares().any(|(shown, node_id)| node_id == holder && *shown >= version)
         });
-        Some(holders)
+        holders
     }
 
     /// Returns whether only repairs that are still running keep `key_id` from being intact.
     fn awaits_repair(&self, state: &ClusterState, key_id: &KeyId) -> bool {
-        let holders = self.list_unrepaired_holders(state, key_id).unwrap_or_default();
+        let Verdict::Present { version, .. } =
+            decide_verdict(&self.collect_evidence(state, key_id))
+        else {
+            return false;
+        };
+        let holders = self.list_unrepaired_holders(state, key_id, version);
         state.get_key_status(key_id) != KeyStatus::Destroyed
             && !holders.is_empty()
             && holders.iter().all(|holder| !self.failed_repairs.contains(&(*key_id, *holder)))
-    }
-
-    /// Without a listing, 3 silent holders can have a key that no answer shows.
-    fn get_unseen_condition(&self, state: &ClusterState, key_id: &KeyId) -> Condition {
-        let layouts = state.get_active_layouts().filter(|_| self.has_listing_failed);
-        let mut silent_sets = layouts.map(|layout| {
-            let holders = layout.select_holders(key_id.get_seed()).into_iter();
-            Vec::from_iter(holders.filter_map(|holder| self.describe_silence(holder)))
-        });
-        (silent_sets.find(|holders| holders.len() >= THRESHOLD))
-            .map_or(Condition::Missing, |holders| Condition::from_silent_holders(&holders))
-    }
-
-    fn describe_silence(&self, holder: NodeId) -> Option<String> {
-        Some(format!("{holder} ({})", self.node_errors.get(&holder)?))
     }
 
     /// Returns the highest settled version of `key_id`.

@@ -25,8 +25,8 @@ pub use self::key_list::KeyListArguments;
 use crate::approval::ApprovalArguments;
 use crate::context::Context;
 use crate::failure::Failure;
-use crate::key_listing::list_keys;
-use crate::output::{Output, format_variant};
+use crate::key_listing::list_resolved_keys;
+use crate::output::{Output, format_variant, print_diagnostic};
 use crate::parsers::parse_period;
 
 /// The namespace of keys and permissions for which none is given.
@@ -45,7 +45,7 @@ pub enum Command {
         /// Only this scheme
         #[arg(long)]
         scheme: Option<Scheme>,
-        /// Only this status: enabled, frozen, disabled, pending_destruction, destroyed or unrecoverable
+        /// Only this status: enabled, frozen, disabled, pending_destruction, destroyed, unrecoverable or undetermined
         #[arg(long, value_parser = parse_status)]
         status: Option<EffectiveStatus>,
         /// Stop after this many keys
@@ -148,7 +148,7 @@ fn parse_status(text: &str) -> Result<EffectiveStatus> {
     let status = serde_json::from_value(text.to_ascii_lowercase().replace('-', "_").into())?;
     ensure!(
         status != EffectiveStatus::Unknown,
-        "expected enabled, frozen, disabled, pending_destruction, destroyed or unrecoverable"
+        "expected enabled, frozen, disabled, pending_destruction, destroyed, unrecoverable or undetermined"
     );
     Ok(status)
 }
@@ -161,7 +161,9 @@ async fn print_keys(
     limit: Option<usize>,
 ) -> Result<()> {
     let mut remaining_count = limit.unwrap_or(usize::MAX);
+    let mut undetermined_count = 0;
     let print_page = |keys: Vec<KeyDetails>| {
+        undetermined_count += keys.iter().filter(|key| key.is_undetermined()).count();
         let mut lines = Vec::new();
         let keys = keys
             .iter()
@@ -174,13 +176,24 @@ async fn print_keys(
         io::stdout().write_all(&lines)?;
         Ok(remaining_count > 0)
     };
-    let result = list_keys(&context.create_client()?, namespace, print_page).await;
-    result.map_err(|error| match error.downcast_ref().and_then(keymend_client::Error::get_code) {
-        Some(ErrorCode::PermissionDenied) if namespace.is_none() => {
-            error.context(format!("pass a namespace, as in --namespace {DEFAULT_NAMESPACE}"))
+    let result = list_resolved_keys(&context.create_client()?, namespace, print_page).await;
+    let unresolved_ids = result.map_err(|error| {
+        match error.downcast_ref().and_then(keymend_client::Error::get_code) {
+            Some(ErrorCode::PermissionDenied) if namespace.is_none() => {
+                error.context(format!("pass a namespace, as in --namespace {DEFAULT_NAMESPACE}"))
+            }
+            _ => error,
         }
-        _ => error,
-    })
+    })?;
+    for key_id in &unresolved_ids {
+        print_diagnostic(format_args!("unresolved: {key_id}"));
+    }
+    let message = format!(
+        "{undetermined_count} keys are undetermined, and {} unresolved keys may exist without a verifiable certificate; see `keymend cluster status`",
+        unresolved_ids.len()
+    );
+    ensure!(undetermined_count == 0 && unresolved_ids.is_empty(), Failure::Incomplete(message));
+    Ok(())
 }
 
 #[derive(Serialize)]

@@ -1,0 +1,161 @@
+//! S7: a key without a verdict is named in a listing, and a read returns no superseded version.
+
+use keymend_crypto::Scheme;
+use keymend_protocol::api::{ErrorCode, KeyPage, Operation, Response};
+use keymend_protocol::key::EffectiveStatus::{self, Enabled, Undetermined};
+use keymend_protocol::list::ListMessage;
+use keymend_protocol::message::Message;
+use keymend_protocol::{KeyId, Namespace, NodeId};
+use keymend_sim::{Cluster, Verdict};
+
+use crate::key_statuses::{replace_nodes, start_with_lifted_key, start_with_lost_key};
+use crate::support::*;
+
+fn read_page(cluster: &mut Cluster, node_id: NodeId, namespace: Option<Namespace>) -> KeyPage {
+    let operation = Operation::ListKeys { namespace, cursor: Default::default(), limit: 100 };
+    let request = cluster.create_request(operation);
+    match cluster.execute_request(node_id, request) {
+        Ok(Response::KeyPage(page)) => page,
+        result => panic!("expected a page from node_id {node_id}, got {result:?}"),
+    }
+}
+
+fn list_statuses(page: &KeyPage) -> Vec<EffectiveStatus> {
+    page.keys.iter().map(|key| key.status).collect()
+}
+
+/// Asserts that each running node lists `key_id` as undetermined, and fails a read of it.
+#[track_caller]
+fn assert_undetermined(cluster: &mut Cluster, key_id: KeyId) {
+    cluster.run_for(60 * SECOND);
+    for node_id in cluster.list_running_nodes() {
+        let page = read_page(cluster, node_id, None);
+        assert_eq!(list_statuses(&page), [Undetermined], "node_id {node_id}");
+        assert_eq!((page.keys[0].record.key_id, &page.unresolved_key_ids[..]), (key_id, &[][..]));
+        assert_eq!(page.check_determined().unwrap_err().code, ErrorCode::Unavailable);
+        assert_eq!(cluster.get_key(node_id, key_id).unwrap_err().code, ErrorCode::Unavailable);
+    }
+}
+
+/// Neither a node nor a client can verify the key's record.
+#[test]
+fn listing_succeeds_beside_a_key_of_a_lifted_layout() {
+    let (mut cluster, key_id) = start_with_lifted_key();
+    let page = read_page(&mut cluster, NodeId(1), None);
+    assert_eq!((list_statuses(&page), page.unresolved_key_ids), (vec![Enabled], vec![key_id]));
+    let other_namespace = Some("other".parse().unwrap());
+    assert_eq!(read_page(&mut cluster, NodeId(1), other_namespace), KeyPage::default());
+}
+
+/// The silent replacement may have salvaged the third share.
+#[test]
+fn listing_succeeds_while_a_replacement_of_a_lost_key_is_down() {
+    let (mut cluster, key_id, holders) = start_with_lost_key();
+    cluster.crash_node(holders[0]);
+    assert_undetermined(&mut cluster, key_id);
+}
+
+/// R6: a holder's first finding of a loss needs the answers of all holders.
+#[test]
+fn listing_succeeds_if_a_survivor_was_down_before_the_loss() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    cluster.crash_node(holders[4]);
+    replace_nodes(&mut cluster, &holders[..3]);
+    assert_undetermined(&mut cluster, key_id);
+}
+
+/// R6: a process does not store its finding.
+#[test]
+fn listing_succeeds_after_a_replacement_restarts_while_a_survivor_is_down() {
+    let (mut cluster, key_id, holders) = start_with_lost_key();
+    cluster.crash_node(holders[4]);
+    cluster.restart_node(holders[0]);
+    assert_undetermined(&mut cluster, key_id);
+}
+
+/// T5: the replacements' scans must not disclose the key to a listing of another namespace.
+#[test]
+fn unresolved_key_is_named_only_in_its_namespace() {
+    let (mut cluster, _, _, holders) = start_with_key(5);
+    cluster.crash_node(holders[4]);
+    replace_nodes(&mut cluster, &holders[..3]);
+    cluster.run_for(10 * SECOND);
+    let other_namespace = Some("other".parse().unwrap());
+    assert_eq!(read_page(&mut cluster, holders[3], other_namespace), KeyPage::default());
+}
+
+#[test]
+fn two_corrupt_nodes_add_no_unresolved_key() {
+    let (mut cluster, ..) = start_with_key(5);
+    cluster.set_frame_hook(|sender, _, frame| {
+        if let Message::List(ListMessage::ScanResponse { scan: Some(scan), .. }) =
+            &mut frame.message
+            && sender.0 >= 4
+        {
+            scan.unresolved_key_ids.push(KeyId([7; _]));
+        }
+        Verdict::Deliver
+    });
+    let page = read_page(&mut cluster, NodeId(1), None);
+    assert_eq!((list_statuses(&page), page.unresolved_key_ids), (vec![Enabled], vec![]));
+}
+
+/// R8: each restored holder lacks one of 2 keys, and only the silent node has the third.
+#[test]
+fn restored_holders_with_blocked_repairs_do_not_vouch_for_a_silent_node() {
+    let (mut cluster, _, first_id, [restored @ .., _]) = start_with_key(5);
+    let second_id = cluster.create_key(Scheme::Ed25519).record.key_id;
+    cluster.run_for(SECOND);
+    let mut backups = restored.map(|node_id| (node_id, cluster.snapshot_disk(node_id)));
+    for ((_, backup), key_id) in backups.iter_mut().zip([first_id, second_id].repeat(2)) {
+        backup.entries.remove(&key_id);
+    }
+    cluster.create_key(Scheme::Ed25519);
+    cluster.list_nodes().into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    backups.iter().for_each(|(node_id, backup)| cluster.restore_disk(*node_id, backup));
+    cluster.run_for(20 * SECOND);
+    assert_eq!(get_recovery(&cluster, restored[0]).blocked, 1);
+    let operation = Operation::ListKeys { namespace: None, cursor: Default::default(), limit: 100 };
+    let request = cluster.create_request(operation);
+    let result = cluster.execute_request(restored[0], request);
+    assert_eq!(result.map_err(|error| error.code), Err(ErrorCode::Unavailable));
+}
+
+#[test]
+fn read_at_a_restored_node_returns_no_outdated_version() {
+    let (mut cluster, key, key_id, [restored, ..]) = start_with_key(6);
+    cluster.wait_until_settled(&key);
+    let backup = cluster.snapshot_disk(restored);
+    let refreshed = cluster.refresh_key(restored, key_id).unwrap();
+    cluster.wait_until_settled(&refreshed);
+    drop_messages(&mut cluster, |_, _, message| is_repair_response(message));
+    cluster.restore_disk(restored, &backup);
+    cluster.run_for(2 * SECOND);
+    // The node that holds no share forwards some of its reads to the restored one.
+    for node_id in cluster.list_nodes().repeat(20) {
+        assert_eq!(cluster.get_key(node_id, key_id).unwrap().record, refreshed.record);
+    }
+}
+
+/// L4: the node counts its obsolete shares, although their keys have moved.
+#[test]
+fn blocker_names_the_remedy_for_a_drained_node_that_cannot_erase() {
+    for (is_stalled, expected_cause) in [(true, "are stalled"), (false, "no link to node 2")] {
+        let (mut cluster, ..) = start_with_key(5);
+        let (drained, added) = (NodeId(5), cluster.add_node());
+        cluster.run_for(5 * SECOND);
+        if is_stalled {
+            cluster.set_disk_step_time(drained, 1000 * SECOND);
+        } else {
+            cluster.block_direction(drained, NodeId(2));
+            cluster.block_direction(NodeId(2), drained);
+        }
+        cluster.change_layout(&[added], &[drained]);
+        cluster.run_for(60 * SECOND);
+        let blockers = crate::retirement::list_blockers(&cluster);
+        let [blocker] = &blockers[..] else { panic!("expected one blocker, got {blockers:?}") };
+        assert!(blocker.contains(expected_cause) && blocker.contains("stop node 5"), "{blocker}");
+        cluster.crash_node(drained);
+        assert!(cluster.run_until(10 * SECOND, crate::retirement::can_retire));
+    }
+}

@@ -1,0 +1,84 @@
+//! Listings and guards beside keys without a verdict, and beside an isolated node (S7, R10).
+
+use std::process::Stdio;
+
+use keymend_protocol::NodeId;
+use serde_json::json;
+
+use crate::process::{NodeProcess, RUN_NODE};
+use crate::support::{APPROVAL, Workspace, wait_until};
+
+/// A library for `LD_PRELOAD` that fails every outgoing connection once the file `isolated` exists.
+const ISOLATION_LIBRARY_SOURCE: &str = r#"
+#include <errno.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int connect(int descriptor, const void *address, unsigned length) {
+    if (access("isolated", F_OK) == 0) { errno = EHOSTUNREACH; return -1; }
+    return syscall(SYS_connect, descriptor, address, length);
+}
+"#;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn listing_and_guards_name_a_key_whose_survivor_is_down() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    workspace.run_command("cluster status --wait=5m");
+    cluster.kill_node(NodeId(5)).await.unwrap();
+    for node_id in [1, 2, 3].map(NodeId) {
+        cluster.destroy_node(node_id).await.unwrap();
+    }
+    for node_id in [1, 2, 3].map(NodeId) {
+        cluster.replace_node_with(node_id, true).await.unwrap();
+    }
+    wait_until("the listing is incomplete", || {
+        workspace.build_command("key list").output().unwrap().status.code() == Some(4)
+    });
+    let (listing, error) = workspace.run_with_code(4, "key list --status undetermined");
+    assert!(listing.starts_with(&key_id) && listing.ends_with(" undetermined"), "{listing}");
+    assert!(error.contains("1 keys are undetermined"), "{error}");
+    workspace.run_with_code(3, &format!("key show {key_id} --timeout 3s"));
+    let (report, _) = workspace.run_with_code(1, "cluster can-stop 5 --json");
+    assert!(report.contains(&key_id), "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn isolated_node_can_stop_and_adds_no_key_count() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    workspace.run_command("key create --scheme ed25519");
+    workspace.run_command("cluster status --wait=5m");
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    let mut command = workspace.build_command(RUN_NODE);
+    let library = workspace.compile_library(ISOLATION_LIBRARY_SOURCE);
+    let _node =
+        NodeProcess(command.env("LD_PRELOAD", library).stderr(Stdio::null()).spawn().unwrap());
+    workspace.run_command("cluster status --wait=5m");
+    workspace.write_file("isolated", "");
+    let address = cluster.get_cluster_state().get_nodes()[&NodeId(1)].peer_address.clone();
+    let (host, _) = address.rsplit_once(':').unwrap();
+    workspace.run_command(&format!("node set-address 1 --peer-address {host}:1 {APPROVAL}"));
+    for node_id in [2, 3, 4, 5].map(NodeId) {
+        cluster.kill_node(node_id).await.unwrap();
+        cluster.restart_node(node_id).await.unwrap();
+    }
+    wait_until("only the linked holders count the key", || {
+        let report = workspace.run_json("cluster status");
+        report["recoveries"] == json!({})
+            && report["keys_by_holder_count"] == json!([0, 0, 0, 0, 1, 0])
+    });
+    workspace.run_command("cluster can-stop 1");
+    workspace.expect_error(1, "cluster can-stop 4,5", "cannot be stopped safely");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn frozen_cluster_is_not_healthy() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    workspace.run_command(&format!("freeze key {key_id} --operator-key operator-1.key"));
+    workspace.run_command("cluster status --wait=5m --check");
+    workspace.run_command("freeze cluster --operator-key operator-1.key");
+    workspace.expect_error(1, "cluster status --wait=5m --check", "not healthy");
+}

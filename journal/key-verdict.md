@@ -1,0 +1,61 @@
+# One verdict about a key
+
+**Problem.** Reads, forwarded requests, fencing guards and restore plans each counted holders by their own rule, and none could answer
+"unknown" for one key. One such key failed a whole listing, and with it `backup export`. A guard saw only keys of which some node had a share.
+
+## The rule
+
+`decide_verdict` takes the holder sets, and for each holder its shares, its highest settle certificate and an optional denial. Three shares of one version are `Present`.
+Three denials `Lost` in one holder set are `Lost`, three `Absent` in every set are `Absent`, and the rest is `Undetermined` with the silent holders.
+The callers differ only in what they accept as a denial:
+
+| Caller | `Lost` | `Absent` |
+|---|---|---|
+| Poll of a read or a page | The holder has found the key unrecoverable (R6), or is removed | Never: a certificate exists |
+| Forwarded request, repeated creation | It has found the key unrecoverable | It has compared inventories, and has no entry or task |
+| Fencing guard | It is fenced or removed, or answers without the highest settled version | Never |
+| Restore plan | It answers without that version, or is in no newest layout | It answers, or the listing has succeeded |
+
+A catalog row needs no input of its own. It opens a task on the holder, which then never says `Absent`, and says `Lost` once R6 allows it.
+
+**Left outside.** `is_key_unrecoverable` and the planner's cache of lost keys run for every signature, and only select a route. They decide no answer, and evidence
+costs allocations. `classify_key` is one holder's own finding, and so an input. Three equal scans still skip the poll of a listed key.
+
+## Listings
+
+| Option | Result |
+|---|---|
+| `undetermined` for every client | Rejected. Release 0.1.0 reads no status, so it would take such a key for a live one. The key may also never have been confirmed (V2) |
+| A query parameter | Rejected. Earlier nodes refuse unknown parameters, so a new SDK could not list their keys |
+| A header, for both the status and `unresolved_key_ids` | Chosen. The node builds one page, and the HTTP handler fails it for a client without the header |
+
+Nothing proves an unresolved key ID, so one corrupt node could make every listing incomplete. Both levels therefore fall back only where they failed before:
+
+- The entry node first tries the scans of nodes that have all their shares. Only if those make no page do partial scans count, with their unresolved keys.
+- The SDK treats a page without a verdict as a retryable error until 3 nodes that could hold a key together have sent one.
+
+**Argument that a partial scan hides no key.** Its sender has heard all peers but one, and has examined each listed key, so it has an entry or a task for every key with 2 other shares.
+A task without a certificate is named, or the scan is refused. A key whose only share is on the unheard peer is covered by `may_overlook_keys`, which a partial scan sets whenever a peer is unheard.
+A page then needs another holder of each key that is neither silent nor so marked, as beside replacements.
+**Cost.** Beside 3 restored holders with blocked repairs, a fourth restored holder that lacks no share now vouches for a silent fifth. That listing failed before. It is the known limit of 4 restores without a sign.
+
+## Reads
+
+A restored node confirmed the status of its old record with the shares of the new version. It now forwards the read once 3 holders have a higher settle certificate, and accepts only a higher version, so the loop ends.
+One holder's word was rejected as the trigger, since a corrupt one could fail every read. A certificate in the poll's answer was rejected, because a poll carries no client request, and the record has the chain code.
+**Limit.** If one of the first 3 holders that show the new version has only committed it, the old version is still returned.
+
+## Guards
+
+The changes only add keys at risk, except for isolated nodes.
+
+- A key without a certificate counts if 3 holders, or all that answer, have failed to repair it. It then gets the same verdict as any other key, so 3 live shares clear it.
+  The early return from the statuses stays, so an ordinary replacement inspects nothing, however many creations are in flight.
+- `can-stop` and `cluster status` treat a node without any link like a dead one, unless a key could then have no holder that answers. A node that reported no counts while isolated was rejected:
+  the last survivor of a cell cannot tell itself from such a node, and its counts raise the alert. The metrics therefore still count an isolated node's keys twice.
+- A drained node that cannot erase still blocks a retirement, since it alone may know a key. The blocker now names the cause and the remedy.
+
+## Changed tests
+
+The directed tests' `read_statuses` applies the HTTP handler's `check_determined`, so their assertions are unchanged. The random listing accepts partial pages during the faults, and still requires each
+confirmed key exactly once. V2's check skips the status `undetermined`. The final listing accepts no such page.
