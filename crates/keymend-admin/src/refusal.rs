@@ -6,7 +6,9 @@ use std::fmt;
 use const_hex::encode;
 use keymend_crypto::identity::PublicKey;
 use keymend_types::cluster::{ChangeError, KeyRisk, PolicyScope};
-use keymend_types::{ChangeDigest, ClusterId, KeyId, Namespace, NodeId, VERSION, Version};
+use keymend_types::{
+    ChangeDigest, ClusterId, ImportId, KeyId, Namespace, NodeId, VERSION, Version,
+};
 
 use crate::description::{describe_risk, describe_scope};
 use crate::risk::ShareRisk;
@@ -212,12 +214,16 @@ pub enum Refusal {
     // Imports, restores and recovery sets.
     #[error("a node or the layout has changed since the import was proposed; propose it again")]
     StaleImport,
+    #[error("import_id {import_id} is not approved")]
+    UnknownImport { import_id: ImportId },
     #[error("another restore has restricted {}; propose the restore again", describe_scope(*scope))]
     RepeatedCarryover { scope: PolicyScope },
     #[error("namespace {namespace} is no longer frozen; propose the restore again")]
     UnfrozenNamespace { namespace: Namespace },
     #[error("key {key_id} has got a status; propose the restore again")]
     NewKeyStatus { key_id: KeyId },
+    #[error("a freeze or a policy has begun or ended since the proposal; propose the change again")]
+    ChangedRestrictions,
     #[error("the recovery set has changed since this was proposed; propose it again")]
     StaleRecoverySet,
     #[error("{reason}")]

@@ -2,8 +2,8 @@
 
 use keymend_crypto::identity::PublicKey;
 use keymend_types::cluster::{
-    Change, ClientRecord, ClusterState, Freeze, FreezeTarget, OperatorName, PolicyRecord, Record,
-    SignedChange,
+    Annotation, Change, ClientRecord, ClusterState, Freeze, FreezeTarget, OperatorName,
+    PolicyRecord, Record, SignedChange,
 };
 
 use super::rotation::is_adoption;
@@ -130,6 +130,19 @@ pub(super) fn check_frozen_clients(
             !clients.clone().any(|new| new.name == old.name && new.public_key != old.public_key),
             Refusal::FrozenClientKey { public_key: old.public_key, name: old.name.clone() }
         );
+    }
+    Ok(())
+}
+
+/// P10: refuses a change whose proposer has relied on other freezes or policies than those of `state`.
+pub(super) fn check_expected_restrictions(
+    change: &Change,
+    state: &ClusterState,
+) -> Result<(), Refusal> {
+    for record in change.get_records().iter().filter(|_| !is_adoption(change)) {
+        if let Record::Annotation(Annotation::ExpectedRestrictions(expected)) = record {
+            ensure!(*expected == state.hash_restrictions(), Refusal::ChangedRestrictions);
+        }
     }
     Ok(())
 }

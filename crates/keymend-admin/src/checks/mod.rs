@@ -109,7 +109,9 @@ fn check_records(
 ) -> Result<(), Refusal> {
     let state = &snapshot.state;
     check_against_state(change, state, now_ms)?;
-    control::check_frozen_clients(change, &snapshot.get_restricted_state(), now_ms)?;
+    let restricted_state = snapshot.get_restricted_state();
+    control::check_frozen_clients(change, &restricted_state, now_ms)?;
+    control::check_expected_restrictions(change, &restricted_state)?;
     if !overrides.allow_omissions {
         rotation::check_omissions(change, state)?;
     }

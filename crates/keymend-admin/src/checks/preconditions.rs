@@ -1,7 +1,7 @@
 //! The conditions that depend only on the cluster state and the time.
 
 use keymend_types::cluster::{
-    Change, ClusterState, KeyStatus, KeyStatusRecord, Member, Record, SignedChange,
+    Annotation, Change, ClusterState, KeyStatus, KeyStatusRecord, Member, Record, SignedChange,
 };
 
 use super::control::{
@@ -128,8 +128,17 @@ fn find_problem(
         Record::Adopt(digest) => {
             return Some(Refusal::MisplacedAdoption { digest: *digest });
         }
-        Record::RetireLayout(_)
+        Record::Annotation(Annotation::ComparedImports { has_names, earlier_count }) => {
+            let is_current = state.list_competing_imports(*has_names).len() == *earlier_count;
+            return (!is_current).then(|| Refusal::StaleProposal { subject: "the imports".into() });
+        }
+        Record::CancelImport(import_id) => {
+            let is_known = state.get_imports().contains_key(import_id);
+            return (!is_known).then_some(Refusal::UnknownImport { import_id: *import_id });
+        }
+        Record::Annotation(_)
         | Record::OverrideLock(_)
+        | Record::RetireLayout(_)
         | Record::ConfirmState(_)
         | Record::AcceptKeyLoss(_)
         | Record::AcceptKeyRisk(_)

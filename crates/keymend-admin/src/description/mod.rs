@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 
 use keymend_types::NodeId;
 use keymend_types::cluster::{
-    Change, ClusterState, KeyRisk, KeyStatus, KeyStatusRecord, Layout, NodeRecord, OperatorSet,
-    Placement, Record, SignedChange, estimate_moved_fraction,
+    Annotation, Change, ClusterState, KeyRisk, KeyStatus, KeyStatusRecord, Layout, NodeRecord,
+    OperatorSet, Placement, Record, SignedChange, estimate_moved_fraction,
 };
 
 use self::control::{describe_client, describe_freeze, describe_policy, describe_revival};
@@ -84,6 +84,10 @@ pub(crate) fn describe_record(record: &Record, state: &ClusterState) -> Vec<Stri
                 "Abandon the log entry {entry}, which an interrupted command may have committed."
             )
         }
+        Record::CancelImport(import_id) => {
+            format!("Cancel the import {import_id}. No further key of it arrives.")
+        }
+        Record::Annotation(annotation) => describe_annotation(annotation),
         Record::Lift(body) => return describe_lift(&SignedChange::from_body(body.clone()), state),
         Record::Node(NodeRecord { node_id, removed: true, .. }) => {
             format!("Remove node {node_id} from the cluster.")
@@ -196,6 +200,24 @@ pub(crate) fn describe_risk(risk: &KeyRisk) -> String {
         text += ", and any number of keys that no live node knows may be lost";
     }
     text
+}
+
+fn describe_annotation(annotation: &Annotation) -> String {
+    match annotation {
+        Annotation::ExpectedRestrictions(_) => {
+            "Apply this only if no freeze and no policy has begun or ended since the proposal."
+                .into()
+        }
+        Annotation::ComparedImports { has_names, earlier_count } => format!(
+            "Record that {} key of this import has a name, and that {earlier_count} earlier imports \
+             were checked for its public keys.",
+            if *has_names { "a" } else { "no" }
+        ),
+        Annotation::PublicKeyHash { key_id, hash } => format!(
+            "Record the hash {} of the public key of key {key_id}, for the approvers of later imports.",
+            const_hex::encode(hash)
+        ),
+    }
 }
 
 fn describe_lift(lifted: &SignedChange, state: &ClusterState) -> Vec<String> {

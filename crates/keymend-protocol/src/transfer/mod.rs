@@ -17,13 +17,11 @@ use crate::lifecycle::LifecycleResult;
 use crate::reconcile::Reconciler;
 use crate::route::Requester;
 use crate::schedule::JobResult;
-use crate::{Context, ImportId, IncarnationDigest, KeyId, Priority, RecoverySetId, Seed};
+use crate::{Context, ImportId, IncarnationDigest, Priority, RecoverySetId};
 
 pub(crate) struct Transfers {
     /// I2: these exist nowhere else.
     import_keys: BTreeMap<ImportId, Arc<DecryptionKey>>,
-    /// I3: the key for which each import has reserved the hash of a public key.
-    reservations: BTreeMap<ImportId, BTreeMap<Seed, KeyId>>,
     waiting_period: Option<WaitingPeriod>,
     job_count: usize,
 }
@@ -44,7 +42,6 @@ impl Transfers {
     pub(crate) fn new(context: &Context) -> Self {
         Self {
             import_keys: BTreeMap::new(),
-            reservations: BTreeMap::new(),
             waiting_period: WaitingPeriod::start_period(context),
             job_count: 0,
         }
@@ -66,7 +63,6 @@ impl Transfers {
             TransferStep::CloseImport(import_id) => {
                 find_import(context, &request, *import_id).map(|_| {
                     self.import_keys.remove(import_id);
-                    self.reservations.remove(import_id);
                     Some(TransferOutput::Closed)
                 })
             }
@@ -76,11 +72,6 @@ impl Transfers {
             TransferStep::ExportKey(set_id, key_id, digest) => self
                 .export_key(context, requester, &request, *set_id, (*namespace, *key_id, *digest))
                 .map(|()| None),
-            TransferStep::ReserveKeys(import_id, keys) => {
-                find_import(context, &request, *import_id).and_then(|import| {
-                    self.reserve_keys(*import_id, import.key_count, keys).map(Some)
-                })
-            }
             TransferStep::ListShares(seeds) => {
                 shares::list_shares(context, reconciler, &request, seeds).map(Some)
             }
@@ -117,30 +108,6 @@ impl Transfers {
         }))
     }
 
-    fn reserve_keys(
-        &mut self,
-        import_id: ImportId,
-        key_count: usize,
-        keys: &[(Seed, KeyId)],
-    ) -> Result<TransferOutput, RequestError> {
-        let reserve_key = |(hash, key_id): &(Seed, KeyId)| {
-            let mut imports = self.reservations.iter();
-            if let Some((other_id, _)) =
-                imports.find(|(_, keys)| keys.get(hash).is_some_and(|other| other != key_id))
-            {
-                return Ok(Some(*other_id));
-            }
-            let reserved = self.reservations.entry(import_id).or_default();
-            if reserved.len() >= key_count && !reserved.contains_key(hash) {
-                let message = format!("import_id {import_id} has only {key_count} keys");
-                return Err(create_invalid_request_error(message));
-            }
-            reserved.insert(*hash, *key_id);
-            Ok(None)
-        };
-        keys.iter().map(reserve_key).collect::<Result<_, _>>().map(TransferOutput::Reservations)
-    }
-
     pub(crate) fn get_import_key(
         &self,
         context: &Context,
@@ -155,14 +122,14 @@ impl Transfers {
         })
     }
 
-    /// I2: erases the import keys of the imports that have expired, or that a rotation has omitted.
+    /// I2: erases the import keys of the imports that have expired, or are cancelled or omitted.
     pub(crate) fn expire_import_keys(&mut self, context: &Context) {
         let is_approved = |import_id: &ImportId| {
             let import = context.cluster.get_imports().get(import_id);
             import.is_some_and(|import| context.time.unix_ms < import.expires_at_ms)
+                && !context.cluster.is_import_cancelled(import_id)
         };
         self.import_keys.retain(|import_id, _| is_approved(import_id));
-        self.reservations.retain(|import_id, _| is_approved(import_id));
     }
 
     pub(crate) fn erase_import_keys(&mut self) {
@@ -217,6 +184,9 @@ pub(crate) fn find_import<'a>(
         None => (ErrorCode::Unavailable, "is not approved"),
         Some(import) if import.client != request.authorization.client => {
             (ErrorCode::PermissionDenied, "is approved for another client")
+        }
+        Some(_) if context.cluster.is_import_cancelled(&import_id) => {
+            (ErrorCode::PermissionDenied, "is cancelled")
         }
         Some(import) if import.expires_at_ms <= context.time.unix_ms => {
             // S7: this node's clock may be the wrong one.

@@ -456,32 +456,8 @@ fn former_holder_votes_for_a_disabled_key_unless_it_has_that_key() {
 
 mod known_issues {
     use keymend_protocol::key::{Certificate, Endorsement, KeyEntry, KeyRecord};
-    use keymend_protocol::transfer::TransferOutput;
 
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "known issue: a restart ends a reservation")]
-    fn reservation_of_a_public_key_survives_a_restart() {
-        let (mut cluster, first) = start_with_source(Scheme::Ed25519);
-        let second = cluster.create_key_source(Scheme::Ed25519, None);
-        cluster.approve_import(&second);
-        let reserve_key = |cluster: &mut Cluster, source: &KeySource| {
-            let keys = vec![(first.entry.descriptor.hash_public_key(), source.entry.key_id)];
-            let step = TransferStep::ReserveKeys(source.import.compute_id(), keys);
-            cluster.execute_transfer_step(NodeId(1), step).unwrap()
-        };
-        reserve_key(&mut cluster, &first);
-        let expected = TransferOutput::Reservations(vec![Some(first.import.compute_id())]);
-        assert_eq!(reserve_key(&mut cluster, &second), expected);
-        cluster.restart_node(NodeId(1));
-        cluster.wait_until_ready();
-        assert_eq!(
-            reserve_key(&mut cluster, &second),
-            expected,
-            "known issue: a restart ends a reservation"
-        );
-    }
 
     /// The adversary has 3 of a name's holders in a retired layout, and the incarnation keys of all 5.
     #[test]

@@ -334,11 +334,8 @@ fn destruction_erases_released_shares() {
 }
 
 mod known_issues {
-    use keymend_protocol::key::KeyAttributes;
-    use keymend_protocol::transfer::ImportEntry;
 
     use super::*;
-    use crate::imports::{import_key, open_and_deal};
 
     #[test]
     #[should_panic(expected = "known issue: entries of an earlier release do not keep a name")]
@@ -364,27 +361,5 @@ mod known_issues {
             create_name(&mut cluster, NODES[0]).is_err(),
             "known issue: a name gets a second key after 5 lost disks"
         );
-    }
-
-    /// Only the CLI compares the public keys of named imports, and 2 runs can pass that check together.
-    #[test]
-    #[should_panic(expected = "known issue: a public key is imported under 2 names")]
-    fn public_key_is_imported_under_one_name() {
-        let mut cluster = Cluster::with_node_count(5);
-        let source = cluster.create_key_source(Scheme::Ed25519, None);
-        let [first, second] = ["first", "second"].map(|name| {
-            let mut descriptor = source.entry.descriptor.clone();
-            descriptor.attributes = Some(KeyAttributes::from_name(name.parse().unwrap()).into());
-            let entry = ImportEntry::from_descriptor(
-                cluster.get_cluster_state().get_cluster_id(),
-                descriptor,
-            );
-            let named = cluster.describe_key_source(entry, source.dealers.clone());
-            cluster.approve_import(&named);
-            let arguments = open_and_deal(&mut cluster, &named);
-            import_key(&mut cluster, &arguments)
-        });
-        first.unwrap();
-        assert!(second.is_err(), "known issue: a public key is imported under 2 names");
     }
 }

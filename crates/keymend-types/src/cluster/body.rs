@@ -19,6 +19,8 @@ const RETIREMENT_TARGET_VERSION: &str = "0.2.0-alpha.3";
 const CARRIED_RESTRICTION_VERSION: &str = "0.2.0-alpha.3";
 /// The first release that has the log.
 const LOG_VERSION: &str = "0.2.0-alpha.4";
+/// The first release that knows annotations and the cancellation of imports.
+const ANNOTATION_VERSION: &str = "0.2.0-alpha.4";
 
 /// What every release from 0.2.0-alpha.1 on can read of every change. Earlier changes have none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +86,7 @@ impl Record {
             Self::RetirementTarget(_) => Some(RETIREMENT_TARGET_VERSION),
             Self::CarriedRestriction(_) => Some(CARRIED_RESTRICTION_VERSION),
             Self::OverrideLock(_) => Some(LOG_VERSION),
+            Self::Annotation(_) | Self::CancelImport(_) => Some(ANNOTATION_VERSION),
             Self::Import(_) | Self::RecoverySet(_) => Some(TRANSFER_VERSION),
             Self::Client(client) => {
                 let mut grants = client.grants.iter();

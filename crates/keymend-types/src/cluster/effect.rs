@@ -55,6 +55,8 @@ impl ClusterState {
             | Record::ConfirmState(_)
             | Record::AcceptKeyLoss(_)
             | Record::AcceptKeyRisk(_)
+            | Record::Annotation(_)
+            | Record::CancelImport(_)
             | Record::Adopt(_)
             | Record::AdoptedHeader(_)
             | Record::Lift(_)

@@ -1,5 +1,6 @@
 //! Cluster state: operator-signed records that every node and client verifies and merges.
 
+mod annotation;
 mod body;
 mod chain;
 mod change;
@@ -21,6 +22,7 @@ mod submission;
 mod view;
 mod witnesses;
 
+pub use annotation::Annotation;
 pub use body::{ChangeHeader, MinVersions};
 pub use chain::OperatorChain;
 pub use change::{Approval, Change, ChangeError, OperatorSet, SignedChange, SubmissionSignature};

@@ -21,6 +21,8 @@ pub(crate) const RESTRICTION_STEP: u64 = 1_000_000;
 const NARROWING_STEP: u64 = 1_000;
 /// Likewise for the schedule of a destruction, which the disablings made without it must not undo.
 const SCHEDULE_STEP: u64 = 1_000_000_000;
+/// The most omitted layouts below a lifted one that no reachable node needs to have.
+const MAX_LAYOUT_GAP: u32 = 64;
 
 impl ClusterState {
     /// Returns the state of a new cluster. `nonce` separates clusters with the same `operators`.
@@ -129,11 +131,14 @@ impl ClusterState {
     }
 
     /// X3: returns the number of the layout that an import of lost keys adds. It skips the lifted
-    /// layouts, whose versions the holders keep, but none after a gap, which retired keys can choose.
+    /// layouts, whose versions the holders keep, but none after a long gap, which retired keys can choose.
     pub fn compute_restore_layout_number(&self) -> u32 {
         let next = self.get_newest_layout().map_or(0, |layout| layout.get_id().number) + 1;
         let lifted_ids = self.records.lifted_layouts.keys();
-        lifted_ids.fold(next, |number, lifted| number + u32::from(lifted.number == number))
+        lifted_ids.fold(next, |number, lifted| match lifted.number.checked_sub(number) {
+            Some(gap) if gap <= MAX_LAYOUT_GAP => lifted.number + 1,
+            _ => number,
+        })
     }
 
     /// Returns the record that replaces the grants of the client `public_key`, and keeps its expiry.

@@ -58,6 +58,10 @@ pub enum Record {
     /// Lets voters abandon this locked entry of an interrupted command. It has no effect on the
     /// state. If that entry is committed after all, the log forks (T11).
     OverrideLock(ChangeDigest),
+    /// Informs the checks of submitters. It has no effect on the state.
+    Annotation(super::Annotation),
+    /// Ends an import before its expiry (I3).
+    CancelImport(crate::ImportId),
 }
 
 /// States that no key of the layouts up to `retired` awaited a move to `target`.

@@ -46,6 +46,7 @@ pub(super) struct RecordView {
     pub(super) freezes: FreezeTable,
     pub(super) operator_names: SubjectMap<PublicKey, OperatorName>,
     pub(super) imports: BTreeMap<ImportId, Import>,
+    pub(super) cancelled_imports: BTreeSet<ImportId>,
     pub(super) carried: CarriedTable,
     pub(super) recovery_set: SubjectMap<(), RecoverySet>,
     /// T6: the omitted changes that are neither adopted nor lifted.
@@ -102,6 +103,7 @@ impl RecordView {
                 Record::CarriedRestriction(record) => {
                     self.carried.insert_record(record, is_omitted)
                 }
+                Record::CancelImport(import_id) => drop(self.cancelled_imports.insert(import_id)),
                 Record::Layout(_) => self.has_omitted_layout |= is_omitted,
                 Record::Node(node) if is_omitted => {
                     self.nodes.insert_record(node.node_id, node, true)
@@ -130,6 +132,7 @@ impl RecordView {
                 | Record::AcceptKeyLoss(_)
                 | Record::AcceptKeyRisk(_)
                 | Record::OverrideLock(_)
+                | Record::Annotation(_)
                 | Record::AdoptedHeader(_) => {}
             }
         }

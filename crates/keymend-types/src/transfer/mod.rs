@@ -26,7 +26,7 @@ use crate::encoding::ByteArray;
 use crate::key::{CertifiedRecord, Endorsement, RecordError, VersionId};
 use crate::{ImportId, KeyId, NodeId, RecordDigest, RecoverySetId, Seed};
 
-/// The most seeds of one [`TransferStep::ListShares`] or [`TransferStep::ReserveKeys`].
+/// The most seeds of one [`TransferStep::ListShares`].
 pub const MAX_LISTED_SEED_COUNT: usize = 128;
 
 /// A request that one node answers from its own state.
@@ -43,18 +43,13 @@ pub enum TransferStep {
     /// Yields [`TransferOutput::Shares`] for the keys with these seeds, without the record of the
     /// version beside a seed. It needs the permission in all namespaces.
     ListShares(Vec<(Seed, Option<RecordDigest>)>),
-    /// I3: reserves each hash of a public key for the key beside it, until the import is closed or
-    /// expires. Yields [`TransferOutput::Reservations`].
-    ReserveKeys(ImportId, Vec<(Seed, KeyId)>),
 }
 
 impl TransferStep {
     /// Returns the permission that the client needs.
     pub fn get_permission(&self) -> Permission {
         match self {
-            Self::OpenImport(_) | Self::CloseImport(_) | Self::ReserveKeys(..) => {
-                Permission::Create
-            }
+            Self::OpenImport(_) | Self::CloseImport(_) => Permission::Create,
             Self::OpenBackup(..) | Self::ExportKey(..) => Permission::Export,
             Self::ListShares(_) => Permission::Read,
         }
@@ -75,8 +70,6 @@ pub enum TransferOutput {
     Dealing(BackupDealing),
     /// What the node stores of each key.
     Shares(Vec<StoredShares>),
-    /// For each public key, the import that has reserved it for another key, if there is one.
-    Reservations(Vec<Option<ImportId>>),
 }
 
 /// What one node stores durably of one key. It is unverified, and contains no secret.

@@ -7,7 +7,9 @@ use bitcoin::bip32::{DerivationPath, Xpriv, Xpub};
 use bitcoin::secp256k1::Secp256k1;
 use frost_ed25519::keys::{KeyPackage, SigningShare};
 use k256::Scalar;
+use keymend_api::ClusterFile;
 use keymend_protocol::NodeId;
+use keymend_protocol::cluster::{Annotation, Record, SignedChange};
 use serde_json::Value;
 
 use crate::support::{APPROVAL, BINARY, TIMEOUT, Workspace, check_output};
@@ -37,8 +39,15 @@ impl Workspace {
         format!("import propose manifest.csv --plan plan --dealer {}", dealers.join(" --dealer "))
     }
 
+    /// Keeps a copy of `manifest`, which later imports pass as `--earlier-manifest`.
     pub fn open_import(&self, manifest: &str) {
-        self.run_command(&format!("{} {APPROVAL}", self.prepare_proposal(manifest)));
+        let (mut proposal, mut index) = (self.prepare_proposal(manifest), 0);
+        while self.get_path(&format!("earlier-{index}.csv")).exists() {
+            proposal += &format!(" --earlier-manifest earlier-{index}.csv");
+            index += 1;
+        }
+        self.run_command(&format!("{proposal} {APPROVAL}"));
+        self.write_file(&format!("earlier-{index}.csv"), manifest);
         self.run_command("import open --plan plan");
     }
 
@@ -176,24 +185,83 @@ async fn wrong_share_or_restarted_holder_fails_only_its_own_keys() {
     assert_eq!([&report["imported_count"], &report["signed_count"]], [1, 60]);
 }
 
-/// I3
+/// I3: no node remembers anything of this, so a restart and a bypass of `import run` change nothing.
 #[tokio::test(flavor = "multi_thread")]
-async fn concurrent_imports_give_no_public_key_two_names() {
+async fn public_key_is_imported_under_one_name() {
     let workspace = Workspace::new();
     let _cluster = workspace.start_cluster(5).await;
-    let commands = ["first", "second"].map(|name| {
-        workspace
-            .open_import(&format!("scheme,public_key,name\nbip340,{},{name}", compute_point(5)));
-        let shares = format!("private_key\n{}", format_scalar(5));
-        workspace.run_command(&workspace.prepare_dealing(1, "private-key", &shares, name));
-        let plan = format!("{name}.plan");
-        std::fs::rename(workspace.get_path("plan"), workspace.get_path(&plan)).unwrap();
-        workspace.build_command(&format!("import run --plan {plan} {name}"))
-    });
-    let children = commands.map(|mut command| command.spawn().unwrap());
-    let outputs = children.map(|child| child.wait_with_output().unwrap());
-    assert_eq!(workspace.run_command("key list").lines().count(), 1, "{outputs:?}");
-    assert_eq!(outputs.iter().filter(|output| output.status.success()).count(), 1, "{outputs:?}");
+    let build_manifest =
+        |secret, name| format!("scheme,public_key,name\nbip340,{},{name}", compute_point(secret));
+    let second = workspace.prepare_proposal(&build_manifest(5, "second"));
+    workspace.run_command(&format!("{second} --propose second {APPROVAL}"));
+    workspace.write_file("second.csv", build_manifest(5, "second"));
+    workspace.write_file("first.csv", build_manifest(5, "first"));
+    workspace.open_import(&build_manifest(5, "first"));
+    let check = "import check second.csv --proposal second";
+    workspace.expect_error(1, check, "disagree on the earlier imports");
+    workspace.expect_error(
+        1,
+        "proposal submit second --operator-key operator-1.key",
+        "history of the imports",
+    );
+
+    // A proposer that skips the comparison gets no approval, before or after the first key arrives.
+    let state = ClusterFile::load_state(workspace.get_path("cluster.json")).unwrap();
+    let signed: SignedChange = serde_json::from_str(&workspace.read_file("second")).unwrap();
+    let comparison = Annotation::ComparedImports { has_names: true, earlier_count: 1 };
+    let records =
+        vec![signed.parse_body().unwrap().get_records()[0].clone(), Record::Annotation(comparison)];
+    let signed = state.create_proposal(&state.propose_records(records), u64::MAX);
+    workspace.write_file("second", serde_json::to_string(&signed).unwrap());
+    workspace.expect_error(1, check, "can still deliver keys");
+    workspace.expect_error(
+        1,
+        &format!("{check} --earlier-manifest first.csv"),
+        "already has the public key",
+    );
+    let proposal = format!(
+        "import propose other.csv --plan other --dry-run --dealer {}",
+        workspace.run_command("operator public-key dealer-1.key")
+    );
+    workspace.write_file("other.csv", build_manifest(6, "other"));
+    workspace.expect_error(1, &proposal, "can still deliver keys");
+    workspace.expect_error(
+        2,
+        &format!("{proposal} --earlier-manifest second.csv"),
+        "no approved import",
+    );
+    workspace.run_command(&format!("{proposal} --earlier-manifest first.csv"));
+    let shares = format!("private_key\n{}", format_scalar(5));
+    workspace.run_command(&workspace.prepare_dealing(1, "private-key", &shares, "dealings"));
+    workspace.run_import(0, "dealings");
+    workspace.expect_error(1, check, "already has the public key");
+    workspace.run_command(&proposal);
+}
+
+/// I3
+#[tokio::test(flavor = "multi_thread")]
+async fn cancelled_import_delivers_no_key_and_frees_its_public_keys() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let build_manifest =
+        |name| format!("scheme,public_key,name\nbip340,{},{name}", compute_point(5));
+    workspace.open_import(&build_manifest("misspelled"));
+    let shares = format!("private_key\n{}", format_scalar(5));
+    workspace.run_command(&workspace.prepare_dealing(1, "private-key", &shares, "dealings"));
+    let import_id = workspace.run_json("import open --plan plan")["import_id"].clone();
+    workspace.expect_error(
+        1,
+        &format!("import cancel {} {APPROVAL}", "00".repeat(import_id.as_str().unwrap().len() / 2)),
+        "is not approved",
+    );
+    workspace.run_command(&format!("import cancel {} {APPROVAL}", import_id.as_str().unwrap()));
+    assert_eq!(workspace.run_import(4, "dealings")["imported_count"], 0);
+    let (_, message) = workspace.run_with_code(4, "import open --plan plan");
+    assert!(message.contains("is cancelled"), "{message}");
+    workspace.run_command(&format!(
+        "{} {APPROVAL}",
+        workspace.prepare_proposal(&build_manifest("correct"))
+    ));
 }
 
 #[tokio::test(flavor = "multi_thread")]

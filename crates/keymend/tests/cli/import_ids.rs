@@ -1,9 +1,10 @@
 //! I3: the key IDs that a manifest gets once no node and no record knows its keys.
 
 use keymend_api::{ClusterFile, read_key_file};
-use keymend_protocol::cluster::{Layout, Placement, Record, SignedChange};
+use keymend_protocol::cluster::{Annotation, Layout, Placement, Record, SignedChange};
 use keymend_types::transfer::Import;
 
+use crate::import::{ECDSA, compute_point};
 use crate::support::{APPROVAL, Workspace};
 
 /// Returns the import that `import propose` builds for the keys `names`.
@@ -18,7 +19,7 @@ fn propose_import(workspace: &Workspace, names: &[&str]) -> Box<Import> {
     let signed: SignedChange =
         serde_json::from_str(&workspace.read_file(&label.to_string())).unwrap();
     let change = signed.parse_body().unwrap();
-    let [Record::Import(import)] = change.get_records() else { panic!("{change:?}") };
+    let [Record::Import(import), _] = change.get_records() else { panic!("{change:?}") };
     import.clone()
 }
 
@@ -28,7 +29,10 @@ fn build_layout_copy(workspace: &Workspace) -> Layout {
     Layout { number: newest.number + 1, ..newest.clone() }
 }
 
-fn save_records(workspace: &Workspace, records: Vec<Record>) {
+/// Marks an import as one without names, so that a later proposal needs no manifest of it.
+fn save_records(workspace: &Workspace, mut records: Vec<Record>) {
+    let comparison = Annotation::ComparedImports { has_names: false, earlier_count: 0 };
+    records.push(Record::Annotation(comparison));
     let path = workspace.get_path("cluster.json");
     let mut state = ClusterFile::load_state(&path).unwrap();
     let operators = ["operator-1.key", "operator-2.key"]
@@ -50,27 +54,30 @@ async fn keys_keep_their_ids_if_their_first_import_added_a_layout() {
     assert_eq!(propose_import(&workspace, &["operator-1"]).key_root, expected);
 }
 
-mod known_issues {
-    use super::*;
-    use crate::import::{ECDSA, compute_point};
-
-    /// The cluster state has only the key's ID, which shows its name instead of its public key.
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue: an import does not mention a destruction")]
-    async fn import_under_another_name_mentions_the_destruction_of_its_public_key() {
-        let workspace = Workspace::new();
-        let _cluster = workspace.start_cluster(5).await;
-        workspace.import_secrets(0, &[1], |_| "first".into());
-        let key_id = workspace.list_field("key_id").remove(0);
-        workspace.destroy_keys(&key_id);
-        let manifest = format!("scheme,public_key,name\n{ECDSA},{},second", compute_point(1));
-        let proposal = format!("{} {APPROVAL}", workspace.prepare_proposal(&manifest));
-        let output = workspace.build_command(&proposal).output().unwrap();
-        assert!(
-            String::from_utf8_lossy(&output.stderr).contains("destroyed"),
-            "known issue: an import does not mention a destruction"
+/// P10: the key's ID shows its name instead of its public key.
+#[tokio::test(flavor = "multi_thread")]
+async fn import_under_another_name_mentions_the_destruction_of_its_public_key() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    workspace.import_secrets(0, &[1], |_| "first".into());
+    let key_id = workspace.list_field("key_id").remove(0);
+    workspace.destroy_keys(&key_id);
+    let build_proposal = |secret| {
+        let manifest = format!("scheme,public_key,name\n{ECDSA},{},second", compute_point(secret));
+        format!("{} --dry-run", workspace.prepare_proposal(&manifest))
+    };
+    for (secret, expected) in [(1, true), (2, false)] {
+        let (_, message) = workspace.run_with_code(0, &build_proposal(secret));
+        assert_eq!(
+            message.contains("destroyed") && message.contains(&key_id),
+            expected,
+            "{message}"
         );
     }
+}
+
+mod known_issues {
+    use super::*;
 
     #[tokio::test(flavor = "multi_thread")]
     #[should_panic(expected = "known issue: a shorter manifest changes the key ID")]

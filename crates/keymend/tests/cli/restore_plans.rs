@@ -413,6 +413,10 @@ async fn lost_key_gets_the_restrictions_of_its_later_import_under_another_name()
     old.import_secrets(0, &[1, 2, 3, 4], |secret| format!("first-{secret}"));
     old.export_keys();
     old.lose_disks(&old_cluster, 1..=5).await;
+    let state = ClusterFile::load_state(old.get_path("cluster.json")).unwrap();
+    let import_id = state.get_imports().keys().next().unwrap();
+    old.run_command(&format!("import cancel {import_id} {APPROVAL}"));
+    std::fs::remove_file(old.get_path("earlier-0.csv")).unwrap();
     old.import_secrets(0, &[1, 2, 3], |secret| format!("second-{secret}"));
     old.export_keys();
     old.destroy_keys(&get_key_id(&old, "second-1"));
@@ -601,17 +605,8 @@ async fn waiting_enabling_keeps_the_hold_of_a_duplicate_and_is_refused_after_its
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue: a waiting enabling ignores the freeze of a duplicate")]
-    async fn waiting_enabling_is_refused_after_the_freeze_of_a_duplicate() {
-        let build_freeze =
-            |key_id: &str| format!("freeze key {key_id} --operator-key operator-1.key");
-        assert!(
-            !submit_waiting_enabling(build_freeze).await,
-            "known issue: a waiting enabling ignores the freeze of a duplicate"
-        );
-    }
+#[tokio::test(flavor = "multi_thread")]
+async fn waiting_enabling_is_refused_after_the_freeze_of_a_duplicate() {
+    let build_freeze = |key_id: &str| format!("freeze key {key_id} --operator-key operator-1.key");
+    assert!(!submit_waiting_enabling(build_freeze).await);
 }

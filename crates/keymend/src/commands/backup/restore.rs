@@ -6,7 +6,7 @@ use anyhow::{Context as _, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
 use keymend_crypto::Quorum;
 use keymend_crypto::transfer::{combine_backup, encode_identifier};
-use keymend_types::cluster::{Change, ClusterState, KeyStatus, Record, SignedChange};
+use keymend_types::cluster::{Annotation, Change, ClusterState, KeyStatus, Record, SignedChange};
 use keymend_types::key::{CertifiedRecord, KeyRecord};
 use keymend_types::transfer::{ImportEntry, RestoreDisabling};
 use keymend_types::{ClusterId, KeyId, Namespace};
@@ -296,6 +296,10 @@ async fn enable_keys(context: &Context, plan: &Plan, approval: &ApprovalArgument
         } else if disablings.get(&key_id).is_some_and(|disabling| disabling.is_hold) {
             records.extend(state.find_status_record(&key_id).map(Record::KeyStatus));
         }
+    }
+    if !duplicate_ids.is_empty() {
+        let hash = session.get_restricted_state().hash_restrictions();
+        records.push(Record::Annotation(Annotation::ExpectedRestrictions(hash)));
     }
     warn_of_earlier_restores(plan, &disablings);
     if !disabled.is_empty() {

@@ -32,7 +32,9 @@ const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(300);
 pub struct Inventory {
     /// The keys of which a node has shown a valid certificate.
     pub key_ids: BTreeSet<KeyId>,
-    /// The namespace of each of them, by the hash of its public key.
+    /// Those of them that an import or a restore has brought in.
+    pub imported_ids: BTreeSet<KeyId>,
+    /// The namespace of each key, by the hash of its public key.
     public_keys: BTreeMap<(Seed, KeyId), Namespace>,
     /// The highest settled version of each key.
     settled_versions: BTreeMap<KeyId, VersionId>,
@@ -176,6 +178,7 @@ impl Inventory {
     fn add_key(&mut self, key: &CertifiedRecord) {
         let (key_id, version) = (key.record.key_id, key.record.compute_version_id());
         self.key_ids.insert(key_id);
+        self.imported_ids.extend(key.record.descriptor.is_imported().then_some(key_id));
         self.public_keys.insert(
             (key.record.descriptor.hash_public_key(), key_id),
             key.record.descriptor.namespace,

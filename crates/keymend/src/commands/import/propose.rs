@@ -6,24 +6,25 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use clap::Args;
-use keymend_admin::{Session, get_unix_time_ms};
+use keymend_admin::{Session, UPDATE_HINT, get_unix_time_ms};
 use keymend_api::WriteMode;
 use keymend_crypto::identity::PublicKey;
 use keymend_types::KeyId;
-use keymend_types::cluster::{ClusterState, KeyStatus, Layout, Permission, Placement, Record};
+use keymend_types::cluster::{ClusterState, Layout, Permission, Placement, Record};
 use keymend_types::transfer::{Import, ImportEntry, MAX_DEALER_COUNT, build_key_tree};
 use serde_json::json;
 
+use super::duplicates::{DuplicateArguments, propose_comparison};
 use super::identity::{
-    DefaultLayouts, build_entry, list_equivalent_entries, list_recorded_key_ids, select_by_seed,
+    DefaultLayouts, build_entry, list_equivalent_entries, list_recorded_key_ids,
 };
 use super::inventory::{Condition, Inventory};
 use super::manifest::read_manifest;
-use super::plan::{EntryDetails, Plan, PlanArguments, describe_entry};
+use super::plan::{EntryDetails, Plan, PlanArguments};
 use crate::approval::{ApprovalArguments, read_proposal};
 use crate::context::Context;
 use crate::failure::Failure;
-use crate::output::{format_list, format_variant};
+use crate::output::format_variant;
 use crate::parsers::{parse_duration, parse_public_key};
 
 #[derive(Debug, Args)]
@@ -33,6 +34,8 @@ pub struct Arguments {
     /// A dealer's public key; repeat for each source machine
     #[arg(long, required = true, value_parser = parse_public_key, value_name = "PUBLIC_KEY")]
     dealer: Vec<PublicKey>,
+    #[command(flatten)]
+    duplicates: DuplicateArguments,
     #[command(flatten)]
     proposal: ProposalArguments,
 }
@@ -62,37 +65,20 @@ impl Arguments {
                 Inventory::collect_keys(context, &context.create_client()?, seeds, false).await?;
         }
         let recorded_key_ids = list_recorded_key_ids(&state);
-        let mut conflicts = Vec::new();
         for entry in &mut entries {
             if !recorded_key_ids.contains(&entry.key_id) {
                 adopt_known_id(&state, entry, &inventory.key_ids);
             }
-            let message =
-                format!("{} is destroyed, as key_id {}", describe_entry(entry), entry.key_id);
-            ensure!(
-                state.get_key_status(&entry.key_id) != KeyStatus::Destroyed,
-                Failure::Refused(message)
-            );
             if inventory.get_condition(&state, &entry.key_id) == Condition::Missing {
                 entry.original = inventory.find_original(&entry.key_id);
             }
-            // P10: under another ID, the key would sign without the records of its earlier one.
-            let seeds = [entry.key_id.get_seed(), entry.descriptor.hash_public_key()];
-            let mut recorded =
-                seeds.into_iter().flat_map(|seed| select_by_seed(&recorded_key_ids, seed));
-            let is_new = !inventory.key_ids.contains(&entry.key_id);
-            let other = inventory.find_conflict(entry, false);
-            if let Some(other) = other.or(recorded.find(|other| is_new && *other != entry.key_id)) {
-                conflicts.push(format!("{} as key_id {other}", describe_entry(entry)));
-            }
         }
-        let message = format!(
-            "the cluster already has the public key or the name of {}",
-            format_list(&conflicts)
-        );
-        ensure!(conflicts.is_empty(), Failure::Refused(message));
+        self.duplicates
+            .read_imports(&state, &entries)?
+            .check_entries(&state, &entries, &inventory)?;
+        let comparison = propose_comparison(&state, &entries);
         let plan = self.proposal.build_plan(context, &state, (entries, details), self.dealer)?;
-        self.proposal.propose_plan(context, &session, plan, Vec::new()).await
+        self.proposal.propose_plan(context, &session, plan, vec![comparison]).await
     }
 }
 
@@ -102,7 +88,7 @@ type Keys = (Vec<ImportEntry>, Vec<EntryDetails>);
 ///
 /// `state` knows the IDs of its records, and those of an import of the whole manifest with one
 /// creation layout, as 0.2.0-alpha.2 proposed them. `proposed` counts as such an import.
-fn read_known_keys(
+pub(super) fn read_known_keys(
     manifest: &Path,
     state: &ClusterState,
     proposed: Option<&Import>,
@@ -220,13 +206,19 @@ pub struct CheckArguments {
     /// The proposer's plan. It is needed only if 0.2.0-alpha.2 imported a key of the manifest
     #[arg(long, value_name = "FILE")]
     plan: Option<PathBuf>,
+    #[command(flatten)]
+    duplicates: DuplicateArguments,
 }
 
 impl CheckArguments {
-    pub fn run(self, context: &Context) -> Result<()> {
+    pub async fn run(self, context: &Context) -> Result<()> {
         let change = read_proposal(&self.proposal)?.parse_body()?;
         let is_target = |record: &Record| matches!(record, Record::RetirementTarget(_));
-        let import = match change.get_records() {
+        let (records, comparison) = match change.get_records() {
+            [records @ .., comparison @ Record::Annotation(_)] => (records, Some(comparison)),
+            records => (records, None),
+        };
+        let import = match records {
             [Record::Import(import)] => import,
             [Record::Import(import), Record::Layout(_), rest @ ..]
                 if rest.iter().all(is_target) =>
@@ -246,8 +238,32 @@ impl CheckArguments {
                 .for_each(|entry| adopt_known_id(&state, entry, &key_ids));
         }
         let message = format!("{:?} imports other keys than {:?}", self.proposal, self.manifest);
-        ensure!(build_key_tree(&entries).get_root() == import.key_root, Failure::Refused(message));
-        let key_count = entries.len();
+        let (key_root, key_count) = (build_key_tree(&entries).get_root(), entries.len());
+        ensure!(
+            (key_root, key_count) == (import.key_root, import.key_count),
+            Failure::Refused(message)
+        );
+        if !state.get_imports().contains_key(&import.compute_id()) {
+            let message = format!(
+                "{:?} and the cluster file disagree on the earlier imports; {UPDATE_HINT}. If that \
+                 does not help, propose the import again",
+                self.proposal
+            );
+            ensure!(
+                comparison == Some(&propose_comparison(&state, &entries)),
+                Failure::Refused(message)
+            );
+        }
+        let (earlier, mut inventory) =
+            (self.duplicates.read_imports(&state, &entries)?, Inventory::default());
+        if earlier.needs_inventory() {
+            let client = context.create_client().context(
+                "the comparison with earlier imports needs a client with the permission read, or \
+                 --earlier-manifest for each of them",
+            )?;
+            inventory = Inventory::collect_keys(context, &client, [], false).await?;
+        }
+        earlier.check_entries(&state, &entries, &inventory)?;
         context.output.print_result(
             &json!({ "import_id": import.compute_id(), "key_count": key_count }),
             format_args!("The proposal imports exactly the {key_count} keys of the manifest."),

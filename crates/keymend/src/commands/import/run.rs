@@ -21,7 +21,6 @@ use serde::Serialize;
 
 use super::plan::{DealingFile, KeyDealing, Plan, PlanArguments, describe_entry, hash_recipients};
 use super::progress::{find_silent_voters, update_progress};
-use super::reservation::reserve_public_keys;
 use super::rounds::execute_in_rounds;
 use super::session::{collect_import_keys, connect_client, erase_import_keys};
 use super::source::check_parity;
@@ -96,7 +95,6 @@ impl Arguments {
         if plan.list_unfinished_entries().count() > problems.len() {
             approval?;
             let batch = self.build_batch(&client, &plan, &problems, &mut report).await?;
-            let batch = exclude_conflicts(context, &client, &mut plan, batch, &mut report).await?;
             import_keys(context, &client, &mut plan, batch, &mut report).await;
         }
         let mut saving = Ok(());
@@ -193,31 +191,6 @@ impl Arguments {
         }
         Ok(dealings)
     }
-}
-
-/// I3: returns `batch` without the keys whose public key another import has reserved or imported.
-async fn exclude_conflicts(
-    context: &Context,
-    client: &Client,
-    plan: &mut Plan,
-    mut batch: Vec<(usize, ImportArguments)>,
-    report: &mut Report,
-) -> Result<Vec<(usize, ImportArguments)>> {
-    if plan.import.is_restore || batch.is_empty() {
-        return Ok(batch);
-    }
-    let offsets: Vec<_> = batch.iter().map(|(offset, _)| *offset).collect();
-    let mut problems = reserve_public_keys(client, plan, &offsets).await?;
-    // Another import can have finished, and released its reservations, since the first listing.
-    let details = plan.details.clone();
-    problems.extend(update_progress(context, client, plan).await?);
-    plan.details = details;
-    batch.retain(|(offset, arguments)| {
-        let problem = problems.get(offset);
-        report.failures.extend(problem.map(|problem| KeyFailure::new(&arguments.entry, problem)));
-        problem.is_none()
-    });
-    Ok(batch)
 }
 
 async fn import_keys(

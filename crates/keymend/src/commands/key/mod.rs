@@ -1,6 +1,7 @@
 //! `keymend key`.
 
 mod create;
+mod destruction;
 mod key_list;
 pub(super) mod reference;
 mod refresh;
@@ -93,15 +94,15 @@ impl Command {
             }
             Self::Show(arguments) => arguments.run(context).await,
             Self::Refresh(arguments) => arguments.run(context).await,
-            Self::Disable(keys) => keys.set_status(context, |_| KeyStatus::Disabled).await,
-            Self::Enable(keys) => keys.set_status(context, |_| KeyStatus::Enabled).await,
+            Self::Disable(keys) => keys.set_status(context, false, |_| KeyStatus::Disabled).await,
+            Self::Enable(keys) => keys.set_status(context, false, |_| KeyStatus::Enabled).await,
             Self::ScheduleDestruction { waiting_period, keys } => {
-                keys.set_status(context, |approval| KeyStatus::PendingDestruction {
+                keys.set_status(context, true, |approval| KeyStatus::PendingDestruction {
                     not_before_ms: approval.plan_schedule(waiting_period),
                 })
                 .await
             }
-            Self::Destroy(keys) => keys.set_status(context, |_| KeyStatus::Destroyed).await,
+            Self::Destroy(keys) => keys.set_status(context, true, |_| KeyStatus::Destroyed).await,
         }
     }
 }
@@ -110,6 +111,7 @@ impl StatusArguments {
     async fn set_status(
         mut self,
         context: &Context,
+        is_destruction: bool,
         build_status: impl FnOnce(&mut ApprovalArguments) -> KeyStatus,
     ) -> Result<()> {
         let key_ids = self.keys.read_key_ids()?;
@@ -119,8 +121,12 @@ impl StatusArguments {
         let new_ids = key_ids.iter().filter(|id| !state.get_key_statuses().contains_key(id));
         let checks = stream::iter(new_ids).map(|key_id| self.confirm_key(&session, *key_id));
         checks.buffered(CONCURRENT_CHECK_COUNT).try_collect::<()>().await?;
+        let destroyed_ids =
+            key_ids.iter().copied().filter(|_| is_destruction && !self.approval.offline);
+        let hashes = destruction::propose_public_key_hashes(context, &state, destroyed_ids).await;
         let status = build_status(&mut self.approval);
         let records = key_ids.iter().map(|key_id| state.propose_key_status(*key_id, status));
+        let records = records.chain(hashes);
         self.approval.apply_change(context, &session, session.build_change(records.collect())).await
     }
 

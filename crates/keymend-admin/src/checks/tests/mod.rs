@@ -1,3 +1,5 @@
+mod plan;
+
 use keymend_testbed::Operators;
 use keymend_types::api::{NodeState, NodeStatus};
 use keymend_types::cluster::{NodeRecord, PolicyRecord, PolicyScope, Record};

@@ -1,0 +1,171 @@
+//! I3: an import must not give a public key a second key ID.
+//!
+//! Names have different holders, so the nodes cannot see that. The proposer and each approver compare
+//! the import with the cluster's keys, and with the manifests of the imports that can still deliver
+//! keys. A further import outdates the proposal, so no approved import escapes that comparison.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use keymend_admin::get_unix_time_ms;
+use keymend_types::cluster::{Annotation, ClusterState, KeyStatus, Record};
+use keymend_types::transfer::{Import, ImportEntry, build_key_tree};
+use keymend_types::{KeyId, Seed};
+
+use super::identity::{list_recorded_key_ids, select_by_seed};
+use super::inventory::Inventory;
+use super::plan::describe_entry;
+use super::propose::read_known_keys;
+use crate::failure::Failure;
+use crate::output::{format_list, print_diagnostic};
+
+/// Covers the nodes' clock offsets, and the dealings that began before the expiry of an import.
+const EXPIRY_MARGIN_MS: u64 = 600_000;
+
+/// The manifests of earlier imports.
+#[derive(Debug, Args)]
+pub struct DuplicateArguments {
+    /// The manifest of an earlier import that can still deliver keys; repeat for each
+    #[arg(long, value_name = "FILE")]
+    earlier_manifest: Vec<PathBuf>,
+}
+
+/// Returns the record that any import outdates which the proposer of `entries` has not seen.
+pub fn propose_comparison(state: &ClusterState, entries: &[ImportEntry]) -> Record {
+    let has_names = has_names(entries);
+    let earlier_count = state.list_competing_imports(has_names).len();
+    Record::Annotation(Annotation::ComparedImports { has_names, earlier_count })
+}
+
+fn has_names(entries: &[ImportEntry]) -> bool {
+    entries.iter().any(|entry| entry.descriptor.get_name().is_some())
+}
+
+/// The keys of the earlier imports whose manifests are known.
+pub struct EarlierImports<'a> {
+    key_ids: BTreeMap<Seed, KeyId>,
+    /// The competing imports without a manifest.
+    unknown: Vec<&'a Import>,
+}
+
+impl DuplicateArguments {
+    /// Reads the manifests. The import of `entries` itself needs none.
+    pub fn read_imports<'a>(
+        &self,
+        state: &'a ClusterState,
+        entries: &[ImportEntry],
+    ) -> Result<EarlierImports<'a>> {
+        let competing = state.list_competing_imports(has_names(entries)).into_iter();
+        let mut unknown: Vec<_> =
+            competing.map(|import_id| &state.get_imports()[&import_id]).collect();
+        let (mut key_ids, own_root) = (BTreeMap::new(), build_key_tree(entries).get_root());
+        unknown.retain(|import| import.key_root != own_root);
+        for path in &self.earlier_manifest {
+            let (earlier, _) = read_known_keys(path, state, None)?;
+            let root = build_key_tree(&earlier).get_root();
+            let is_approved = state.get_imports().values().any(|import| import.key_root == root);
+            ensure!(
+                is_approved,
+                "--earlier-manifest {path:?} is the manifest of no approved import"
+            );
+            if unknown.extract_if(.., |import| import.key_root == root).count() > 0 {
+                let live = earlier
+                    .iter()
+                    .filter(|entry| state.get_key_status(&entry.key_id) != KeyStatus::Destroyed);
+                key_ids
+                    .extend(live.map(|entry| (entry.descriptor.hash_public_key(), entry.key_id)));
+            }
+        }
+        Ok(EarlierImports { key_ids, unknown })
+    }
+}
+
+impl EarlierImports<'_> {
+    /// Returns whether only the cluster's keys can show a duplicate.
+    pub fn needs_inventory(&self) -> bool {
+        !self.unknown.is_empty()
+    }
+
+    /// Fails if `inventory`, a record of `state` or an earlier import has a public key or a name of
+    /// `entries` under another ID, or if an import without a manifest can still deliver keys.
+    pub fn check_entries(
+        &self,
+        state: &ClusterState,
+        entries: &[ImportEntry],
+        inventory: &Inventory,
+    ) -> Result<()> {
+        let recorded_key_ids = list_recorded_key_ids(state);
+        let destroyed_ids: BTreeMap<_, _> = (state.list_public_key_hashes())
+            .filter(|(_, key_id)| state.get_key_status(key_id) == KeyStatus::Destroyed)
+            .collect();
+        let (mut conflicts, mut revivals) = (Vec::new(), Vec::new());
+        for entry in entries {
+            let hash = entry.descriptor.hash_public_key();
+            let key_id = &entry.key_id;
+            let message = format!("{} is destroyed, as key_id {key_id}", describe_entry(entry));
+            ensure!(
+                state.get_key_status(key_id) != KeyStatus::Destroyed,
+                Failure::Refused(message)
+            );
+            // That is how a wrong name is corrected.
+            revivals.extend(
+                destroyed_ids
+                    .get(&hash)
+                    .map(|other| format!("{} (key_id {other})", describe_entry(entry))),
+            );
+            // P10: under another ID, the key would sign without the records of its earlier one.
+            let seeds = [entry.key_id.get_seed(), hash];
+            let recorded =
+                seeds.into_iter().flat_map(|seed| select_by_seed(&recorded_key_ids, seed));
+            let mut others = recorded.chain(self.key_ids.get(&hash).copied());
+            let is_new = !inventory.key_ids.contains(&entry.key_id);
+            let other = inventory.find_conflict(entry, false);
+            if let Some(other) = other.or(others.find(|other| is_new && *other != entry.key_id)) {
+                conflicts.push(format!("{} as key_id {other}", describe_entry(entry)));
+            }
+        }
+        let message = format!(
+            "the cluster or an earlier import already has the public key or the name of {}",
+            format_list(&conflicts)
+        );
+        ensure!(conflicts.is_empty(), Failure::Refused(message));
+        if !revivals.is_empty() {
+            print_diagnostic(format_args!(
+                "warning: the operators have destroyed these keys under other names, and they would sign again: {}",
+                format_list(revivals)
+            ));
+        }
+        self.check_open_imports(state, inventory)
+    }
+
+    fn check_open_imports(&self, state: &ClusterState, inventory: &Inventory) -> Result<()> {
+        let is_open = |import: &&&Import| {
+            get_unix_time_ms() < import.expires_at_ms.saturating_add(EXPIRY_MARGIN_MS)
+                && !state.is_import_cancelled(&import.compute_id())
+        };
+        let open_ids: Vec<_> =
+            self.unknown.iter().filter(is_open).map(|import| import.compute_id()).collect();
+        let message = format!(
+            "the imports {} can still deliver keys, and may have a public key of this one; pass \
+             --earlier-manifest for each, or end them with `keymend import cancel`",
+            format_list(&open_ids)
+        );
+        ensure!(open_ids.is_empty() || has_all_keys(state, inventory), Failure::Refused(message));
+        Ok(())
+    }
+}
+
+/// Returns whether every approved key has arrived. Only an import brings an imported key, so their
+/// number then reaches the sum of all imports.
+fn has_all_keys(state: &ClusterState, inventory: &Inventory) -> bool {
+    let sizes: BTreeSet<_> =
+        state.get_imports().values().map(|import| (import.key_root, import.key_count)).collect();
+    let approved_count = sizes.iter().fold(0, |sum, (_, count)| count.saturating_add(sum));
+    let destroyed_ids = (state.list_public_key_hashes().map(|(_, key_id)| key_id))
+        .filter(|key_id| state.get_key_status(key_id) == KeyStatus::Destroyed);
+    let arrived: BTreeSet<_> =
+        inventory.imported_ids.iter().copied().chain(destroyed_ids).collect();
+    arrived.len() >= approved_count
+}
