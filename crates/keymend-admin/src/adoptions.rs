@@ -5,7 +5,7 @@ use keymend_types::cluster::{Change, ChangeHeader, ClusterState, OperatorSet, Si
 
 use crate::checks::rotation::list_omissions;
 use crate::operator_key::{find_operator_key, sign_submission};
-use crate::{Error, OperatorKey, Refusal, Result, check_own_version};
+use crate::{Error, OperatorKey, Refusal, Result, check_own_version, get_unix_time_ms};
 
 /// One adoption for each change that a rotation omits from the operator's own cluster state.
 ///
@@ -14,6 +14,8 @@ pub struct Adoptions {
     new_operators: OperatorSet,
     /// Each omitted change with its adoption.
     changes: Vec<(ChangeDigest, SignedChange)>,
+    /// The omitted changes that one operator has signed.
+    freezes: Vec<ChangeDigest>,
 }
 
 impl Adoptions {
@@ -30,10 +32,11 @@ impl Adoptions {
         let operator_link = Some(rotation.compute_digest());
         let expires_at_ms =
             rotation.parse_header()?.map_or(u64::MAX, |header| header.expires_at_ms);
-        let mut changes = Vec::new();
+        let (mut changes, mut freezes) = (Vec::new(), Vec::new());
         for digest in list_omissions(&change, state) {
             let omitted = &state.get_changes()[&digest];
             check_own_version(omitted)?;
+            freezes.extend(omitted.parse_freeze().map(|_| digest));
             let adoption = state.propose_records(omitted.propose_adoption()?);
             let min_versions = adoption.get_min_versions();
             let header = ChangeHeader { min_versions, operator_link, expires_at_ms };
@@ -42,7 +45,7 @@ impl Adoptions {
             let approvals = copy.map(|copy| copy.approvals.clone()).unwrap_or_default();
             changes.push((digest, SignedChange { approvals, ..signed }));
         }
-        Ok(Self { new_operators: operators.clone(), changes })
+        Ok(Self { new_operators: operators.clone(), changes, freezes })
     }
 
     /// Returns the number of adopted changes.
@@ -61,14 +64,19 @@ impl Adoptions {
     /// T10: returns the adoptions with the submission signature of a new operator among `keys`.
     pub fn sign_submissions(mut self, keys: &[impl OperatorKey]) -> Result<Vec<SignedChange>> {
         let key = self.find_new_operator(keys)?;
+        let threshold = self.new_operators.get_threshold();
+        // T14: a freeze stays in force without an adoption, and so does not hold back the rotation.
+        self.changes.retain(|(digest, signed)| {
+            !self.freezes.contains(digest)
+                || self.new_operators.list_approvers(signed).count() >= threshold
+        });
         for (digest, signed) in &mut self.changes {
             let approval_count = self.new_operators.list_approvers(signed).count();
-            let threshold = self.new_operators.get_threshold();
             ensure!(
                 approval_count >= threshold,
                 Refusal::UnapprovedAdoption { digest: *digest, approval_count, threshold }
             );
-            sign_submission(key, signed)?;
+            sign_submission(key, signed, get_unix_time_ms())?;
         }
         Ok(self.changes.into_iter().map(|(_, signed)| signed).collect())
     }

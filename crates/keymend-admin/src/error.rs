@@ -1,7 +1,7 @@
 //! The errors of this crate.
 
 use keymend_api::FileError;
-use keymend_types::cluster::ChangeError;
+use keymend_types::cluster::{ChangeError, CommitError};
 
 use crate::{ChangeReport, Refusal};
 
@@ -24,6 +24,14 @@ pub enum Error {
     /// Only a part of the work succeeded.
     #[error("{0}")]
     Incomplete(String),
+    /// T11: the voters have not committed a change.
+    #[error("the change is not committed: {error}{}", describe_remedy(error, *may_commit_later))]
+    NotCommitted {
+        /// The cause.
+        error: CommitError,
+        /// Whether voters have locked the change, so that the next submitter finishes its commit.
+        may_commit_later: bool,
+    },
     /// A request failed.
     #[error(transparent)]
     Client(#[from] keymend_client::Error),
@@ -33,6 +41,25 @@ pub enum Error {
     /// An [`OperatorKey`](crate::OperatorKey) did not sign.
     #[error(transparent)]
     Signing(Box<dyn std::error::Error + Send + Sync>),
+}
+
+fn describe_remedy(error: &CommitError, may_commit_later: bool) -> &'static str {
+    match error {
+        _ if may_commit_later => {
+            ". Nodes may have locked it, so the next command can commit it; run `keymend cluster \
+             sync --operator-key FILE`, and then `keymend cluster history`"
+        }
+        CommitError::NoQuorum { .. } => {
+            ". If the others are lost for good, pass --force. `keymend key disable` stops a destruction without a quorum"
+        }
+        _ => "",
+    }
+}
+
+impl From<CommitError> for Error {
+    fn from(error: CommitError) -> Self {
+        Self::NotCommitted { error, may_commit_later: false }
+    }
 }
 
 impl From<ChangeError> for Error {

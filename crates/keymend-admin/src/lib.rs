@@ -56,10 +56,7 @@ pub use self::error::{Error, Result, SubmitError};
 pub use self::operator_key::OperatorKey;
 pub use self::refusal::{FencingRisk, MissingKnowledge, Refusal, UPDATE_HINT};
 pub use self::report::{ChangeReport, get_new_operators};
-pub use self::session::{
-    Delivery, Session, SessionOptions, WithheldChanges, check_delivery,
-    check_outranked_restrictions, copy_genesis,
-};
+pub use self::session::{Delivery, Session, SessionOptions, copy_genesis};
 pub use self::snapshot::ClusterSnapshot;
 
 /// Returns the milliseconds since the Unix epoch.

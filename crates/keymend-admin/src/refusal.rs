@@ -73,6 +73,20 @@ pub enum Refusal {
     )]
     WithheldChanges { reasons: String },
 
+    // The log.
+    #[error(
+        "an interrupted command has left the entry {entry}, which comes first and now fails its \
+         checks: {reason}. Remove the cause and repeat this command, or abandon that entry with \
+         `keymend cluster override-lock {entry}`"
+    )]
+    FailedLock { entry: ChangeDigest, reason: String },
+    #[error(
+        "a rotation is never forced; force the replacements first, until a quorum of nodes serves"
+    )]
+    ForcedRotation,
+    #[error("no node has stored the change. Node {node_id} refuses it: {reason:?}")]
+    RefusedByNodes { node_id: NodeId, reason: String },
+
     // Nodes.
     #[error("{}", describe_fencing_refusal(risk, accepted.as_deref(), merging_nodes))]
     KeyLoss { risk: Box<FencingRisk>, accepted: Option<Box<KeyRisk>>, merging_nodes: Vec<NodeId> },
@@ -182,10 +196,8 @@ pub enum Refusal {
     #[error("the rotation names the change {digest}, which the cluster file lacks; {UPDATE_HINT}")]
     UnknownCarriedChange { digest: ChangeDigest },
     #[error(
-        "the rotation omits the changes {}, which were made after it was proposed. Two approved \
-         rotations of the same operators can split the cluster, so do not propose another one if \
-         any copy of this one has an approval. Pass --adoptions FILE to keep these changes valid, \
-         or --allow-omissions to adopt or lift each after the submission",
+        "the rotation omits the changes {}, which were made after it was proposed; propose it again, \
+         or pass --adoptions FILE to keep these changes valid",
         format_list(digests)
     )]
     OmittedChanges { digests: Vec<ChangeDigest> },
@@ -249,12 +261,6 @@ pub enum Refusal {
         descriptions.concat()
     )]
     DroppedChanges { descriptions: Vec<String>, path: std::path::PathBuf },
-    #[error(
-        "these restrictions were made without an earlier change that outranks them, so they are \
-         NOT IN FORCE:\n{}\nRepeat them with this cluster file",
-        effects.join("\n")
-    )]
-    OutrankedRestrictions { effects: Vec<String> },
 }
 
 /// What the silent nodes may know, and a change could undo.

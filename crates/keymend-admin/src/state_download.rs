@@ -15,7 +15,7 @@ use crate::{Error, Result};
 /// The changes that the answering nodes have. Nothing here is verified.
 #[derive(Default)]
 pub struct StateDownloads {
-    /// The changes that are valid on a node.
+    /// The changes that are valid or committed on a node, and the entries of its log.
     pub changes: Vec<SignedChange>,
     /// T6: the changes that a rotation omitted on a node, and that await a decision there.
     pub omitted_changes: Vec<SignedChange>,
@@ -98,21 +98,26 @@ impl Resource {
     async fn download(&self, client: &Client, node_ids: &[NodeId]) -> Download {
         let state = client.get_cluster_state();
         if *self == Self::State(state.get_digest()) {
-            let changes = state.get_changes().values().cloned().collect();
+            let changes = state.list_portable_changes();
             return Download { changes, ..Download::default() };
         }
         let (mut download, mut answered) = (Download::default(), Vec::new());
         let mut last_error = None;
         for &node_id in node_ids.iter().take(THRESHOLD) {
             let result = match self {
-                Self::State(_) => {
-                    client.fetch_cluster_state(node_id).await.map(|file| file.changes)
-                }
+                Self::State(_) => client
+                    .fetch_cluster_state(node_id)
+                    .await
+                    .map(|file| [file.changes, file.log].concat()),
                 Self::Omissions(_) => client.fetch_omitted_changes(node_id).await,
             };
             match result {
                 Ok(changes) => {
                     let is_exact = self.is_matched_by(&changes);
+                    // T12: an honest node has taken their uncommitted changes from its cluster file.
+                    if is_exact && node_ids.len() >= THRESHOLD && matches!(self, Self::State(_)) {
+                        client.merge_changes(&changes);
+                    }
                     download.changes.extend(changes);
                     if is_exact {
                         return download;
@@ -133,8 +138,22 @@ impl Resource {
     fn is_matched_by(&self, changes: &[SignedChange]) -> bool {
         let digests: BTreeSet<_> = changes.iter().map(SignedChange::compute_digest).collect();
         match self {
-            Self::State(expected) => ClusterState::hash_digests(&digests) == *expected,
+            Self::State(expected) => compute_state_digest(changes) == *expected,
             Self::Omissions(expected) => expected.iter().all(|digest| digests.contains(digest)),
         }
     }
+}
+
+/// Returns the digest of a state with exactly `changes`, without verifying them.
+fn compute_state_digest(changes: &[SignedChange]) -> StateDigest {
+    let (entries, changes): (Vec<_>, Vec<_>) = changes.iter().partition(|signed| signed.is_entry());
+    let mut listed = BTreeSet::new();
+    for entry in entries.iter().filter_map(|signed| signed.parse_entry().ok()) {
+        listed.extend(entry.parents.into_iter().chain(entry.changes));
+    }
+    let [heads, uncommitted] = [entries, changes].map(|items| {
+        let digests = items.into_iter().map(SignedChange::compute_digest);
+        digests.filter(|digest| !listed.contains(digest)).collect::<BTreeSet<_>>()
+    });
+    ClusterState::hash_digests(heads.iter().chain(&uncommitted))
 }

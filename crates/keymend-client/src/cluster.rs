@@ -11,7 +11,7 @@ use futures_util::future::join_all;
 use http::HeaderValue;
 use keymend_api::{Environment, Resolver, format_entity_tag};
 use keymend_types::NodeId;
-use keymend_types::cluster::{ClusterState, MergeOutcome, SignedChange};
+use keymend_types::cluster::{Admission, ClusterState, MergeOutcome, SignedChange};
 use parking_lot::{Mutex, RwLock};
 use rand::seq::SliceRandom;
 use tokio::sync::Notify;
@@ -32,6 +32,8 @@ const MIN_SYNC_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) struct Cluster {
     pub(crate) environment: Arc<dyn Environment>,
     pub(crate) resolver: Resolver,
+    /// The uncommitted changes that downloads contribute.
+    pub(crate) admission: Mutex<Admission>,
     view: RwLock<Arc<View>>,
     /// Serializes merges, so that readers of `view` never wait for signature checks.
     merge_lock: Mutex<()>,
@@ -87,6 +89,7 @@ impl Cluster {
             resolver: environment.create_resolver(),
             view: RwLock::new(View::new(state, cluster, environment.clone(), None)),
             environment,
+            admission: Admission::All.into(),
             merge_lock: Mutex::default(),
             merged_tags: Mutex::default(),
             download_gate: DownloadGate::new(options.timeout / 3 * 2),
@@ -117,10 +120,24 @@ impl Cluster {
 
     /// T6: the state only grows, so no node can roll it back or move it to a fork.
     pub(crate) fn merge_changes(self: &Arc<Self>, changes: &[SignedChange]) -> MergeOutcome {
+        self.merge_admitted(changes, Admission::All)
+    }
+
+    /// Like [`Self::merge_changes`], for the `changes` of a node.
+    pub(crate) fn merge_download(self: &Arc<Self>, changes: &[SignedChange]) {
+        let admission = *self.admission.lock();
+        self.merge_admitted(changes, admission);
+    }
+
+    fn merge_admitted(
+        self: &Arc<Self>,
+        changes: &[SignedChange],
+        admission: Admission,
+    ) -> MergeOutcome {
         let _guard = self.merge_lock.lock();
         let previous = self.get_view();
         let mut state = ClusterState::clone(&previous.state);
-        let outcome = state.merge_changes(changes);
+        let outcome = state.merge_history(changes, admission);
         if !outcome.accepted.is_empty() {
             let view =
                 View::new(state, &Arc::downgrade(self), self.environment.clone(), Some(&previous));
@@ -182,8 +199,10 @@ impl Cluster {
         let mut tags = vec![format_entity_tag(state.get_digest())];
         tags.extend(self.merged_tags.lock().get(&node_id).cloned());
         let tags = HeaderValue::try_from(tags.join(", ")).ok();
-        if let Some(Download { file, tag }) = download_state(&state, tags, send_request).await? {
-            self.merge_changes(&file.changes);
+        let checkpoints = state.list_checkpoints();
+        let download = download_state(&state, &checkpoints, tags, send_request).await?;
+        if let Some(Download { changes, tag, .. }) = download {
+            self.merge_download(&changes);
             self.merged_tags.lock().extend(tag.map(|tag| (node_id, tag)));
         }
         Ok(())

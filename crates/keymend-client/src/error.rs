@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keymend_types::api::{ErrorCode, RequestError};
 use keymend_types::cluster::{ChangeError, Holders};
-use keymend_types::{KeyId, NodeId, VERSION, Version};
+use keymend_types::{ChangeDigest, KeyId, NodeId, VERSION, Version};
 
 /// The result of a call.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -42,6 +42,10 @@ pub enum Error {
     InvalidResponse(String),
     #[error("invalid cluster state change: {0}")]
     InvalidChange(#[from] ChangeError),
+    #[error(
+        "change {0} is neither committed nor a restriction; submit it with keymend-admin, which checks it"
+    )]
+    UncheckedChange(ChangeDigest),
     #[error("node_id {0} is not in the cluster state")]
     UnknownNode(NodeId),
     #[error("the cluster state has no layout")]
@@ -71,6 +75,7 @@ impl Error {
         match self {
             Self::Refused(error) => error.code.is_retryable(),
             Self::InvalidChange(_)
+            | Self::UncheckedChange(_)
             | Self::UnknownNode(_)
             | Self::MissingLayout
             | Self::UpgradeRequired(_)

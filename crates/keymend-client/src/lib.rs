@@ -43,6 +43,7 @@ mod names;
 mod operator;
 mod pacing;
 mod state_file;
+mod submission;
 mod task;
 #[cfg(test)]
 mod tests;
@@ -62,7 +63,7 @@ pub use keymend_crypto::identity::SigningKey;
 pub use keymend_types::api::{Cosignature, ErrorCode, Payload, SignArguments, SignatureOutput};
 pub use keymend_types::key::{EffectiveStatus, KeyName};
 pub use keymend_types::{KeyId, Namespace, NodeId, RequestId};
-pub use operator::SubmitReport;
+pub use submission::SubmitReport;
 
 /// A key's settled version with its verified certificate, and its `status`.
 ///

@@ -1,4 +1,4 @@
-//! Calls that address particular nodes: status, inspection and the cluster state.
+//! Calls that address particular nodes: status, inspection and the download of the cluster state.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -14,25 +14,16 @@ use keymend_crypto::identity::PublicKey;
 use keymend_types::api::{
     InspectFilter, InspectionPage, KeyPresence, KeyReport, NodeStatus, Operation, Response,
 };
-use keymend_types::cluster::{ChangeError, ClusterState, MergeOutcome, SignedChange, has_quorum};
-use keymend_types::{ChangeDigest, KeyId, NodeId};
+use keymend_types::cluster::{ClusterState, MergeOutcome, SignedChange, has_quorum};
+use keymend_types::{KeyId, NodeId};
 
-use crate::cluster::pages::{download_state, upload_changes};
+use crate::cluster::pages::download_state;
 use crate::connection::{Connection, HttpRequest, HttpResponse};
-use crate::exchange::{decode_response, decode_results, encode_post, encode_requests};
-use crate::{Client, Error, Result};
+use crate::exchange::{decode_response, decode_results, encode_requests};
+use crate::{Client, Error, Result, SubmitReport};
 
 /// Bounds the handshakes and requests that a call to every node runs at once.
 const MAX_CONCURRENT_NODE_COUNT: usize = 256;
-
-/// Which nodes have stored a change durably (T3).
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct SubmitReport {
-    /// The nodes that confirmed it, in ascending order.
-    pub stored: Vec<NodeId>,
-    /// The other nodes, in ascending order. They receive it from their peers when they return.
-    pub failed: Vec<(NodeId, Error)>,
-}
 
 impl Client {
     /// Connects to every node, so that no later request waits for a handshake.
@@ -96,51 +87,21 @@ impl Client {
     /// Returns the cluster state of `node_id` as that node reports it, and merges its valid changes.
     pub async fn fetch_cluster_state(&self, node_id: NodeId) -> Result<ClusterFile> {
         let send_request = |request| self.call_node(node_id, request);
-        let download = download_state(&self.get_cluster_state(), None, send_request).await?;
-        let file = download.ok_or_else(|| Error::from_invalid_response("the status is 304"))?.file;
-        self.merge_changes(&file.changes);
-        Ok(file)
+        let download = download_state(&self.get_cluster_state(), &[], None, send_request).await?;
+        let download = download.ok_or_else(|| Error::from_invalid_response("the status is 304"))?;
+        self.shared.cluster.merge_download(&download.changes);
+        let state = self.get_cluster_state();
+        let (log, changes) = download.changes.into_iter().partition(|signed| {
+            let digest = signed.compute_digest();
+            signed.is_entry()
+                || (state.is_committed(&digest) && !state.get_changes().contains_key(&digest))
+        });
+        Ok(ClusterFile { cluster_id: download.cluster_id, changes, log })
     }
 
     /// Returns the changes that a rotation omitted on `node_id` (T6). Nothing verifies them.
     pub async fn fetch_omitted_changes(&self, node_id: NodeId) -> Result<Vec<SignedChange>> {
         let request = HttpRequest::from_path("/v1/cluster/omitted");
-        Ok(decode_response::<ClusterFile>(&self.call_node(node_id, request).await?)?.changes)
-    }
-
-    /// Merges `changes` into the client's state and sends them to every node.
-    ///
-    /// If one of them is invalid, no node is contacted.
-    pub async fn submit_changes(&self, changes: Vec<SignedChange>) -> Result<SubmitReport> {
-        let digests = self.prepare_submission(changes)?;
-        Ok(self.call_every_node(|node_id| self.send_submission(node_id, &digests)).await)
-    }
-
-    /// Like [`Self::submit_changes`], but sends no other change of the client's state, not even to a
-    /// node that lacks the rotation which authorizes `changes`.
-    pub async fn submit_only(&self, changes: Vec<SignedChange>) -> Result<SubmitReport> {
-        let digests = self.prepare_submission(changes)?;
-        Ok(self.call_every_node(|node_id| self.send_changes(node_id, &digests)).await)
-    }
-
-    /// Merges `changes` into the client's state, and returns once `node_id` has stored them.
-    pub async fn submit_changes_to(
-        &self,
-        node_id: NodeId,
-        changes: Vec<SignedChange>,
-    ) -> Result<()> {
-        self.send_submission(node_id, &self.prepare_submission(changes)?).await
-    }
-
-    /// T8: tells `node_id` that the approved `fencing` is about to be submitted, and returns the
-    /// fencings that were announced there recently. Nothing verifies them.
-    pub async fn announce_fencing(
-        &self,
-        node_id: NodeId,
-        fencing: &SignedChange,
-    ) -> Result<Vec<SignedChange>> {
-        let proposal = SignedChange { submission: None, ..fencing.clone() };
-        let request = encode_post("/v1/cluster/fencings", &proposal);
         Ok(decode_response::<ClusterFile>(&self.call_node(node_id, request).await?)?.changes)
     }
 
@@ -251,41 +212,7 @@ impl Client {
         }
     }
 
-    fn prepare_submission(&self, changes: Vec<SignedChange>) -> Result<BTreeSet<ChangeDigest>> {
-        if let Some((_, error)) = self.merge_changes(&changes).refused.pop() {
-            return Err(error.into());
-        }
-        Ok(changes.iter().map(SignedChange::compute_digest).collect())
-    }
-
-    async fn send_submission(
-        &self,
-        node_id: NodeId,
-        digests: &BTreeSet<ChangeDigest>,
-    ) -> Result<()> {
-        match self.send_changes(node_id, digests).await {
-            // The node may lack the rotation that authorizes the changes.
-            Err(Error::Refused(_)) => {
-                let state = self.get_cluster_state();
-                let all_digests = state.get_changes().keys().chain(digests).copied().collect();
-                self.send_changes(node_id, &all_digests).await
-            }
-            result => result,
-        }
-    }
-
-    /// The timeout applies to each page.
-    async fn send_changes(&self, node_id: NodeId, digests: &BTreeSet<ChangeDigest>) -> Result<()> {
-        let (state, send_request) =
-            (self.get_cluster_state(), |request| self.call_node(node_id, request));
-        // T6: a rotation that was merged meanwhile has omitted the change, so no page would have it.
-        if !digests.iter().all(|digest| state.get_changes().contains_key(digest)) {
-            return Err(ChangeError::OutdatedProposal { current: state.get_operator_link() }.into());
-        }
-        upload_changes(&state, |digest| digests.contains(digest), send_request).await
-    }
-
-    async fn call_every_node<F: Future<Output = Result<()>>>(
+    pub(crate) async fn call_every_node<F: Future<Output = Result<()>>>(
         &self,
         call: impl Fn(NodeId) -> F,
     ) -> SubmitReport {

@@ -35,6 +35,8 @@ pub enum TestbedError {
     Node(#[from] keymend_node::NodeError),
     #[error(transparent)]
     Client(#[from] keymend_client::Error),
+    #[error("the change is not committed")]
+    Commit(#[from] keymend_protocol::cluster::CommitError),
 }
 
 /// Adds the action and the path to an I/O error.

@@ -4,6 +4,7 @@
 //! [`LocalCluster`] runs the production binary with the production bootstrap, and requires Linux.
 
 mod cluster;
+mod commit;
 mod error;
 mod keys;
 pub mod load;
@@ -14,6 +15,7 @@ mod verifier;
 pub use cluster::{
     AdvertiseHook, ClusterOptions, EnvironmentHook, Listener, LocalCluster, ProcessUsage,
 };
+pub use commit::{commit_change, submit_change};
 pub use error::TestbedError;
 pub use keys::{CUSTODY_MIX, create_keys, split_by_fraction};
 pub use node_files::{NodeFiles, NodeSettings, encode_config};

@@ -149,6 +149,11 @@ impl Operators {
         ClusterFile::from_state(&self.state)
     }
 
+    /// Returns the key of the operator who submits and commits changes.
+    pub fn get_submitter_key(&self) -> &SigningKey {
+        &self.keys[0]
+    }
+
     /// Returns the key of the client that has every permission.
     pub fn get_client_key(&self) -> &SigningKey {
         &self.client_key
@@ -167,6 +172,6 @@ fn get_key_path(directory: &Path, index: usize) -> PathBuf {
     directory.join(format!("operator-{}.key", index + 1))
 }
 
-fn get_unix_time_ms() -> u64 {
+pub(crate) fn get_unix_time_ms() -> u64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

@@ -78,6 +78,7 @@ impl Context {
                 key.map_err(|error| format!("{error:#}"))
             }),
             handle_note: Arc::new(move |note| output.print_note(note)),
+            ..SessionOptions::default()
         };
         let mut session = Session::open(self.create_anonymous_client()?, options).await?;
         // Only the commands that have this option look for waiting hosts.

@@ -8,7 +8,7 @@ use keymend_admin::{Error as AdminError, Refusal};
 use keymend_node::NodeError;
 use keymend_protocol::api::ErrorCode;
 use keymend_testbed::TestbedError;
-use keymend_types::cluster::ChangeError;
+use keymend_types::cluster::{ChangeError, CommitError};
 use keymend_types::redact_secrets;
 use serde_json::json;
 
@@ -103,6 +103,11 @@ fn classify_error(error: &anyhow::Error) -> Class {
     match error.downcast_ref() {
         Some(AdminError::Unavailable(_)) => return Class::Unavailable,
         Some(AdminError::Incomplete(_)) => return Class::Incomplete,
+        Some(AdminError::NotCommitted { may_commit_later: true, .. }) => return Class::Incomplete,
+        Some(AdminError::NotCommitted { error: CommitError::Refused { .. }, .. }) => {
+            return Class::Refused;
+        }
+        Some(AdminError::NotCommitted { .. }) => return Class::Unavailable,
         Some(AdminError::Refused(refusal)) => return classify_refusal(refusal),
         _ => {}
     }

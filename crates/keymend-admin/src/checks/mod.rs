@@ -30,8 +30,10 @@ pub struct Overrides {
     pub fence_running: bool,
     /// Replace a node although no waiting host presents its node ID and the new public key.
     pub skip_host_check: bool,
-    /// T6: let a rotation omit changes.
+    /// T6: let a rotation omit changes. Voters refuse that, so it concerns only an offline session.
     pub allow_omissions: bool,
+    /// T12: without a quorum of nodes, save the change in the cluster file. A node takes it from there.
+    pub force: bool,
 }
 
 /// A change that has passed its checks against one snapshot.
@@ -44,7 +46,8 @@ pub struct CheckedChange {
     pub accepted_risks: Vec<FencingRisk>,
 }
 
-/// Checks every precondition of the submission of `signed` at `now_ms`, except its signatures.
+/// Checks every precondition of the submission of `signed` at `now_ms`. The nodes check its
+/// signatures, and whether it needs a commit.
 pub fn plan_change(
     snapshot: &ClusterSnapshot,
     signed: &SignedChange,
@@ -59,7 +62,10 @@ pub fn plan_change(
     let mut accepted_risks = Vec::from_iter(check_fencing(snapshot, &change, [])?);
     match &snapshot.cluster_status {
         Some(cluster_status) => {
-            outdated_state::check_permission_change(&change, state, cluster_status)?;
+            // T11: a commit follows every earlier one, and the restrictions that it lacks outrank it.
+            if !snapshot.can_commit {
+                outdated_state::check_permission_change(&change, state, cluster_status)?;
+            }
             schedule::check_node_clocks(signed, snapshot.node_time_ms)?;
         }
         None if state.get_nodes().is_empty() => {}

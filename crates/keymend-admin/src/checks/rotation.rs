@@ -23,7 +23,9 @@ pub(crate) fn list_omissions(change: &Change, state: &ClusterState) -> Vec<Chang
 
 /// Refuses a rotation that omits changes of `state`.
 pub(super) fn check_omissions(change: &Change, state: &ClusterState) -> Result<(), Refusal> {
-    let omissions = list_omissions(change, state);
+    let mut omissions = list_omissions(change, state);
+    // T14: a stolen key can freeze at any time. Such a freeze stays in force.
+    omissions.retain(|digest| state.get_changes()[digest].parse_freeze().is_none());
     ensure!(omissions.is_empty(), Refusal::OmittedChanges { digests: omissions });
     Ok(())
 }

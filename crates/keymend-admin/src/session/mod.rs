@@ -1,13 +1,14 @@
 //! The exchange of cluster state between an operator and the nodes.
 
+mod commit;
 mod concurrency;
 mod delivery;
 mod effects;
 mod evidence;
 mod exposure;
 mod fencing;
-mod outranked;
 mod submission;
+mod sync;
 mod withheld;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,13 +24,12 @@ use keymend_types::NodeId;
 use keymend_types::cluster::{Change, ClusterState, Record, SignedChange};
 use parking_lot::Mutex;
 
-pub use self::delivery::{Delivery, check_delivery};
-pub use self::outranked::check_outranked_restrictions;
-pub use self::withheld::{WithheldChanges, copy_genesis};
+pub use self::delivery::Delivery;
+pub use self::withheld::copy_genesis;
 use crate::cluster_status::ClusterStatus;
 use crate::risk::ShareRisk;
 use crate::text::format_error;
-use crate::{ClusterSnapshot, Error, Overrides, Result};
+use crate::{ClusterSnapshot, Error, Overrides, Result, get_unix_time_ms};
 
 /// A submission repeats an older status query, such as one from before a passphrase prompt.
 const MAX_STATUS_AGE: Duration = Duration::from_millis(500);
@@ -46,6 +46,9 @@ pub struct SessionOptions {
     /// T8: returns a client key with the permission `inspect`, or the reason why there is none.
     /// Without one, a fencing is refused if 3 holders of a key may lack their shares.
     pub load_inspection_key: Arc<dyn Fn() -> Result<SigningKey, String> + Send + Sync>,
+    /// T8: if more time passes between a status query and the delivery, as while this process is
+    /// suspended, the checks are repeated. Above 2 minutes, a concurrent fencing can go unnoticed.
+    pub max_check_age: Duration,
     /// Receives each warning and each notice of a wait, as a line of text.
     pub handle_note: Arc<dyn Fn(&str) + Send + Sync>,
 }
@@ -57,6 +60,7 @@ impl Default for SessionOptions {
             cluster_file: None,
             client_options: ClientOptions::default(),
             load_inspection_key: Arc::new(|| Err("load_inspection_key is not set".into())),
+            max_check_age: Duration::from_secs(90),
             handle_note: Arc::new(|note| tracing::warn!("{note}")),
         }
     }
@@ -77,7 +81,8 @@ pub struct Session {
     initial_state: Arc<ClusterState>,
     share_risks: Arc<Mutex<ShareRisks>>,
     opened_at: Instant,
-    queried_at: Instant,
+    /// The wall clock also advances while the machine is suspended.
+    queried_at_ms: u64,
 }
 
 type ShareRisks = BTreeMap<BTreeSet<NodeId>, Result<ShareRisk, String>>;
@@ -100,6 +105,7 @@ impl Session {
     }
 
     fn new(client: Client, options: SessionOptions, status: Option<ClusterStatus>) -> Self {
+        client.require_commits();
         Self {
             initial_state: client.get_cluster_state(),
             client,
@@ -109,18 +115,27 @@ impl Session {
             cluster_status: status.map(Arc::new),
             share_risks: Arc::default(),
             opened_at: Instant::now(),
-            queried_at: Instant::now(),
+            queried_at_ms: get_unix_time_ms(),
         }
     }
 
     /// Returns a session with a new status query, unless this one is recent or offline.
     async fn renew_status(&self) -> Result<Self> {
         if self.cluster_status.is_none()
-            || (self.queried_at.elapsed() < MAX_STATUS_AGE && !self.has_new_changes())
+            || (self.get_status_age() < MAX_STATUS_AGE && !self.has_new_changes())
         {
             return Ok(self.clone());
         }
         self.query_nodes().await
+    }
+
+    fn get_status_age(&self) -> Duration {
+        Duration::from_millis(get_unix_time_ms().abs_diff(self.queried_at_ms))
+    }
+
+    /// Returns whether a change that was checked against the statuses must be checked again.
+    fn is_status_outdated(&self) -> bool {
+        self.cluster_status.is_some() && self.get_status_age() > self.options.max_check_age
     }
 
     async fn query_nodes(&self) -> Result<Self> {
@@ -144,7 +159,7 @@ impl Session {
             cluster_status: Some(cluster_status.into()),
             initial_state: self.get_state(),
             share_risks: Arc::default(),
-            queried_at: Instant::now(),
+            queried_at_ms: get_unix_time_ms(),
             ..self.clone()
         })
     }

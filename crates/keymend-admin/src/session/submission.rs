@@ -1,96 +1,243 @@
-//! The submission of an approved change: its last checks, its delivery and its result.
+//! The submission of an approved change: its last checks, its commit, its delivery and its result.
 
 use keymend_types::NodeId;
-use keymend_types::cluster::{Change, ClusterState, Record, SignedChange};
-
-use super::delivery::Delivery;
-use super::exposure::Exposure;
-use super::withheld::WithheldChanges;
-use super::{Session, check_delivery};
-use crate::checks::preconditions::{check_against_state, check_expiry};
-use crate::operator_key::{find_operator_key, sign_submission};
-use crate::{
-    ChangeReport, Error, OperatorKey, Refusal, Result, SubmitError, get_unix_time_ms, plan_change,
+use keymend_types::cluster::{
+    Change, ClusterState, CommitError, Record, SignedChange, VoteRefusal,
 };
 
+use super::Session;
+use super::commit::Origin;
+use super::delivery::Delivery;
+use super::exposure::Exposure;
+use super::withheld::FileChanges;
+use crate::checks::preconditions::{check_against_state, check_expiry};
+use crate::operator_key::{select_submitter, sign_submission};
+use crate::text::format_error;
+use crate::{
+    ChangeReport, Error, OperatorKey, Overrides, Refusal, Result, SubmitError, get_unix_time_ms,
+    plan_change,
+};
+
+/// Bounds the repetitions of checks whose status query is outdated when they end.
+const MAX_CHECK_COUNT: usize = 3;
+
+/// T12: how a change relates to its commit.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Urgency {
+    /// It takes effect first, and succeeds only once it is committed too.
+    Restriction,
+    /// It takes effect at once, since the voters do not serve. A later entry lists it.
+    Confirmation,
+    /// A replacement or an address change, which also takes effect if the commit fails.
+    Replacement,
+    /// It takes effect only through its commit, unless it is forced.
+    Ordinary,
+}
+
+impl Urgency {
+    fn classify_change(change: &Change) -> Self {
+        let has_record =
+            |predicate: fn(&Record) -> bool| change.get_records().iter().any(predicate);
+        if !change.is_pending_kind() {
+            Self::Ordinary
+        } else if has_record(|record| matches!(record, Record::Node(_) | Record::Incarnation(_))) {
+            Self::Replacement
+        } else if has_record(|record| matches!(record, Record::ConfirmState(_))) {
+            Self::Confirmation
+        } else {
+            Self::Restriction
+        }
+    }
+}
+
 impl Session {
-    /// Checks `signed` with [`plan_change`] against a recent snapshot, adds it to the cluster file and
-    /// sends it to the nodes. Repeating this is harmless. It succeeds only if the change is then in force.
+    /// Checks `signed` with [`plan_change`], commits it, adds it to the cluster file and sends it to the
+    /// nodes. Repeating this is harmless. It succeeds only if the change is then in force.
     ///
-    /// T10: the first current operator among `keys` signs the submission.
+    /// The checks use the state that the entry follows, and are repeated after a lost race. A
+    /// restriction is delivered before its commit, and a replacement also without one (T12).
+    ///
+    /// The first current operator among `keys` signs the submission, and each attempt to commit it.
     pub async fn submit_change(
         &self,
         mut signed: SignedChange,
         keys: &[impl OperatorKey],
     ) -> Result<ChangeReport, SubmitError> {
         let (state, change) = (self.get_state(), signed.parse_body()?);
-        if !state.get_changes().contains_key(&signed.compute_digest()) {
+        let report = ChangeReport::new(&signed, &state)?.add_adoptions(self.adoptions.len());
+        if let Some(known) = state.get_changes().get(&report.digest) {
+            signed = known.clone();
+        } else {
             // These need no request, and spare the operator a prompt.
             check_expiry(&signed, get_unix_time_ms())?;
             check_against_state(&change, &state, get_unix_time_ms())?;
-            add_submission_signature(&mut signed, &state, keys)?;
+            // T10: a freeze takes no submission signature, and neither does a proposal without a header.
+            if signed.parse_header()?.is_some() && signed.parse_freeze().is_none() {
+                sign_submission(select_submitter(keys, &state)?, &mut signed, get_unix_time_ms())?;
+            }
         }
-        // T8: a prompt takes any time, so every check follows the last one.
-        let session = self.renew_status().await?.wait_for_known_risk(change.get_records()).await?;
-        session.submit_signed_change(signed, &change).await
+        self.renew_status().await?.submit_signed_change(signed, &change, report, keys).await
     }
 
     async fn submit_signed_change(
-        &self,
+        mut self,
         signed: SignedChange,
         change: &Change,
+        mut report: ChangeReport,
+        keys: &[impl OperatorKey],
     ) -> Result<ChangeReport, SubmitError> {
-        let state = self.get_state();
-        let mut report = ChangeReport::new(&signed, &state)?.add_adoptions(self.adoptions.len());
-        let mut save_result = Ok(());
-        let withheld = self.find_withheld_changes().await;
-        self.check_withheld_changes(change, &withheld)?;
+        let (previous, digest, urgency) =
+            (self.get_state(), report.digest, Urgency::classify_change(change));
+        let file_changes = self.check_file_changes().await;
+        self.check_withheld_changes(change, &file_changes)?;
         if let Err(error) = self.check_dropped_changes(Some(change)) {
             self.report_warning(error);
         }
-        if !state.get_changes().contains_key(&report.digest) {
-            self.check_submission(&signed, change).await?;
-            let changes = [vec![signed], self.adoptions.clone()].concat();
-            changes.iter().try_for_each(check_length)?;
-            // The cluster file must not gain a change that the nodes refuse.
-            let refusal = (*state).clone().merge_submission(&changes).refused.pop();
-            if let Some((_, error)) =
-                refusal.or_else(|| self.client.merge_changes(&changes).refused.pop())
-            {
-                return Err(error.into());
-            }
-            // A cluster file that cannot be written must not hold back a revocation.
-            save_result = self.save_state();
+        let is_new = !previous.get_changes().contains_key(&digest);
+        let commits_first = is_new && matches!(urgency, Urgency::Replacement | Urgency::Ordinary);
+        if is_new {
+            self.apply_new_change(&signed, change, commits_first.then_some(&file_changes), keys)
+                .await?;
         }
-        let delivery = report.delivery.insert(self.deliver_state(&withheld).await);
-        let delivery_result = self.complete_delivery(change, &state, delivery).await;
-        let effect_result = self.check_effects(report.digest, change, delivery).await;
-        match effect_result.and(save_result).and(delivery_result) {
+        // A cluster file that cannot be written must not hold back a revocation.
+        let mut save_result = if is_new { self.save_state() } else { Ok(()) };
+        let mut delivery = self.exclude_withheld(&file_changes).deliver_state(Some(digest)).await;
+        let mut commit_result = Ok(());
+        if !commits_first
+            && urgency != Urgency::Confirmation
+            && !self.get_state().is_committed(&digest)
+            && !self.precedes_log()
+            && self.cluster_status.is_some()
+        {
+            commit_result = self.commit_file_changes(&file_changes, Some(&signed), keys).await;
+            if commit_result.is_ok() {
+                save_result = self.save_state();
+                delivery = self.exclude_withheld(&file_changes).deliver_state(Some(digest)).await;
+            }
+        }
+        delivery.is_committed = self.get_state().is_committed(&digest);
+        let delivery_result = self.complete_delivery(change, &previous, &mut delivery).await;
+        let acceptance_result = match urgency {
+            Urgency::Replacement | Urgency::Ordinary if !delivery.is_committed => Ok(()),
+            _ => delivery.check_acceptance().map_err(Error::from),
+        };
+        let effect_result = self.check_effects(digest, change, &delivery).await;
+        if let Change::Rotation { .. } = change
+            && delivery.is_committed
+        {
+            self.spread_omitted_restrictions(keys).await;
+        }
+        let commit_result = commit_result.or_else(|error| {
+            let message = format!(
+                "the change is in force only on the nodes that have stored it; {}",
+                format_error(&error)
+            );
+            ensure!(
+                urgency == Urgency::Replacement || self.overrides.force,
+                Error::Incomplete(message)
+            );
+            Ok(())
+        });
+        self.report_missing_commit(&delivery);
+        report.delivery = Some(delivery);
+        match acceptance_result
+            .and(effect_result)
+            .and(save_result)
+            .and(delivery_result)
+            .and(commit_result)
+        {
             Ok(()) => Ok(report),
             Err(error) => Err(SubmitError { error, report: Some(report.into()) }),
         }
     }
 
-    /// Any other change could build on a withheld one. A restriction needs only its operators.
-    fn check_withheld_changes(&self, change: &Change, withheld: &WithheldChanges) -> Result<()> {
-        let state = self.get_state();
-        let has_operators =
-            |kept: ClusterState| kept.get_operator_link() == state.get_operator_link();
-        if !(change.is_restriction() && withheld.exclude_from(&state).is_none_or(has_operators)) {
-            withheld.require_none()?;
-        } else if let Err(error) = withheld.require_none() {
-            self.report_warning(error);
+    /// Checks `signed`, whose body is `change`, and merges it into the state. With `file_changes`, it
+    /// is first committed, after those.
+    async fn apply_new_change(
+        &mut self,
+        signed: &SignedChange,
+        change: &Change,
+        file_changes: Option<&FileChanges>,
+        keys: &[impl OperatorKey],
+    ) -> Result<()> {
+        let changes = [vec![signed.clone()], self.adoptions.clone()].concat();
+        changes.iter().try_for_each(check_length)?;
+        // The cluster file must not gain a change that the nodes refuse.
+        let refusal = (*self.get_state()).clone().merge_submission(&changes).refused.pop();
+        refusal.map_or(Ok(()), |(_, error)| Err(error))?;
+        let mut commit_error = None;
+        if let Some(file_changes) =
+            file_changes.filter(|_| self.cluster_status.is_some() && !self.precedes_log())
+        {
+            match self.commit_new_changes(changes.clone(), file_changes, keys).await {
+                Ok(()) => return Ok(()),
+                Err(error) if can_bypass_commit(change, &error) => commit_error = Some(error),
+                Err(error) => return Err(error),
+            }
         }
+        for _ in 0..MAX_CHECK_COUNT {
+            self.check_submission(signed, false).await?;
+            if let Some(error) = commit_error.take() {
+                ensure!(change.is_pending_kind() || self.overrides.force, error);
+                ensure!(!matches!(change, Change::Rotation { .. }), Refusal::ForcedRotation);
+                self.report_warning("a quorum of nodes has not committed the change, so it is delivered without a commit");
+            }
+            if !self.is_status_outdated() {
+                let refusal = self.client.merge_changes(&changes).refused.pop();
+                return refusal.map_or(Ok(()), |(_, error)| Err(error.into()));
+            }
+        }
+        let max_age = self.options.max_check_age;
+        Err(Error::Unavailable(format!("the checks of the change take longer than {max_age:?}")))
+    }
+
+    async fn commit_new_changes(
+        &mut self,
+        changes: Vec<SignedChange>,
+        file_changes: &FileChanges,
+        keys: &[impl OperatorKey],
+    ) -> Result<()> {
+        if !file_changes.undelivered.is_empty() {
+            self.commit_file_changes(file_changes, None, keys).await?;
+            self.deliver_state(None).await;
+            *self = self.query_nodes().await?;
+        }
+        self.commit_changes(changes, Origin::Submission, keys).await
+    }
+
+    /// Any other change could build on a withheld one. A restriction needs only its operators.
+    fn check_withheld_changes(&self, change: &Change, file_changes: &FileChanges) -> Result<()> {
+        let Err(error) = file_changes.require_deliverable() else { return Ok(()) };
+        let kept = self.exclude_withheld(file_changes).get_state();
+        let has_operators = kept.get_operator_link() == self.get_state().get_operator_link();
+        ensure!(change.is_restriction() && has_operators, error);
+        self.report_warning(error);
         Ok(())
     }
 
-    /// Checks every precondition of `signed`, whose body is `change`.
-    async fn check_submission(&self, signed: &SignedChange, change: &Change) -> Result<()> {
-        let mut snapshot = self.fetch_snapshot(change).await;
+    /// Checks every precondition of `signed` against a recent status query. `can_commit` says that
+    /// only a commit will give it effect.
+    pub(super) async fn check_submission(
+        &mut self,
+        signed: &SignedChange,
+        can_commit: bool,
+    ) -> Result<()> {
+        let change = signed.parse_body()?;
+        *self = self.renew_status().await?.wait_for_known_risk(change.get_records()).await?;
+        // A concurrent command has finished the commit, or has delivered the same change.
+        if self.get_state().get_changes().contains_key(&signed.compute_digest()) {
+            return Ok(());
+        }
+        let mut snapshot = self.fetch_snapshot(&change).await;
+        snapshot.can_commit = can_commit;
+        // T14: voters let a rotation omit only what it adopts.
+        let allow_omissions =
+            self.overrides.allow_omissions && !(can_commit && self.adoptions.is_empty());
+        let overrides = Overrides { allow_omissions, ..self.overrides };
         // T8: a refused fencing is not announced, since it would hold back others.
-        plan_change(&snapshot, signed, self.overrides, get_unix_time_ms())?;
-        self.announce_fencing(&mut snapshot, signed, change).await?;
-        let checked = plan_change(&snapshot, signed, self.overrides, get_unix_time_ms())?;
+        plan_change(&snapshot, signed, overrides, get_unix_time_ms())?;
+        self.announce_fencing(&mut snapshot, signed, &change).await?;
+        let checked = plan_change(&snapshot, signed, overrides, get_unix_time_ms())?;
         checked.accepted_risks.iter().for_each(|risk| self.report_warning(risk));
         Ok(())
     }
@@ -119,29 +266,30 @@ impl Session {
         // was drained before, but it still signs with the keys that have not moved.
         let state = self.get_state();
         let layout_count = if is_exposed == Some(true) { usize::MAX } else { 1 };
-        let is_required = |node_id: &&NodeId| {
-            concerns_node(change, **node_id)
-                && !names_node(change, **node_id)
+        let is_required = |node_id: &NodeId| {
+            concerns_node(change, *node_id)
+                && !names_node(change, *node_id)
                 && !(is_in_force && is_unreachable(node_id))
                 && (state.get_active_layouts().take(layout_count))
-                    .any(|layout| layout.find_cell(**node_id).is_some())
+                    .any(|layout| layout.find_cell(*node_id).is_some())
         };
-        check_delivery(delivery.not_stored.keys().filter(is_required))
+        delivery.check_nodes(is_required)
     }
 }
 
-/// A freeze takes no submission signature, and neither does a proposal without a header.
-fn add_submission_signature(
-    signed: &mut SignedChange,
-    state: &ClusterState,
-    keys: &[impl OperatorKey],
-) -> Result<()> {
-    if signed.parse_header()?.is_some() && signed.parse_freeze().is_none() {
-        let message = "the submission needs the --operator-key of one current operator";
-        let key = find_operator_key(keys, state.get_operators());
-        sign_submission(key.ok_or_else(|| Error::InvalidInput(message.into()))?, signed)?;
+/// T12: returns whether `change` may take effect although its commit has failed with `error`. An
+/// ordinary change then also needs to be forced.
+fn can_bypass_commit(change: &Change, error: &Error) -> bool {
+    match error {
+        Error::NotCommitted { error: CommitError::NoQuorum { .. }, .. } => true,
+        Error::NotCommitted { error: CommitError::Refused { refusal, .. }, .. } => {
+            change.is_pending_kind() && !matches!(refusal, VoteRefusal::InvalidChange { .. })
+        }
+        Error::NotCommitted { .. } | Error::Refused(Refusal::FailedLock { .. }) => {
+            change.is_pending_kind()
+        }
+        _ => false,
     }
-    Ok(())
 }
 
 /// A change that no body can carry would stay in the cluster file, and fail every later delivery.

@@ -84,7 +84,12 @@ async fn reports_the_nodes_that_have_not_stored_a_change() {
     let error = client.submit_changes(vec![approve_change(&change, 9)]).await.unwrap_err();
     assert!(matches!(error, Error::InvalidChange(ChangeError::TooFewApprovals { .. })));
 
-    let report = client.submit_changes(vec![approve_change(&change, 1)]).await.unwrap();
+    // T8: only `keymend-admin` checks whether a change loses keys.
+    let error = client.submit_changes(vec![approve_change(&change, 1)]).await.unwrap_err();
+    assert!(matches!(error, Error::UncheckedChange(_)), "{error}");
+    assert_eq!(client.get_cluster_state().get_newest_layout().unwrap().get_id().number, 1);
+
+    let report = client.deliver_changes(vec![approve_change(&change, 1)]).await.unwrap();
     assert_eq!(report.stored.len(), NODE_COUNT as usize - 1);
     assert!(matches!(report.failed[..], [(NODE, Error::Connection { .. })]), "{:?}", report.failed);
     assert_eq!(cluster.get_state().get_newest_layout().unwrap().get_id().number, 2);
@@ -110,11 +115,8 @@ async fn merges_all_pages_together_and_ends_a_download_that_repeats_a_page() {
             };
             std::future::ready(Ok(http::Response::new(serde_json::to_vec(&page).unwrap())))
         };
-        let download = download_state(&state, None, send_request).await;
-        assert_eq!(
-            download.ok().flatten().map(|download| download.file.changes.len()),
-            expected_count
-        );
+        let download = download_state(&state, &[], None, send_request).await;
+        assert_eq!(download.ok().flatten().map(|download| download.changes.len()), expected_count);
         assert!(page_count.get() <= 3);
     }
 }

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
-use keymend_client::Client;
+use keymend_client::{Client, SubmitReport};
 use keymend_crypto::identity::SigningKey;
 use keymend_protocol::NodeId;
-use keymend_protocol::cluster::{ClusterState, Grant, Permission, Record, SignedChange};
+use keymend_protocol::cluster::{ClusterState, Grant, Permission, Record};
 use tokio::runtime::{Handle, Runtime};
 
 use super::get_client_options;
@@ -28,13 +28,13 @@ struct ClientRuntime(Option<Runtime>);
 
 impl Clients {
     /// Enrolls and connects each client that `scenario` needs besides `default`. Its key is derived
-    /// from `default_key`, so all load machines agree on it. `sign_records` approves records as the
-    /// operators.
+    /// from `default_key`, so all load machines agree on it. `submit_records` submits records as the
+    /// operators, and updates `default`.
     pub async fn connect(
         scenario: &Scenario,
         default: Client,
         default_key: &SigningKey,
-        mut sign_records: impl AsyncFnMut(Vec<Record>) -> Result<SignedChange>,
+        mut submit_records: impl AsyncFnMut(Vec<Record>) -> Result<SubmitReport>,
     ) -> Result<Self> {
         let mut client_counts = BTreeMap::<Option<String>, usize>::new();
         for stream in &scenario.streams {
@@ -51,8 +51,7 @@ impl Clients {
             for batch in credentials.chunks(ENROLLMENT_BATCH_SIZE) {
                 let records = propose_enrollments(&default.get_cluster_state(), batch);
                 if !records.is_empty() {
-                    let change = sign_records(records).await?;
-                    unaware_nodes.extend(default.submit_changes(vec![change]).await?.failed);
+                    unaware_nodes.extend(submit_records(records).await?.failed);
                 }
             }
             let runtime = ClientRuntime(name.as_ref().map(|_| build_runtime("load")).transpose()?);

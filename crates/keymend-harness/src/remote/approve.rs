@@ -97,7 +97,7 @@ pub fn sign_approval(
 
 /// Returns every change that `client` knows.
 pub fn list_changes(client: &Client) -> Vec<SignedChange> {
-    client.get_cluster_state().get_changes().values().cloned().collect()
+    client.get_cluster_state().list_portable_changes()
 }
 
 /// Calls `call` for each node until it succeeds. After `deadline`, prints the errors and returns `None`.

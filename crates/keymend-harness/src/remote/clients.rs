@@ -136,8 +136,13 @@ pub async fn run_load(options: &LoadOptions) -> Result<bool> {
     }
     operators.merge_changes(&list_changes(&client));
     let client_key = operators.get_client_key().clone();
-    let sign_records = async |records| Ok(operators.sign_records(records)?);
-    let clients = Clients::connect(&scenario, client, &client_key, sign_records).await?;
+    let submitter = client.clone();
+    let submit_records = async |records| {
+        let change = operators.sign_records(records)?;
+        Ok(keymend_testbed::submit_change(&submitter, operators.get_submitter_key(), change)
+            .await?)
+    };
+    let clients = Clients::connect(&scenario, client, &client_key, submit_records).await?;
     let load = Load::new(&scenario, clients, keys)?;
     let now_ms = read_unix_ms();
     let start_ms = options

@@ -28,7 +28,7 @@ impl EnrolledClients {
         let record = context.cluster.get_cluster_state().propose_client(public_key, name, grants);
         let change = context.cluster.sign_records(vec![record]).await?;
         context.update_client();
-        let failed = context.client.submit_changes(vec![change]).await?.failed;
+        let failed = context.cluster.submit_change(change).await?.failed;
         let node_count = context.cluster.get_node_ids().len();
         ensure!(failed.len() < node_count, "no node stored the change: {failed:?}");
         let duration_ms = context.clock.read_ms() - at_ms;

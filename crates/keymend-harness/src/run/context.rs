@@ -186,7 +186,7 @@ impl RunContext {
 
     /// Gives the inspecting client every change that the operators have signed.
     pub fn update_client(&self) {
-        let changes: Vec<SignedChange> = self.cluster.get_cluster_file().changes;
+        let changes: Vec<SignedChange> = self.cluster.get_cluster_state().list_portable_changes();
         self.client.merge_changes(&changes);
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{Placement, Record};
 
@@ -41,16 +41,8 @@ pub async fn change_layout(context: &RunContext, fault: &Fault) -> Result<()> {
         let change = context.cluster.sign_records(vec![Record::Layout(layout)]).await?;
         context.record_layouts(context.clock.read_ms());
         context.update_client();
-        let mut result = None;
-        for node in context.list_running_nodes().into_iter().skip(index) {
-            if result
-                .insert(context.client.submit_changes_to(node, vec![change.clone()]).await)
-                .is_ok()
-            {
-                break;
-            }
-        }
-        result.context("no node is running")??;
+        let report = context.cluster.submit_change(change).await?;
+        ensure!(!report.stored.is_empty(), "no node has stored the layout: {:?}", report.failed);
     }
     Ok(())
 }

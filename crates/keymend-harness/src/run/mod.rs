@@ -177,9 +177,13 @@ pub async fn run_scenario(
         durable_states,
         runtime_directories,
     )?;
-    let sign_records = async |records| Ok(context.cluster.sign_records(records).await?);
+    let submit_records = async |records| {
+        let report = context.cluster.submit_records(records).await?;
+        context.update_client();
+        Ok(report)
+    };
     let client_key = context.cluster.get_client_key();
-    let clients = Clients::connect(&scenario, client.clone(), &client_key, sign_records).await?;
+    let clients = Clients::connect(&scenario, client.clone(), &client_key, submit_records).await?;
     let load = Load::new(&scenario, clients, keys)?;
     let context = match scenario.cluster.cores_per_node {
         Some(count) => {

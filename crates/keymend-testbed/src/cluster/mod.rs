@@ -4,6 +4,7 @@ mod network;
 mod node;
 mod options;
 mod process;
+mod submitter;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -14,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keymend_api::ClusterFile;
-use keymend_client::{Client, ClientOptions};
+use keymend_client::{Client, ClientOptions, SubmitReport};
 use keymend_crypto::identity::SigningKey;
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{ClusterState, NodeRecord, Record, SignedChange};
@@ -26,6 +27,7 @@ use rustix::process::Signal;
 
 use self::network::Network;
 use self::node::LocalNode;
+use self::submitter::Submitter;
 use crate::error::IoContext;
 use crate::{CLUSTER_FILE_NAME, NodeFiles, NodeSettings, Operators, TestbedError};
 
@@ -33,8 +35,6 @@ const NETWORK_FILE_NAME: &str = "network.json";
 /// The nodes that are initialized, started or polled at once.
 const CONCURRENCY: usize = 64;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// How long the approval of a replacement is offered to the new process.
-const APPROVAL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// One `keymend node run` process per node, with the operators and a client.
 ///
@@ -47,6 +47,7 @@ pub struct LocalCluster {
     nodes: Mutex<BTreeMap<NodeId, Arc<LocalNode>>>,
     /// Submits changes and polls status. Load uses separate connections.
     client: Client,
+    commit_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl LocalCluster {
@@ -89,6 +90,7 @@ impl LocalCluster {
             nodes: Mutex::new(nodes.collect()),
             client: Client::new(operators.get_state().clone(), None, ClientOptions::default()),
             operators: Arc::new(Mutex::new(operators)),
+            commit_lock: Arc::default(),
             options,
             network,
         }
@@ -151,7 +153,7 @@ impl LocalCluster {
     /// Starts a blank node in place of `node_id`, after destroying what remains of the old one.
     ///
     /// As in the runbook, the operators approve its new key after it has started. The approval is
-    /// submitted to the node and its cell peers in the background.
+    /// committed, and submitted to the node and its cell peers, in the background.
     pub async fn replace_node(&self, node_id: NodeId) -> Result<(), TestbedError> {
         self.replace_node_with(node_id, false).await
     }
@@ -163,6 +165,7 @@ impl LocalCluster {
         accepts_key_loss: bool,
     ) -> Result<(), TestbedError> {
         self.destroy_node(node_id).await?;
+        self.merge_cluster_file()?;
         let node = self.get_node(node_id)?;
         let public_key = run_blocking({
             let node = node.clone();
@@ -177,21 +180,8 @@ impl LocalCluster {
                 operators.approve_incarnations(&[(node_id, public_key)])
             }
         });
-        let change = change.await?;
-        let state = self.client.get_cluster_state();
-        let cells = state.get_active_layouts().filter_map(|layout| layout.find_cell(node_id));
-        for peer in cells.flat_map(|cell| &cell.members).filter(|peer| peer.node_id != node_id) {
-            let (client, peer, changes) = (self.client.clone(), peer.node_id, vec![change.clone()]);
-            // A peer that is down receives the approval by gossip.
-            tokio::spawn(async move { drop(client.submit_changes_to(peer, changes).await) });
-        }
-        // The node may still be starting, and all its peers may be down.
-        let client = self.client.clone();
-        tokio::spawn(tokio::time::timeout(APPROVAL_TIMEOUT, async move {
-            while client.submit_changes_to(node_id, vec![change.clone()]).await.is_err() {
-                tokio::time::sleep(POLL_INTERVAL).await;
-            }
-        }));
+        let (submitter, change) = (self.create_submitter(), change.await?);
+        tokio::spawn(submitter.deliver_replacement(node_id, change));
         Ok(())
     }
 
@@ -210,13 +200,29 @@ impl LocalCluster {
         let nodes = self.describe_new_nodes(count)?;
         let node_ids = nodes.iter().map(|node| node.node_id).collect();
         let change = self.admit_nodes(nodes).await?;
-        self.client.submit_changes(vec![change]).await?;
+        self.submit_change(change).await?;
         Ok(node_ids)
     }
 
     /// Approves `records` as one change, and submits it to no node.
     pub async fn sign_records(&self, records: Vec<Record>) -> Result<SignedChange, TestbedError> {
         self.sign_change(|operators| operators.sign_records(records)).await
+    }
+
+    /// Approves `records` as one change, and passes that to [`Self::submit_change`].
+    pub async fn submit_records(&self, records: Vec<Record>) -> Result<SubmitReport, TestbedError> {
+        self.submit_change(self.sign_records(records).await?).await
+    }
+
+    /// Commits `change` without any check, and sends it to every node. A restriction is sent first.
+    /// Without a quorum of nodes, it is forced.
+    pub async fn submit_change(&self, change: SignedChange) -> Result<SubmitReport, TestbedError> {
+        self.create_submitter().submit_change(change).await
+    }
+
+    /// T12: gives the node the present cluster file, from which it takes uncommitted changes.
+    pub fn copy_cluster_file(&self, node_id: NodeId) -> Result<(), TestbedError> {
+        self.create_submitter().copy_cluster_file(node_id)
     }
 
     /// Kills every node and waits for their exits.
@@ -281,6 +287,26 @@ impl LocalCluster {
     /// Returns a client that has every permission and connections of its own.
     pub fn create_client(&self, options: ClientOptions) -> Client {
         Client::new(self.get_cluster_state(), Some(self.get_client_key()), options)
+    }
+
+    /// Merges what the command line has added to the cluster file.
+    pub fn merge_cluster_file(&self) -> Result<(), TestbedError> {
+        let mut operators = self.operators.lock();
+        let file = ClusterFile::load(self.options.directory.join(CLUSTER_FILE_NAME))?;
+        let changes = [file.changes, file.log].concat();
+        operators.merge_changes(&changes);
+        self.client.merge_changes(&changes);
+        Ok(())
+    }
+
+    fn create_submitter(&self) -> Submitter {
+        Submitter {
+            client: self.client.clone(),
+            operators: self.operators.clone(),
+            nodes: self.nodes.lock().clone(),
+            directory: self.options.directory.clone(),
+            commit_lock: self.commit_lock.clone(),
+        }
     }
 
     fn get_node(&self, node_id: NodeId) -> Result<Arc<LocalNode>, TestbedError> {

@@ -89,6 +89,9 @@ pub struct ApprovalArguments {
     /// Use and update only the cluster file, for example while no node runs
     #[arg(long)]
     pub offline: bool,
+    /// Without a quorum of nodes, save the change in the cluster file; a node takes it from its own copy
+    #[arg(long, conflicts_with_all = ["offline", "dry_run", "propose"])]
+    pub force: bool,
 }
 
 impl ApprovalArguments {
@@ -120,7 +123,9 @@ impl ApprovalArguments {
 
     /// Merges the state of the reachable nodes.
     pub async fn open_session(&self, context: &Context) -> Result<Session> {
-        context.open_session(self.offline).await
+        let mut session = context.open_session(self.offline).await?;
+        session.overrides.force = self.force;
+        Ok(session)
     }
 
     /// Approves `signed`, the proposal at `path`. Submits it if it has a quorum, and else saves it.

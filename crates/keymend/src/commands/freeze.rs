@@ -83,7 +83,7 @@ impl Arguments {
                 }
                 let changes = changes.clone();
                 // T10: only the session checks the other changes of the file.
-                tokio::spawn(async move { client.submit_only(changes).await });
+                tokio::spawn(async move { client.submit_changes(changes).await });
             }
         }
         let session = context.open_session(self.offline).await?;

@@ -130,7 +130,7 @@ pub async fn watch_rebuild(
     node_id: NodeId,
     output: Output,
 ) -> Result<NodeReport> {
-    client.merge_changes(&cluster.get_cluster_file().changes);
+    client.merge_changes(&cluster.get_cluster_state().list_portable_changes());
     tokio::select! {
         result = watch_recovery(client, node_id, output) => result,
         error = cluster.wait_for_exit(node_id) => Err(error.into()),

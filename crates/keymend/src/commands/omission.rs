@@ -48,7 +48,7 @@ impl OmissionArguments {
         let session = self.approval.open_session(context).await?;
         let (state, omitted) = (session.get_state(), self.find_change(&session)?);
         let protects_keys = |record: &Record| match record {
-            Record::Layout(_) | Record::Incarnation(_) => true,
+            Record::Incarnation(_) => true,
             Record::KeyStatus(record) => {
                 state.get_key_status(&record.key_id) == KeyStatus::Destroyed
             }
@@ -57,10 +57,17 @@ impl OmissionArguments {
         let Change::Records { records, .. } = omitted.parse_body()? else {
             bail!("change {} is not a change of records", self.digest);
         };
+        // T14: keys can name that layout, and nobody could verify their records any more.
+        let message =
+            format!("change {} has a layout; adopt it, and then drain or add nodes", self.digest);
+        ensure!(
+            !records.iter().any(|record| matches!(record, Record::Layout(_))),
+            Failure::Refused(message)
+        );
         ensure!(
             self.accept_key_loss || !records.iter().any(protects_keys),
             Failure::Refused(format!(
-                "change {} has a layout, a node's approval or the cancellation of a destruction, so \
+                "change {} has a node's approval or the cancellation of a destruction, so \
                  keys may depend on it; adopt it, or pass --accept-key-loss",
                 self.digest
             ))
@@ -83,8 +90,8 @@ impl OmissionArguments {
             let changes = match path.ends_with(OMISSION_FILE_NAME) {
                 true => read_json(path)?,
                 false => {
-                    [ClusterFile::load(path)?.changes, ClusterFile::load_omitted_changes(path)?]
-                        .concat()
+                    let ClusterFile { changes, log, .. } = ClusterFile::load(path)?;
+                    [changes, log, ClusterFile::load_omitted_changes(path)?].concat()
                 }
             };
             return select_change(changes)

@@ -49,6 +49,9 @@ pub enum Command {
         /// Update only the cluster file
         #[arg(long)]
         offline: bool,
+        /// Without a quorum of nodes, save the change in the cluster file; a node takes it from its own copy
+        #[arg(long, conflicts_with = "offline")]
+        force: bool,
         #[command(flatten)]
         hosts: HostArguments,
         #[command(flatten)]
@@ -59,7 +62,7 @@ pub enum Command {
 /// What happens to the changes that were made after a rotation was proposed.
 #[derive(Debug, Args)]
 pub struct OmissionArguments {
-    /// Accept a rotation that omits later changes; the new operators then adopt them
+    /// Accept a rotation that omits later changes; only an --offline submission can apply it
     #[arg(long)]
     allow_omissions: bool,
     /// Adopt those changes together with the rotation; this file collects the new operators' approvals
@@ -82,7 +85,7 @@ impl Command {
             Self::Approve { file, operator_key, digest, omissions } => {
                 approve_proposal(context, &file, &operator_key, digest, &omissions)
             }
-            Self::Submit { files, operator_key, offline, hosts, omissions } => {
+            Self::Submit { files, operator_key, offline, force, hosts, omissions } => {
                 let signed = merge_copies(&files)?;
                 let keys = operator_key.iter().map(PrivateKey::load_operator_key);
                 let keys = keys.collect::<Result<Vec<_>>>()?;
@@ -94,6 +97,7 @@ impl Command {
                     let (mut session, _) = hosts
                         .open_checked_session(context, offline, |_| Ok(records.clone()))
                         .await?;
+                    session.overrides.force = force;
                     session.overrides.allow_omissions = omissions.allows_omissions();
                     if let Some(path) = &omissions.adoptions {
                         let adoptions = read_adoptions(path, &signed, &session.get_state())?;

@@ -8,6 +8,7 @@ use keymend_protocol::NodeId;
 use keymend_types::cluster::Record;
 use keymend_types::encoding::{encode_value, hash_parts};
 
+use crate::commits::SYNC;
 use crate::support::{APPROVAL, TIMEOUT, Workspace, wait_until};
 
 impl Workspace {
@@ -193,7 +194,7 @@ async fn custodian_deals_no_archived_key_into_another_namespace() {
     workspace.run_command(&format!(
         "import propose manifest --plan plan --dealer {dealer} --offline {APPROVAL}"
     ));
-    workspace.run_command("cluster sync");
+    workspace.run_command(SYNC);
     let (files, link) =
         ("--archive archive --plan plan", workspace.run_command("import operator-link"));
     let dealing = format!(
@@ -213,7 +214,7 @@ async fn custodian_deals_no_archived_key_into_another_namespace() {
     *checksum = hash_parts("keymend/4/import-file", &[body]);
     workspace.write_file("plan", plan);
     let change = cluster.sign_records(vec![Record::Import(import.into())]).await.unwrap();
-    cluster.create_client(Default::default()).submit_changes(vec![change]).await.unwrap();
+    cluster.submit_change(change).await.unwrap();
     workspace.run_with_code(4, &format!("backup restore open {files}"));
     let (report, _) = workspace.run_with_code(4, &dealing);
     assert!(report.contains("unlike the archive") && report.contains("Dealt 0 of 1"), "{report}");

@@ -39,7 +39,7 @@ fn list_wallet_statuses(workspace: &Workspace) -> Vec<String> {
 }
 
 /// Returns the address of a proxy whose connections stall after `byte_limit` bytes from `target`.
-fn start_stalling_proxy(target: String, byte_limit: u64) -> String {
+pub fn start_stalling_proxy(target: String, byte_limit: u64) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
     thread::spawn(move || {
@@ -86,7 +86,7 @@ fn repeated_submission_fails_once_a_later_change_has_ended_it() {
 async fn stalled_download_of_the_nodes_state_is_an_error() {
     let workspace = Workspace::new();
     let cluster = workspace.start_cluster(5).await;
-    let (state, client) = (cluster.get_cluster_state(), cluster.create_client(Default::default()));
+    let state = cluster.get_cluster_state();
     let proxied = state.get_nodes().values().map(|node| {
         let mut node = node.clone();
         node.api_address = start_stalling_proxy(node.api_address, 100_000);
@@ -105,7 +105,7 @@ async fn stalled_download_of_the_nodes_state_is_an_error() {
         Record::KeyStatus(KeyStatusRecord { key_id, sequence: 1, status: KeyStatus::Disabled })
     });
     let change = cluster.sign_records(records.collect()).await.unwrap();
-    assert_eq!(client.submit_changes(vec![change]).await.unwrap().failed, []);
+    assert_eq!(cluster.submit_change(change).await.unwrap().failed, []);
     for command in ["cluster history", "client list", "cluster sync --discard-withheld"] {
         let arguments = format!("{command} --cluster outdated.json --timeout 300ms");
         workspace.expect_error(3, &arguments, "whose download failed");
@@ -196,7 +196,7 @@ fn unfreeze_of_all_revives_no_replaced_client_key() {
 #[tokio::test(flavor = "multi_thread")]
 async fn commands_see_the_restrictions_that_a_rotation_omitted() {
     let workspace = Workspace::new();
-    let _cluster = workspace.start_cluster(5).await;
+    let cluster = workspace.start_cluster(5).await;
     let key_id = workspace.run_command("key create --scheme ed25519");
     let client_rotation = build_client_rotation(&workspace);
     let cosigner = workspace.run_command("cosigner keygen cosigner.key");
@@ -204,7 +204,7 @@ async fn commands_see_the_restrictions_that_a_rotation_omitted() {
     workspace.run_command(FREEZE);
     workspace.run_command(&format!("key disable {key_id} {APPROVAL}"));
     workspace.run_command(&format!("policy set --key {key_id} --cosigner {cosigner} {APPROVAL}"));
-    workspace.run_command(&format!("{SUBMIT} r.proposal --allow-omissions"));
+    workspace.force_rotation(&cluster, "r.proposal", 0);
 
     assert_eq!(list_wallet_statuses(&workspace), ["frozen"]);
     assert!(workspace.run_command("policy list").contains(&cosigner));
@@ -261,7 +261,7 @@ async fn replacements_keep_an_omitted_disabling_and_become_ready() {
     let (cluster, key_id) = start_populated_cluster(&workspace).await;
     workspace.run_command(&format!("{} --propose r.proposal", build_rotation(&workspace)));
     workspace.run_command(&format!("key disable {key_id} {APPROVAL}"));
-    workspace.run_command(&format!("{SUBMIT} r.proposal --allow-omissions"));
+    workspace.force_rotation(&cluster, "r.proposal", 0);
     for node_id in 1..=3 {
         let approve = prepare_replacement(&workspace, &cluster, node_id).await;
         workspace.run_command(&format!("{approve} {APPROVAL}"));

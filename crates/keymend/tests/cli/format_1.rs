@@ -135,10 +135,7 @@ fn check_loading(workspace: &Workspace, key_count: usize, evidence: &str) -> [No
         "proposal approve enroll.proposal --operator-key operator-1.key --digest {}",
         proposal["digest"].as_str().unwrap()
     ));
-    // Only a proposal with an expiry, which format 1 lacks, needs a submission signature.
-    let has_expiry = workspace.read_file("enroll.proposal").contains("expires_at_ms");
-    let submitter = if has_expiry { "--operator-key operator-1.key" } else { "" };
-    workspace.run_command(&format!("proposal submit enroll.proposal {submitter}"));
+    workspace.run_command("proposal submit enroll.proposal --operator-key operator-1.key");
     workspace.run_command("key list --namespace default --client-key proposed.key");
     nodes
 }

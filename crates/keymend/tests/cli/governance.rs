@@ -5,6 +5,7 @@ use std::fs;
 use serde_json::json;
 
 use crate::approval::{approve_proposal, build_enrollment, create_cluster, list_clients};
+use crate::commits::SYNC;
 use crate::support::{APPROVAL, Workspace, check_output, wait_until};
 
 const FIXTURE: &str =
@@ -32,13 +33,6 @@ fn build_approval(workspace: &Workspace, name: &str) -> String {
     format!("node approve 5 --public-key {public_key} --fence-running {APPROVAL}")
 }
 
-fn submit_from_outdated_file(workspace: &Workspace, proposal: &str) {
-    workspace.run_command(&format!(
-        "--cluster outdated.json proposal submit --operator-key operator-1.key {proposal} --offline"
-    ));
-    workspace.run_command("--cluster outdated.json cluster sync");
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn cancelled_destruction_from_an_outdated_file_erases_nothing() {
     let workspace = Workspace::new();
@@ -50,14 +44,18 @@ async fn cancelled_destruction_from_an_outdated_file_erases_nothing() {
     workspace.run_command(&format!("key destroy {key} --propose destroy.proposal"));
     workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
     workspace.run_command(&format!("key enable {key}"));
-    submit_from_outdated_file(&workspace, "destroy.proposal");
+    let outdated = "--cluster outdated.json";
+    workspace.run_command(&format!(
+        "{outdated} proposal submit --operator-key operator-1.key destroy.proposal --offline"
+    ));
+    workspace.run_command(&format!("{outdated} {SYNC}"));
     workspace.run_command(&format!("sign {key_id} --message 00"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn outdated_rotation_keeps_a_revocation_until_the_new_quorum_decides() {
     let workspace = Workspace::new();
-    let _cluster = workspace.start_cluster(5).await;
+    let cluster = workspace.start_cluster(5).await;
     let key_id = workspace.run_command("key create --scheme ed25519");
     let names = ["stolen", "mistaken"];
     let build_signing = |name| format!("--client-key {name}.key sign {key_id} --message 00");
@@ -74,12 +72,13 @@ async fn outdated_rotation_keeps_a_revocation_until_the_new_quorum_decides() {
     workspace.expect_error(
         1,
         "proposal submit --operator-key operator-1.key r.proposal",
-        "do not propose another one",
+        "propose it again",
     );
     let description = workspace.run_command("proposal show r.proposal");
     assert!(description.contains(&format!("OMIT change {stolen}")), "{description}");
 
-    submit_from_outdated_file(&workspace, "r.proposal");
+    workspace.write_file("cluster.json", workspace.read_file("outdated.json"));
+    workspace.force_rotation(&cluster, "r.proposal", 0);
     let status = workspace.run_command("cluster status");
     assert!(status.contains("NOT healthy") && status.contains(&stolen), "{status}");
     assert!(workspace.run_command("node status 1").contains(&mistaken));
@@ -101,13 +100,12 @@ async fn outdated_rotation_keeps_a_revocation_until_the_new_quorum_decides() {
 #[tokio::test(flavor = "multi_thread")]
 async fn key_that_an_omitted_change_disables_shows_no_address() {
     let workspace = Workspace::new();
-    let _cluster = workspace.start_cluster(5).await;
+    let cluster = workspace.start_cluster(5).await;
     let key_id = workspace.run_command("key create --scheme ed25519");
     let rotation = build_rotation(&workspace);
     workspace.run_command(&format!("{rotation} {APPROVAL} {NEW_APPROVAL} --propose r.proposal"));
     workspace.run_command(&format!("key disable {key_id} {APPROVAL}"));
-    workspace
-        .run_command("proposal submit --operator-key operator-1.key r.proposal --allow-omissions");
+    workspace.force_rotation(&cluster, "r.proposal", 0);
     let key = workspace.run_json(&format!("key show {key_id}"));
     assert_eq!((&key["status"], &key["addresses"]), (&json!("disabled"), &json!({})));
     assert!(workspace.run_command("key list").ends_with(" disabled"));
@@ -125,11 +123,7 @@ async fn omitted_approval_is_refused_across_a_restart_and_serves_once_adopted() 
     cluster.replace_node(node_id).await.unwrap();
     workspace.run_command("cluster status --wait 5m");
     // The CLI refuses the omitted incarnation too, so that node confirms nothing.
-    workspace.expect_error(
-        4,
-        "proposal submit --operator-key operator-1.key r.proposal --allow-omissions",
-        "nodes 5 have not",
-    );
+    workspace.force_rotation(&cluster, "r.proposal", 4);
 
     let omitted = workspace.run_json("node status 1")["omitted_changes"].clone();
     let digest = omitted[0].as_str().unwrap();
@@ -229,14 +223,13 @@ async fn sync_names_a_change_of_the_cluster_file_that_the_nodes_refuse() {
 #[tokio::test(flavor = "multi_thread")]
 async fn omitted_retirement_is_adopted_without_the_removed_nodes() {
     let workspace = Workspace::new();
-    let _cluster = workspace.start_cluster(8).await;
+    let cluster = workspace.start_cluster(8).await;
     workspace.run_command(&format!("layout drain 6,7,8 {APPROVAL}"));
     workspace.run_command("layout status --watch");
     let rotation = build_rotation(&workspace);
     workspace.run_command(&format!("{rotation} {APPROVAL} {NEW_APPROVAL} --propose r.proposal"));
     let report = workspace.run_json(&format!("layout retire {APPROVAL}"));
-    workspace
-        .run_command("proposal submit --operator-key operator-1.key r.proposal --allow-omissions");
+    workspace.force_rotation(&cluster, "r.proposal", 0);
     workspace.expect_error(1, &format!("layout retire {NEW_APPROVAL}"), "adopt or lift");
     let digest = report["digest"].as_str().unwrap();
     workspace.run_command(&format!("operator adopt {digest} {NEW_APPROVAL}"));

@@ -101,7 +101,7 @@ async fn node_cannot_stop_while_the_keys_of_another_cell_lack_holders() {
         (1..).zip(members).map(|(cell_id, members)| Cell { cell_id, members: members.into() });
     let layout = Record::Layout(Layout { number: 2, cells: cells.collect() });
     let change = cluster.sign_records(vec![layout, Record::RetireLayout(placement.get_id())]).await;
-    cluster.create_client(Default::default()).submit_changes(vec![change.unwrap()]).await.unwrap();
+    cluster.submit_change(change.unwrap()).await.unwrap();
     workspace.run_command("cluster sync");
     workspace.run_command("key create --scheme ed25519 --count 40");
     for node_id in [6, 7, 8] {

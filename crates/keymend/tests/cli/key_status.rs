@@ -64,8 +64,10 @@ async fn takes_a_scheduled_destruction_from_nodes_that_cannot_store_it() {
         let pid = Pid::from_raw(cluster.get_pid(node_id).unwrap() as i32).unwrap();
         prlimit(Some(pid), Resource::Fsize, Rlimit { current: Some(0), maximum: None }).unwrap();
     }
-    let command = format!("key schedule-destruction {key_id} {APPROVAL} --timeout 2s");
+    let command = format!("key schedule-destruction {key_id} {APPROVAL} --timeout 2s --force");
     workspace.build_command(&command).output().unwrap();
+    cluster.get_node_ids().into_iter().for_each(|id| cluster.copy_cluster_file(id).unwrap());
+    workspace.build_command("cluster sync --timeout 2s").output().unwrap();
     let mut status = json!("enabled");
     wait_until("the key is not enabled", || {
         let command = format!("key show {key_id} --cluster initial.json");

@@ -7,6 +7,7 @@ mod arithmetic;
 mod audit_faults;
 mod backup;
 mod cluster_file_faults;
+mod commits;
 mod control;
 mod creation_faults;
 mod docs;

@@ -6,6 +6,7 @@ use keymend_crypto::identity::SigningKey;
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::NodeRecord;
 
+use crate::commits::SYNC;
 use crate::support::{APPROVAL, TIMEOUT, Workspace, wait_until};
 
 const NODE_COLUMNS: &str = "node_id,zone,peer_address,api_address,public_key";
@@ -40,10 +41,12 @@ async fn minority_neither_adds_nor_readmits_nor_removes_a_node() {
         ("layout add-nodes added.csv".into(), ""),
     ] {
         let state = workspace.read_file("cluster.json");
-        workspace.expect_error(1, &format!("{command} {APPROVAL}"), "only 2 of");
+        workspace.expect_error(1, &format!("{command} {APPROVAL} --force"), "only 2 of");
         assert_eq!(workspace.read_file("cluster.json"), state, "{command}");
-        workspace.run_with_code(4, &format!("{command} {APPROVAL} --accept-key-loss{node_ids}"));
+        workspace
+            .run_with_code(4, &format!("{command} {APPROVAL} --force --accept-key-loss{node_ids}"));
         assert_ne!(workspace.read_file("cluster.json"), state, "{command}");
+        workspace.force_cluster_file(&cluster, 4);
     }
 }
 
@@ -74,7 +77,7 @@ async fn layout_proposal_is_refused_after_a_retirement() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn sync_reports_a_revocation_that_an_earlier_enrollment_outranks() {
+async fn revocation_from_an_outdated_state_ends_an_earlier_enrollment() {
     let workspace = Workspace::new();
     let cluster = workspace.start_cluster(5).await;
     let key = generate_public_key();
@@ -100,15 +103,17 @@ async fn sync_reports_a_revocation_that_an_earlier_enrollment_outranks() {
         cluster.restart_node(node_id).await.unwrap();
     }
     cluster.wait_until_ready(&cluster.get_node_ids(), TIMEOUT).await.unwrap();
-    workspace.expect_error(1, "cluster sync", &key);
-    workspace.run_command(&revoke);
-    workspace.run_command("cluster sync");
+    let is_revoked = || workspace.run_command("client list").contains("revoked");
+    for command in ["cluster sync", SYNC] {
+        workspace.run_command(command);
+        assert!(is_revoked(), "{command}");
+    }
     workspace.run_command(&enroll);
-    workspace.run_command("cluster sync");
+    assert!(!is_revoked());
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn sync_reports_an_offline_disabling_that_a_cancelled_schedule_outranks() {
+async fn offline_disabling_ends_the_cancellation_of_an_earlier_schedule() {
     let workspace = Workspace::new();
     let _cluster = workspace.start_cluster(5).await;
     let key_id = workspace.create_keys("").remove(0);
@@ -119,24 +124,19 @@ async fn sync_reports_an_offline_disabling_that_a_cancelled_schedule_outranks() 
     workspace.run_command(&format!(
         "key disable {key_id} --offline --allow-unconfirmed --cluster outdated.json {APPROVAL}"
     ));
-    let sync = workspace.build_command("cluster sync --cluster outdated.json").output().unwrap();
-    let signing = workspace.build_command(&format!("sign {key_id} --message 00")).output();
-    assert!(
-        String::from_utf8_lossy(&sync.stderr).contains(&key_id)
-            || !signing.unwrap().status.success(),
-        "cluster sync does not report an outranked disabling"
-    );
+    workspace.run_command("cluster sync --cluster outdated.json");
+    workspace.expect_error(1, &format!("sign {key_id} --message 00"), "Disabled");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn drain_needs_a_majority_of_all_nodes_or_of_the_remaining_ones() {
+async fn forced_drain_needs_a_majority_of_all_nodes_or_of_the_remaining_ones() {
     let workspace = Workspace::new();
     let cluster = workspace.start_cluster(6).await;
     for node_id in 4..=6 {
         cluster.kill_node(NodeId(node_id)).await.unwrap();
     }
-    workspace.expect_error(1, &format!("layout drain 3 {APPROVAL}"), "only 3 of 6");
-    workspace.run_with_code(4, &format!("layout drain 6 {APPROVAL}"));
+    workspace.expect_error(1, &format!("layout drain 3 --force {APPROVAL}"), "only 3 of 6");
+    workspace.run_with_code(4, &format!("layout drain 6 --force {APPROVAL}"));
 }
 
 /// T3: nodes that have not merged with a majority since their start can all be outdated.
@@ -150,10 +150,11 @@ async fn merging_nodes_are_no_majority_of_the_remaining_ones() {
     for node_id in 1..=3 {
         crate::fencing::restart_node(&workspace, &cluster, node_id).await;
     }
-    workspace.expect_error(1, &format!("layout drain 6 {APPROVAL}"), "only 3 of 6");
+    workspace.expect_error(1, &format!("layout drain 6 --force {APPROVAL}"), "only 3 of 6");
     workspace.run_command(&format!("node confirm {APPROVAL}"));
     wait_until("the confirmed nodes accept the drain", || {
-        let output = workspace.build_command(&format!("layout drain 6 {APPROVAL}")).output();
+        let output =
+            workspace.build_command(&format!("layout drain 6 --force {APPROVAL}")).output();
         output.unwrap().status.code() == Some(4)
     });
 }

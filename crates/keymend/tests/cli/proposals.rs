@@ -174,7 +174,7 @@ async fn removed_node_is_readmitted_with_a_new_key_and_its_disk_is_salvaged() {
         state.propose_node(NodeRecord { removed: true, ..node })
     });
     let change = cluster.sign_records(removals.into()).await.unwrap();
-    cluster.create_client(Default::default()).submit_changes(vec![change]).await.unwrap();
+    cluster.submit_change(change).await.unwrap();
     assert_eq!(workspace.run_json(&format!("key show {key_id}"))["status"], "unrecoverable");
 
     let removed = cluster.get_cluster_state();

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use keymend_api::ClusterFile;
 use keymend_protocol::NodeId;
+use keymend_protocol::cluster::Record;
 use keymend_testbed::LocalCluster;
 use serde_json::Value;
 
@@ -47,7 +48,6 @@ impl Workspace {
     ) {
         self.run_command("cluster sync");
         let node_ids: Vec<_> = node_ids.into_iter().map(NodeId).collect();
-        let changes = ClusterFile::load(self.get_path("cluster.json")).unwrap().changes;
         for node_id in &node_ids {
             cluster.destroy_node(*node_id).await.unwrap();
         }
@@ -55,7 +55,6 @@ impl Workspace {
             cluster.replace_node_with(*node_id, true).await.unwrap();
         }
         cluster.wait_until_ready(&cluster.get_node_ids(), TIMEOUT).await.unwrap();
-        cluster.create_client(Default::default()).submit_changes(changes).await.unwrap();
         wait_until("the keys can be listed", || {
             self.build_command("key list").output().unwrap().status.code() != Some(3)
         });
@@ -347,13 +346,9 @@ async fn archive_keeps_the_approvals_and_restrictions_that_a_rotation_omits() {
         ["enabled", "disabled"].map(|name| old.create_keys(&format!("--name {name}")).remove(0));
     old.export_keys();
     old.run_command(&format!("key disable {disabled} {APPROVAL}"));
-    // Whether these succeed depends on the node whose approval is omitted.
-    for arguments in [
-        "proposal submit rotation --allow-omissions --operator-key operator-1.key",
-        "backup export --archive archive --timeout 1s",
-    ] {
-        old.build_command(arguments).output().unwrap();
-    }
+    old.force_rotation(&cluster, "rotation", 4);
+    // Whether this succeeds depends on the node whose approval is omitted.
+    old.build_command("backup export --archive archive --timeout 1s").output().unwrap();
     let archived_state = ClusterFile::load_state(old.get_path("archive/cluster.json")).unwrap();
     assert_eq!(archived_state.get_operator_chain().len(), 2);
     old.run_command("backup verify --archive archive --recovery-key 1.key");
@@ -362,8 +357,8 @@ async fn archive_keeps_the_approvals_and_restrictions_that_a_rotation_omits() {
 }
 
 /// Archives 8 keys, and moves them through 2 layouts that a rotation then omits. Returns the key IDs
-/// and the commands that lift layouts 2 and 3.
-fn omit_two_layouts(workspace: &Workspace) -> (Vec<String>, [String; 2]) {
+/// and the records that lift layouts 2 and 3.
+fn omit_two_layouts(workspace: &Workspace, cluster: &LocalCluster) -> (Vec<String>, [Record; 2]) {
     let key_ids = workspace.create_keys("--count 8");
     workspace.export_keys();
     workspace.run_command(&format!("{} --propose rotation", build_rotation(workspace)));
@@ -372,20 +367,37 @@ fn omit_two_layouts(workspace: &Workspace) -> (Vec<String>, [String; 2]) {
         workspace.run_command("layout status --watch");
         report["digest"].as_str().unwrap().to_owned()
     });
-    workspace
-        .run_command("proposal submit rotation --allow-omissions --operator-key operator-1.key");
-    (key_ids, drains.map(|digest| format!("operator lift --accept-key-loss {digest} {APPROVAL}")))
+    workspace.force_rotation(cluster, "rotation", 0);
+    workspace.expect_error(
+        1,
+        &format!("operator lift --accept-key-loss {} {APPROVAL}", drains[0]),
+        "has a layout",
+    );
+    cluster.merge_cluster_file().unwrap();
+    let state = cluster.get_cluster_state();
+    (
+        key_ids,
+        drains.map(|digest| {
+            state.get_omitted_change(&digest.parse().unwrap()).unwrap().propose_lift()
+        }),
+    )
+}
+
+/// Only an earlier release lifts a layout, so the nodes take `lift` from their files.
+async fn force_lift(workspace: &Workspace, cluster: &LocalCluster, lift: &Record) {
+    cluster.sign_records(vec![lift.clone()]).await.unwrap();
+    workspace.force_cluster_file(cluster, 0);
 }
 
 /// X3
 #[tokio::test(flavor = "multi_thread")]
 async fn restore_is_refused_between_the_lifts_of_two_layouts() {
-    let (workspace, _cluster) = Workspace::start_with_backup(7).await;
-    let (key_ids, lifts) = omit_two_layouts(&workspace);
-    workspace.run_command(&lifts[1]);
+    let (workspace, cluster) = Workspace::start_with_backup(7).await;
+    let (key_ids, lifts) = omit_two_layouts(&workspace, &cluster);
+    force_lift(&workspace, &cluster, &lifts[1]).await;
     let proposal = workspace.prepare_restore(workspace.get_directory());
     workspace.expect_error(1, &proposal, "has omitted a layout");
-    workspace.run_command(&lifts[0]);
+    force_lift(&workspace, &cluster, &lifts[0]).await;
     workspace.restore_archive(&workspace);
     workspace.assert_keys_sign(&key_ids);
 }
@@ -393,10 +405,10 @@ async fn restore_is_refused_between_the_lifts_of_two_layouts() {
 /// X3
 #[tokio::test(flavor = "multi_thread")]
 async fn one_restore_brings_back_the_keys_of_lifted_layouts() {
-    let (workspace, _cluster) = Workspace::start_with_backup(7).await;
-    let (key_ids, lifts) = omit_two_layouts(&workspace);
+    let (workspace, cluster) = Workspace::start_with_backup(7).await;
+    let (key_ids, lifts) = omit_two_layouts(&workspace, &cluster);
     for lift in lifts {
-        workspace.run_command(&lift);
+        force_lift(&workspace, &cluster, &lift).await;
     }
     workspace.restore_archive(&workspace);
     workspace.assert_keys_sign(&key_ids);

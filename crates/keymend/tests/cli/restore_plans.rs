@@ -42,7 +42,7 @@ async fn hold_of_the_previous_release_is_no_restriction_that_the_operators_ended
     let Some(Record::KeyStatus(hold)) = records.pop() else { panic!("{records:?}") };
     records.push(state.propose_key_status(hold.key_id, KeyStatus::Disabled));
     let change = cluster.sign_records(records).await.unwrap();
-    cluster.create_client(Default::default()).submit_changes(vec![change]).await.unwrap();
+    cluster.submit_change(change).await.unwrap();
     new.run_command("cluster sync");
     new.deal_plan(old.get_directory());
     new.run_command("backup restore run --plan plan 1 2 5");
@@ -588,7 +588,7 @@ async fn waiting_enabling_keeps_the_hold_of_a_duplicate_and_is_refused_after_its
         (import.is_restore, import.expires_at_ms) = (true, import.expires_at_ms + 1);
         let hold = load_state().propose_restore_hold(duplicate_id);
         let change = cluster.sign_records(vec![Record::Import(import.into()), hold]).await.unwrap();
-        cluster.create_client(Default::default()).submit_changes(vec![change]).await.unwrap();
+        cluster.submit_change(change).await.unwrap();
         new.run_command("cluster sync");
         new.run_command(&format!(
             "backup restore enable --plan plan --propose enabling {APPROVAL}"

@@ -69,10 +69,12 @@ async fn key_is_enabled_only_if_a_majority_of_the_nodes_answers() {
         workspace.expect_error(1, &format!("key {action} {other}"), "only 2 of 5 nodes");
     }
     workspace.expect_error(1, &format!("key schedule-destruction {key}"), "only 2 of 5 nodes");
-    // Nothing holds back the cancellation of a destruction.
-    workspace.run_with_code(4, &format!("key enable {key}"));
+    // Nothing holds back the cancellation of a destruction, if the key stays disabled.
+    workspace.expect_error(3, &format!("key enable {key}"), "keymend key disable");
+    let (report, _) = workspace.run_with_code(4, &format!("key disable {key}"));
+    assert!(report.contains("Stored by 2 nodes"), "{report}");
     let state = ClusterFile::load_state(workspace.get_path("cluster.json")).unwrap();
-    assert_eq!(state.get_key_status(&key_id.parse().unwrap()), KeyStatus::Enabled);
+    assert_eq!(state.get_key_status(&key_id.parse().unwrap()), KeyStatus::Disabled);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -23,14 +23,17 @@ pub async fn fetch_node_state(client: &Client) -> Result<ClusterState> {
 /// Returns the changes that rotations have omitted from `state`, adopted and lifted ones included.
 pub fn list_all_omissions(state: &ClusterState) -> Vec<SignedChange> {
     let mut changes = state.list_stored_changes();
-    changes.retain(|signed| !state.get_changes().contains_key(&signed.compute_digest()));
+    changes.retain(|signed| {
+        !signed.is_entry() && !state.get_changes().contains_key(&signed.compute_digest())
+    });
     changes
 }
 
 /// P9: returns `state` and, if a rotation has omitted a change, the state before each rotation. An
 /// archived key can name an omitted layout or approval.
 pub fn list_signing_states(state: &ClusterState) -> Vec<ClusterState> {
-    let (changes, chain) = (state.list_stored_changes(), state.get_operator_chain());
+    let (mut changes, chain) = (state.list_stored_changes(), state.get_operator_chain());
+    changes.retain(|signed| !signed.is_entry());
     let build_state = |link_count: usize| {
         let mut earlier_changes = changes.clone();
         earlier_changes.retain(|signed| !chain[link_count..].contains(&signed.compute_digest()));

@@ -211,7 +211,7 @@ fn check_archived_omissions(archive: &Archive, enforced: &ClusterState) -> Resul
 
 /// Returns whether a restore is as safe and as complete without `signed`, which `state` lacks.
 fn is_dispensable(signed: &SignedChange, state: &ClusterState) -> bool {
-    let Ok(Change::Records { records, .. }) = signed.parse_body() else { return false };
+    let Ok(Change::Records { records, .. }) = signed.parse_body() else { return signed.is_entry() };
     records.iter().all(|record| match record {
         // Otherwise it cancels a destruction.
         Record::KeyStatus(key) => {

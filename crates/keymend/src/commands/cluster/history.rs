@@ -1,6 +1,6 @@
 //! `keymend cluster history`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use anyhow::Result;
@@ -18,6 +18,8 @@ use crate::context::Context;
 #[derive(Serialize)]
 struct Entry {
     digest: ChangeDigest,
+    /// T11: the index of its entry, unless it is uncommitted.
+    log_index: Option<u64>,
     /// The claim of the submitter, or of a freeze's operator. Absent in the genesis, and in changes of earlier releases.
     submitted_at_ms: Option<u64>,
     submitted_by: Option<Operator>,
@@ -58,11 +60,14 @@ pub async fn print_history(context: &Context, is_offline: bool) -> Result<()> {
         );
     }
     let mut earlier_state = copy_genesis(&state);
-    for digest in sort_changes(&state, get_time_ms)? {
+    let (mut digests, positions) = (sort_changes(&state, get_time_ms)?, index_positions(&state));
+    digests.sort_by_key(|digest| positions.get(digest).copied().unwrap_or((u64::MAX, 0)));
+    for digest in digests {
         let signed = &state.get_changes()[&digest];
         let approvers: BTreeSet<_> = signed.list_approvers().collect();
         context.output.print_report(&Entry {
             digest,
+            log_index: positions.get(&digest).map(|(index, _)| *index),
             submitted_at_ms: get_time_ms(signed),
             submitted_by: get_submission(signed)
                 .and_then(|submission| describe_operator(submission.operator)),
@@ -72,6 +77,23 @@ pub async fn print_history(context: &Context, is_offline: bool) -> Result<()> {
         earlier_state.merge_changes(std::slice::from_ref(signed));
     }
     Ok(session.check_state_complete()?)
+}
+
+/// Returns the index of each committed change's entry, and its offset there. Entry 0 orders none.
+fn index_positions(state: &ClusterState) -> BTreeMap<ChangeDigest, (u64, usize)> {
+    let mut positions = BTreeMap::new();
+    for entry in state
+        .list_log_changes()
+        .filter(|signed| signed.is_entry())
+        .flat_map(SignedChange::parse_entry)
+    {
+        for (offset, digest) in entry.changes.into_iter().enumerate() {
+            positions
+                .entry(digest)
+                .or_insert((entry.index, if entry.index == 0 { 0 } else { offset }));
+        }
+    }
+    positions
 }
 
 /// Returns the present and the retired operators. Anyone can add another signature to a change.
@@ -88,7 +110,9 @@ fn list_operator_keys(state: &ClusterState) -> BTreeSet<PublicKey> {
 impl fmt::Display for Entry {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let time = self.submitted_at_ms.map(|time_ms| format!(" at {}", format_timestamp(time_ms)));
-        writeln!(formatter, "Change {}{}", self.digest, time.unwrap_or_default())?;
+        let position =
+            self.log_index.map_or("uncommitted".into(), |index| format!("entry {index}"));
+        writeln!(formatter, "Change {}{} ({position})", self.digest, time.unwrap_or_default())?;
         self.effects.iter().try_for_each(|effect| writeln!(formatter, "  {effect}"))?;
         let approvers = self.approved_by.iter().map(|operator| ("approved", operator));
         let submitter = self.submitted_by.iter().map(|operator| ("submitted", operator));

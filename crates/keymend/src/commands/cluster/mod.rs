@@ -7,17 +7,20 @@ mod peer_addresses;
 mod preflight;
 mod status;
 
+use std::path::PathBuf;
+
 use anyhow::{Result, ensure};
 use clap::Subcommand;
-use keymend_admin::{check_delivery, check_outranked_restrictions};
 use keymend_api::ClusterFile;
-use keymend_protocol::cluster::ClusterState;
+use keymend_protocol::cluster::{ClusterState, Record};
 use keymend_protocol::{ChangeDigest, NodeId};
 use serde_json::json;
 
 use super::operator::OperatorArguments;
+use crate::approval::ApprovalArguments;
 use crate::context::Context;
 use crate::parsers::{parse_label, parse_node_id};
+use crate::private_key::PrivateKey;
 
 #[derive(Debug, Subcommand)]
 pub enum Command {
@@ -27,9 +30,19 @@ pub enum Command {
     Status(status::Arguments),
     /// Exchange cluster state between the cluster file and every node
     Sync {
+        /// Also commit every uncommitted change, with this operator's private key
+        #[arg(long, value_name = "FILE")]
+        operator_key: Option<PathBuf>,
         /// Delete the changes that no reachable node has and that fail their checks from the file
         #[arg(long)]
         discard_withheld: bool,
+    },
+    /// Abandon the entry of an interrupted command, which fails its checks and blocks other changes
+    OverrideLock {
+        /// The entry, as a refused command prints it
+        entry: ChangeDigest,
+        #[command(flatten)]
+        approval: ApprovalArguments,
     },
     /// Print every valid change with its approvers, oldest first
     History {
@@ -55,7 +68,12 @@ impl Command {
         match self {
             Self::Init(operators) => create_cluster(context, operators),
             Self::Status(arguments) => arguments.run(context).await,
-            Self::Sync { discard_withheld } => sync_cluster(context, discard_withheld).await,
+            Self::Sync { operator_key, discard_withheld } => {
+                sync_cluster(context, operator_key, discard_withheld).await
+            }
+            Self::OverrideLock { entry, approval } => {
+                approval.apply_records(context, |_| Ok(vec![Record::OverrideLock(entry)])).await
+            }
             Self::Preflight => preflight::check_cluster(context).await,
             Self::History { offline } => history::print_history(context, offline).await,
             Self::CanStop { node_ids, zone } => {
@@ -65,35 +83,20 @@ impl Command {
     }
 }
 
-async fn sync_cluster(context: &Context, discards_withheld: bool) -> Result<()> {
-    let session = context.open_session(false).await?;
-    let withheld = session.find_withheld_changes().await;
-    let delivery = session.deliver_state(&withheld).await;
-    context.output.print_report(&delivery)?;
-    session.save_state()?;
-    let checks = [withheld.require_none(), session.check_dropped_changes(None)];
-    if discards_withheld && checks.iter().any(Result::is_err) {
-        // A node whose changes are unknown may have them.
-        session.check_downloads()?;
-        // The client must not add the changes again afterwards.
-        session.client.update_cluster_file().await;
-        let state = session.get_state();
-        let kept = withheld.exclude_from(&state);
-        let is_discarded = |digest: &ChangeDigest| {
-            kept.as_ref().is_some_and(|kept| !kept.get_changes().contains_key(digest))
-        };
-        let digests = state.get_changes().keys().copied().filter(is_discarded).collect();
-        ClusterFile::discard_changes(&context.cluster, &digests)?;
-        let reasons = withheld.describe_reasons();
-        let reasons = if reasons.is_empty() { "A rotation had omitted them" } else { &reasons };
+async fn sync_cluster(
+    context: &Context,
+    key_path: Option<PathBuf>,
+    discards_withheld: bool,
+) -> Result<()> {
+    let keys = Vec::from_iter(key_path.map(PrivateKey::load_operator_key).transpose()?);
+    if discards_withheld
+        && let Some(reasons) = context.open_session(false).await?.discard_withheld_changes().await?
+    {
         context.output.print_note(format_args!("Discarded. {reasons}."));
-        // The nodes that those changes fenced are reachable only now.
-        return Box::pin(sync_cluster(context, false)).await;
     }
-    checks.into_iter().collect::<Result<(), _>>()?;
-    check_outranked_restrictions(&session.get_state())?;
-    check_delivery(delivery.not_stored.keys())?;
-    Ok(session.check_downloads()?)
+    let (delivery, result) = context.open_session(false).await?.sync_nodes(&keys).await;
+    context.output.print_report(&delivery)?;
+    Ok(result?)
 }
 
 fn create_cluster(context: &Context, operators: OperatorArguments) -> Result<()> {

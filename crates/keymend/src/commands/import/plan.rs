@@ -51,7 +51,7 @@ pub struct Plan {
     pub remarks: Remarks,
 }
 
-/// A cluster state without its log, which a dealer does not need.
+/// A cluster state in the binary encoding of a plan. The log is among its changes.
 #[derive(Serialize, Deserialize)]
 pub struct PlanCluster {
     cluster_id: ClusterId,
@@ -60,7 +60,7 @@ pub struct PlanCluster {
 
 impl PlanCluster {
     pub fn from_state(state: &ClusterState) -> Self {
-        let changes = state.get_changes().values().cloned().collect();
+        let changes = state.list_portable_changes();
         Self { cluster_id: state.get_cluster_id(), changes }
     }
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail, ensure};
 use clap::Args;
 use keymend_admin::cluster_status::get_node;
-use keymend_admin::{ChangeReport, Session, get_unix_time_ms};
+use keymend_admin::{ChangeReport, Error, Session, get_unix_time_ms};
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{Change, ClusterState, Incarnation, NodeRecord, Record};
@@ -54,8 +54,9 @@ impl Arguments {
             }
             Ok(records)
         };
-        let (session, mut records) =
+        let (mut session, mut records) =
             self.hosts.open_checked_session(context, self.approval.offline, build_records).await?;
+        session.overrides.force = self.approval.force;
         let result = if let Some(path) = &self.from_proposal {
             self.approve_matching_proposal(context, &session, path, &records).await
         } else {
@@ -69,7 +70,11 @@ impl Arguments {
             let current = state.get_current_incarnation(*node_id);
             current.is_some_and(|(incarnation, _)| incarnation.public_key == *public_key)
         });
-        if self.watch && is_approved && (result.is_ok() || session.has_new_changes()) {
+        // After an incomplete delivery, the nodes that have the approval can still rebuild the shares.
+        let is_delivered = result.as_ref().err().is_none_or(|error| {
+            matches!(error.downcast_ref(), Some(Error::Incomplete(_) | Error::ClusterFile(_)))
+        });
+        if self.watch && is_approved && is_delivered {
             for node_id in public_keys.into_keys() {
                 let report = watch_recovery(&session.client, node_id, context.output).await?;
                 context.output.print_report(&report)?;

@@ -2,7 +2,6 @@
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use keymend_admin::check_delivery;
 use keymend_admin::cluster_status::get_live_node;
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{Record, StateConfirmation};
@@ -51,11 +50,8 @@ impl Arguments {
             }));
         }
         // A process recognizes the confirmed state only if it has had exactly that state.
-        let withheld = session.find_withheld_changes().await;
-        withheld.require_none()?;
         if !self.approval.dry_run {
-            let delivery = session.deliver_state(&withheld).await;
-            check_delivery(node_ids.iter().filter(|id| delivery.not_stored.contains_key(id)))?;
+            session.deliver_to_nodes(&node_ids).await?;
         }
         self.approval.apply_change(context, &session, session.build_change(records)).await
     }

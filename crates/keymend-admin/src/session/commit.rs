@@ -1,0 +1,216 @@
+//! T11: the commit of changes, with their checks against the state that the entry follows.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use keymend_crypto::THRESHOLD;
+use keymend_types::ChangeDigest;
+use keymend_types::api::NodeStatus;
+use keymend_types::cluster::{ClusterState, CommitStep, Committer, SignedChange};
+
+use super::withheld::exclude_changes;
+use super::{MAX_STATUS_AGE, Session};
+use crate::checks::preconditions::{check_against_state, check_expiry};
+use crate::checks::schedule::list_schedules;
+use crate::operator_key::{select_submitter, sign_submission};
+use crate::snapshot::{check_quorum, has_log, is_serving};
+use crate::text::format_error;
+use crate::{Error, OperatorKey, Refusal, Result, get_unix_time_ms};
+
+/// Bounds the wait for voters that answer, and that have yet to merge with their peers.
+const START_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Where the changes of a commit come from, which determines their checks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Origin {
+    /// This session submits the first one. The others are its adoptions.
+    Submission,
+    /// An earlier command has checked them, and has left them in the cluster file.
+    ClusterFile,
+}
+
+impl Session {
+    /// Commits `changes` together with the uncommitted changes of the merged state, which then has
+    /// the entry. The caller delivers that. Each attempt needs a signature of one of `keys`.
+    pub(super) async fn commit_changes(
+        &mut self,
+        changes: Vec<SignedChange>,
+        origin: Origin,
+        keys: &[impl OperatorKey],
+    ) -> Result<()> {
+        self.prepare_voters().await?;
+        let (mut committer, mut state) = (Committer::new(changes), self.build_commit_state());
+        let mut step = committer.start_attempt(&state, get_unix_time_ms());
+        loop {
+            step = match step {
+                CommitStep::Sign { mut entry, round, changes, is_own } => {
+                    sign_submission(select_submitter(keys, &state)?, &mut entry, round)?;
+                    // T8: a prompt takes any time, so every check follows the last one.
+                    *self = self.renew_status().await?;
+                    match is_own {
+                        true => self.check_own_entry(&state, &entry, &changes, origin).await?,
+                        false => self.check_locked_entry(&entry, &changes).await?,
+                    }
+                    committer.send_attempt(entry)
+                }
+                CommitStep::Send { .. } if self.is_status_outdated() => {
+                    CommitStep::Retry(Duration::ZERO)
+                }
+                CommitStep::Send { mut voters, request } => {
+                    voters.retain(|node_id| {
+                        self.get_cluster_status()
+                            .is_some_and(|status| status.statuses.contains_key(node_id))
+                    });
+                    self.client.collect_votes(&mut committer, &state, &voters, &request).await
+                }
+                CommitStep::Deliver(items) => {
+                    self.client
+                        .merge_changes(&items)
+                        .refused
+                        .pop()
+                        .map_or(Ok(()), |(_, error)| Err(error))?;
+                    // After another submitter's entry, the checks need the statuses that follow it.
+                    match committer.start_attempt(&self.build_commit_state(), get_unix_time_ms()) {
+                        CommitStep::Done => CommitStep::Done,
+                        _ => CommitStep::Retry(Duration::ZERO),
+                    }
+                }
+                CommitStep::Retry(max_delay) => {
+                    tokio::time::sleep(rand::random_range(Duration::ZERO..=max_delay)).await;
+                    *self = self.query_nodes().await?;
+                    self.update_voters().await?;
+                    state = self.build_commit_state();
+                    committer.start_attempt(&state, get_unix_time_ms())
+                }
+                CommitStep::Done => return Ok(()),
+                CommitStep::Failed(error) => {
+                    return Err(Error::NotCommitted {
+                        error,
+                        may_commit_later: committer.may_commit_later(),
+                    });
+                }
+            };
+        }
+    }
+
+    /// Returns whether no answering node has a log, as before an upgrade. Those take any valid change.
+    pub(super) fn precedes_log(&self) -> bool {
+        self.get_state().get_log_heads().is_empty()
+            && self.cluster_status.iter().all(|status| !status.statuses.values().any(has_log))
+    }
+
+    /// Fails without a quorum of serving voters, which spares the operator a prompt.
+    async fn prepare_voters(&mut self) -> Result<()> {
+        let deadline = Instant::now() + START_TIMEOUT;
+        while let Err(error) =
+            check_quorum(&self.get_state(), self.get_cluster_status(), is_serving)
+        {
+            let may_start =
+                check_quorum(&self.get_state(), self.get_cluster_status(), has_log).is_ok();
+            ensure!(may_start && Instant::now() < deadline, error);
+            tokio::time::sleep(MAX_STATUS_AGE / 2).await;
+            *self = self.query_nodes().await?;
+        }
+        self.update_voters().await
+    }
+
+    /// Delivers the merged state, unless a quorum of the voters has it.
+    async fn update_voters(&mut self) -> Result<()> {
+        let state = self.get_state();
+        let is_current = |status: &NodeStatus| {
+            status.stored_state_digest == state.get_digest() && is_serving(status)
+        };
+        if check_quorum(&state, self.get_cluster_status(), is_current).is_err() {
+            self.deliver_state(None).await;
+            *self = self.query_nodes().await?;
+        }
+        Ok(())
+    }
+
+    /// T14: returns the merged state with the omitted changes that an entry may spread. Retired keys
+    /// can sign one at any time, so it needs 3 nodes that report it, or a submitter who is still an operator.
+    pub(super) fn build_commit_state(&self) -> ClusterState {
+        let (state, mut report_counts) = (self.get_state(), BTreeMap::<ChangeDigest, usize>::new());
+        for status in self.cluster_status.iter().flat_map(|status| status.statuses.values()) {
+            for digest in BTreeSet::from_iter(&status.omitted_changes) {
+                *report_counts.entry(*digest).or_default() += 1;
+            }
+        }
+        let is_attested = |signed: &&SignedChange| {
+            let freezer = signed.parse_freeze().map(|freeze| freeze.operator);
+            let submitter = freezer.or_else(|| Some(signed.get_verified_submission()?.operator));
+            submitter.is_some_and(|key| state.get_operators().get_keys().contains(&key))
+                || report_counts
+                    .get(&signed.compute_digest())
+                    .is_some_and(|count| *count >= THRESHOLD)
+        };
+        let omitted =
+            self.cluster_status.iter().flat_map(|status| &status.downloads.omitted_changes);
+        state.replace_omissions(omitted.filter(is_attested))
+    }
+
+    /// Checks those of `changes` that no node has yet. `entry` lists them, and follows `state`.
+    async fn check_own_entry(
+        &mut self,
+        state: &ClusterState,
+        entry: &SignedChange,
+        changes: &[SignedChange],
+        origin: Origin,
+    ) -> Result<()> {
+        let is_new = |signed: &&SignedChange| {
+            !self.get_state().get_changes().contains_key(&signed.compute_digest())
+        };
+        let changes: Vec<_> = changes.iter().filter(is_new).collect();
+        let (Origin::Submission, Some(signed)) = (origin, changes.first()) else {
+            let mut earlier = Vec::new();
+            for signed in changes {
+                self.check_undelivered_change(signed, &earlier).await?;
+                earlier.push(signed.parse_body()?);
+            }
+            return Ok(());
+        };
+        // The entry can lack an uncommitted change that the voters have refused.
+        let listed: BTreeSet<_> = entry.parse_entry()?.changes.into_iter().collect();
+        let mut unlisted: BTreeSet<_> =
+            state.list_uncommitted_changes().map(|(digest, _)| digest).collect();
+        unlisted.retain(|digest| !listed.contains(digest));
+        if !unlisted.is_empty() {
+            check_against_state(
+                &signed.parse_body()?,
+                &exclude_changes(state, &unlisted),
+                get_unix_time_ms(),
+            )?;
+        }
+        self.check_submission(signed, true).await
+    }
+
+    /// Repeats the checks of `changes` that depend on the nodes. They passed against the same parents.
+    async fn check_locked_entry(
+        &self,
+        entry: &SignedChange,
+        changes: &[SignedChange],
+    ) -> Result<()> {
+        let state = self.get_state();
+        let check_changes = async {
+            let mut earlier = Vec::new();
+            for signed in changes {
+                if !state.get_changes().contains_key(&signed.compute_digest()) {
+                    let change = signed.parse_body()?;
+                    // T7: the waiting period of a destruction has begun at that expiry.
+                    if list_schedules(&change).next().is_some() {
+                        check_expiry(signed, get_unix_time_ms())?;
+                    }
+                    self.check_against_live_nodes(signed, &change, &earlier).await?;
+                    earlier.push(change);
+                }
+            }
+            Ok::<_, Error>(())
+        };
+        let entry = entry.compute_digest();
+        check_changes
+            .await
+            .map_err(|error| Refusal::FailedLock { entry, reason: format_error(&error) })?;
+        self.report_note(format_args!("Finishing the entry {entry} of another command."));
+        Ok(())
+    }
+}
