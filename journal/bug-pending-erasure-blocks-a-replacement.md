@@ -1,4 +1,6 @@
-# A pending erasure blocks the replacement of 2 nodes (open)
+# A pending erasure blocks the replacement of 2 nodes
+
+Fixed by [erasure certificates](erasure-certificates.md).
 
 **Found by** the test of the documented commands, in 1 of 10 runs on a busy machine, and in 1 of 12 runs of the same commands in a shell.
 They destroy a key, replace node 3, and destroy nodes 1 and 5, all within seconds. `node approve 1,5` then demanded an inspection.

@@ -69,13 +69,13 @@ class EntryDecoder(io.BytesIO):
 
     def read_versions(self) -> list[Json]:
         """Return each record with its `stage` and `share`; a forwarding record has no share."""
-        if (format_version := self.read_integer()) not in (1, 2):
-            raise ValueError(f"the entry has format version {format_version}; expected 1 or 2")
+        if (format_version := self.read_integer()) not in (1, 2, 3):
+            raise ValueError(f"the entry has format version {format_version}; expected 1 to 3")
         versions = [self.read_held_version() for _ in range(self.read_integer())]
         if self.read_integer():
             versions.append({**self.read_record(), "stage": "settled", "share": b""})
             self.read_certificate_stage()
-        if format_version == 2:
+        if format_version > 1:
             _has_confirmed_creation, _has_repaired_rival, released_count = self.read(3)
             versions.extend(self.read_held_version() for _ in range(released_count))
         return versions

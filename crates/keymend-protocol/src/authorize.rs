@@ -274,6 +274,7 @@ impl Context {
         let Some(key_id) = operation.get_key_id() else { return Ok(()) };
         let status = self.cluster.get_key_status(key_id);
         if self.is_key_destroyed(key_id)
+            || self.is_key_erased(key_id)
             || (status != KeyStatus::Enabled && matches!(operation, Operation::Sign(_)))
         {
             return Err(RequestError::new(

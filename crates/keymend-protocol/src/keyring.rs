@@ -11,9 +11,10 @@ use keymend_crypto::Scheme;
 use crate::api::{ErrorCode, RequestError};
 use crate::audit_budget::Cause;
 use crate::entry_map::EntryMap;
+use crate::erasure::ErasedKeys;
 use crate::event::Event;
 use crate::health::ProbeWrite;
-use crate::key::{HeldVersion, KeyEntry, Stage, VersionId};
+use crate::key::{ErasureCertificate, HeldVersion, KeyEntry, Stage, VersionId};
 use crate::lifecycle::LifecycleWrite;
 use crate::reconcile::RecoveryWrite;
 use crate::{Action, AuditEvent, Context, Instant, KeyId, Seed, StateDigest, WriteId};
@@ -46,8 +47,11 @@ pub(crate) enum WriteContent {
 pub(crate) struct EntryWrite {
     key_id: KeyId,
     entry: Arc<KeyEntry>,
-    /// The owner's change was not applied.
-    is_destroyed: bool,
+    certificate: Option<Arc<ErasureCertificate>>,
+    /// T7: a certificate was in force, so the owner's change was not applied.
+    is_refused: bool,
+    /// T7: the write erases the key's shares.
+    is_erasure: bool,
 }
 
 #[derive(Default)]
@@ -62,6 +66,7 @@ pub(crate) struct Keyring {
     /// V1: the unsettled versions that were on the disk at the start. If that disk is a backup, they
     /// can have settled since.
     pub(crate) loaded_unsettled_versions: BTreeSet<VersionId>,
+    pub(crate) erased: ErasedKeys,
     write_count: u64,
     held_count: usize,
     /// The schemes of the keys that the node has held since it started.
@@ -79,9 +84,16 @@ impl Keyring {
         self.durable.get(key_id).map(AsRef::as_ref)
     }
 
+    /// Returns the durable entry of `key_id`, even if an erasure certificate has suspended it.
+    pub(crate) fn find_durable(&self, key_id: &KeyId) -> Option<&Arc<KeyEntry>> {
+        self.durable.get(key_id).or_else(|| self.erased.find_suspended(key_id))
+    }
+
     /// Returns the entry of `key_id` as it will be once the pending writes have finished.
     pub(crate) fn get_latest(&self, key_id: &KeyId) -> Option<&KeyEntry> {
-        self.staged.get(key_id).map(|(_, entry)| entry.as_ref()).or_else(|| self.get_entry(key_id))
+        let staged =
+            self.staged.get(key_id).filter(|_| self.erased.find_in_force(key_id).is_none());
+        staged.map(|(_, entry)| entry.as_ref()).or_else(|| self.get_entry(key_id))
     }
 
     /// Returns the latest entry of `key_id` with its released versions.
@@ -154,28 +166,32 @@ impl Context {
         change: impl FnOnce(&mut KeyEntry),
         owner: impl Into<WriteOwner>,
     ) {
-        let mut entry = self.keys.get_latest(&key_id).cloned().unwrap_or_default();
-        let is_destroyed = self.can_erase_key(&key_id);
-        if is_destroyed {
-            entry = KeyEntry::default();
-        } else {
+        let is_refused = self.is_key_erased(&key_id);
+        // T7: a corrupt holder can show a certificate after a cancellation that this node has missed.
+        let is_erasure = is_refused && self.can_erase_key(&key_id);
+        let staged = self.keys.staged.get(&key_id).map(|(_, entry)| entry);
+        let latest = staged.or_else(|| self.keys.find_durable(&key_id)).filter(|_| !is_erasure);
+        let mut entry = latest.map(|entry| KeyEntry::clone(entry)).unwrap_or_default();
+        if !is_refused {
             change(&mut entry);
         }
         let entry = Arc::new(entry);
-        let written = EntryWrite { key_id, entry: entry.clone(), is_destroyed };
-        let write_id = self.register_write(WriteContent::Entry(written), owner.into());
-        self.keys.staged.insert(key_id, (write_id, entry.clone()));
-        let entry = match self.keys.released.get(&key_id) {
-            Some(released) if !is_destroyed && entry.get_floor().is_none() => {
-                Arc::new(KeyEntry { released: released.clone(), ..KeyEntry::clone(&entry) })
-            }
-            _ => entry,
+        let certificate = self.keys.erased.find_latest(&key_id).cloned();
+        let released = self.keys.released.get(&key_id);
+        let released = released.filter(|_| !is_erasure && entry.get_floor().is_none());
+        let stored = match (released, &certificate) {
+            (None, None) => Some(entry.clone()).filter(|entry| !entry.is_empty()),
+            _ => Some(Arc::new(KeyEntry {
+                released: released.cloned().unwrap_or_default(),
+                erasure_certificate: certificate.clone(),
+                ..KeyEntry::clone(&entry)
+            })),
         };
-        self.actions.push_back(Action::PersistKey {
-            write_id,
-            key_id,
-            entry: (!entry.is_empty()).then_some(entry),
-        });
+        let written =
+            EntryWrite { key_id, entry: entry.clone(), certificate, is_refused, is_erasure };
+        let write_id = self.register_write(WriteContent::Entry(written), owner.into());
+        self.keys.staged.insert(key_id, (write_id, entry));
+        self.actions.push_back(Action::PersistKey { write_id, key_id, entry: stored });
     }
 
     /// Writes the cluster state once, and tells `owner` whether it is durable.
@@ -204,7 +220,7 @@ impl Context {
         content: WriteContent,
         is_durable: bool,
     ) -> bool {
-        let EntryWrite { key_id, entry, is_destroyed } = match content {
+        let EntryWrite { key_id, entry, certificate, is_refused, is_erasure } = match content {
             WriteContent::Entry(write) => write,
             WriteContent::ClusterState(digest, vote_version) => {
                 if is_durable {
@@ -218,15 +234,18 @@ impl Context {
         }
         if is_durable {
             self.record_entry_change(key_id, &entry);
-            if is_destroyed || entry.get_floor().is_some() {
+            if let Some(certificate) = &certificate {
+                self.keys.erased.mark_durable(certificate, is_erasure);
+            }
+            if is_erasure || entry.get_floor().is_some() {
                 self.keys.released.remove(&key_id);
             }
             self.set_durable_entry(key_id, entry);
         }
-        is_durable && !is_destroyed
+        is_durable && !is_refused
     }
 
-    /// Writes the entry of `key_id` again, which erases it if the key is destroyed.
+    /// Writes the entry of `key_id` again, which erases it if the destruction is certified and final.
     pub(crate) fn rewrite_key(&mut self, key_id: KeyId) {
         self.write_entry(key_id, |_| {}, WriteOwner::None);
     }
@@ -236,6 +255,11 @@ impl Context {
         let versions = entry.versions.iter().chain(&entry.released);
         let unsettled = versions.filter(|held| held.get_stage() != Stage::Settled);
         self.keys.loaded_unsettled_versions.extend(unsettled.map(|held| held.id));
+        if let Some(certificate) = entry.erasure_certificate.clone() {
+            Arc::make_mut(&mut entry).erasure_certificate = None;
+            self.insert_erasure_certificate(certificate.clone());
+            self.keys.erased.mark_durable(&certificate, false);
+        }
         if !entry.released.is_empty() {
             let released = std::mem::take(&mut Arc::make_mut(&mut entry).released);
             self.keys.released.insert(key_id, released);
@@ -244,6 +268,7 @@ impl Context {
     }
 
     pub(crate) fn set_durable_entry(&mut self, key_id: KeyId, entry: Arc<KeyEntry>) {
+        let entry = self.keys.erased.suspend_entry(&key_id, entry);
         let scheme = entry.versions.first().map(|version| version.record.descriptor.scheme);
         let previous = self.keys.durable.replace_entry(key_id, entry.clone());
         if scheme.is_some_and(|scheme| self.keys.schemes.insert(scheme)) {
@@ -265,7 +290,7 @@ impl Context {
 
     /// Writes to the audit log what the replacement of the durable entry by `new` means.
     fn record_entry_change(&mut self, key_id: KeyId, new: &KeyEntry) {
-        let Some(old) = self.keys.durable.get(&key_id).cloned() else { return };
+        let Some(old) = self.keys.find_durable(&key_id).cloned() else { return };
         if let Some(settled) = new.get_settled().filter(|settled| {
             old.get_floor() < Some(settled.id) && old.find_version(&settled.id.digest).is_some()
         }) {

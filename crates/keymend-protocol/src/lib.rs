@@ -18,6 +18,7 @@ pub mod deal;
 mod ecdsa_mode;
 mod entropy;
 mod entry_map;
+pub mod erasure;
 mod event;
 mod flow;
 pub mod health;

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Priority;
 use crate::deal::DealMessage;
+use crate::erasure::ErasureMessage;
 use crate::link::LinkMessage;
 use crate::list::ListMessage;
 use crate::reconcile::ReconcileMessage;
@@ -68,6 +69,8 @@ pub enum Message {
     Reconcile(ReconcileMessage),
     /// Repair of a share.
     Repair(RepairMessage),
+    /// Erasure certificates.
+    Erasure(ErasureMessage),
     /// A durable checkpoint of the sender's audit log.
     AuditCheckpoint(Box<crate::AuditCheckpoint>),
 }
@@ -78,6 +81,7 @@ impl Message {
         match self {
             Self::Repair(RepairMessage::RangeResponse(_)) => 2 << 20,
             Self::Repair(RepairMessage::RangeRequest(_)) => 4 * 1024,
+            Self::Erasure(_) => 256 * 1024,
             Self::Deal(_) | Self::Settle(_) | Self::Repair(_) => 16 * 1024,
             Self::Sign(_) | Self::Route(_) => crate::api::MAX_MESSAGE_BYTES + 32 * 1024,
             Self::AuditCheckpoint(_) => 1024,
@@ -115,6 +119,7 @@ impl Frame {
             Message::Reconcile(message) => message.get_priority(),
             Message::List(message) => message.get_priority(),
             Message::AuditCheckpoint(_) => Priority::Background,
+            Message::Erasure(_) => Priority::Background,
             Message::Deal(_) | Message::Settle(_) | Message::Repair(_) => Priority::Background,
         }
     }
@@ -167,6 +172,7 @@ wrap_messages!(
     List(ListMessage),
     Deal(DealMessage),
     Settle(SettleMessage),
+    Erasure(ErasureMessage),
     Reconcile(ReconcileMessage),
     Repair(RepairMessage)
 );

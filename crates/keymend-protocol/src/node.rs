@@ -18,6 +18,7 @@ use crate::cluster::{
     VoteResponse,
 };
 use crate::entropy::EntropySource;
+use crate::erasure::Erasures;
 use crate::event::Event;
 use crate::health::{self, Health};
 use crate::key::KeyEntry;
@@ -67,6 +68,7 @@ pub struct Node {
     lifecycle: Lifecycle,
     reconciler: Reconciler,
     sweep: Sweep,
+    erasures: Erasures,
     health: Health,
     releases: ReleaseQueue,
     audit_witness: AuditWitness,
@@ -91,6 +93,7 @@ impl Node {
             lifecycle: Lifecycle::new(&context),
             reconciler: Reconciler::new(config.max_repair_rate),
             sweep: Sweep::default(),
+            erasures: Erasures::default(),
             health: Health::default(),
             releases: ReleaseQueue::new(config.stall_policy),
             audit_witness: AuditWitness::default(),
@@ -101,7 +104,10 @@ impl Node {
             entries.into_iter().map(|(key_id, entry)| (key_id, entry.into())).collect();
         entries.sort_by_key(|(key_id, _)| *key_id);
         for (key_id, entry) in entries {
-            node.reconciler.clear_blank();
+            // An erasure certificate alone shows no other key.
+            if !entry.is_empty() {
+                node.reconciler.clear_blank();
+            }
             node.context.load_entry(key_id, entry);
             node.dispatch_events();
         }
@@ -163,6 +169,7 @@ impl Node {
                 self.lifecycle.handle_result(context, reconciler, *result)
             }
             JobResult::Listing(checked) => self.listings.merge_verifications(context, checked),
+            JobResult::Erasure(result) => self.erasures.handle_result(context, reconciler, result),
             JobResult::Changes(result) => link::finish_verification(context, result),
             JobResult::ReportPart(requester, page) => {
                 context.send_response(requester, Ok(Response::Inspection(page)))
@@ -427,6 +434,7 @@ impl Node {
             Event::PeerDisconnected(peer) => self.handle_peer_disconnected(peer),
             Event::PeerConditionChanged => self.health.review_holder_counts(context),
             Event::ClusterChanged { has_new_cell_peer, have_omissions_changed } => {
+                self.erasures.handle_cluster_change(context);
                 reconciler.reopen_recovery(context, has_new_cell_peer);
                 if has_new_cell_peer {
                     self.health.review_holder_counts(context);
@@ -462,6 +470,7 @@ impl Node {
                 self.lifecycle.record_settled_refresh(context, &record);
                 reconciler.recheck_restored_key(context, record.key_id);
             }
+            Event::KeyErased(key_id) => reconciler.end_task_of_erased_key(context, key_id),
             Event::KeyStateChanged(key_id) => {
                 self.health.update_superseded_key(context, reconciler, key_id)
             }
@@ -484,6 +493,7 @@ impl Node {
                     &entry,
                 );
                 self.sweep.record_new_entry(context, key_id, &entry);
+                self.erasures.open_erasure(context, key_id);
                 if let Some(previous) = &previous {
                     self.signing.handle_entry_change(context, previous, &entry);
                 }
@@ -519,6 +529,7 @@ impl Node {
             Message::Reconcile(message) => {
                 reconciler.handle_reconcile_message(context, sender, message)
             }
+            Message::Erasure(message) => self.erasures.handle_message(context, sender, message),
             Message::Repair(message) => reconciler.handle_repair_message(context, sender, message),
         }
     }
@@ -548,6 +559,7 @@ impl Node {
         self.reconciler
             .watch_unsettled_keys(&mut self.context, self.lifecycle.dealings.timeout.get());
         self.health.review_health(&mut self.context, &self.reconciler, &self.signing);
+        self.erasures.handle_tick(&mut self.context, &self.reconciler);
         self.sweep.start_sweep(&mut self.context, &self.reconciler);
     }
 
@@ -629,11 +641,22 @@ impl Node {
             lifecycle,
             reconciler,
             sweep,
+            erasures,
             health,
             audit_witness: _,
             releases: _,
         } = self;
-        NodeView { context, signing, listings, routes, lifecycle, reconciler, sweep, health }
+        NodeView {
+            context,
+            signing,
+            listings,
+            routes,
+            lifecycle,
+            reconciler,
+            sweep,
+            erasures,
+            health,
+        }
     }
 }
 

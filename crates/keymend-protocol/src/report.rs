@@ -12,6 +12,7 @@ use crate::api::{
 };
 use crate::cluster::{Permission, Placement};
 use crate::encoding::hash_parts;
+use crate::erasure::Erasures;
 use crate::key::{HeldVersion, Stage};
 use crate::lifecycle::Lifecycle;
 use crate::list::Listings;
@@ -32,6 +33,7 @@ pub(crate) struct NodeView<'a> {
     pub(crate) lifecycle: &'a Lifecycle,
     pub(crate) reconciler: &'a Reconciler,
     pub(crate) sweep: &'a Sweep,
+    pub(crate) erasures: &'a Erasures,
     pub(crate) health: &'a health::Health,
 }
 
@@ -161,7 +163,7 @@ impl NodeView<'_> {
         self.lifecycle.dealings.collect_waits(&mut waits);
         self.lifecycle.settlements.collect_waits(None, &mut waits);
         self.reconciler.collect_waits(&mut waits);
-        self.sweep.collect_waits(&mut waits);
+        self.erasures.collect_waits(&mut waits);
         waits.0
     }
 

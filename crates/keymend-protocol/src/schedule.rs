@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::api::InspectionPage;
+use crate::erasure::ErasureResult;
 use crate::health::HolderHistogram;
 use crate::lifecycle::LifecycleResult;
 use crate::link::{LinkTimer, ReceivedChanges};
@@ -42,6 +43,7 @@ pub(crate) enum JobResult {
     Signing(Duration, SigningResult),
     Lifecycle(Box<LifecycleResult>),
     Listing(CheckedKeys),
+    Erasure(ErasureResult),
     /// The valid changes of an unapproved link, or the link that sent an invalid one.
     Changes(Result<ReceivedChanges, LinkId>),
     HolderCounts(HolderHistogram),

@@ -1,4 +1,4 @@
-//! The periodic pass that moves, scrubs and erases keys, in slices (R9).
+//! The periodic pass that moves and scrubs keys, in slices (R9).
 //!
 //! It visits all keys only after a change of the layouts, and otherwise those that await a move.
 
@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use keymend_crypto::verify_share;
 
-use crate::api::{WaitList, WaitReason};
 use crate::backlog::{MoveBacklog, is_misplaced};
 use crate::cluster::LayoutId;
 use crate::event::{Event, ResharingSource};
@@ -45,10 +44,6 @@ pub(crate) struct Sweep {
     move_queue: VecDeque<KeyId>,
     move_limiter: RateLimiter,
     scrubbed_until: Option<KeyId>,
-    /// T7: the destroyed keys that the latest pass could not erase.
-    unerased_keys: BTreeSet<KeyId>,
-    /// The peers that had not confirmed their destruction.
-    erasure_blockers: BTreeSet<NodeId>,
 }
 
 pub(crate) enum SweepTimer {
@@ -98,42 +93,16 @@ impl Sweep {
                 is_queueing_moves: self.move_queue.is_empty(),
             });
             self.backlog.set_target(context.cluster.get_newest_layout());
-            self.erase_destroyed_keys(context);
             self.scrub_shares(context);
             self.sweep_slice(context, reconciler, KeyId::MIN);
         }
-    }
-
-    /// T7: erases the shares of the destroyed keys that all their holders have confirmed.
-    fn erase_destroyed_keys(&mut self, context: &mut Context) {
-        let key_ids = context.cluster.get_key_statuses().keys().copied();
-        let destroyed = key_ids.filter(|key_id| context.is_key_destroyed(key_id));
-        let is_stored = |key_id: &KeyId| {
-            context.keys.get_latest(key_id).is_some_and(|entry| !entry.is_empty())
-                || context.keys.released.contains_key(key_id)
-        };
-        let (confirmed, unconfirmed): (BTreeSet<_>, BTreeSet<_>) =
-            destroyed.filter(is_stored).partition(|key_id| context.can_erase_key(key_id));
-        confirmed.into_iter().for_each(|key_id| context.rewrite_key(key_id));
-        for key_id in self.unerased_keys.symmetric_difference(&unconfirmed) {
-            context.emit_event(Event::KeyStateChanged(*key_id));
-        }
-        self.erasure_blockers =
-            unconfirmed.iter().flat_map(|key_id| context.list_erasure_blockers(key_id)).collect();
-        self.unerased_keys = unconfirmed;
-        context.request_erasure_answers(&self.erasure_blockers);
-    }
-
-    pub(crate) fn collect_waits(&self, waits: &mut WaitList) {
-        let blockers = self.erasure_blockers.iter().copied();
-        waits.add_waiters(WaitReason::Erasure, self.unerased_keys.len(), blockers);
     }
 
     /// L4: counts the keys that await a move at this instant, writes in flight included.
     ///
     /// Returns `None` while the count is unknown. A count of 0 proves nothing before the node knows
     /// all its keys, except those that only silent, drained nodes could show.
-    /// An abandoned creation or a partly erased key is not counted, since it never moves.
+    /// An abandoned creation is not counted, since it never moves.
     pub(crate) fn count_awaiting_move(
         &self,
         context: &Context,
@@ -146,12 +115,9 @@ impl Sweep {
         let abandoned = (reconciler.list_unsettled_keys()).filter(|key_id| {
             durable.contains(key_id) && reconciler.is_abandoned_in_present_state(context, key_id)
         });
-        let erased = context.cluster.get_key_statuses().keys().filter(|key_id| {
-            reconciler.is_partly_erased(context, key_id) && durable.contains(key_id)
-        });
         // A status names the stored state, and a rotation in memory can have omitted its layout.
         let is_state_stored = context.gossip.get_stored_digest() == context.cluster.get_digest();
-        Some(durable.len() + staged.count() - abandoned.count() - erased.count()).filter(|count| {
+        Some(durable.len() + staged.count() - abandoned.count()).filter(|count| {
             *count > 0
                 || (is_state_stored
                     && (reconciler.is_recovery_complete(context)
@@ -215,10 +181,7 @@ impl Sweep {
                 health::list_verified_holders(context, reconciler, settled).collect();
             pass.counts.awaiting_move += 1;
             // L4: the other holders in a retired layout may compare no inventories with this node.
-            // T7: only a query shows that other holders have erased the key.
-            if !self.active_layouts.contains(&settled.id.layout)
-                || context.is_key_destroyed(&key_id)
-            {
+            if !self.active_layouts.contains(&settled.id.layout) {
                 context.emit_event(Event::KeySuspected { sender: context.id, key_id });
             }
             let is_stalled = self.finished.layout == pass.counts.layout
@@ -361,7 +324,8 @@ fn is_intact(HeldVersion { record, share, .. }: &HeldVersion) -> bool {
 /// until a repair replaces it.
 pub(crate) fn drop_corrupt_shares(context: &mut Context, key_ids: Vec<KeyId>) {
     for key_id in key_ids {
-        let mut entry = context.keys.get_entry(&key_id).cloned().unwrap_or_default();
+        let mut entry =
+            KeyEntry::clone(&context.keys.find_durable(&key_id).cloned().unwrap_or_default());
         entry.versions.retain(is_intact);
         context.set_durable_entry(key_id, Arc::new(entry));
         context.raise_alarm(Alarm::ShareCorrupted { key_id });

@@ -225,7 +225,7 @@ impl Lifecycle {
                     || (entry.get_floor() == Some(held.id)
                         && resharing.highest.as_ref().is_some_and(|later| {
                             later.certificate.get_stage() == Stage::Settled
-                                && later.record.number > held.id.number
+                                && later.record.compute_version_id().is_rolled_back_by(held.id)
                         }))
             }
             Reason::Move => {

@@ -104,16 +104,15 @@ impl Health {
         self.update_superseded_key(context, reconciler, key_id);
     }
 
-    /// Leaves `key_id` out of the counts while it is destroyed, or its settled version is superseded.
+    /// Leaves `key_id` out of the counts while its settled version is superseded.
     pub(crate) fn update_superseded_key(
         &mut self,
         context: &mut Context,
         reconciler: &Reconciler,
         key_id: KeyId,
     ) {
-        let is_superseded = context.is_key_destroyed(&key_id)
-            || (reconciler.has_task(&key_id)
-                && find_current_record(context, reconciler, &key_id).is_none());
+        let is_superseded = reconciler.has_task(&key_id)
+            && find_current_record(context, reconciler, &key_id).is_none();
         let holders =
             is_superseded.then(|| get_settled_holders(context.keys.get_entry(&key_id)?)).flatten();
         let counts = &mut self.counts;

@@ -6,13 +6,15 @@ use keymend_crypto::{SecretScalar, ShareIndex, VerifiedShare, verify_share};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::{Certificate, CertifiedRecord, KeyRecord, Stage, VersionId};
+use super::{Certificate, CertifiedRecord, ErasureCertificate, KeyRecord, Stage, VersionId};
 use crate::RecordDigest;
 
 /// The first byte of an encoded entry.
 const FORMAT_VERSION: u8 = 1;
 /// The first byte of an entry that ends with a [`StoredExtension`].
 const EXTENDED_FORMAT_VERSION: u8 = 2;
+/// The first byte of an entry in which an [`ErasureCertificate`] follows that extension.
+const ERASED_FORMAT_VERSION: u8 = 3;
 /// Exceeds the encoded size of a version, so that the buffer never reallocates and leaves a copy.
 const MAX_VERSION_BYTES: usize = 1024;
 
@@ -29,6 +31,8 @@ pub struct KeyEntry {
     pub has_repaired_rival: bool,
     /// V3: unsettled versions that no longer reserve the seed. Only the store's copy of an entry has them.
     pub released: Vec<HeldVersion>,
+    /// T7: the latest certificate of a destruction. Only the store's copy of an entry has it.
+    pub erasure_certificate: Option<Arc<ErasureCertificate>>,
 }
 
 /// A version with this node's share of it.
@@ -60,7 +64,7 @@ impl HeldVersion {
 }
 
 impl KeyEntry {
-    /// Returns whether there is nothing to store.
+    /// Returns whether the entry has neither a share nor a forwarding record.
     pub fn is_empty(&self) -> bool {
         self.versions.is_empty() && self.successor.is_none() && self.released.is_empty()
     }
@@ -246,7 +250,7 @@ impl KeyEntry {
 
     /// Returns the buffer length that [`Self::encode_into`] needs.
     pub fn get_max_encoded_length(&self) -> usize {
-        (self.versions.len() + 1 + self.released.len()) * MAX_VERSION_BYTES
+        (self.versions.len() + 2 + self.released.len()) * MAX_VERSION_BYTES
     }
 
     /// Writes the result of [`Self::encode`] to the start of `buffer`, and returns its length.
@@ -263,23 +267,28 @@ impl KeyEntry {
         };
         let is_extended =
             self.has_confirmed_creation || self.has_repaired_rival || !self.released.is_empty();
-        let encoded = if is_extended {
-            let extension = StoredExtension {
-                has_confirmed_creation: self.has_confirmed_creation,
-                has_repaired_rival: self.has_repaired_rival,
-                released: self.released.iter().map(store_version).collect(),
-                settled_at_ms: 0,
-            };
-            postcard::to_slice(&(EXTENDED_FORMAT_VERSION, &stored, &extension), buffer)
-        } else {
-            postcard::to_slice(&(FORMAT_VERSION, &stored), buffer)
+        let extension = StoredExtension {
+            has_confirmed_creation: self.has_confirmed_creation,
+            has_repaired_rival: self.has_repaired_rival,
+            released: self.released.iter().map(store_version).collect(),
+            settled_at_ms: 0,
+        };
+        let encoded = match &self.erasure_certificate {
+            Some(certificate) => postcard::to_slice(
+                &(ERASED_FORMAT_VERSION, &stored, &extension, certificate),
+                buffer,
+            ),
+            None if is_extended => {
+                postcard::to_slice(&(EXTENDED_FORMAT_VERSION, &stored, &extension), buffer)
+            }
+            None => postcard::to_slice(&(FORMAT_VERSION, &stored), buffer),
         };
         encoded.expect("the buffer exceeds the encoded size").len()
     }
 
     /// Decodes an entry and verifies every share against its commitments (R7).
     pub fn decode(bytes: &[u8]) -> Result<Self, EntryError> {
-        let (stored, extension) = decode_parts(bytes)?;
+        let (stored, extension, erasure_certificate) = decode_parts(bytes)?;
         let mut versions = Vec::with_capacity(stored.versions.len());
         for version in stored.versions {
             versions.push(version.verify_share()?);
@@ -287,6 +296,7 @@ impl KeyEntry {
         Ok(Self {
             versions,
             successor: stored.successor,
+            erasure_certificate,
             has_confirmed_creation: extension.has_confirmed_creation,
             has_repaired_rival: extension.has_repaired_rival,
             released: (extension.released.into_iter().map(StoredVersion::verify_share))
@@ -343,18 +353,21 @@ impl StoredEntry {
     }
 }
 
-fn decode_parts(bytes: &[u8]) -> Result<(StoredEntry, StoredExtension), EntryError> {
+type StoredParts = (StoredEntry, StoredExtension, Option<Arc<ErasureCertificate>>);
+
+fn decode_parts(bytes: &[u8]) -> Result<StoredParts, EntryError> {
     let parts = match bytes.split_first() {
-        Some((&FORMAT_VERSION, body)) => {
-            postcard::from_bytes_exact(body).map(|stored| (stored, StoredExtension::default()))
-        }
-        Some((&EXTENDED_FORMAT_VERSION, body)) => {
-            postcard::from_bytes_exact(body).or_else(|error| {
+        Some((&FORMAT_VERSION, body)) => postcard::from_bytes_exact(body)
+            .map(|stored| (stored, StoredExtension::default(), None)),
+        Some((&EXTENDED_FORMAT_VERSION, body)) => postcard::from_bytes_exact(body)
+            .or_else(|error| {
                 // The entries of commit e7c2d36 end before `settled_at_ms`.
                 postcard::from_bytes_exact(&Zeroizing::new([body, &[0]].concat()))
                     .map_err(|_| error)
             })
-        }
+            .map(|(stored, extension)| (stored, extension, None)),
+        Some((&ERASED_FORMAT_VERSION, body)) => postcard::from_bytes_exact(body)
+            .map(|(stored, extension, certificate)| (stored, extension, Some(certificate))),
         Some((&format_version, _)) => return Err(EntryError::UnsupportedFormat(format_version)),
         None => return Err(EntryError::Malformed("the entry is empty".into())),
     };

@@ -3,8 +3,6 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
-
 use super::{Heartbeat, dial, startup};
 use crate::{Context, Instant, KeyId, NodeId};
 
@@ -27,20 +25,13 @@ impl ErasureAnswer {
 }
 
 impl Context {
-    /// Returns whether the destruction of `key_id` is final. Until then the key is kept like a
-    /// disabled one, because a node that has not answered may have a cancellation.
+    /// Returns whether the destruction of `key_id` is final. Until then the shares stay, because a node
+    /// that has not answered may have a cancellation.
     pub(crate) fn can_erase_key(&self, key_id: &KeyId) -> bool {
         // T6: the holders in an omitted layout are unknown.
         self.is_key_destroyed(key_id)
             && !self.cluster.has_omitted_layout()
             && self.list_erasure_blockers(key_id).is_empty()
-    }
-
-    /// Returns whether all but 2 of the peers that an erasure needs have confirmed the destruction.
-    /// That neither permits an erasure nor shows that one has happened.
-    pub(crate) fn has_destruction_quorum(&self, key_id: &KeyId) -> bool {
-        self.is_key_destroyed(key_id)
-            && self.list_erasure_blockers(key_id).len() <= HOLDER_COUNT - THRESHOLD
     }
 
     /// Returns the peers that have yet to confirm the destruction of `key_id`: its holders in all

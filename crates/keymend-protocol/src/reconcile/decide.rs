@@ -11,7 +11,7 @@ use crate::key::{CertifiedRecord, HeldVersion, KeyEntry, Stage, VersionId};
 use crate::repair::RepairOrder;
 
 /// R6: this node and this many recovered holders that lack a version leave it fewer than 3.
-pub(super) const DENIAL_COUNT: usize = 2;
+const DENIAL_COUNT: usize = 2;
 
 pub(super) enum Decision {
     Repair(RepairOrder),

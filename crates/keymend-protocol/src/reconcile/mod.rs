@@ -330,13 +330,6 @@ impl Reconciler {
         }
     }
 
-    /// T7: returns whether `key_id` is destroyed, and the latest round has shown it to be partly erased.
-    pub(crate) fn is_partly_erased(&self, context: &Context, key_id: &KeyId) -> bool {
-        self.tasks.get(key_id).is_some_and(|task| {
-            task.state == KeyState::Moved && task.concluded_state_tag == context.gossip.get_tag()
-        })
-    }
-
     /// L4: an abandoned creation can still settle until its holders know a newer layout, so only
     /// answers in the present cluster state exempt it from a move.
     pub(crate) fn is_abandoned_in_present_state(&self, context: &Context, key_id: &KeyId) -> bool {

@@ -8,9 +8,7 @@ use crate::key::{CertifiedRecord, KeyEntry, Stage, VersionId};
 /// Returns whether the settled version `lower` was dealt after `version`, which outranks it.
 fn is_later_dealing(context: &Context, lower: VersionId, version: VersionId) -> bool {
     // T6: no dealer can verify a version of a lifted layout.
-    lower < version
-        && lower.number > version.number
-        && context.cluster.get_layout(lower.layout).is_some()
+    lower.is_rolled_back_by(version) && context.cluster.get_layout(lower.layout).is_some()
 }
 
 /// Returns whether a settle certificate of `version` would erase a later dealing from `entry`.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use keymend_crypto::THRESHOLD;
 use rand::RngExt;
 
-use super::decide::{DENIAL_COUNT, Decision, Outcome, RoundEvidence, classify_key};
+use super::decide::{Decision, Outcome, RoundEvidence, classify_key};
 use super::follow_up::is_drained;
 use super::rollback::is_rollback;
 use super::task::{Phase, Task};
@@ -47,8 +47,8 @@ impl Reconciler {
 
     /// Continues a task whose query or repair has ended.
     pub(super) fn advance_task(&mut self, context: &mut Context, key_id: KeyId) {
-        if context.can_erase_key(&key_id) {
-            return self.finish_task_round(context, key_id, Some(KeyState::Moved), false);
+        if context.is_key_erased(&key_id) {
+            return self.finish_task_round(context, key_id, None, false);
         }
         let entry = context.keys.get_latest_with_released(&key_id);
         let Some(task) = self.tasks.get_mut(&key_id) else { return };
@@ -270,27 +270,6 @@ impl Reconciler {
             has_heard_holders,
             awaited_holder,
         });
-        // T7: other holders can have erased the key already. The task stays, for a cancellation.
-        // P7: this node and one other can also have lost their shares, unless it has recovered since.
-        let min_empty_count =
-            if task.was_recovered && entry.versions.is_empty() { 1 } else { DENIAL_COUNT };
-        let is_partly_erased = |(version, known): (&VersionId, &CertifiedRecord)| {
-            let is_empty = |holder: &&NodeId| {
-                let view = task.views.get(holder).filter(|_| **holder != context.id);
-                view.is_some_and(|view| view.is_fresh && view.versions.is_empty())
-            };
-            task.count_shares(*version, known, &entry) < THRESHOLD
-                && known.record.holders.iter().filter(is_empty).count() >= min_empty_count
-        };
-        let awaits_move = |held: &HeldVersion| context.needs_move(&held.record);
-        let is_erased = match state {
-            KeyState::Unrecoverable => context.is_key_destroyed(&key_id),
-            KeyState::Recovered if !entry.get_settled().is_some_and(awaits_move) => false,
-            KeyState::Recovered | KeyState::Blocked(_) => {
-                context.has_destruction_quorum(&key_id) && task.records.iter().all(is_partly_erased)
-            }
-            _ => false,
-        };
         // L4: drained holders may never answer, and the retirement that ends the wait needs this node.
         // D3: a node that holds no known version of the key would be complete without this task.
         let holds_no_version = block_reason.is_none() && entry.versions.is_empty();
@@ -301,7 +280,8 @@ impl Reconciler {
                 || (self.list_possible_holders(context, &key_id).into_iter())
                     .all(|holder| has_answered(holder) || is_drained(context, holder)));
         let state = match state {
-            _ if is_erased => KeyState::Moved,
+            // T7: its certificate is still being formed. The task stays, for a cancellation.
+            KeyState::Unrecoverable if context.is_key_destroyed(&key_id) => KeyState::Moved,
             // T3: a starting node does not know yet whether the destruction is cancelled.
             KeyState::Unrecoverable
                 if context.cluster.is_key_destroyed(&key_id, context.time.unix_ms) =>
@@ -348,6 +328,11 @@ impl Reconciler {
         {
             self.queue.rate_limiter.refund_unit(rate);
         }
+        if context.is_key_erased(&key_id) {
+            self.set_task_phase(context, key_id, Phase::Repairing);
+            context.emit_event(Event::KeyStateChanged(key_id));
+            return self.close_task(key_id);
+        }
         let Some(state) = state.filter(|_| !task.is_outdated) else {
             return self.enqueue_task(context, key_id, false);
         };
@@ -378,6 +363,16 @@ impl Reconciler {
             return self.close_task(key_id);
         }
         self.start_task_backoff(context, key_id, delay);
+    }
+
+    /// T7: ends the task of `key_id`. One that awaits a repair or a write ends with that.
+    pub(crate) fn end_task_of_erased_key(&mut self, context: &mut Context, key_id: KeyId) {
+        let is_idle = |phase: &Phase| !phase.is_active() || matches!(phase, Phase::Querying(_));
+        if context.is_key_erased(&key_id)
+            && self.tasks.get(&key_id).is_some_and(|task| is_idle(&task.phase))
+        {
+            self.finish_task_round(context, key_id, None, false);
+        }
     }
 
     /// R11: queries about a version that only waits for a silent holder would fill a slow link.

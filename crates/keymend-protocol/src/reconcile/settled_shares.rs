@@ -10,24 +10,17 @@ use crate::{Context, KeyId};
 
 impl Reconciler {
     /// Returns whether the node may lack the highest settled version of a key that it has heard of.
-    /// A destroyed key does not count, because no request needs it.
     ///
     /// This examines tasks only while none is pending, and stops at the first missing share.
     pub(crate) fn may_lack_settled_share(&self, context: &Context) -> bool {
-        let awaits_only_destroyed_keys = || {
-            self.list_unheard_peers(context).nth(1).is_none()
-                && self.unreported_ranges.is_empty()
-                && self.tasks.iter().all(|(key_id, task)| {
-                    !matches!(task.get_category(), (KeyState::Pending | KeyState::Blocked(_), true))
-                        || context.has_destruction_quorum(key_id)
-                })
-        };
-        (self.tracker.is_blank() && !awaits_only_destroyed_keys())
+        let is_undecided =
+            || self.list_unheard_peers(context).nth(1).is_some() || self.has_unrecovered_keys();
+        (self.tracker.is_blank() && is_undecided())
             || self.has_pending_keys()
-            || self.list_missing_shares(context).any(|id| !context.has_destruction_quorum(id))
+            || self.list_missing_shares(context).next().is_some()
     }
 
-    /// Returns the blocked keys whose highest settled version this node may lack, destroyed or not.
+    /// Returns the blocked keys whose highest settled version this node may lack.
     pub(crate) fn list_missing_shares(&self, context: &Context) -> impl Iterator<Item = &KeyId> {
         (self.tasks.iter())
             .filter(|(key_id, task)| task.is_blocked_without_share(context, key_id))

@@ -233,7 +233,7 @@ impl Reconciler {
         key_id: KeyId,
         source: Source,
     ) -> bool {
-        if self.has_task(&key_id) || context.can_erase_key(&key_id) {
+        if self.has_task(&key_id) || context.is_key_erased(&key_id) {
             return false;
         }
         let was_recovered = self.has_heard_holders(context, &key_id);

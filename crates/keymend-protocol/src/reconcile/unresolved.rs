@@ -18,8 +18,7 @@ impl Reconciler {
 
     /// Returns whether `key_id`, which has not settled on this node, may have settled elsewhere.
     pub(crate) fn is_key_unresolved(&self, context: &Context, key_id: &KeyId) -> bool {
-        (self.is_key_missing(context, key_id) || self.may_have_lost_certificate(context, key_id))
-            && !context.has_destruction_quorum(key_id)
+        self.is_key_missing(context, key_id) || self.may_have_lost_certificate(context, key_id)
     }
 
     /// Returns whether this node has failed to repair its share of a settled version of `key_id`.

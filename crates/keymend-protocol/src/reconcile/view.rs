@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::task::{Phase, Task};
 use super::{ANSWER_TIMEOUT, Absence, ReconcileMessage, VersionList};
 use super::{Reconciler, RecoveryResult, RecoveryTimer};
+use crate::erasure::ErasureMessage;
 use crate::event::Event;
 use crate::flow::RequestStamp;
 use crate::key::{
@@ -170,6 +171,10 @@ impl Reconciler {
         round: u64,
         known: &VersionList,
     ) {
+        // T7: a view would deny the shares that the certificate has only suspended.
+        if let Some(certificate) = context.keys.erased.find_in_force(&key_id).cloned() {
+            return context.send_message(sender, ErasureMessage::Certificates(vec![certificate]));
+        }
         let entry = context.keys.get_entry(&key_id).cloned().unwrap_or_default();
         // A record has the key's chain code, from which all its addresses follow.
         // X3: a holder in a lifted layout must learn of the restored version that replaces its own.

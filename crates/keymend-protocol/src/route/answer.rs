@@ -253,19 +253,22 @@ impl Routes {
 
 /// Returns the error for an `operation` whose key no holder has. For a name, `key_id` has its seed only.
 fn create_absence_error(context: &Context, operation: &Operation, key_id: KeyId) -> RequestError {
+    // T7, I4: holders erase a destroyed key whatever this node's clock shows, and it keeps its name.
+    let statuses = context.cluster.get_key_statuses().range(key_id..).map(|(other, _)| other);
+    let mut key_ids = statuses.take_while(|other| match operation {
+        Operation::GetNamedKey { .. } => other.get_seed() == key_id.get_seed(),
+        _ => **other == key_id,
+    });
+    if let Some(key_id) = key_ids.find(|other| context.cluster.is_key_destroyed(other, u64::MAX)) {
+        let message = format!("key_id {key_id} has the status Destroyed");
+        return RequestError::new(ErrorCode::KeyDisabled, message);
+    }
     let Operation::GetNamedKey { namespace, name } = operation else {
         return RequestError::new(
             ErrorCode::KeyNotFound,
             format!("key_id {key_id} does not exist"),
         );
     };
-    // I4: a destroyed key keeps its name.
-    let statuses = context.cluster.get_key_statuses().range(key_id..);
-    let mut key_ids = statuses.take_while(|(other, _)| other.get_seed() == key_id.get_seed());
-    let refusal =
-        key_ids.find_map(|(other, _)| context.check_key_status(&Operation::GetKey(*other)).err());
-    refusal.unwrap_or_else(|| {
-        let message = format!("namespace {namespace} has no key with the name {name}");
-        RequestError::new(ErrorCode::KeyNotFound, message)
-    })
+    let message = format!("namespace {namespace} has no key with the name {name}");
+    RequestError::new(ErrorCode::KeyNotFound, message)
 }

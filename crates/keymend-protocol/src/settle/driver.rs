@@ -281,7 +281,7 @@ impl Lifecycle {
         self.settlements.confirmed_versions.retain(|key_id, versions| {
             let floor = context.keys.get_entry(key_id).and_then(KeyEntry::get_floor);
             versions.retain(|version| Some(*version) > floor);
-            !versions.is_empty() && !context.can_erase_key(key_id)
+            !versions.is_empty() && !context.is_key_erased(key_id)
         });
         for id in self.settlements.driven.keys().copied().collect::<Vec<_>>() {
             let Some(settlement) = self.settlements.driven.get(&id) else { continue };

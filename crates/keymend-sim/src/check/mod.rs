@@ -7,6 +7,7 @@ mod audit;
 mod client;
 mod dealing;
 mod durability;
+mod erasure;
 mod five_holder;
 mod governance;
 mod liveness;
@@ -155,6 +156,7 @@ impl Checker {
                 self.check_commitment_round((node_id, machine_id), *recipient, frame)?;
                 self.check_five_holder_frame(node_id, (*recipient, *recipient_machine), frame)?;
                 self.voles.check_frame(node_id, frame)?;
+                self.check_erasure_votes(node_id, frame)?;
                 self.check_frame(cluster, machine_id, (*recipient, *recipient_machine), frame)
             }
             Observation::CommitmentReceived { dealer, dealing_id } => {

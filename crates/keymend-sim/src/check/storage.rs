@@ -48,7 +48,7 @@ impl Checker {
             let id = successor.record.compute_version_id();
             self.get_version_history(id, &successor.record).settled_by.insert(node_id);
         }
-        if new.is_empty() && !old.is_empty() && self.accept_destruction(node_id, key_id) {
+        if !old.is_empty() && self.accept_erasure(node_id, key_id, new) {
             return Ok(());
         }
         let highest = new.get_committed().next().map(|version| version.id).max(new.get_floor());

@@ -268,9 +268,9 @@ impl Cluster {
         &self.get_machine(node_id).disk
     }
 
-    /// Returns the durable entry of `key_id` on the disk of `node_id`.
+    /// Returns the durable entry of `key_id` on the disk of `node_id`, unless it has only an erasure certificate.
     pub fn get_stored_entry(&self, node_id: NodeId, key_id: KeyId) -> Option<&Arc<KeyEntry>> {
-        self.get_disk(node_id).entries.get(&key_id)
+        self.get_disk(node_id).entries.get(&key_id).filter(|entry| !entry.is_empty())
     }
 
     /// Returns the audit log of the machine of `node_id`, across its restarts.

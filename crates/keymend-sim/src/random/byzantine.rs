@@ -8,6 +8,7 @@ use keymend_crypto::ecdsa::five_holder::TripleSeed;
 use keymend_crypto::{Curve, Quorum, SecretScalar, ShareIndex};
 use keymend_protocol::api::{ErrorCode, Operation, Payload, RequestError, Response};
 use keymend_protocol::deal::{DealMessage, Plan, Purpose, Reason};
+use keymend_protocol::erasure::ErasureMessage;
 use keymend_protocol::key::{Certificate, CertifiedRecord, Claim, Stage, VersionId};
 use keymend_protocol::message::{Frame, Message};
 use keymend_protocol::reconcile::{KeyView, ReconcileMessage, VersionList};
@@ -69,7 +70,7 @@ impl ByzantineNodes {
             Message::Route(_) => 1,
             Message::Deal(_) => 2,
             Message::Settle(_) => 3,
-            Message::Reconcile(_) => 4,
+            Message::Reconcile(_) | Message::Erasure(_) => 4,
             Message::Repair(_) => 5,
         };
         if !self.nodes.contains(sender) || !self.rng.random_bool(self.probabilities[class]) {
@@ -121,6 +122,11 @@ impl ByzantineNodes {
             Message::Sign(SignMessage::EcdsaStart { proposal, .. }) => self.edit_proposal(proposal),
             Message::Sign(SignMessage::FiveHolder(message)) => {
                 self.edit_five_holder_message(message)
+            }
+            Message::Erasure(ErasureMessage::Votes(votes)) => votes[0].1.signature.0[40] ^= 1,
+            Message::Erasure(ErasureMessage::Certificates(certificates)) => {
+                let votes = &mut Arc::make_mut(&mut certificates[0]).votes;
+                votes[2].1 = votes[0].1;
             }
             Message::Sign(SignMessage::FrostShare { share, .. }) => share.0[15] ^= 1,
             Message::Route(RouteMessage::Answer { answer, .. }) => self.edit_answer(answer),

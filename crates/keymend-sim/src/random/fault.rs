@@ -57,6 +57,14 @@ impl Simulation {
                 let skew_ms = choose(&mut self.rng, &[-3_600_000, -100_000, 0, 100_000, 3_600_000]);
                 note!(self, "skew the clock of node {node_id} by {skew_ms} ms");
                 self.cluster.set_clock_skew(node_id, skew_ms);
+                // V7: a step of all clocks gives a later dealing a lower version number.
+                if self.rng.random() {
+                    let skew_ms = choose(&mut self.rng, &[-20_000, 0, 20_000]);
+                    note!(self, "skew all clocks by {skew_ms} ms");
+                    for node_id in self.cluster.list_running_nodes() {
+                        self.cluster.set_clock_skew(node_id, skew_ms);
+                    }
+                }
             }
             Activity::TakeBackup => {
                 let node_ids = self.draw_nodes(0.5);

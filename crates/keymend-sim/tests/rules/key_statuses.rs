@@ -18,7 +18,7 @@ use crate::support::*;
 type Statuses = Result<Vec<EffectiveStatus>, ErrorCode>;
 
 /// Returns the statuses in the answer of `node_id` to `operation`, for a client that needs verdicts.
-fn read_statuses(cluster: &mut Cluster, node_id: NodeId, operation: Operation) -> Statuses {
+pub fn read_statuses(cluster: &mut Cluster, node_id: NodeId, operation: Operation) -> Statuses {
     let request = cluster.create_request(operation);
     match cluster.execute_request(node_id, request).map_err(|error| error.code)? {
         Response::Key(key) => Ok(vec![key.status]),
@@ -408,7 +408,7 @@ fn remaining_share_of_a_destroyed_key_blocks_no_listing_and_is_not_at_risk() {
 }
 
 /// Returns whether `node_id` reports a key with fewer than 3 shares outside `excluded`.
-fn has_key_with_few_shares(cluster: &mut Cluster, node_id: NodeId, excluded: NodeId) -> bool {
+pub fn has_key_with_few_shares(cluster: &mut Cluster, node_id: NodeId, excluded: NodeId) -> bool {
     let (filter, cursor) = (InspectFilter::FewSharesWithout(vec![excluded]), Default::default());
     let request =
         cluster.create_request(Operation::InspectKeys { filter, cursor, limit: 10, salt: None });
@@ -476,7 +476,7 @@ fn key_is_at_risk_while_its_destruction_can_be_cancelled() {
 }
 
 /// Erases a key, destroys its first holder, restores the next 2, and restarts the last 2.
-fn restart_beside_two_remaining_shares() -> (Cluster, [NodeId; 5]) {
+pub fn restart_beside_two_remaining_shares() -> (Cluster, [NodeId; 5]) {
     let (mut cluster, holders) = start_with_two_remaining_shares();
     for holder in &holders[3..] {
         cluster.crash_node(*holder);
@@ -520,7 +520,7 @@ fn holders_that_restart_after_an_erasure_are_ready_and_list() {
     }
 }
 
-fn start_with_two_remaining_shares() -> (Cluster, [NodeId; 5]) {
+pub fn start_with_two_remaining_shares() -> (Cluster, [NodeId; 5]) {
     let (mut cluster, _, key_id, holders @ [dead, first, second, ..]) = start_with_key(5);
     let backups = [first, second].map(|holder| (holder, cluster.snapshot_disk(holder)));
     cluster.schedule_destruction(key_id);
@@ -832,49 +832,6 @@ fn listing_omits_a_key_of_a_lifted_layout_only_after_its_destruction() {
 
 mod known_issues {
     use super::*;
-
-    /// L4, T7: one answer without a share can also come from a lost disk.
-    #[test]
-    #[should_panic(expected = "known issue: an erased key blocks the retirement of 2 holders")]
-    fn partly_erased_key_permits_the_retirement_of_two_dead_holders() {
-        let (mut cluster, [first, .., second]) = start_with_two_remaining_shares();
-        cluster.destroy_node(second);
-        let added = [(); 2].map(|()| cluster.add_node());
-        cluster.change_layout(&added, &[first, second]);
-        assert!(
-            cluster.run_until(60 * SECOND, crate::retirement::can_retire),
-            "known issue: an erased key blocks the retirement of 2 holders"
-        );
-    }
-
-    /// T7: an erasure leaves no trace, so the disks equal those after 2 losses and a cancellation.
-    #[test]
-    #[should_panic(expected = "known issue: the guards count an erased key")]
-    fn erased_key_is_not_at_risk_after_a_restart() {
-        let (mut cluster, [dead, restored, ..]) = restart_beside_two_remaining_shares();
-        let is_at_risk = has_key_with_few_shares(&mut cluster, restored, dead);
-        assert!(!is_at_risk, "known issue: the guards count an erased key");
-    }
-
-    /// T7: a replacement repairs no destroyed key, and the erasure then lacks 2 confirmations.
-    #[test]
-    #[should_panic(expected = "known issue: a destroyed key makes a rebuilt node doubtful")]
-    fn rebuilt_node_stays_intact_if_two_holders_die_before_an_erasure() {
-        let (mut cluster, _, key_id, [rebuilt, first, second, ..]) = start_with_key(7);
-        cluster.schedule_destruction(key_id);
-        cluster.set_key_status(key_id, KeyStatus::Destroyed);
-        cluster.run_for(SECOND / 10);
-        replace_nodes(&mut cluster, &[rebuilt]);
-        cluster.wait_until("the recovery is complete", |cluster| {
-            get_recovery(cluster, rebuilt).is_complete
-        });
-        [first, second].into_iter().for_each(|node_id| cluster.destroy_node(node_id));
-        cluster.run_for(8 * SECOND);
-        assert!(
-            get_recovery(&cluster, rebuilt).has_settled_shares,
-            "known issue: a destroyed key makes a rebuilt node doubtful"
-        );
-    }
 
     /// L4: the disks equal those after a power loss from which one node does not return.
     #[test]

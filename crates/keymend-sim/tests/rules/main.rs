@@ -9,6 +9,7 @@ mod conditions;
 mod corrupt_peers;
 mod damage;
 mod dealing_errors;
+mod erasure;
 mod forwarding;
 mod governance;
 mod holder_counts;

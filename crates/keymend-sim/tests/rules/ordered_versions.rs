@@ -6,7 +6,7 @@ use keymend_crypto::{Quorum, Scheme};
 use keymend_protocol::api::Operation;
 use keymend_protocol::deal::{DealMessage, Plan, Purpose, Reason, Resharing};
 use keymend_protocol::key::Stage::Committed;
-use keymend_protocol::key::{CertifiedRecord, Claim};
+use keymend_protocol::key::{CertifiedRecord, Claim, MAX_VERSION_NUMBER};
 use keymend_protocol::message::Message;
 use keymend_protocol::{KeyId, NodeId};
 use keymend_sim::{Cluster, ClusterOptions, Disk};
@@ -196,6 +196,39 @@ fn earlier_version_authorizes_no_dealing() {
         let plan = create_plan(&current, highest, Reason::Supersede, cluster.get_unix_ms());
         assert_eq!(count_participants(&mut cluster, &holders, &plan), 2, "the 3 dealers refuse");
     }
+}
+
+/// The keys of all 5 holders in an earlier layout certify a version with a huge number.
+#[test]
+fn forged_number_exhausts_no_version_numbers() {
+    let (mut cluster, key, key_id, [drained, ..]) = start_with_key(6);
+    cluster.wait_until_settled(&key);
+    let mut backups = take_backups(&cluster, &[drained]);
+    cluster.change_layout(&[], &[drained]);
+    cluster.wait_until("the key has moved", |cluster| has_converged(cluster, key_id));
+    let holders = cluster.get_holders(key_id);
+    let current = cluster.get_key(holders[0], key_id).unwrap();
+    let half = MAX_VERSION_NUMBER / 2;
+    for (number, expected_count) in [(u64::MAX, 0), (MAX_VERSION_NUMBER, 2), (half, 5)] {
+        let later = renumber_version(&cluster, &mut backups, key_id, number);
+        let plan = create_plan(&current, Some(later), Reason::Supersede, cluster.get_unix_ms());
+        assert_eq!(count_participants(&mut cluster, &holders, &plan), expected_count, "{number}");
+    }
+}
+
+/// 0.2.0-alpha.3 has kept a refresh below a version that it took for a rollback.
+#[test]
+fn pending_rollback_of_an_earlier_release_is_erased() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    refresh_and_settle(&mut cluster, key_id);
+    let lower = cluster.get_stored_entry(holders[0], key_id).unwrap().versions[0].clone();
+    let current = refresh_and_settle(&mut cluster, key_id);
+    let mut backups = take_backups(&cluster, &holders[..1]);
+    let entry = Arc::make_mut(backups[0].1.entries.get_mut(&key_id).unwrap());
+    entry.versions.insert(0, lower);
+    entry.has_repaired_rival = true;
+    restore_disks(&mut cluster, &backups);
+    assert!(!is_replaced(&mut cluster, &current));
 }
 
 /// Gives the settled version in `backups` the `number` that 0.2.0-alpha.3 would have given it.

@@ -281,9 +281,14 @@ fn dealing_that_began_before_a_refresh_is_not_prepared_after_it() {
     }
 }
 
-/// The network delays the sub-shares for almost the minute in which their plan is valid, and the settle certificate never arrives.
+/// The network delays the sub-shares until their plan almost expires, or for 5 minutes. The settle
+/// certificate never arrives.
 #[test]
 fn delayed_dealing_is_not_prepared_after_an_unsettled_refresh() {
+    [55, 300].into_iter().for_each(|delay_seconds| check_delayed_dealing(delay_seconds * SECOND));
+}
+
+fn check_delayed_dealing(delay: std::time::Duration) {
     let mut fixture = CorruptHolder::start();
     let highest = fixture.deal_withheld_versions(3);
     let (corrupt, honest, key_id) = (fixture.corrupt, fixture.honest, fixture.key_id);
@@ -307,7 +312,7 @@ fn delayed_dealing_is_not_prepared_after_an_unsettled_refresh() {
     let early_votes = fixture.votes.take();
     assert_eq!(early_votes.len(), 3);
     let refreshed = fixture.cluster.refresh_key(honest[0], key_id).unwrap();
-    fixture.cluster.run_for(55 * SECOND);
+    fixture.cluster.run_for(delay);
     let unsettled = (get_generation(&fixture.cluster, &refreshed), Stage::Committed);
     assert!(list_versions(&fixture.cluster, victim, key_id).contains(&unsettled));
     fixture.votes.replace(early_votes);

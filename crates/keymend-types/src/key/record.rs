@@ -11,6 +11,9 @@ use crate::cluster::{ClusterState, Holders, LayoutId};
 use crate::encoding::hash_parts;
 use crate::{ClusterId, IncarnationDigest, KeyId, Namespace, NodeId, RecordDigest, Seed};
 
+/// The highest version number, which a JSON reader with floating-point numbers still reads exactly.
+pub const MAX_VERSION_NUMBER: u64 = (1 << 53) - 1;
+
 /// The values of a key that never change. The key ID proves them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct KeyDescriptor {
@@ -101,6 +104,15 @@ pub struct VersionId {
     pub digest: RecordDigest,
 }
 
+impl VersionId {
+    /// V7: returns whether this version was dealt after `other`, although `other` outranks it.
+    ///
+    /// The keys of retired holders can certify any number, and must leave room for further ones.
+    pub fn is_rolled_back_by(&self, other: Self) -> bool {
+        *self < other && self.number > other.number && self.number <= MAX_VERSION_NUMBER / 2
+    }
+}
+
 impl KeyRecord {
     /// Hashes the record. The key ID stands for the descriptor.
     pub fn compute_version_id(&self) -> VersionId {
@@ -127,6 +139,9 @@ impl KeyRecord {
         self.descriptor.verify_key_id(cluster.get_cluster_id(), &self.key_id)?;
         if self.commitments.get_public_key() != self.descriptor.public_key {
             return Err(RecordError::KeyIdMismatch(self.key_id));
+        }
+        if self.number > MAX_VERSION_NUMBER {
+            return Err(RecordError::NumberTooLarge(self.number));
         }
         let placement = cluster
             .get_layout(self.layout)
@@ -171,6 +186,8 @@ pub fn find_index(holders: &Holders, node_id: NodeId) -> Option<ShareIndex> {
 pub enum RecordError {
     #[error("the key's public values do not hash to key_id {0}")]
     KeyIdMismatch(KeyId),
+    #[error("version {0} exceeds {MAX_VERSION_NUMBER}")]
+    NumberTooLarge(u64),
     #[error("layout {0} of the record is not in the cluster state")]
     UnknownLayout(u32),
     #[error("the record's holders or layout differ from the placement of key_id {0}")]

@@ -46,7 +46,7 @@ impl Reconciler {
             let key_id = &version.record.key_id;
             context.keys.get_latest(key_id).is_none()
                 && !self.has_task(key_id)
-                && !context.is_key_destroyed(key_id)
+                && !context.is_key_erased(key_id)
         });
         let key_ids: Vec<_> = versions.iter().map(|version| version.record.key_id).collect();
         // Writes finish in order, so the last one stands for the range.

@@ -1,0 +1,378 @@
+//! T7: every correct holder of a destroyed key has its share or an erasure certificate.
+
+use std::sync::Arc;
+
+use keymend_crypto::Scheme;
+use keymend_protocol::api::{ErrorCode, KeyState, Operation};
+use keymend_protocol::cluster::KeyStatus;
+use keymend_protocol::erasure::ErasureMessage;
+use keymend_protocol::key::{Destruction, Endorsement, ErasureCertificate};
+use keymend_protocol::message::Message;
+use keymend_protocol::{KeyId, NodeId};
+use keymend_sim::{Cluster, Verdict};
+
+use crate::key_statuses::*;
+use crate::mixed_backups::{restore_disks, take_backups};
+use crate::names::{build_read, create_named_key};
+use crate::retirement::can_retire;
+use crate::support::*;
+
+fn destroy_key(cluster: &mut Cluster, key_id: KeyId) {
+    cluster.schedule_destruction(key_id);
+    cluster.set_key_status(key_id, KeyStatus::Destroyed);
+}
+
+fn has_certificate(cluster: &Cluster, node_id: NodeId, key_id: KeyId) -> bool {
+    cluster
+        .get_disk(node_id)
+        .entries
+        .get(&key_id)
+        .is_some_and(|entry| entry.erasure_certificate.is_some())
+}
+
+fn wait_for_erasure(cluster: &mut Cluster, key_id: KeyId) {
+    cluster.wait_until("only certificates remain", |cluster| {
+        cluster.get_holders(key_id).into_iter().all(|holder| {
+            has_certificate(cluster, holder, key_id)
+                && list_shares(cluster, holder, key_id).is_empty()
+        })
+    });
+}
+
+#[test]
+fn partly_erased_key_permits_the_retirement_of_two_dead_holders() {
+    let (mut cluster, [first, .., second]) = start_with_two_remaining_shares();
+    cluster.destroy_node(second);
+    let added = [(); 2].map(|()| cluster.add_node());
+    cluster.change_layout(&added, &[first, second]);
+    assert!(cluster.run_until(60 * SECOND, can_retire));
+}
+
+#[test]
+fn erased_key_is_not_at_risk_after_a_restart() {
+    let (mut cluster, [dead, restored, ..]) = restart_beside_two_remaining_shares();
+    assert!(!has_key_with_few_shares(&mut cluster, restored, dead));
+}
+
+#[test]
+fn rebuilt_node_stays_intact_if_two_holders_die_before_an_erasure() {
+    let (mut cluster, _, key_id, [rebuilt, first, second, ..]) = start_with_key(7);
+    destroy_key(&mut cluster, key_id);
+    cluster.run_for(SECOND / 10);
+    replace_nodes(&mut cluster, &[rebuilt]);
+    cluster.wait_until("the recovery is complete", |cluster| {
+        get_recovery(cluster, rebuilt).is_complete
+    });
+    [first, second].into_iter().for_each(|node_id| cluster.destroy_node(node_id));
+    cluster.run_for(8 * SECOND);
+    assert!(get_recovery(&cluster, rebuilt).has_settled_shares);
+}
+
+/// Two disks are lost at each step of an erasure, and the other holders lose their power.
+#[test]
+fn destroyed_key_never_looks_lost() {
+    let mut certified_counts = std::collections::BTreeSet::new();
+    for step_count in 0.. {
+        let (mut cluster, key, key_id, holders @ [first, second, ..]) = start_with_key(7);
+        cluster.wait_until_settled(&key);
+        destroy_key(&mut cluster, key_id);
+        let count_certified = |cluster: &Cluster| {
+            holders.iter().filter(|holder| has_certificate(cluster, **holder, key_id)).count()
+        };
+        cluster.wait_until("the step is reached", |cluster| count_certified(cluster) >= step_count);
+        certified_counts.insert(count_certified(&cluster));
+        [first, second].into_iter().for_each(|node_id| cluster.destroy_node(node_id));
+        for holder in &holders[2..] {
+            cluster.cut_power(*holder);
+            cluster.restart_node(*holder);
+        }
+        cluster.run_for(10 * SECOND);
+        for holder in &holders[2..] {
+            assert!(!has_key_with_few_shares(&mut cluster, *holder, first), "step {step_count}");
+        }
+        replace_nodes(&mut cluster, &[first, second]);
+        wait_for_erasure(&mut cluster, key_id);
+        if step_count == holders.len() {
+            break;
+        }
+    }
+    assert!(certified_counts.len() > 2, "{certified_counts:?}");
+}
+
+/// Three holders are replaced in turn while the other 2 are down, and one of those has a share.
+#[test]
+fn replacements_inherit_the_certificate() {
+    let (mut cluster, key, key_id, holders @ [.., restored, dead]) = start_with_key(7);
+    cluster.wait_until_settled(&key);
+    let backup = cluster.snapshot_disk(restored);
+    destroy_key(&mut cluster, key_id);
+    wait_for_erasure(&mut cluster, key_id);
+    [restored, dead].into_iter().for_each(|holder| cluster.crash_node(holder));
+    for holder in &holders[..3] {
+        cluster.replace_node(*holder);
+        cluster.run_for(10 * SECOND);
+    }
+    cluster.restore_disk(restored, &backup);
+    cluster.run_for(10 * SECOND);
+    assert!(has_certificate(&cluster, restored, key_id));
+    assert_eq!(list_shares(&cluster, restored, key_id).len(), 1);
+    assert!(!has_key_with_few_shares(&mut cluster, restored, dead));
+}
+
+/// Only one holder has an entry.
+#[test]
+fn destruction_of_an_unrecoverable_key_ends() {
+    let (mut cluster, key, key_id, holders) = start_with_key(5);
+    cluster.wait_until_settled(&key);
+    replace_nodes(&mut cluster, &holders[..4]);
+    cluster.wait_until("the key is lost", |cluster| {
+        get_key_state(cluster, holders[0], key_id) == KeyState::Unrecoverable
+    });
+    destroy_key(&mut cluster, key_id);
+    wait_for_erasure(&mut cluster, key_id);
+    cluster.wait_until_ready();
+    assert!(holders.iter().all(|holder| get_recovery(&cluster, *holder).unrecoverable == 0));
+}
+
+/// Returns a certificate of the latest destruction, with the signatures of `signers`.
+fn create_certificate(
+    cluster: &Cluster,
+    key_id: KeyId,
+    signers: [NodeId; 3],
+) -> ErasureCertificate {
+    let state = cluster.get_cluster_state();
+    let destruction = Destruction { key_id, sequence: state.get_key_statuses()[&key_id].sequence };
+    let votes = signers.map(|signer| {
+        let incarnation = state.get_current_incarnation(signer).unwrap().1;
+        let signature =
+            cluster.get_incarnation_key(signer).sign_message(&destruction.get_signed_message());
+        (signer, Endorsement { incarnation, signature })
+    });
+    ErasureCertificate { destruction, layout: state.get_newest_layout().unwrap().get_id(), votes }
+}
+
+fn send_certificate(
+    cluster: &mut Cluster,
+    sender: NodeId,
+    recipients: &[NodeId],
+    certificate: ErasureCertificate,
+) {
+    for recipient in recipients {
+        let message = ErasureMessage::Certificates(vec![Arc::new(certificate.clone())]);
+        assert!(cluster.inject_message(sender, *recipient, message));
+    }
+    cluster.run_for(10 * SECOND);
+}
+
+/// Only the first holder, which is cut off, has the cancellation.
+fn destroy_beside_cancellation(cluster: &mut Cluster, key_id: KeyId) {
+    let holders = cluster.get_holders(key_id);
+    cluster.schedule_destruction(key_id);
+    let destruction = cluster.propose_destruction(key_id);
+    cluster.partition_nodes(&holders[..1]);
+    let record = cluster.get_cluster_state().propose_key_status(key_id, KeyStatus::Enabled);
+    let cancellation = cluster.sign_records(vec![record]);
+    cluster.submit_changes(holders[0], &[cancellation]);
+    cluster.submit_changes(holders[1], &[destruction]);
+    cluster.run_for(10 * SECOND);
+}
+
+fn count_held_keys(cluster: &Cluster, node_id: NodeId) -> usize {
+    cluster.get_node(node_id).get_status().keys.held
+}
+
+/// Two corrupt holders have withheld a certificate with one correct vote. They show it after a cancellation.
+#[test]
+fn certificate_alone_erases_nothing() {
+    for has_restart in [false, true] {
+        let (mut cluster, key, key_id, holders @ [voter, first, second, third, corrupt]) =
+            start_with_key(5);
+        cluster.wait_until_settled(&key);
+        let shares = holders.map(|holder| list_shares(&cluster, holder, key_id));
+        destroy_beside_cancellation(&mut cluster, key_id);
+        let certificate = create_certificate(&cluster, key_id, [voter, third, corrupt]);
+        send_certificate(&mut cluster, corrupt, &[first, second], certificate);
+        if has_restart {
+            cluster.cut_power(first);
+            cluster.restart_node(first);
+            cluster.run_for(10 * SECOND);
+        }
+        assert!(has_certificate(&cluster, first, key_id) && count_held_keys(&cluster, first) == 0);
+        assert_eq!(holders.map(|holder| list_shares(&cluster, holder, key_id)), shares);
+
+        [third, corrupt].into_iter().for_each(|holder| cluster.crash_node(holder));
+        cluster.heal_partitions();
+        cluster.run_for(10 * SECOND);
+        cluster.sign_with_key(first, &key).unwrap();
+    }
+}
+
+/// A replacement gets a withheld certificate in place of its share.
+#[test]
+fn cancellation_resumes_the_repair_that_a_certificate_suppressed() {
+    let (mut cluster, key, key_id, holders @ [voter, replaced, _, third, corrupt]) =
+        start_with_key(5);
+    cluster.wait_until_settled(&key);
+    drop_messages(&mut cluster, |_, _, message| matches!(message, Message::Repair(_)));
+    cluster.replace_node(replaced);
+    destroy_beside_cancellation(&mut cluster, key_id);
+    let certificate = create_certificate(&cluster, key_id, [voter, third, corrupt]);
+    send_certificate(&mut cluster, corrupt, &[replaced], certificate);
+    cluster.clear_frame_hook();
+    cluster.run_for(10 * SECOND);
+    assert!(list_shares(&cluster, replaced, key_id).is_empty());
+    cluster.heal_partitions();
+    cluster.wait_until("all holders have a share", |cluster| {
+        holders.iter().all(|holder| count_held_keys(cluster, *holder) == 1)
+    });
+}
+
+#[test]
+fn two_corrupt_holders_obtain_no_certificate() {
+    let (mut cluster, key, key_id, holders @ [informed, victim, other, first, second]) =
+        start_with_key(6);
+    cluster.wait_until_settled(&key);
+    let votes = record_messages(&mut cluster, |_, _, message| {
+        matches!(message, Message::Erasure(ErasureMessage::Votes(_))).then_some(())
+    });
+    destroy_beside_cancellation(&mut cluster, key_id);
+    for holder in [victim, other] {
+        assert!(cluster.inject_message(first, holder, ErasureMessage::Request(vec![key_id])));
+    }
+    let mut with_outsider = [find_outsider(&cluster, &holders), first, second];
+    with_outsider.sort();
+    let valid = create_certificate(&cluster, key_id, [informed, first, second]);
+    let mut forgeries = [(); 3].map(|()| valid.clone());
+    forgeries[0].votes[0].1 = valid.votes[1].1;
+    forgeries[1].votes[0].1.signature = valid.votes[1].1.signature;
+    forgeries[2].destruction.sequence += 1;
+    let others = [with_outsider, [first, first, second]]
+        .map(|signers| create_certificate(&cluster, key_id, signers));
+    for forgery in forgeries.into_iter().chain(others) {
+        send_certificate(&mut cluster, second, &[victim], forgery.clone());
+        assert_eq!(count_held_keys(&cluster, victim), 1, "{forgery:?}");
+    }
+    assert_eq!(votes.borrow().len(), 0);
+    for (sender, (_, vote)) in
+        [first, second, other].into_iter().zip([valid.votes[1], valid.votes[2], valid.votes[2]])
+    {
+        assert!(cluster.inject_message(
+            sender,
+            victim,
+            ErasureMessage::Votes(vec![(valid.destruction, vote)])
+        ));
+    }
+    cluster.run_for(10 * SECOND);
+    assert!(!has_certificate(&cluster, victim, key_id) && count_held_keys(&cluster, victim) == 1);
+}
+
+/// The second destruction reaches all holders but one.
+#[test]
+fn certificate_of_a_cancelled_destruction_does_not_count_for_the_next() {
+    let (mut cluster, key, key_id, [voter, holder, _, third, corrupt]) = start_with_key(5);
+    cluster.wait_until_settled(&key);
+    destroy_beside_cancellation(&mut cluster, key_id);
+    let certificate = create_certificate(&cluster, key_id, [voter, third, corrupt]);
+    send_certificate(&mut cluster, corrupt, &[holder], certificate);
+    cluster.heal_partitions();
+    cluster.run_for(10 * SECOND);
+    cluster.crash_node(voter);
+    destroy_key(&mut cluster, key_id);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(count_held_keys(&cluster, holder), 1);
+    cluster.restart_node(voter);
+    wait_for_erasure(&mut cluster, key_id);
+}
+
+/// The holders can erase, but no vote arrives.
+#[test]
+fn holder_erases_nothing_without_a_certificate() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    cluster.set_frame_hook(|_, _, frame| match frame.message {
+        Message::Erasure(_) => Verdict::Drop,
+        _ => Verdict::Deliver,
+    });
+    destroy_key(&mut cluster, key_id);
+    cluster.run_for(60 * SECOND);
+    cluster.replace_node(holders[0]);
+    cluster.run_for(60 * SECOND);
+    assert!(holders.iter().all(|holder| list_shares(&cluster, *holder, key_id).len() == 1));
+    cluster.clear_frame_hook();
+    wait_for_erasure(&mut cluster, key_id);
+}
+
+/// D1: a new record would supersede a damaged one.
+#[test]
+fn node_with_damage_stores_a_certificate_only_to_erase() {
+    let (mut cluster, _, key_id, [dead, damaged, ..]) = start_with_key(5);
+    destroy_key(&mut cluster, key_id);
+    wait_for_erasure(&mut cluster, key_id);
+    [dead, damaged].into_iter().for_each(|holder| cluster.crash_node(holder));
+    cluster.corrupt_entry(damaged, key_id);
+    cluster.restart_node(damaged);
+    cluster.with_node(damaged, |node| node.set_possible_damage(true));
+    cluster.run_for(20 * SECOND);
+    assert!(!has_certificate(&cluster, damaged, key_id));
+    cluster.restart_node(dead);
+    wait_for_erasure(&mut cluster, key_id);
+}
+
+/// I4, L2: the node's clock precedes the end of the waiting period.
+#[test]
+fn node_with_a_slow_clock_denies_no_destroyed_key() {
+    let mut cluster = Cluster::with_node_count(6);
+    let key_id = create_named_key(&mut cluster).record.key_id;
+    let creation = cluster.create_key_request(Scheme::Ed25519);
+    let unnamed_id =
+        cluster.execute_key_request(NodeId(1), creation.clone()).unwrap().record.key_id;
+    let not_before_ms = cluster.get_unix_ms();
+    for key_id in [key_id, unnamed_id] {
+        cluster.set_key_status(key_id, KeyStatus::PendingDestruction { not_before_ms });
+        cluster.set_key_status(key_id, KeyStatus::Destroyed);
+        wait_for_erasure(&mut cluster, key_id);
+    }
+    for node_id in cluster.list_nodes() {
+        cluster.set_clock_skew(node_id, -60_000);
+        for operation in [build_read(), Operation::GetKey(key_id)] {
+            assert_eq!(
+                read_statuses(&mut cluster, node_id, operation),
+                Err(ErrorCode::KeyDisabled)
+            );
+        }
+        let code = get_error_code(cluster.execute_request(node_id, creation.clone())).unwrap();
+        assert!(code == ErrorCode::KeyDisabled || code.is_retryable(), "{code:?}");
+        cluster.set_clock_skew(node_id, 0);
+    }
+}
+
+/// The restored node cannot erase its shares while a holder is dead.
+#[test]
+fn node_from_before_many_destructions_causes_no_lasting_traffic() {
+    let mut cluster = Cluster::with_node_count(5);
+    let key_ids =
+        Vec::from_iter((0..300).map(|_| cluster.create_key(Scheme::Ed25519).record.key_id));
+    cluster.run_for(5 * SECOND);
+    let backups = take_backups(&cluster, &[NodeId(1)]);
+    for status in [KeyStatus::PendingDestruction { not_before_ms: 0 }, KeyStatus::Destroyed] {
+        let state = cluster.get_cluster_state();
+        let records = key_ids.iter().map(|key_id| state.propose_key_status(*key_id, status));
+        cluster.publish_records(records.collect());
+    }
+    cluster.run_for(10 * SECOND);
+    let measure_traffic = |cluster: &mut Cluster| {
+        cluster.crash_node(NodeId(5));
+        cluster.run_for(30 * SECOND);
+        let byte_count = cluster.count_received_bytes(NodeId(2));
+        cluster.run_for(60 * SECOND);
+        cluster.count_received_bytes(NodeId(2)) - byte_count
+    };
+    cluster.set_bandwidth(NodeId(2), Some(1000));
+    let idle_byte_count = measure_traffic(&mut cluster);
+    restore_disks(&mut cluster, &backups);
+    let byte_count = measure_traffic(&mut cluster);
+    assert!(key_ids.iter().all(|key_id| list_shares(&cluster, NodeId(1), *key_id).len() == 1));
+    assert!(
+        byte_count < idle_byte_count * 11 / 10,
+        "{byte_count} bytes, {idle_byte_count} when idle"
+    );
+}
