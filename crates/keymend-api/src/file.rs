@@ -241,8 +241,9 @@ pub fn write_file(path: &Path, parts: &[&[u8]], mode: WriteMode) -> Result<(), F
             .permissions(Permissions::from_mode(permissions))
             .tempfile_in(directory)?;
         if let (WriteMode::ReplacePublic, Ok(replaced)) = (mode, fs::metadata(&path)) {
-            // Only root can keep another user's ownership.
-            let _ = fchown(file.as_file(), Some(replaced.uid()), Some(replaced.gid()));
+            // A member of the group can keep that. Only root can also keep another user's ownership.
+            let _ = fchown(file.as_file(), None, Some(replaced.gid()));
+            let _ = fchown(file.as_file(), Some(replaced.uid()), None);
             file.as_file().set_permissions(replaced.permissions())?;
         }
         parts.iter().try_for_each(|part| file.write_all(part))?;

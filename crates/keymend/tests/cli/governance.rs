@@ -1,12 +1,14 @@
 //! P10: operator commands from outdated proposals and cluster files (T6, T7).
 
 use std::fs;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::process::Command;
 
 use serde_json::json;
 
 use crate::approval::{approve_proposal, build_enrollment, create_cluster, list_clients};
 use crate::commits::SYNC;
-use crate::support::{APPROVAL, Workspace, check_output, wait_until};
+use crate::support::{APPROVAL, BINARY, Workspace, check_output, wait_until};
 
 const FIXTURE: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures/format-1-governance");
@@ -328,6 +330,34 @@ async fn offline_permissions_from_an_outdated_file_undo_no_revocation() {
     for output in outputs {
         assert!(check_output(output, 1, &offline).1.contains("--offline cannot ask the nodes"));
     }
+}
+
+/// Only root can run a command as another user.
+#[test]
+fn member_of_the_group_keeps_the_group_of_a_cluster_file() {
+    let (owner_id, member_id, group_id) = (61_001, 61_002, 61_003);
+    let workspace = Workspace::new();
+    create_cluster(&workspace);
+    let enrollment = format!("{} {APPROVAL} --offline", build_enrollment(&workspace, "member"));
+    let entries =
+        fs::read_dir(workspace.get_directory()).unwrap().map(|entry| entry.unwrap().path());
+    for path in entries.chain([workspace.get_directory().to_owned()]) {
+        if chown(path, Some(member_id), None).is_err() {
+            return eprintln!("skipped: this test needs root");
+        }
+    }
+    let path = workspace.get_path("cluster.json");
+    chown(&path, Some(owner_id), Some(group_id)).unwrap();
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o660)).unwrap();
+    let mut command = Command::new("setpriv");
+    let ids = format!("--reuid={member_id} --regid={member_id} --groups={group_id}");
+    command.args(ids.split(' ')).arg(BINARY).args(enrollment.split_whitespace());
+    check_output(command.current_dir(workspace.get_directory()).output().unwrap(), 0, &enrollment);
+    let metadata = fs::metadata(path).unwrap();
+    assert_eq!(
+        (metadata.uid(), metadata.gid(), metadata.mode() & 0o777),
+        (member_id, group_id, 0o660)
+    );
 }
 
 #[test]
