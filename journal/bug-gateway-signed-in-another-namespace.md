@@ -10,8 +10,8 @@ Otherwise the nodes refuse, so a client that is enrolled as documented needs nei
 **Cost.** A client with wider grants needs `read` for `Sign`, and up to 20 MB for the cache. A `bip340` key of the gateway's own namespace
 can still be refused after it has signed.
 
-**Open.** A key ID is a hash over the scheme and the public key, so it shows no scheme. A client with only `sign` receives the descriptor only with a signature.
-`test_known_issues_gateway_without_read_refuses_a_key_before_signing` is expected to fail. Three fixes were weighed, and none was built:
+**Then.** A key ID is a hash over the scheme and the public key, so it shows no scheme. A client with only `sign` receives the descriptor only with a signature.
+The gateway now always reads a key first, and refuses to start without `read`. That is the second of these options; one `client enroll` answers its objection.
 
 | Option | Objection |
 |---|---|

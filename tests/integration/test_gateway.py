@@ -231,53 +231,54 @@ def test_cluster_signs_nothing_with_a_refused_key(cluster, kms, namespace, schem
     assert_refused_before_signing(cluster, kms, key_id, expected)
 
 
-@pytest.mark.parametrize("permissions", [["sign"], ["sign", "read"]], ids="-".join)
-def test_cluster_signs_nothing_in_another_namespace_after_the_grants_widen(cluster, permissions):
+def test_cluster_signs_nothing_in_another_namespace_after_the_grants_widen(cluster):
     with cluster.create_client() as client:
         key_id, own_key_id = (
             client.create_key(namespace, "ecdsa-secp256k1").key_id
             for namespace in ("other", NAMESPACE)
         )
-    name = "-".join(["widened", *permissions])
-    key_path = cluster.directory / f"{name}.key"
+    key_path = cluster.directory / "widened.key"
     public_key = cluster.run_keymend("client", "keygen", key_path)["public_key"]
-    command = ["client", "enroll", f"--name={name}", f"--public-key={public_key}"]
-    command += [f"--allow={permission}" for permission in permissions]
+    command = ["client", "enroll", "--name=widened", f"--public-key={public_key}"]
+    command += ["--allow=sign", "--allow=read"]
     cluster.approve_change(*command, f"--namespace={NAMESPACE}")
     with cluster.start_gateway("--client-key", key_path) as gateway:
         kms = gateway.create_client()
         kms.sign(KeyId=own_key_id, Message=b"earlier", SigningAlgorithm=ECDSA)
         cluster.approve_change(*command, "--all-namespaces")
-        expected = "NotFound" if "read" in permissions else "AccessDenied"
-        assert_refused_before_signing(cluster, kms, key_id, expected)
+        assert_refused_before_signing(cluster, kms, key_id, "NotFound")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue: without the permission read, only a signature shows a key's descriptor",
-)
-def test_known_issues_gateway_without_read_refuses_a_key_before_signing(cluster):
-    with cluster.create_client() as client:
-        key_id = client.create_key(NAMESPACE, "bip340").key_id
-    key_path = cluster.directory / "signer.key"
+def test_gateway_without_read_does_not_start(cluster):
+    key_path, secret_path = cluster.directory / "signer.key", cluster.directory / "signer.secret"
+    secret_path.write_text("0123456789abcdef" * 3)
     public_key = cluster.run_keymend("client", "keygen", key_path)["public_key"]
     command = ["client", "enroll", "--name=signer", f"--public-key={public_key}"]
     cluster.approve_change(*command, f"--namespace={NAMESPACE}", "--allow=sign")
-    with cluster.start_gateway("--client-key", key_path) as gateway:
-        assert_refused_before_signing(cluster, gateway.create_client(), key_id, "InvalidKeyUsage")
+    command = [BINARY, "gateway", "--listen=127.0.0.1:0", f"--namespace={NAMESPACE}"]
+    command += ["--access-key-id=id", "--secret-file", secret_path, "--client-key", key_path]
+    result = subprocess.run(
+        command, env=cluster.get_environment(), capture_output=True, text=True, timeout=30
+    )
+    assert result.returncode == 1
+    assert "the permission read" in result.stderr
 
 
-def test_gateway_keeps_signing_after_its_client_loses_the_permission_read(cluster, kms):
+def test_gateway_that_loses_read_signs_only_with_the_keys_that_it_has_read(cluster, kms):
+    with cluster.create_client() as client:
+        refused_key_id = client.create_key(NAMESPACE, "bip340").key_id
     key_path = cluster.directory / "narrowed.key"
     public_key = cluster.run_keymend("client", "keygen", key_path)["public_key"]
     command = ["client", "enroll", "--name=narrowed", f"--public-key={public_key}"]
     cluster.approve_change(*command, f"--namespace={NAMESPACE}", "--allow=sign", "--allow=read")
     key_id = create_key(kms)
     with cluster.start_gateway("--client-key", key_path) as gateway:
+        kms = gateway.create_client()
+        kms.sign(KeyId=key_id, Message=b"earlier", SigningAlgorithm=ECDSA)
         cluster.approve_change(*command, f"--namespace={NAMESPACE}", "--allow=sign")
-        response = gateway.create_client().sign(KeyId=key_id, Message=b"a", SigningAlgorithm=ECDSA)
-    assert response["KeyId"].endswith(key_id)
+        response = kms.sign(KeyId=key_id, Message=b"a", SigningAlgorithm=ECDSA)
+        assert response["KeyId"].endswith(key_id)
+        assert_refused_before_signing(cluster, kms, refused_key_id, "AccessDenied")
 
 
 def test_frozen_key_is_disabled_in_every_operation(cluster, kms):

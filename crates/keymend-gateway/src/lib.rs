@@ -19,6 +19,7 @@ mod token_api;
 
 pub use access_key::{AccessKey, AccessKeyError};
 pub use ethereum_rpc::EthereumRpc;
+pub use namespace_guard::lacks_read_permission;
 pub use public_key::encode_public_key;
 pub use server::Gateway;
 pub use token_api::TokenApi;

@@ -1,12 +1,10 @@
-//! Keeps the gateway from requesting a signature with a key of another namespace.
+//! Keeps the gateway from requesting a signature with a key that it would refuse.
 
 use std::collections::HashSet;
 
 use keymend_client::{Client, KeyId, Namespace};
-use keymend_types::cluster::{ClusterState, Grant, Permission};
+use keymend_types::cluster::{ClusterState, Permission};
 use parking_lot::Mutex;
-
-use crate::error::{Exception, KmsError, Result};
 
 /// Bounds the cache to about 20 MB.
 const MAX_KEY_COUNT: usize = 400_000;
@@ -16,34 +14,26 @@ const MAX_KEY_COUNT: usize = 400_000;
 #[derive(Debug, Default)]
 pub(crate) struct NamespaceGuard(Mutex<HashSet<KeyId>>);
 
+/// Returns whether the nodes let `client` sign in `namespace`, but not read there. Only a read shows a
+/// key's namespace and scheme before it signs, so such a gateway would refuse every signature.
+///
+/// Returns false if the nodes do not answer, so that a gateway can start before them.
+pub async fn lacks_read_permission(client: &Client, namespace: Namespace) -> bool {
+    let lacks_permission = |state: &ClusterState| {
+        let record = client.get_public_key().and_then(|key| state.get_clients().get(&key));
+        record.is_some_and(|record| {
+            record.has_permission(Permission::Sign, Some(namespace))
+                && !record.has_permission(Permission::Read, Some(namespace))
+        })
+    };
+    lacks_permission(&client.get_cluster_state())
+        && client.confirm_cluster_state().await.is_ok_and(|state| lacks_permission(&state))
+}
+
 impl NamespaceGuard {
-    /// Returns whether `client` must read `key_id` before it signs with it.
-    ///
-    /// A client without the permission `read` is exempt while the nodes let it sign only in `namespace`.
-    pub(crate) async fn needs_read(
-        &self,
-        client: &Client,
-        namespace: Namespace,
-        key_id: &KeyId,
-    ) -> Result<bool> {
-        if self.0.lock().contains(key_id) {
-            return Ok(false);
-        }
-        let is_foreign = |grant: &Grant| {
-            grant.permission == Permission::Sign && grant.namespace != Some(namespace)
-        };
-        let requires_read = |state: &ClusterState| {
-            let record = state.get_clients().get(&client.get_public_key()?)?;
-            let can_read = record.has_permission(Permission::Read, Some(namespace));
-            Some(can_read || record.grants.iter().any(is_foreign))
-        };
-        if requires_read(&client.get_cluster_state()) == Some(true) {
-            return Ok(true);
-        }
-        // The grants can have widened since the last periodic merge.
-        let state = client.confirm_cluster_state().await;
-        let state = state.map_err(|error| KmsError::from_client(error, Exception::KmsInternal))?;
-        Ok(requires_read(&state).unwrap_or(true))
+    /// Returns whether the gateway has read `key_id`, and accepted it.
+    pub(crate) fn has_key(&self, key_id: &KeyId) -> bool {
+        self.0.lock().contains(key_id)
     }
 
     /// Records that `key_id` is in the gateway's namespace.

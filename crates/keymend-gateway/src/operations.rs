@@ -121,13 +121,11 @@ impl Call<'_> {
                 return Err(error);
             }
         };
-        // A `bip340` key accepts either payload, and a client without `read` learns its scheme only now.
         if self.select_key_spec(key_id, &output.descriptor)? != spec {
             let algorithm = spec.signing_algorithm;
             let message = format!("key {key_id} does not support SigningAlgorithm {algorithm}");
             return Err(Exception::InvalidKeyUsage.with_message(message));
         }
-        self.guard.add_key(key_id);
         let signature = match spec.scheme {
             Scheme::EcdsaSecp256k1 => encode_der(&output.signature)
                 .map_err(|error| Exception::KmsInternal.with_message(error))?,
@@ -140,21 +138,13 @@ impl Call<'_> {
         }))
     }
 
-    /// Refuses a key of another namespace, unless the nodes would refuse to sign with it.
+    /// Refuses a key of another namespace, or of a scheme that KMS lacks, before it signs.
     async fn check_namespace(&self, reference: &KeyReference) -> Result<()> {
-        let needs_read = || self.guard.needs_read(self.client, self.namespace, &reference.key_id);
-        if !needs_read().await? {
-            return Ok(());
+        if !self.guard.has_key(&reference.key_id) {
+            self.fetch_key(reference).await?;
+            self.guard.add_key(reference.key_id);
         }
-        let result = self.fetch_key(reference).await.map(|_| self.guard.add_key(reference.key_id));
-        // The client can have lost `read` since the last periodic merge.
-        if result.as_ref().is_err_and(|error| error.exception == Exception::AccessDenied)
-            && self.client.sync_cluster_state().await.is_ok()
-            && !needs_read().await?
-        {
-            return Ok(());
-        }
-        result
+        Ok(())
     }
 
     /// An alias is the name of a key in the gateway's namespace.

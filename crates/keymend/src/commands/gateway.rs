@@ -78,6 +78,12 @@ impl Arguments {
         let access_key = access_key.map(load_access_key).transpose()?;
         let client = context.create_client()?;
         let token_api = self.create_token_api(context, &client).await?;
+        ensure!(
+            access_key.is_none()
+                || !keymend_gateway::lacks_read_permission(&client, namespace).await,
+            "the client of --client-key may sign in namespace {namespace}, but the gateway also needs \
+             the permission read there, to check each key before it signs; add it with `keymend client enroll`"
+        );
 
         let listener = bind_listener(listen).with_context(|| format!("--listen {listen}"))?;
         let warming_client = client.clone();
