@@ -178,11 +178,13 @@ def test_output_descriptor_yields_spendable_addresses(wallet, path):
     for key in wallet.ecdsa_key, wallet.taproot_keys[0]:
         for network, embit_name, prefix in ("bitcoin", "main", "xpub"), ("signet", "test", "tpub"):
             shown = show_key(wallet, key, "--derivation-path", path, "--network", network)
-            text = shown["output_descriptor"]
-            assert f"({prefix}" in text
-            assert text == add_checksum(text.partition("#")[0])
-            address = Descriptor.from_string(text).derive(7).address(networks.NETWORKS[embit_name])
-            assert_spendable(wallet, key, address, f"{path}/0/7")
+            for branch, field in enumerate(["output_descriptor", "change_descriptor"]):
+                text = shown[field]
+                assert f"({prefix}" in text
+                assert text == add_checksum(text.partition("#")[0])
+                child = Descriptor.from_string(text).derive(7)
+                address = child.address(networks.NETWORKS[embit_name])
+                assert_spendable(wallet, key, address, f"{path}/{branch}/7")
     tweak = "--tweak", "taproot", "--merkle-root", MERKLE_ROOT.hex()
     assert "output_descriptor" not in show_key(wallet, wallet.taproot_keys[0], *tweak)
     assert "output_descriptor" not in show_key(wallet, wallet.ed25519_key)

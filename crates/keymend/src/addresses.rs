@@ -63,7 +63,7 @@ pub fn convert_xpub(xpub: &str, network: Network) -> Result<String> {
     Ok(Xpub { network: network.into(), ..xpub.parse()? }.to_string())
 }
 
-/// Returns the BIP-380 descriptor, with its checksum, of the children `0/*` of `xpub`.
+/// Returns the BIP-380 descriptor, with its checksum, of the children `BRANCH/*` of `xpub`.
 ///
 /// A key signs in one scheme only, so it can spend only this output type. There is no descriptor
 /// for a `tweak` with a Merkle root, because it would have to list the scripts.
@@ -71,13 +71,15 @@ pub fn format_output_descriptor(
     scheme: Scheme,
     xpub: &str,
     tweak: Tweak,
+    branch: u32,
 ) -> Result<Option<String>> {
     let function = match (scheme, tweak) {
         (Scheme::EcdsaSecp256k1, _) => "wpkh",
         (Scheme::Bip340, Tweak::None | Tweak::TaprootKeyPath) => "tr",
         _ => return Ok(None),
     };
-    let descriptor: Descriptor<DescriptorPublicKey> = format!("{function}({xpub}/0/*)").parse()?;
+    let descriptor: Descriptor<DescriptorPublicKey> =
+        format!("{function}({xpub}/{branch}/*)").parse()?;
     Ok(Some(descriptor.to_string()))
 }
 

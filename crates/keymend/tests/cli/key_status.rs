@@ -19,7 +19,7 @@ fn check_reads(workspace: &Workspace, key_id: &str, expected_status: &str) {
         let report = workspace.run_json(&format!("key show {key_id} --cluster {file}"));
         assert_eq!(report["status"], expected_status);
         assert_eq!(report["addresses"] != json!({}), is_enabled);
-        for field in ["xpub", "output_descriptor"] {
+        for field in ["xpub", "output_descriptor", "change_descriptor"] {
             assert_eq!(report[field].is_string(), is_enabled, "{field}");
         }
         workspace.write_file("outdated.json", workspace.read_file("initial.json"));

@@ -40,6 +40,8 @@ struct KeyReport {
     addresses: BTreeMap<&'static str, String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     output_descriptor: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    change_descriptor: Option<String>,
     pem: String,
 }
 
@@ -62,13 +64,14 @@ impl Arguments {
             body.xpub = None;
             addresses.clear();
         }
-        let output_descriptor = match &body.xpub {
-            Some(xpub) => format_output_descriptor(descriptor.scheme, xpub, tweak)?,
-            None => None,
+        let format_descriptor = |branch| match &body.xpub {
+            Some(xpub) => format_output_descriptor(descriptor.scheme, xpub, tweak, branch),
+            None => Ok(None),
         };
         let report = KeyReport {
+            output_descriptor: format_descriptor(0)?,
+            change_descriptor: format_descriptor(1)?,
             key: body,
-            output_descriptor,
             addresses: addresses.into_iter().collect(),
             pem: encode_pem(descriptor, &path, tweak)?,
         };
@@ -97,6 +100,7 @@ impl fmt::Display for KeyReport {
         }
         fields.extend(key.xpub.clone().map(|xpub| ("xpub", xpub)));
         fields.extend(self.output_descriptor.clone().map(|text| ("output_descriptor", text)));
+        fields.extend(self.change_descriptor.clone().map(|text| ("change_descriptor", text)));
         fields.extend(self.addresses.clone());
         fields
             .extend([("version", key.version.to_string()), ("holders", format_list(key.holders))]);
