@@ -16,7 +16,7 @@ its settled one, and would have signed and dealt with it for the same requests. 
 no reason to supersede their own settled version. One more counted a prepared share that could never get its certificate, so those are set aside instead.
 In one of 2,000 seeds a former holder erased the third share, because all new holders showed a higher version, so a holder with lower ones no longer confirms a move.
 
-**Limit.** The oldest source must come first. A stopped node cannot tell a needed older share from one that a refresh has made obsolete, which V5 forbids it
+**Limit.** One command sorts all its sources. Across commands, the oldest source must come first. A stopped node cannot tell a needed older share from one that a refresh has made obsolete, which V5 forbids it
 to store again. The command names those keys, and `--replace` overrides it.
 
 **Cost.** An obsolete share stays until the started node has heard 2 other holders of the newer version.

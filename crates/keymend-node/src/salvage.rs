@@ -1,14 +1,14 @@
 //! T8: brings the shares of a fenced disk or a backup into the replacement of the same node.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::PathBuf;
 use std::time::SystemTime;
 
 use keymend_protocol::KeyId;
 use keymend_protocol::cluster::ClusterState;
 use keymend_protocol::key::{HeldVersion, KeyEntry, Stage, VersionId};
 use keymend_store::inspect::read_share_files;
-use keymend_store::{SealingKey, WriteOperation};
+use keymend_store::{SealingKey, StoreError, WriteOperation};
 use serde::Serialize;
 
 use crate::identity::open_directory;
@@ -45,22 +45,30 @@ pub struct SalvageReport {
     pub conflicting_keys: BTreeSet<KeyId>,
 }
 
-/// Merges the shares in `source`, a data directory or a share file of the same node, into the data
-/// directory of `config`, whose node must be stopped. `source` is only read.
+/// Merges the shares in `sources`, data directories or share files of the same node in any order,
+/// into the data directory of `config`, whose node must be stopped. The sources are only read.
 ///
-/// `source_key` is the sealing key of `source`, if it differs from that of `config`. The settled
+/// `sealing_keys` are the sealing keys of the sources that differ from that of `config`. The settled
 /// share of an imported key is replaced only if the key is among `replaceable_keys`. For those
-/// keys, the source's settled version also replaces higher ones.
+/// keys, the sources' settled version also replaces higher ones.
 pub fn salvage_shares(
     config: &Config,
-    source: &Path,
-    source_key: Option<SealingKey>,
+    sources: &[PathBuf],
+    sealing_keys: &[SealingKey],
     replaceable_keys: &[KeyId],
 ) -> Result<SalvageReport, NodeError> {
     let (directory, file_state) = open_directory(config)?;
-    let source_key = source_key.map_or_else(|| config.load_sealing_key(), Ok)?;
+    let own_key = config.load_sealing_key()?;
     let cluster_id = file_state.get_cluster_id().0;
-    let source_files = read_share_files(source, cluster_id, config.node_id.0, &source_key)?;
+    let mut source_files = Vec::new();
+    for source in sources {
+        let read_files = |key| read_share_files(source, cluster_id, config.node_id.0, key);
+        let has_right_key =
+            |result: &Result<_, _>| !matches!(result, Err(StoreError::WrongSealingKey { .. }));
+        let result = sealing_keys.iter().map(read_files).find(has_right_key);
+        let result = result.unwrap_or_else(|| read_files(&own_key));
+        source_files.extend(result?);
+    }
     let (mut store, entries) = load_entries(&directory, config.get_worker_thread_count())?;
     // The node's start stores the changes of the cluster file, because it also logs them.
     let cluster = ClusterStore::read_state(&directory, file_state)?.1;

@@ -1,6 +1,7 @@
 //! T8, V1: salvages of several backups of one node, of which any can have a key's third share.
 
-use std::fs;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
 
 use keymend_protocol::key::KeyEntry;
 use keymend_protocol::{KeyId, NodeId};
@@ -139,4 +140,32 @@ async fn node_holds_each_salvaged_version_until_one_has_three_shares() {
     });
     cluster.kill_node(NodeId(1)).await.unwrap();
     assert_eq!(list_refresh_flags(&workspace, &cluster, key_id), [true]);
+}
+
+/// The node has no share, and then only the newer one.
+#[tokio::test(flavor = "multi_thread")]
+async fn one_salvage_takes_its_sources_in_any_order() {
+    let workspace = Workspace::new();
+    let (cluster, key_id) = start_populated_cluster(&workspace).await;
+    wait_until("the creations have settled", || {
+        workspace.run_json("node status 1").to_string().contains(r#""unsettled":0"#)
+    });
+    back_up_and_refresh_key(&workspace, &cluster, &key_id).await;
+    let shares_path = workspace.get_path("node-1/data/shares");
+    fs::rename(&shares_path, workspace.get_path("newer")).unwrap();
+    fs::write(workspace.get_path("other.key"), "11".repeat(32)).unwrap();
+    fs::set_permissions(workspace.get_path("other.key"), Permissions::from_mode(0o600)).unwrap();
+    let replacement = format!("backup node-1/data --replace {key_id}");
+    for commands in [
+        &["newer backup"][..],
+        &["backup newer --source-sealing-key other.key"],
+        &["newer", "backup", &replacement],
+    ] {
+        for arguments in commands {
+            workspace.run_command(&format!("{SALVAGE} {arguments}"));
+        }
+        let flags = list_refresh_flags(&workspace, &cluster, key_id.parse().unwrap());
+        assert_eq!(flags, [false, true], "{commands:?}");
+        fs::remove_file(&shares_path).unwrap();
+    }
 }

@@ -13,13 +13,14 @@ use crate::failure::Failure;
 
 #[derive(Debug, Args)]
 pub struct Arguments {
-    /// An earlier data directory of this node, a backup of one, or a share file; it is only read
-    source: PathBuf,
+    /// All earlier data directories of this node, their backups and share files, in any order; they are only read
+    #[arg(required = true, value_name = "SOURCE")]
+    sources: Vec<PathBuf>,
     #[command(flatten)]
     config: ConfigArguments,
-    /// The file with the sealing key of the source [default: the sealing key in --config]
+    /// The file with the sealing key of a source, unless that is the one in --config; repeatable
     #[arg(long, value_name = "FILE")]
-    source_sealing_key: Option<PathBuf>,
+    source_sealing_key: Vec<PathBuf>,
     /// Take the source's version of these keys, even if it is older or the key is imported. Name only keys that cannot sign
     #[arg(long, value_delimiter = ',', value_name = "KEY_IDS")]
     replace: Vec<keymend_types::KeyId>,
@@ -28,11 +29,12 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self, context: &Context) -> Result<()> {
         let config = Config::load_file(self.config.config)?;
-        let source_key =
-            self.source_sealing_key.map(|path| SealingKeySource::File(path).load_key());
-        let source_key = source_key.transpose().context("--source-sealing-key")?;
-        let report =
-            salvage_shares(&config, &self.source, source_key, &self.replace).map_err(add_advice)?;
+        let load_key = |path| SealingKeySource::File(path).load_key();
+        let sealing_keys: Result<Vec<_>, _> =
+            self.source_sealing_key.into_iter().map(load_key).collect();
+        let sealing_keys = sealing_keys.context("--source-sealing-key")?;
+        let report = salvage_shares(&config, &self.sources, &sealing_keys, &self.replace)
+            .map_err(add_advice)?;
         let text = format!(
             "Salvaged the shares of {} keys, of the {} keys in the source.",
             report.salvaged_key_count, report.source_key_count
@@ -48,8 +50,8 @@ impl Arguments {
         if !report.conflicting_keys.is_empty() {
             context.output.print_note(format_args!(
                 "warning: this node has a newer version than the source, or too many versions, of these keys, so their shares \
-                 were left out: {}; if one stays unrecoverable, salvage this source with --replace KEY_ID, \
-                 and then the newer ones without it",
+                 were left out: {}; if one stays unrecoverable, salvage all sources and this node's data \
+                 directory in one command, with --replace KEY_ID",
                 crate::output::format_list(&report.conflicting_keys)
             ));
         }
