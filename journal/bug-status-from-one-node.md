@@ -15,4 +15,4 @@ Creations and refreshes have [their own fix](bug-status-of-a-dealing-from-one-no
 **Test.** `two_nodes_cannot_decide_the_status_of_a_read`.
 
 **Open.** A plain HTTP client that asks one node receives only bytes which that node chooses. Signed statuses would help only a client that verifies them, and
-such a client can already ask 3 nodes. `response_of_one_node_proves_the_status` is expected to fail.
+such a client can already ask 3 nodes. That is [a limit](limits-of-any-design.md).

@@ -1,6 +1,6 @@
 # Triple seeds outlive a refresh, and a resumed snapshot repeats secrets
 
-Model reviews found both. The first [has a fix](bug-seeds-outlived-a-refresh.md) against a thief who records no traffic. The second stays open, with the expected-failure test `copy_of_a_process_uses_other_nonces`.
+Model reviews found both. The first [has a fix](bug-seeds-outlived-a-refresh.md) against a thief who records no traffic. The second is [a limit](limits-of-any-design.md).
 
 ## Seeds
 
@@ -28,4 +28,4 @@ fresh entropy or an honest peer.
 - Deterministic nonces with proofs of their derivation resist this, but are another protocol.
 
 **Model review.** The argument on snapshots holds. That on triple seeds excludes a fix only against an active thief. A thief who also records the traffic still reads the refresh
-itself (`links::known_issues::refresh_uses_no_earlier_tls_session`). Excluding that one needs 10 handshakes before each refresh, which [failed](bug-tls-sessions-outlive-a-refresh.md).
+itself (`links::refresh_uses_the_existing_tls_sessions`). Excluding that one needs 10 handshakes before each refresh, which [failed](bug-tls-sessions-outlive-a-refresh.md).

@@ -14,4 +14,4 @@ The change was dropped. It would also have been incomplete: the same memory has 
 
 **Remedy.** Replacing the node ends its links, seeds and setups at once.
 
-**Test.** `links::known_issues::refresh_uses_no_earlier_tls_session`.
+**Test.** `links::refresh_uses_the_existing_tls_sessions`.

@@ -9,4 +9,4 @@ manifest gave it another ID. After its destruction, a restore brought back the f
 into the namespace. The original manifest keeps the IDs. The restore cannot tell which ID was later either. Leaving the key out would make it unrestorable
 wherever operators destroyed a lost ID and kept using the other, so it arrives disabled, and a warning names the destruction.
 
-**Test.** `known_issues::key_of_a_later_import_of_the_previous_release_keeps_its_id`.
+**Test.** `shorter_manifest_changes_the_key_id_of_an_import_of_an_earlier_release`.

@@ -540,21 +540,32 @@ fn rewrite_with_an_oversized_value_keeps_the_share_file() {
     assert!(read_files(&path) == files);
 }
 
-mod known_issues {
-    use super::*;
+/// A limit in the threat model: the file equals one whose second write never happened.
+#[test]
+fn earlier_content_of_a_page_is_no_damage() {
+    let (_path, directory, share_path) = create_populated_directory();
+    let write_value =
+        |index| open_store(&directory).0.write_batch(&[create_put(index, b"share")]).unwrap();
+    write_value(1);
+    open_store(&directory).0.write_batch(&[WriteOperation::Delete { key: [1; 40] }]).unwrap();
+    let earlier = fs::read(&share_path).unwrap();
+    let record_count = open_store(&directory).1.record_count;
+    write_value(2);
+    modify_file(&share_path, |bytes| bytes[4096..earlier.len()].copy_from_slice(&earlier[4096..]));
+    let (store, report) = open_store(&directory);
+    assert_eq!((report.record_count, store.is_whole()), (record_count, true));
+}
 
-    /// Release 0.2.0-alpha.2 records no length.
-    #[test]
-    #[should_panic(expected = "known issue: a truncation before the upgrade is not detected")]
-    fn file_of_an_earlier_release_that_is_cut_between_pages_is_not_whole() {
-        let (_path, directory, share_path) = create_populated_directory();
-        open_store(&directory).0.write_batch(&[create_put(1, b"second share")]).unwrap();
-        modify_file(&share_path, |bytes| bytes[88..512].fill(0));
-        File::options().write(true).open(&share_path).unwrap().set_len(8192).unwrap();
-        let (store, report) = open_store(&directory);
-        assert_eq!(report.record_count, 1);
-        assert!(!store.is_whole(), "known issue: a truncation before the upgrade is not detected");
-    }
+/// A limit of the data of 0.2.0-alpha.2, which records no length.
+#[test]
+fn file_of_an_earlier_release_that_is_cut_between_pages_counts_as_whole() {
+    let (_path, directory, share_path) = create_populated_directory();
+    open_store(&directory).0.write_batch(&[create_put(1, b"second share")]).unwrap();
+    modify_file(&share_path, |bytes| bytes[88..512].fill(0));
+    File::options().write(true).open(&share_path).unwrap().set_len(8192).unwrap();
+    let (store, report) = open_store(&directory);
+    assert_eq!(report.record_count, 1);
+    assert!(store.is_whole());
 }
 
 /// D1: `node salvage` rewrites the file too.

@@ -90,6 +90,15 @@ fn earlier_quorum_expires_if_the_key_has_moved_or_its_lost_holders_are_down() {
     }
 }
 
+/// A limit in the threat model: the node's inputs equal those of a run without the losses.
+#[test]
+fn damage_is_erasable_just_after_three_unnoticed_losses() {
+    let (mut cluster, _, key_id, [damaged, others @ ..]) = start_with_key(7);
+    assert!(query_damage(&mut cluster, damaged, key_id));
+    others[..3].iter().for_each(|holder| cluster.destroy_node(*holder));
+    assert!(cluster.get_node(damaged).can_erase_damage(&key_id));
+}
+
 /// V1: the damaged record may be a share of the old version, so all 5 new holders must confirm the move.
 #[test]
 fn damage_of_a_key_that_has_moved_away_is_erasable() {

@@ -333,21 +333,18 @@ fn destruction_erases_released_shares() {
     cluster.wait_until("the shares are erased", |cluster| count_entries(cluster) == 0);
 }
 
+/// A limit of the data of 0.2.0-alpha.2, which did not store that a holder had confirmed a creation.
+#[test]
+fn three_restores_free_the_name_of_a_creation_of_an_earlier_release() {
+    let mut cluster = Cluster::with_node_count(5);
+    let key_id = confirm_creation_of_earlier_release(&mut cluster);
+    restart_without_key(&mut cluster, &NODES[..3], key_id);
+    assert_ne!(create_name(&mut cluster, NODES[0]).unwrap().record.key_id, key_id);
+}
+
 mod known_issues {
 
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "known issue: entries of an earlier release do not keep a name")]
-    fn key_of_an_earlier_release_keeps_its_name_after_three_restores() {
-        let mut cluster = Cluster::with_node_count(5);
-        let key_id = confirm_creation_of_earlier_release(&mut cluster);
-        restart_without_key(&mut cluster, &NODES[..3], key_id);
-        assert!(
-            create_name(&mut cluster, NODES[0]).is_err(),
-            "known issue: entries of an earlier release do not keep a name"
-        );
-    }
 
     #[test]
     #[should_panic(expected = "known issue: a name gets a second key after 5 lost disks")]
@@ -360,6 +357,23 @@ mod known_issues {
         assert!(
             create_name(&mut cluster, NODES[0]).is_err(),
             "known issue: a name gets a second key after 5 lost disks"
+        );
+    }
+
+    /// The last 2 shares can be those of a confirmed key, and no operator change releases a name.
+    #[test]
+    #[should_panic(expected = "known issue: an abandoned creation keeps its name")]
+    fn abandoned_creation_frees_its_name_after_three_replacements() {
+        let mut cluster = Cluster::with_node_count(5);
+        interrupt_creation(&mut cluster, Committed, &NODES[3..]);
+        NODES[..3].iter().for_each(|node_id| cluster.destroy_node(*node_id));
+        NODES[..3].iter().for_each(|node_id| cluster.replace_node(*node_id));
+        restart_without_key(&mut cluster, &[], KeyId::MIN);
+        let code = get_error_code(create_name(&mut cluster, NODES[0]));
+        assert_ne!(
+            code,
+            Some(ErrorCode::CreationConflict),
+            "known issue: an abandoned creation keeps its name"
         );
     }
 }

@@ -830,6 +830,18 @@ fn listing_omits_a_key_of_a_lifted_layout_only_after_its_destruction() {
     assert_eq!(read_statuses(&mut cluster, NodeId(1), build_listing()), Ok(vec![Enabled]));
 }
 
+/// A limit in the threat model: no certificate covers a status.
+#[test]
+fn response_of_one_node_does_not_prove_the_status() {
+    let (mut cluster, key_id, holders) = start_with_lost_key();
+    let request = cluster.create_request(Operation::GetKey(key_id));
+    let Ok(Response::Key(mut key)) = cluster.execute_request(holders[4], request) else {
+        panic!("expected key_id {key_id}")
+    };
+    assert_eq!(std::mem::replace(&mut key.status, Enabled), Unrecoverable);
+    key.verify(cluster.get_cluster_state()).unwrap();
+}
+
 mod known_issues {
     use super::*;
 
@@ -895,20 +907,6 @@ mod known_issues {
     fn replacement_beside_three_restored_holders_omits_no_key() {
         let [key_count, _] = count_keys_while_a_zone_returns(true);
         assert!(key_count.is_err(), "known issue: a replacement inherits an outdated inventory");
-    }
-
-    /// No certificate covers a status, so the answer of one node cannot prove it.
-    #[test]
-    #[should_panic(expected = "known issue: a response with a false status verifies")]
-    fn response_of_one_node_proves_the_status() {
-        let (mut cluster, key_id, holders) = start_with_lost_key();
-        let request = cluster.create_request(Operation::GetKey(key_id));
-        let Ok(Response::Key(mut key)) = cluster.execute_request(holders[4], request) else {
-            panic!("expected key_id {key_id}")
-        };
-        assert_eq!(std::mem::replace(&mut key.status, Enabled), Unrecoverable);
-        let result = key.verify(cluster.get_cluster_state());
-        assert!(result.is_err(), "known issue: a response with a false status verifies");
     }
 
     /// No node can tell that its disk is an old backup.

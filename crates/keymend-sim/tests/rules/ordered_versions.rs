@@ -184,6 +184,21 @@ fn holder_in_both_layouts_keeps_a_refresh_below_a_restored_move() {
     assert!(is_replaced(&mut cluster, &outdated));
 }
 
+/// A limit in the threat model: P4 lets 3 holders sign, and the new dealing needs all 5.
+#[test]
+fn restored_version_signs_until_its_replacement() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let (backups, outdated) = refresh_after_rollback(&mut cluster, key_id);
+    restore_disks(&mut cluster, &backups[..3]);
+    cluster.crash_node(holders[4]);
+    cluster.run_for(30 * SECOND);
+    cluster.sign_with_key(holders[0], &outdated).unwrap();
+    let entry = cluster.get_stored_entry(holders[0], key_id).unwrap();
+    assert_eq!(entry.get_settled().unwrap().record, outdated.record);
+    cluster.restart_node(holders[4]);
+    assert!(is_replaced(&mut cluster, &outdated));
+}
+
 /// T4: only a settled version with a higher number shows a rollback.
 #[test]
 fn earlier_version_authorizes_no_dealing() {

@@ -76,28 +76,21 @@ async fn import_under_another_name_mentions_the_destruction_of_its_public_key() 
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue: a shorter manifest changes the key ID")]
-    async fn key_of_a_later_import_of_the_previous_release_keeps_its_id() {
-        let workspace = Workspace::new();
-        let _cluster = workspace.start_cluster(5).await;
-        let first = propose_import(&workspace, &["client"]);
-        save_records(&workspace, vec![Record::Layout(build_layout_copy(&workspace))]);
-        // 0.2.0-alpha.2 ignored the first import, and took the newest layout.
-        let expected = propose_import(&workspace, &["operator-1"]).key_root;
-        let second = propose_import(&workspace, &["operator-1", "operator-2"]);
-        let complete_root = second.key_root;
-        for import in [first, second] {
-            save_records(&workspace, vec![Record::Import(import)]);
-        }
-        assert_eq!(
-            propose_import(&workspace, &["operator-1", "operator-2"]).key_root,
-            complete_root
-        );
-        let actual = propose_import(&workspace, &["operator-1"]).key_root;
-        assert_eq!(actual, expected, "known issue: a shorter manifest changes the key ID");
+/// A limit of the data of 0.2.0-alpha.2. The complete manifest keeps the key IDs.
+#[tokio::test(flavor = "multi_thread")]
+async fn shorter_manifest_changes_the_key_id_of_an_import_of_an_earlier_release() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let first = propose_import(&workspace, &["client"]);
+    save_records(&workspace, vec![Record::Layout(build_layout_copy(&workspace))]);
+    // 0.2.0-alpha.2 ignored the first import, and took the newest layout.
+    let expected = propose_import(&workspace, &["operator-1"]).key_root;
+    let second = propose_import(&workspace, &["operator-1", "operator-2"]);
+    let complete_root = second.key_root;
+    for import in [first, second] {
+        save_records(&workspace, vec![Record::Import(import)]);
     }
+    assert_eq!(propose_import(&workspace, &["operator-1", "operator-2"]).key_root, complete_root);
+    let actual = propose_import(&workspace, &["operator-1"]).key_root;
+    assert_ne!(actual, expected);
 }
