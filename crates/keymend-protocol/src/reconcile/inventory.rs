@@ -377,8 +377,12 @@ impl Reconciler {
         let entry = context.keys.get_entry(key_id);
         let floor = entry.and_then(KeyEntry::get_floor).map(|version| version.layout);
         // The layout of a stored version can be omitted, or retired before its successor is known.
-        let held =
-            entry.into_iter().flat_map(KeyEntry::get_committed).map(|held| held.record.holders);
+        let versions = entry.into_iter().flat_map(|entry| &entry.versions);
+        let held = versions
+            .filter(|held| {
+                held.certificate.is_some() || context.cluster.get_layout(held.id.layout).is_none()
+            })
+            .map(|held| held.record.holders);
         let layouts = context
             .cluster
             .get_active_layouts()

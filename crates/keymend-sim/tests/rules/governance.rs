@@ -397,6 +397,25 @@ fn move_all_keys(cluster: &mut Cluster, added: [NodeId; 5]) {
     cluster.run_for(30 * SECOND);
 }
 
+/// R6, T6: the backup has a prepared share of a move, and a rotation then omits its layout.
+#[test]
+fn prepared_share_in_an_omitted_layout_is_not_recovered() {
+    let (mut cluster, _, key_id, [drained, ..]) = start_with_key(5);
+    let added = cluster.add_node();
+    let rotation = cluster.propose_rotation();
+    cluster.change_layout(&[added], &[drained]);
+    cluster.wait_until("the move is prepared", |cluster| {
+        cluster.get_stored_entry(added, key_id).is_some()
+    });
+    let backup = cluster.snapshot_disk(added);
+    cluster.run_for(5 * SECOND);
+    cluster.partition_nodes(&[added]);
+    cluster.restore_disk(added, &backup);
+    cluster.submit_changes(added, &[rotation.change]);
+    assert_eq!(cluster.get_node(added).get_status().omitted_changes.len(), 1);
+    assert_ne!(get_key_state(&cluster, added, key_id), KeyState::Recovered);
+}
+
 /// L2, T6
 #[test]
 fn retried_creation_makes_no_second_key_while_its_layout_is_omitted() {

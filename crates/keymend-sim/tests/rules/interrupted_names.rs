@@ -368,6 +368,7 @@ mod known_issues {
         interrupt_creation(&mut cluster, Committed, &NODES[3..]);
         NODES[..3].iter().for_each(|node_id| cluster.destroy_node(*node_id));
         NODES[..3].iter().for_each(|node_id| cluster.replace_node(*node_id));
+        cluster.run_for(SECOND);
         restart_without_key(&mut cluster, &[], KeyId::MIN);
         let code = get_error_code(create_name(&mut cluster, NODES[0]));
         assert_ne!(
