@@ -361,10 +361,16 @@ async fn salvaged_version_does_not_erase_a_second_import() {
     }
     cluster.wait_until_ready(&cluster.get_node_ids(), TIMEOUT).await.unwrap();
     assert_eq!(import_key("second"), key_id);
-    (0..2).for_each(|_| refresh_key());
     cluster.kill_node(NodeId(1)).await.unwrap();
     let salvage = "node salvage old-shares --source-sealing-key old.key --config node-1/node.toml";
     let (report, message) = workspace.run_with_code(4, salvage);
+    assert!(report.contains("shares of 0 keys") && message.contains(&key_id), "{report} {message}");
+    // A refresh of the second import outranks the lost version.
+    cluster.restart_node(NodeId(1)).await.unwrap();
+    cluster.wait_until_ready(&cluster.get_node_ids(), TIMEOUT).await.unwrap();
+    (0..2).for_each(|_| refresh_key());
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    let (report, message) = workspace.run_with_code(0, salvage);
     assert!(report.contains("shares of 0 keys") && message.contains(&key_id), "{report} {message}");
     assert_eq!(
         workspace.run_json(&format!("{salvage} --replace {key_id}"))["salvaged_key_count"],
