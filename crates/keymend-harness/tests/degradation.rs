@@ -5,6 +5,7 @@
 #![allow(clippy::unwrap_used, reason = "a failure in a helper fails the test")]
 
 use std::collections::{BTreeSet, HashSet};
+use std::ffi::OsStr;
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
@@ -206,6 +207,27 @@ fn client_count_signs_with_each_credential_while_operators_change_clients() {
     let clients: HashSet<_> = rows.filter_map(|row| Some(row.get("client")?.to_string())).collect();
     // More than the 128 SDK instances and the 2 named clients.
     assert!((135..=142).contains(&clients.len()), "{}", clients.len());
+}
+
+#[test]
+fn runtime_directory_survives_a_kill_but_no_power_loss_or_replacement() {
+    let fields = "
+        duration_s = 3
+        fault = [
+            { at_s = 2, action = 'restart', nodes = [1] },
+            { at_s = 2, action = 'power_loss', nodes = [2] },
+            { at_s = 2, action = 'restart', nodes = [2] },
+            { at_s = 2, action = 'replace', nodes = [3] },
+        ]";
+    let mut run = Run::start("", fields);
+    let paths = [1, 2, 3].map(|node| {
+        let environment = run.find_process(node).unwrap().environ().unwrap();
+        let path = Path::new(&environment[OsStr::new("RUNTIME_DIRECTORY")]).join("marker");
+        fs::write(&path, "").unwrap();
+        path
+    });
+    run.wait_for_report();
+    assert_eq!(paths.map(|path| path.exists()), [true, false, false]);
 }
 
 #[test]
