@@ -32,7 +32,7 @@ ECDSA at 500 requests/s on 5 nodes, 1 ms round trips. These figures are virtual 
 | 80 ms, 2 holders paused | 43 ms | 96 |
 
 - **A request takes up to 4 syncs.** An event waits for the running sync and then for its own. The coordinator logs only after it has the others' parts, so it waits again.
-  The imitation had one fixed delay, and so a bound of 50 ms at 30 ms; `slow_audit_volumes_cause_no_hedges` now uses the volumes. Logging the coordinator's part earlier would halve this. It is not built.
+  The imitation had one fixed delay, and so a bound of 50 ms at 30 ms; `slow_audit_volumes_cause_no_hedges` keeps those cases, and has the same with the volumes. Logging the coordinator's part earlier would halve this. It is not built.
 - **Syncs of 80 ms count as a stall under load**, because two of them exceed 100 ms. Nodes then sign ahead of their logs. `node preflight` accepts 50 ms.
 
 **Wrong guess.** A volume whose operations take zero time, but pass through the event queue, seemed equal to none. It only reorders outputs within one instant, yet

@@ -354,10 +354,15 @@ impl Node {
     pub fn handle_audit_durable(&mut self, progress: AuditProgress) {
         let now = self.context.get_now();
         if let Some(delay) = self.releases.record_progress(progress, now) {
-            // S5: the hedge timeouts allow for it.
-            self.context.audit_delay.record_sample(now, delay);
+            self.record_audit_delay(delay);
         }
         self.releases.release_outputs(now);
+    }
+
+    /// S5: notes that the audit event of a release became durable after `delay`.
+    pub fn record_audit_delay(&mut self, delay: Duration) {
+        let now = self.context.get_now();
+        self.context.audit_delay.record_sample(now, delay);
     }
 
     /// R8: passes on what earlier processes have stored. A driver calls this before any input.

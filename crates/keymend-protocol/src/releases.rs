@@ -83,7 +83,7 @@ impl ReleaseQueue {
         self.outputs.pop_front().map(|(_, output)| output)
     }
 
-    /// Returns the longest wait of the events that `progress` makes durable.
+    /// Returns the longest wait of the events that `progress` makes durable, if any has waited.
     pub(crate) fn record_progress(
         &mut self,
         progress: AuditProgress,
@@ -96,7 +96,7 @@ impl ReleaseQueue {
         {
             max_delay = max_delay.max(Some(now - time));
         }
-        max_delay
+        max_delay.filter(|delay| !delay.is_zero())
     }
 
     /// Ends the wait of each output whose events are durable, or overdue at `now`.

@@ -14,13 +14,22 @@ use keymend_sim::{AuditTiming, Cluster, ClusterOptions, FrameFaults};
 
 const REQUEST_COUNT: u32 = 600;
 
+/// How the audit logs delay the parts of signatures.
+#[derive(Clone, Copy, Debug)]
+enum AuditDelay {
+    None,
+    /// Each part that is sent waits for this many milliseconds, which the coordinators already know.
+    Fixed(u64),
+    /// Each sync of the simulated volumes takes this many milliseconds.
+    Sync(u64),
+}
+
 #[derive(Debug)]
 struct Case {
     round_trip_ms: u64,
     /// Each frame is delayed by up to this long, as on a machine with a long run queue.
     max_jitter_ms: u64,
-    /// The duration of each sync of the audit volumes.
-    sync_time_ms: u64,
+    audit_delay: AuditDelay,
     /// The nodes that are paused in the middle of the run.
     paused_nodes: &'static [NodeId],
     max_latency_ms: u128,
@@ -41,7 +50,7 @@ fn bounds_latency_and_attempts() {
         let case = Case {
             round_trip_ms,
             max_jitter_ms,
-            sync_time_ms: 0,
+            audit_delay: AuditDelay::None,
             paused_nodes,
             max_latency_ms,
             max_hedge_count,
@@ -66,19 +75,23 @@ fn bounds_latency_and_attempts() {
     }
 }
 
-/// `node preflight` accepts a volume whose syncs take 50 ms. An event waits for the running sync and
-/// its own, first at the signers and then at the coordinator, so a request takes up to 4 syncs.
+/// `node preflight` accepts a volume whose syncs take 50 ms.
 #[test]
 fn slow_audit_volumes_cause_no_hedges() {
-    for (ecdsa_mode, sync_time_ms, paused_nodes, max_latency_ms, max_hedge_count) in [
-        (EcdsaMode::Baseline, 30, &[][..], 125, 0),
-        (EcdsaMode::default(), 30, &[], 125, 0),
-        (EcdsaMode::default(), 40, &[NodeId(4), NodeId(5)], 250, 100),
+    for (ecdsa_mode, audit_delay, paused_nodes, max_latency_ms, max_hedge_count) in [
+        (EcdsaMode::Baseline, AuditDelay::Fixed(30), &[][..], 50, 0),
+        (EcdsaMode::default(), AuditDelay::Fixed(30), &[], 50, 0),
+        (EcdsaMode::default(), AuditDelay::Fixed(80), &[NodeId(4), NodeId(5)], 220, 100),
+        // An event waits for the running sync and its own, first at the signers and then at the
+        // coordinator, so a request takes up to 4 syncs.
+        (EcdsaMode::Baseline, AuditDelay::Sync(30), &[], 125, 0),
+        (EcdsaMode::default(), AuditDelay::Sync(30), &[], 125, 0),
+        (EcdsaMode::default(), AuditDelay::Sync(40), &[NodeId(4), NodeId(5)], 250, 100),
     ] {
         let case = Case {
             round_trip_ms: 1,
             max_jitter_ms: 0,
-            sync_time_ms,
+            audit_delay,
             paused_nodes,
             max_latency_ms,
             max_hedge_count,
@@ -109,7 +122,12 @@ fn check_case(case: &Case, scheme: Scheme, ecdsa_mode: EcdsaMode, seed: u64) {
     cluster.run_for(Duration::from_secs(5));
     let attempts = Rc::new(RefCell::new(BTreeSet::new()));
     let recorded_attempts = Rc::clone(&attempts);
-    let sync_time = Duration::from_millis(case.sync_time_ms);
+    let [fixed_delay, sync_time] = match case.audit_delay {
+        AuditDelay::None => [0, 0],
+        AuditDelay::Fixed(delay_ms) => [delay_ms, 0],
+        AuditDelay::Sync(sync_ms) => [0, sync_ms],
+    }
+    .map(Duration::from_millis);
     for node_id in cluster.list_nodes() {
         cluster.set_audit_timing(node_id, AuditTiming { sync_time, ..AuditTiming::default() });
     }
@@ -125,6 +143,13 @@ fn check_case(case: &Case, scheme: Scheme, ecdsa_mode: EcdsaMode, seed: u64) {
             Message::Sign(SignMessage::FiveHolder(FiveHolderMessage::Start(start))) => {
                 start.proposal.attempt_id
             }
+            Message::Sign(
+                SignMessage::FrostShare { .. }
+                | SignMessage::EcdsaFragment { .. }
+                | SignMessage::FiveHolder(FiveHolderMessage::Fragment { .. }),
+            ) if !fixed_delay.is_zero() => {
+                return keymend_sim::Verdict::Delay(fixed_delay);
+            }
             _ => return keymend_sim::Verdict::Deliver,
         };
         recorded_attempts.borrow_mut().insert((sender, attempt_id));
@@ -136,6 +161,9 @@ fn check_case(case: &Case, scheme: Scheme, ecdsa_mode: EcdsaMode, seed: u64) {
             case.paused_nodes.iter().for_each(|node_id| cluster.pause_node(*node_id));
         }
         let node_id = NodeId(1 + index % 3);
+        if !fixed_delay.is_zero() {
+            cluster.with_node(node_id, |node| node.record_audit_delay(fixed_delay));
+        }
         handles.push(cluster.send_sign_request(node_id, &key));
         cluster.run_for(Duration::from_millis(2));
     }
