@@ -104,6 +104,7 @@ pub async fn run_scenario(
     let scan =
         options.scan.then(|| Scan::new(work_directory.path(), &log_directory)).transpose()?;
     let hook_directory = work_directory.path().join("durable");
+    fs::create_dir(&hook_directory)?;
     let slow_disks = SlowDisks::new(&hook_directory, scenario.find_targets(Action::SlowDisk))?;
     let durable_states = DurableStates::new(
         &hook_directory,

@@ -228,6 +228,7 @@ impl Scan {
             (SourceKind::File, self.work_directory.join("cluster")),
             (SourceKind::File, self.work_directory.join("images")),
             (SourceKind::File, self.work_directory.join("durable")),
+            (SourceKind::File, self.work_directory.join("runtime")),
         ] {
             sources.extend(list_files(&directory)?.into_iter().map(|path| Source {
                 kind,
