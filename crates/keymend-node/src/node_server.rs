@@ -30,7 +30,7 @@ use crate::peer::{Connector, HandshakeThread};
 use crate::runtime_thread::{RuntimeThread, spawn_listener};
 use crate::server::{Drain, HttpServer, TimeBudget, create_acceptor, create_health_router};
 use crate::storage::{
-    AuditWriter, ClusterStore, MarkerFiles, StoreWriter, StoredData, load_entries,
+    AuditWriter, CatalogThread, ClusterStore, MarkerFiles, StoreWriter, StoredData, load_entries,
 };
 use crate::{Config, NodeError, NodeHandle};
 
@@ -110,6 +110,7 @@ impl NodeServer {
                 events.clone(),
                 Arc::clone(&metrics),
             )?,
+            catalog: CatalogThread::start_thread(&config.data_directory, events.clone())?,
             store: StoreWriter::start_thread(
                 data,
                 config.get_scrub_interval(),

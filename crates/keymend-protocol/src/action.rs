@@ -80,6 +80,8 @@ pub enum Action {
     PersistInventoryMarker(crate::reconcile::InventoryMarker),
     /// Run a job on any thread, then call [`crate::Node::handle_completion`].
     Compute(Job),
+    /// Run a job on the catalog's store, then call [`crate::Node::handle_completion`].
+    AccessCatalog(crate::catalog::CatalogJob),
     /// Answer a client. Every request is answered exactly once.
     Respond {
         /// The request.
@@ -253,6 +255,8 @@ pub enum Alarm {
     ChangeOmitted { change: ChangeDigest },
     #[error("the share of key_id {key_id} in memory failed the commitment check")]
     ShareCorrupted { key_id: KeyId },
+    #[error("version {version} of key_id {key_id} is dated more than a day ahead")]
+    VersionAhead { key_id: KeyId, version: u64 },
     #[error("another process removed, replaced or modified {path}")]
     FileChanged { path: String },
     #[error("keys can be exported to the new recovery set {recovery_set} after its waiting period")]

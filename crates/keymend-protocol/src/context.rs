@@ -9,6 +9,7 @@ use keymend_crypto::identity::SigningKey;
 use crate::api::NodeState;
 use crate::audit_budget::{AuditBudget, Cause};
 use crate::authorize::Verifiers;
+use crate::catalog::CatalogRound;
 use crate::cluster::ClusterState;
 use crate::counters::Counters;
 use crate::entropy::{EntropySource, Purpose};
@@ -72,6 +73,7 @@ pub(crate) struct Context {
     pub(crate) counters: Counters,
     pub(crate) gossip: Gossip,
     pub(crate) keys: Keyring,
+    pub(crate) catalog: CatalogRound,
     pub(crate) verifiers: Verifiers,
 }
 
@@ -115,6 +117,7 @@ impl Context {
             counters: Counters::default(),
             gossip: Gossip::new(&cluster),
             keys: Keyring::default(),
+            catalog: CatalogRound::default(),
             verifiers: Verifiers::default(),
             clock_offset_ms: 0,
             events: VecDeque::new(),

@@ -42,6 +42,10 @@ pub(crate) enum Event {
     KeyErased(KeyId),
     /// The reconciler has learned something about a key.
     KeyStateChanged(KeyId),
+    /// K4: the catalog has these rows, whose versions this node may lack.
+    RowsFound(Vec<crate::catalog::Row>),
+    /// K3: the catalog's round has begun or finished.
+    CatalogRoundChanged,
     /// V3: it is this node's turn to advance a version.
     VersionStalled(Stall),
     /// L4: it is this node's turn to move a key to its holders in the newest layout.

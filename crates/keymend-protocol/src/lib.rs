@@ -10,6 +10,7 @@ mod audit_budget;
 mod audit_witness;
 mod authorize;
 mod backlog;
+pub mod catalog;
 mod client_verifier;
 mod conclusion;
 mod context;

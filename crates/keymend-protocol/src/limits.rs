@@ -39,6 +39,8 @@ pub struct Limits {
     /// A helper's contributions per second, for all requesters together. Within a range, 8
     /// contributions or 256 scanned keys count as one.
     pub contributions_per_second: u32,
+    /// Rows in one page of the catalog, at most 512. One slice of its scan examines 8 times as many.
+    pub catalog_page_rows: usize,
     /// Entries that one slice of the sweep examines.
     pub swept_keys_per_slice: usize,
     /// Dealings and settlements that a node coordinates at once. They share frames and fsyncs.
@@ -122,6 +124,7 @@ impl Default for Limits {
             queued_repair_requests: 8192,
             contributions_per_second: 20_000,
             swept_keys_per_slice: 256,
+            catalog_page_rows: 512,
             dealing_window: 256,
             queued_dealings: 2 * MAX_BATCH_SIZE,
             deferred_refreshes_per_key: 32,

@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::Priority;
+use crate::catalog::{self, CatalogMessage};
 use crate::deal::DealMessage;
 use crate::erasure::ErasureMessage;
 use crate::link::LinkMessage;
@@ -73,6 +74,8 @@ pub enum Message {
     Erasure(ErasureMessage),
     /// A durable checkpoint of the sender's audit log.
     AuditCheckpoint(Box<crate::AuditCheckpoint>),
+    /// The rows of the catalog.
+    Catalog(CatalogMessage),
 }
 
 impl Message {
@@ -85,6 +88,7 @@ impl Message {
             Self::Deal(_) | Self::Settle(_) | Self::Repair(_) => 16 * 1024,
             Self::Sign(_) | Self::Route(_) => crate::api::MAX_MESSAGE_BYTES + 32 * 1024,
             Self::AuditCheckpoint(_) => 1024,
+            Self::Catalog(_) => catalog::MAX_MESSAGE_BYTES,
             Self::Link(_) | Self::List(_) | Self::Reconcile(_) => usize::MAX,
         }
     }
@@ -120,6 +124,7 @@ impl Frame {
             Message::List(message) => message.get_priority(),
             Message::AuditCheckpoint(_) => Priority::Background,
             Message::Erasure(_) => Priority::Background,
+            Message::Catalog(_) => Priority::Background,
             Message::Deal(_) | Message::Settle(_) | Message::Repair(_) => Priority::Background,
         }
     }
@@ -167,6 +172,7 @@ macro_rules! wrap_messages {
 }
 
 wrap_messages!(
+    Catalog(CatalogMessage),
     Sign(SignMessage),
     Route(RouteMessage),
     List(ListMessage),

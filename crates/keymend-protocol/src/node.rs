@@ -13,6 +13,7 @@ use crate::api::{
     RequestError, Response,
 };
 use crate::audit_witness::{self, AuditWitness};
+use crate::catalog::Catalog;
 use crate::cluster::{
     CheckedRequest, ClusterState, MergeOutcome, OperatorChain, SignedChange, VoteRefusal,
     VoteResponse,
@@ -67,6 +68,7 @@ pub struct Node {
     routes: Routes,
     lifecycle: Lifecycle,
     reconciler: Reconciler,
+    catalog: Catalog,
     sweep: Sweep,
     erasures: Erasures,
     health: Health,
@@ -92,6 +94,7 @@ impl Node {
             routes: Routes::default(),
             lifecycle: Lifecycle::new(&context),
             reconciler: Reconciler::new(config.max_repair_rate),
+            catalog: Catalog::default(),
             sweep: Sweep::default(),
             erasures: Erasures::default(),
             health: Health::default(),
@@ -148,6 +151,7 @@ impl Node {
                 Timer::Sweep(timer) => {
                     self.sweep.handle_timer(context, reconciler, &self.lifecycle, timer)
                 }
+                Timer::Catalog(timer) => self.catalog.handle_timer(context, reconciler, timer),
                 Timer::HolderCounts => self.health.start_count(context, reconciler),
                 Timer::SigningSetup => self.maintain_signing(),
             }
@@ -170,6 +174,7 @@ impl Node {
             }
             JobResult::Listing(checked) => self.listings.merge_verifications(context, checked),
             JobResult::Erasure(result) => self.erasures.handle_result(context, reconciler, result),
+            JobResult::Catalog(result) => self.catalog.handle_result(context, *result),
             JobResult::Changes(result) => link::finish_verification(context, result),
             JobResult::ReportPart(requester, page) => {
                 context.send_response(requester, Ok(Response::Inspection(page)))
@@ -449,6 +454,7 @@ impl Node {
                     self.health.announce_condition(context, reconciler);
                 }
                 self.lifecycle.transfers.observe_recovery_set(context);
+                self.catalog.review_layouts(context);
             }
             // The answers to the requests that the closed links have ended come first.
             Event::Fenced => context.actions.push_back(Action::Exit),
@@ -472,11 +478,19 @@ impl Node {
             }
             Event::RequestAuthorized(authorized) => self.serve_authorized_request(*authorized),
             Event::VersionSettled(record) => {
+                self.catalog.announce_version(&record);
                 self.lifecycle.record_settled_refresh(context, &record);
                 reconciler.recheck_restored_key(context, record.key_id);
             }
             Event::KeyErased(key_id) => reconciler.end_task_of_erased_key(context, key_id),
+            Event::RowsFound(rows) => {
+                rows.into_iter().for_each(|row| reconciler.check_row(context, row))
+            }
+            Event::CatalogRoundChanged => self.health.announce_condition(context, reconciler),
             Event::KeyStateChanged(key_id) => {
+                if let Some(lost) = reconciler.find_lost_record(&key_id) {
+                    self.catalog.record_version(&lost.record);
+                }
                 self.health.update_superseded_key(context, reconciler, key_id)
             }
             Event::VersionStalled(stall) => {
@@ -497,6 +511,7 @@ impl Node {
                     previous.as_deref(),
                     &entry,
                 );
+                self.catalog.record_entry_change(previous.as_deref(), &entry);
                 self.sweep.record_new_entry(context, key_id, &entry);
                 self.erasures.open_erasure(context, key_id);
                 if let Some(previous) = &previous {
@@ -535,6 +550,7 @@ impl Node {
                 reconciler.handle_reconcile_message(context, sender, message)
             }
             Message::Erasure(message) => self.erasures.handle_message(context, sender, message),
+            Message::Catalog(message) => self.catalog.handle_message(context, sender, message),
             Message::Repair(message) => reconciler.handle_repair_message(context, sender, message),
         }
     }
@@ -542,6 +558,7 @@ impl Node {
     /// Called for each new authenticated link, unless it only renews a responsive one.
     fn handle_peer_connected(&mut self, peer: NodeId, boot_id: BootId) {
         self.signing.handle_peer_connected(&mut self.context, peer, boot_id);
+        self.catalog.handle_peer_connected(&mut self.context, peer);
         self.reconciler.handle_peer_connected(&mut self.context, peer, boot_id);
         self.health.review_holder_counts(&mut self.context);
     }
@@ -549,12 +566,14 @@ impl Node {
     /// Called when `peer` has no link any more, or an attempt to connect to it failed.
     fn handle_peer_disconnected(&mut self, peer: NodeId) {
         self.signing.handle_peer_disconnected(&mut self.context, peer);
+        self.catalog.handle_peer_disconnected(&mut self.context, peer);
         self.routes.reroute_from_peer(&mut self.context, peer);
         self.lifecycle.expire_sessions(&mut self.context, &self.reconciler);
     }
 
     /// Called once per heartbeat interval, so that periodic work shares one wake-up.
     fn handle_tick(&mut self) {
+        self.catalog.handle_tick(&mut self.context, &self.reconciler);
         self.maintain_signing();
         let now = self.context.get_now();
         self.audit_witness.log_checkpoints(&mut self.context, Some(now));
@@ -650,6 +669,7 @@ impl Node {
             health,
             audit_witness: _,
             releases: _,
+            catalog: _,
         } = self;
         NodeView {
             context,

@@ -171,7 +171,9 @@ impl NodeView<'_> {
         let count_milliseconds =
             |time: crate::Instant| (time - self.context.started_at).as_millis() as u64;
         let mut status = RecoveryStatus {
-            is_complete: self.reconciler.is_recovery_complete(self.context),
+            is_complete: self.reconciler.is_recovery_complete(self.context)
+                && !self.reconciler.is_awaiting_catalog(self.context),
+            is_catalog_unchecked: self.context.may_overlook_rows(),
             // T7: the guards read this, and a destruction can still be cancelled.
             has_settled_shares: health::has_settled_shares(self.context, self.reconciler)
                 && self.reconciler.list_missing_shares(self.context).next().is_none(),

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::api::InspectionPage;
+use crate::catalog::{CatalogResult, CatalogTimer};
 use crate::erasure::ErasureResult;
 use crate::health::HolderHistogram;
 use crate::lifecycle::LifecycleResult;
@@ -28,6 +29,7 @@ pub(crate) enum Timer {
     Poll(u64),
     Link(LinkTimer),
     Sweep(SweepTimer),
+    Catalog(CatalogTimer),
     /// The state of a holder may have changed.
     HolderCounts,
     /// A new scheme needs its nonces or setups before the next tick.
@@ -44,6 +46,7 @@ pub(crate) enum JobResult {
     Lifecycle(Box<LifecycleResult>),
     Listing(CheckedKeys),
     Erasure(ErasureResult),
+    Catalog(Box<CatalogResult>),
     /// The valid changes of an unapproved link, or the link that sent an invalid one.
     Changes(Result<ReceivedChanges, LinkId>),
     HolderCounts(HolderHistogram),

@@ -86,6 +86,10 @@ define_rare_states!(
     VersionLimitDrained,
     /// A rotation omitted a change that a node had applied (T6).
     ChangeOmitted,
+    /// The last phase restored or replaced all 5 holders of a key (K4).
+    AllHoldersRestored,
+    /// No share of a key was left after that, and its holders reported it as lost.
+    KeyKnownOnlyByRow,
     /// The operators removed a node that was dead for good.
     DeadNodeRemoved,
     /// A disk was lost while one of its keys had an unsettled version.

@@ -43,7 +43,7 @@ use crate::handle::MergeReply;
 use crate::metrics::Metrics;
 use crate::peer::{Connection, HandshakeThread, LinkSet};
 use crate::server::TimeBudget;
-use crate::storage::{AuditWriter, MarkerFiles, StoreWriter, Write};
+use crate::storage::{AuditWriter, CatalogThread, MarkerFiles, StoreWriter, Write};
 
 /// Bounds the time between two polls of the sockets.
 const MAX_EVENTS_PER_TURN: usize = 512;
@@ -82,6 +82,7 @@ pub(crate) struct Services {
     pub handshakes: HandshakeThread,
     pub store: StoreWriter,
     pub audit: AuditWriter,
+    pub catalog: CatalogThread,
     pub markers: MarkerFiles,
     pub events: EventSender,
     pub metrics: Arc<Metrics>,
@@ -295,6 +296,7 @@ impl Driver {
             Action::Send { link_id, frame } => self.links.send_frame(link_id, &frame),
             Action::Compute(job) if job.needs_worker => self.scheduler.submit_signing_job(job),
             Action::Compute(job) => self.scheduler.add_job(job.priority, job),
+            Action::AccessCatalog(job) => self.services.catalog.submit_job(job),
             Action::Respond { handle, result } => self.requests.add_result(handle, result),
             Action::Audit(event) => self.record_event(event),
             Action::BypassAuditLog { is_written } => self.services.audit.bypass_log(is_written),

@@ -1,6 +1,7 @@
 //! The threads that own the disk, so that the event loop never waits for it.
 
 mod audit;
+mod catalog;
 mod cluster;
 mod damage;
 mod data;
@@ -13,6 +14,7 @@ use std::time::{Duration, Instant};
 
 pub(crate) use audit::AuditWriter;
 pub use audit::{AUDIT_WARNING_DAYS, AuditCapacity};
+pub(crate) use catalog::{CATALOG_THREAD_NAME, CatalogThread};
 pub(crate) use cluster::ClusterStore;
 pub use cluster::read_starting_state;
 pub use damage::erase_damage;

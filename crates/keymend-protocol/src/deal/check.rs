@@ -8,7 +8,9 @@ use keymend_crypto::{Curve, ShareIndex, VerifiedShare};
 use super::admission::{Candidate, Lineage};
 use super::import::check_unfinished;
 use super::plan::{get_creation_arguments, get_creation_seed};
-use super::seed::{check_parent_active, check_seed_unreserved, get_key_range};
+use super::seed::{
+    check_parent_active, check_seed_uncatalogued, check_seed_unreserved, get_key_range,
+};
 use super::{Plan, Purpose, Reason, Resharing, has_competing_creation};
 use crate::api::{ErrorCode, Operation, Request, RequestError};
 use crate::authorize::SignatureCheck;
@@ -113,7 +115,10 @@ impl Lifecycle {
         request: &Request,
     ) -> Result<(), RequestError> {
         let Operation::ImportKey(arguments) = &request.item.operation else {
-            return self.check_seed_unused(context, reconciler, get_creation_seed(request), None);
+            let seed = get_creation_seed(request);
+            self.check_seed_unused(context, reconciler, seed, None)?;
+            let is_named = matches!(request.item.operation, Operation::CreateNamedKey { .. });
+            return check_seed_uncatalogued(context, reconciler, (seed, is_named), None);
         };
         check_unfinished(context, request, arguments)?;
         let ImportEntry { key_id, descriptor, original } = &arguments.entry;
@@ -126,7 +131,8 @@ impl Lifecycle {
         if !find_import(context, request, arguments.import_id)?.is_restore {
             check_seed_unreserved(descriptor.hash_public_key(), Some(*key_id), &context.cluster)?;
         }
-        self.check_seed_unused(context, reconciler, key_id.get_seed(), Some(*key_id))
+        self.check_seed_unused(context, reconciler, key_id.get_seed(), Some(*key_id))?;
+        check_seed_uncatalogued(context, reconciler, (key_id.get_seed(), true), Some(*key_id))
     }
 
     /// L2: a holder holds one creation per seed. Earlier attempts to import `retried` do not count.
@@ -170,6 +176,13 @@ impl Lifecycle {
         recipients: &Holders,
     ) -> Result<Preparation, RequestError> {
         let parent = &resharing.parent.record;
+        let row = reconciler.find_row(&parent.key_id);
+        if recipients.contains(&context.id)
+            && resharing.row_number > row.map_or(0, |row| row.rank.1)
+        {
+            let number = resharing.row_number;
+            return Err(create_version_conflict(format!("no row has version {number}")));
+        }
         let mut preparation = Preparation::default();
         for certified in [&resharing.parent].into_iter().chain(&resharing.highest) {
             let record = &certified.record;
@@ -221,6 +234,8 @@ impl Lifecycle {
             }
             Reason::Supersede => {
                 entry.can_supersede(resharing.get_highest().compute_version_id())
+                    // K6: this dealer's own row shows that restores have undone a later version.
+                    || row.is_some_and(|row| entry.get_committed().all(|held| row.is_above(held.id)))
                     // V7: the settled version has rolled back a later dealing in an earlier layout.
                     || (entry.get_floor() == Some(held.id)
                         && resharing.highest.as_ref().is_some_and(|later| {

@@ -471,7 +471,25 @@ fn plan_resharing(
                 ),
             )
         })?;
+    // K6: a wrong clock can have dated the version that the holders have lost.
+    let time_ms = context.time.unix_ms.saturating_sub_signed(context.clock_offset_ms);
+    let newest = context.cluster.get_newest_layout().map(|placement| placement.get_id());
+    let row_number = match reconciler.find_row(&parent.record.key_id).map(|row| row.rank) {
+        Some((layout, number))
+            if Some(layout) == newest && number >= time_ms && number > highest.record.number =>
+        {
+            number
+        }
+        _ => 0,
+    };
     let highest = (highest.record != parent.record).then_some(highest);
     let known_refreshes = reconciler.list_known_refreshes(context, &parent.record.key_id);
-    Ok(Purpose::Reshare(Resharing { parent, dealers, highest, known_refreshes, reason }))
+    Ok(Purpose::Reshare(Resharing {
+        parent,
+        dealers,
+        highest,
+        row_number,
+        known_refreshes,
+        reason,
+    }))
 }

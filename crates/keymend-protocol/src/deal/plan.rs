@@ -44,6 +44,8 @@ pub struct Resharing {
     /// The highest certified version known, if it is above `parent`, or a later dealing that `parent`
     /// has rolled back (V7). The new number exceeds its number.
     pub highest: Option<CertifiedRecord>,
+    /// K6: the number of the key's row if the new number would not otherwise exceed it, or else 0.
+    pub row_number: u64,
     /// V7: each holder's highest committed refresh and settled version, as far as the coordinator
     /// knows them. Their digests prove that this plan is the later one.
     pub known_refreshes: Vec<RecordDigest>,
@@ -100,7 +102,7 @@ impl Plan {
 
     /// V7: returns the number of a version that follows one with `highest_number`.
     fn compute_next_number(&self, highest_number: u64) -> u64 {
-        self.time_ms.max(highest_number + 1)
+        self.time_ms.max(highest_number.saturating_add(1))
     }
 
     /// Returns the arguments of the request, if the dealing is an import.
@@ -219,8 +221,8 @@ impl Plan {
                     recipient,
                     dealings,
                 )?;
-                let number =
-                    self.compute_next_number(resharing.get_highest().number.max(parent.number));
+                let highest_number = resharing.get_highest().number.max(parent.number);
+                let number = self.compute_next_number(highest_number.max(resharing.row_number));
                 Ok((
                     KeyRecord {
                         key_id: parent.key_id,

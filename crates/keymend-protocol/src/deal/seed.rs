@@ -61,12 +61,14 @@ pub(super) fn check_seed_unreserved(
     cluster: &ClusterState,
 ) -> Result<(), RequestError> {
     let mut key_ids = cluster.list_reserved_keys(get_key_range(seed));
-    let Some(key_id) = key_ids.find(|key_id| Some(*key_id) != retried) else {
-        return Ok(());
-    };
+    let reserved = key_ids.find(|key_id| Some(*key_id) != retried);
+    reserved.map_or(Ok(()), |key_id| Err(create_reservation_error(key_id)))
+}
+
+fn create_reservation_error(key_id: KeyId) -> RequestError {
     let message =
         format!("this request_id, name or public key has key_id {key_id}, which a holder lacks");
-    Err(RequestError::new(ErrorCode::Unavailable, message))
+    RequestError::new(ErrorCode::Unavailable, message)
 }
 
 /// Gives the final error for a `seed` that a status reserves, if no holder has its key any more.
@@ -89,8 +91,35 @@ pub(super) fn check_seed_of_erased_key(
     Ok(())
 }
 
+/// K5: refuses a new key for a `seed` that has a row, or for a name that may have one.
+pub(super) fn check_seed_uncatalogued(
+    context: &Context,
+    reconciler: &Reconciler,
+    (seed, is_named): (Seed, bool),
+    retried: Option<KeyId>,
+) -> Result<(), RequestError> {
+    let has_row =
+        |key_id: &KeyId| Some(*key_id) != retried && reconciler.find_row(key_id).is_some();
+    let key_ids = reconciler.list_task_keys(*get_key_range(seed).start());
+    let (code, message) = match key_ids.take_while(|key_id| key_id.get_seed() == seed).find(has_row)
+    {
+        // Like another entry, this makes the entry node ask the other holders.
+        Some(key_id) if reconciler.is_unrecoverable(&key_id) => (
+            ErrorCode::CreationConflict,
+            format!("this request_id, name or public key has the lost key_id {key_id}"),
+        ),
+        Some(key_id) => return Err(create_reservation_error(key_id)),
+        None if is_named && !context.can_vouch_for_seed(seed) => (
+            ErrorCode::Unavailable,
+            format!("node_id {} has yet to look this name up in the catalog", context.id),
+        ),
+        None => return Ok(()),
+    };
+    Err(RequestError::new(code, message))
+}
+
 /// Returns the range of the key IDs with `seed`.
-pub(super) fn get_key_range(seed: Seed) -> RangeInclusive<KeyId> {
+pub(crate) fn get_key_range(seed: Seed) -> RangeInclusive<KeyId> {
     KeyId::new(seed, [0; 24])..=KeyId::new(seed, [0xff; 24])
 }
 

@@ -85,8 +85,10 @@ impl Health {
         let lacks_setup = |peer: &&NodeId| {
             context.is_responsive(**peer) && !signing.can_sign_with(context, **peer)
         };
-        self.has_started
-            || !signing.is_warming_up()
+        if self.has_started || reconciler.is_awaiting_catalog(context) {
+            return self.has_started;
+        }
+        !signing.is_warming_up()
             || (has_settled_shares(context, reconciler)
                 && context.links.get_cell_peers().iter().filter(lacks_setup).count()
                     <= HOLDER_COUNT - THRESHOLD)
@@ -121,7 +123,8 @@ impl Health {
         };
         let is_serving = context.state == NodeState::Serving;
         let faults = self.list_faults(context);
-        let condition = Condition { is_serving, is_stopping: self.is_stopping, shares, faults };
+        let (is_stopping, has_checked_catalog) = (self.is_stopping, context.has_checked_catalog());
+        let condition = Condition { is_serving, is_stopping, shares, has_checked_catalog, faults };
         if condition != context.condition {
             context.condition = condition;
             link::broadcast_heartbeat(context);
@@ -187,7 +190,7 @@ impl Context {
     }
 
     /// Returns the condition that `node_id` has announced, if it is this node or a responsive peer.
-    pub(super) fn find_condition(&self, node_id: NodeId) -> Option<&Condition> {
+    pub(crate) fn find_condition(&self, node_id: NodeId) -> Option<&Condition> {
         if node_id == self.id {
             return Some(&self.condition);
         }

@@ -33,6 +33,8 @@ pub struct Condition {
     pub is_stopping: bool,
     /// Whether the node has its shares.
     pub shares: ShareState,
+    /// Whether the node has finished its round of the catalog (K3).
+    pub has_checked_catalog: bool,
     /// The node's faults.
     pub faults: BTreeSet<NodeFault>,
 }

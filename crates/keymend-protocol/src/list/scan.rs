@@ -45,14 +45,17 @@ pub(super) fn scan_keys(
     // A node that only waits for silent holders has each of its settled keys.
     let is_partial = !health::has_settled_shares(context, reconciler);
     let can_name_missing_keys = reconciler.can_name_missing_keys(context);
-    if (is_partial && !can_name_missing_keys) || !context.can_conclude(Conclusion::NoOtherVersion) {
+    if (is_partial && !can_name_missing_keys)
+        || !context.has_checked_catalog()
+        || !context.can_conclude(Conclusion::NoOtherVersion)
+    {
         return None;
     }
     let mut scan = Scan {
         keys: Vec::new(),
         unresolved_key_ids: Vec::new(),
         frontier: Frontier::End,
-        may_overlook_keys: reconciler.may_overlook_keys(context),
+        may_overlook_keys: reconciler.may_overlook_keys(context) || context.may_overlook_rows(),
         is_partial,
     };
     let start = cursor.after.map_or(Bound::Unbounded, Bound::Excluded);

@@ -259,8 +259,9 @@ impl Reconciler {
     ) -> bool {
         let Some(task) = self.tasks.get(&key_id) else { return false };
         let later = task.find_later_dealing(context, entry);
+        let is_below_row = task.has_lost_row_version(context, entry);
         let Some((&top_id, top)) = (task.records.last_key_value())
-            .filter(|(id, _)| later.is_some() || entry.can_supersede(**id))
+            .filter(|(id, _)| later.is_some() || is_below_row || entry.can_supersede(**id))
         else {
             return false;
         };
@@ -305,7 +306,10 @@ impl Reconciler {
             // V7: the dealers of a settled version need the later dealing as their reason.
             let highest = later.filter(|_| parent.record == top.record).cloned().unwrap_or(top);
             let source = ResharingSource { parent, highest, candidates: dealers };
-            if later.is_some() || !self.can_settle(context, &key_id, &source.highest) {
+            if later.is_some()
+                || is_below_row
+                || !self.can_settle(context, &key_id, &source.highest)
+            {
                 context.emit_event(Event::VersionStalled(Stall::Unsettleable(source)));
             } else if entry.find_committed(&top_id.digest).is_some() {
                 context.emit_event(Event::VersionStalled(Stall::Committed(source)));

@@ -25,6 +25,7 @@ mod release;
 mod retired;
 mod rollback;
 mod round;
+mod rows;
 mod settled_shares;
 mod task;
 mod tracker;
@@ -350,7 +351,7 @@ fn compute_layout_tag(context: &Context) -> [u8; 8] {
 }
 
 /// Returns whether one of `layout_ids` was submitted before this process started, or is adopted.
-fn has_earlier_layout(context: &Context, layout_ids: &BTreeSet<LayoutId>) -> bool {
+pub(crate) fn has_earlier_layout(context: &Context, layout_ids: &BTreeSet<LayoutId>) -> bool {
     let started_at_ms = compute_start_time_ms(context);
     let is_selected = |record: &Record| {
         let mut placements = layout_ids.iter().filter_map(|id| context.cluster.get_layout(*id));

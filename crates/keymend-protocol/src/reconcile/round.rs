@@ -211,7 +211,9 @@ impl Reconciler {
         match kind {
             RoundKind::Queried(block_reason) => self.conclude_round(context, key_id, block_reason),
             RoundKind::Listed => {
-                let is_recovered = self.has_heard_holders(context, &key_id);
+                let entry = context.keys.get_entry(&key_id).cloned().unwrap_or_default();
+                let is_recovered = self.has_heard_holders(context, &key_id)
+                    && self.find_row_block_reason(context, &key_id, &entry).is_none();
                 self.finish_task_round(
                     context,
                     key_id,
@@ -232,6 +234,8 @@ impl Reconciler {
         self.note_damage_evidence(context, key_id, &entry);
         self.note_settled_quorum(key_id, &entry);
         let Some(task) = self.tasks.get(&key_id) else { return };
+        let row_block_reason = self.find_row_block_reason(context, &key_id, &entry);
+        let block_reason = block_reason.or(row_block_reason);
         let lacks_quorum = |(version, known): (&VersionId, &CertifiedRecord)| {
             task.find_silent_holder(known, context.id).is_none()
                 && task.count_shares(*version, known, &entry) < THRESHOLD
@@ -241,9 +245,13 @@ impl Reconciler {
             !task.records.is_empty() && task.queried_state_tag == context.gossip.get_tag();
         let is_still_lost =
             task.was_unrecoverable && task.has_three_empty_holders(context, &key_id, &entry);
-        let has_no_quorum =
-            is_conclusive && (is_still_lost || task.records.iter().all(lacks_quorum));
+        let has_no_quorum = match row_block_reason {
+            Some(_) if task.has_no_shares_of_row(context, &key_id, &entry) => true,
+            Some(BlockReason::HolderUnreachable(_)) => false,
+            _ => is_conclusive && (is_still_lost || task.records.iter().all(lacks_quorum)),
+        };
         let is_abandoned = is_conclusive
+            && task.row.is_none()
             && !task.has_settled_record()
             && task
                 .records

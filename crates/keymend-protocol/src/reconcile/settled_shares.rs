@@ -46,7 +46,7 @@ impl Reconciler {
         })
     }
 
-    fn has_pending_keys(&self) -> bool {
+    pub(super) fn has_pending_keys(&self) -> bool {
         self.get_task_counts().any(|(state, can_delay, _)| can_delay && state == KeyState::Pending)
     }
 }

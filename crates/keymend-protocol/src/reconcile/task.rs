@@ -59,6 +59,8 @@ pub(super) struct Task {
     pub(super) answered_layout_tag: Option<[u8; 8]>,
     /// What the latest concluded round has shown about the seed, if the creation is abandoned.
     pub(super) release: Release,
+    /// K4: the row of the catalog that has shown this node to lack a settled version.
+    pub(super) row: Option<crate::catalog::Row>,
     /// The results of this round's repairs.
     pub(super) repairs: Vec<(VersionId, Result<HeldVersion, BlockReason>)>,
     /// D1: whether the store has a damaged record of the key, which can be a share.
@@ -132,6 +134,7 @@ impl Task {
             concluded_state_tag: 0,
             answered_layout_tag: None,
             release: Release::Undecided,
+            row: None,
             repairs: Vec::new(),
             has_damaged_record: false,
             has_unused_rate_unit: false,

@@ -18,7 +18,9 @@ impl Reconciler {
 
     /// Returns whether `key_id`, which has not settled on this node, may have settled elsewhere.
     pub(crate) fn is_key_unresolved(&self, context: &Context, key_id: &KeyId) -> bool {
-        self.is_key_missing(context, key_id) || self.may_have_lost_certificate(context, key_id)
+        self.is_key_missing(context, key_id)
+            || self.may_have_lost_certificate(context, key_id)
+            || self.find_row(key_id).is_some()
     }
 
     /// Returns whether this node has failed to repair its share of a settled version of `key_id`.
@@ -28,8 +30,10 @@ impl Reconciler {
         })
     }
 
-    /// Returns the namespace that the task of `key_id` has verified.
+    /// Returns the namespace that the task of `key_id` has verified, or else that of its row.
     pub(crate) fn find_namespace(&self, key_id: &KeyId) -> Option<Namespace> {
-        self.list_task_records(key_id).next().map(|known| known.record.descriptor.namespace)
+        let record = self.list_task_records(key_id).next();
+        let namespace = record.map(|known| known.record.descriptor.namespace);
+        namespace.or_else(|| Some(self.find_row(key_id)?.namespace))
     }
 }

@@ -126,6 +126,7 @@ impl Reconciler {
             .chain(known)
             .flatten()
             .chain(former.copied())
+            .chain(self.list_former_row_holders(context, key_id))
             .filter(|holder| *holder != context.id)
             .collect()
     }

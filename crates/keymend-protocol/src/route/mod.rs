@@ -275,11 +275,18 @@ fn is_creation_blocked(reconciler: &Reconciler, request: &Request) -> bool {
 
 /// Returns the key of which `request` needs 3 shares. A repeated creation confirms its key again.
 fn find_used_key(context: &Context, reconciler: &Reconciler, request: &Request) -> Option<KeyId> {
+    let has_only_row = |key_id: &KeyId| {
+        reconciler.is_unrecoverable(key_id) && reconciler.find_lost_record(key_id).is_none()
+    };
     match &request.item.operation {
         Operation::CreateKey { .. } | Operation::CreateNamedKey { .. } => {
             find_key_by_seed(context, reconciler, request.get_placement_seed()?)
         }
-        Operation::GetKey(_) => None,
+        // K4: a read needs no share, unless only a row is left and no certificate to show.
+        Operation::GetKey(key_id) => Some(*key_id).filter(has_only_row),
+        Operation::GetNamedKey { .. } => {
+            reconciler.find_lost_key(request.get_placement_seed()?).filter(has_only_row)
+        }
         operation => operation.get_key_id().copied(),
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use keymend_crypto::{HOLDER_COUNT, SecretScalar, verify_share};
+use keymend_protocol::catalog::Row;
 use keymend_protocol::key::{
     Certificate, CertifiedRecord, HeldVersion, KeyEntry, KeyRecord, Stage, VersionId,
 };
@@ -24,6 +25,14 @@ pub(super) struct VersionHistory {
 }
 
 impl Checker {
+    /// K2: returns whether a disk has held the settle certificate of the version of `row`.
+    pub(crate) fn is_row_genuine(&self, row: &Row) -> bool {
+        let mut versions =
+            self.keys.get(&row.key_id).into_iter().flat_map(|key| key.versions.values());
+        versions
+            .any(|known| Row::from_record(&known.record) == *row && !known.settled_by.is_empty())
+    }
+
     pub(super) fn check_write(
         &mut self,
         cluster: &Cluster,

@@ -22,6 +22,8 @@ pub struct Disk {
     pub changes: Vec<SignedChange>,
     /// The key entries.
     pub entries: BTreeMap<KeyId, Arc<KeyEntry>>,
+    /// The rows of the catalog, and their summaries.
+    pub catalog: BTreeMap<Vec<u8>, Vec<u8>>,
     /// R8: whether the directory has the marker `inventory-complete`.
     pub has_complete_inventory: bool,
     /// R8: whether it has the marker `store-lost`.

@@ -49,6 +49,7 @@ impl Cluster {
         let machine = self.get_machine_mut(node_id);
         machine.is_destroyed = true;
         machine.disk.entries.clear();
+        machine.disk.catalog.clear();
     }
 
     /// Destroys the node, starts a blank one and approves its incarnation. Does not wait.

@@ -10,6 +10,7 @@ use keymend_protocol::{
 use rand::RngExt;
 
 use super::audit::{AuditQueue, AuditTiming};
+use super::catalog::CatalogQueue;
 use super::disk::{Disk, Write, WriteQueue};
 use super::queue::Event;
 use super::{Cluster, Observation};
@@ -48,6 +49,7 @@ pub(super) struct Process {
     pub(super) backlog: Vec<Event>,
     pub(super) writes: WriteQueue,
     pub(super) audit: AuditQueue,
+    pub(super) catalog: CatalogQueue,
     started_at: Duration,
     /// The earliest queued [`Event::Timeout`].
     timeout_at: Option<Instant>,
@@ -145,6 +147,7 @@ impl Cluster {
             backlog: Vec::new(),
             writes: WriteQueue::default(),
             audit: AuditQueue::default(),
+            catalog: CatalogQueue::default(),
             started_at: self.queue.get_time(),
             timeout_at: None,
             jobs: Default::default(),
@@ -160,6 +163,7 @@ impl Cluster {
         let Some(process_id) = machine.process_id.take() else { return };
         let Some(process) = self.processes[process_id.0].take() else { return };
         self.interrupt_writes(machine_id, process.writes, has_power);
+        self.interrupt_catalog(machine_id, process.catalog);
         self.close_links(process_id, has_power);
         self.fail_requests(process_id);
     }
@@ -190,6 +194,7 @@ impl Cluster {
             Event::Frame(link_id, bytes) => self.deliver_frame(process_id, link_id, bytes),
             Event::DiskStep => self.advance_writes(process_id),
             Event::AuditStep { is_sync } => self.finish_audit_operation(process_id, is_sync),
+            Event::CatalogStep => self.run_catalog_job(process_id),
             Event::JobFinished(job) => {
                 process.busy_worker_count -= 1;
                 let completion = job.run();
@@ -238,6 +243,11 @@ impl Cluster {
                 Action::PersistInventoryMarker(marker) => self.store_marker(machine_id, marker),
                 Action::Compute(job) => {
                     process.jobs[usize::from(job.priority == Priority::Background)].push_back(job);
+                }
+                Action::AccessCatalog(job) => {
+                    process.catalog.jobs.push_back(job);
+                    let delay = self.machines[machine_id.0].disk_step_time;
+                    self.queue.push(delay, process_id, Event::CatalogStep);
                 }
                 Action::Respond { handle, result } => {
                     self.record_reply(handle, result);

@@ -2,6 +2,7 @@
 
 mod audit;
 mod bandwidth;
+mod catalog;
 mod client;
 mod disk;
 mod fault;

@@ -143,6 +143,7 @@ impl Cluster {
             identity,
             changes: self.list_changes(),
             entries: Default::default(),
+            catalog: Default::default(),
             has_complete_inventory: false,
             has_lost_store: false,
         }

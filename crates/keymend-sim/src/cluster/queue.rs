@@ -27,6 +27,8 @@ pub(super) enum Event {
         is_sync: bool,
     },
     JobFinished(Job),
+    /// The oldest job of the catalog runs.
+    CatalogStep,
     Request(RequestHandle, Box<Request>, AttemptHint),
 }
 

@@ -22,6 +22,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
+use super::catalog::falsify_catalog_message;
 use super::profile::choose;
 use crate::edit_contributions;
 use crate::node_set::NodeSet;
@@ -70,7 +71,7 @@ impl ByzantineNodes {
             Message::Route(_) => 1,
             Message::Deal(_) => 2,
             Message::Settle(_) => 3,
-            Message::Reconcile(_) | Message::Erasure(_) => 4,
+            Message::Reconcile(_) | Message::Erasure(_) | Message::Catalog(_) => 4,
             Message::Repair(_) => 5,
         };
         if !self.nodes.contains(sender) || !self.rng.random_bool(self.probabilities[class]) {
@@ -132,6 +133,7 @@ impl ByzantineNodes {
             Message::Route(RouteMessage::Answer { answer, .. }) => self.edit_answer(answer),
             Message::Deal(message) => self.edit_deal_message(message),
             Message::Settle(message) => self.edit_step(&mut message.step),
+            Message::Catalog(message) => falsify_catalog_message(&mut self.rng, message),
             Message::Reconcile(message) => self.edit_reconcile_message(message),
             Message::Repair(repair) => {
                 self.edit_repair_message(repair);

@@ -52,6 +52,7 @@ impl Simulation {
             .filter(|_| self.loss_count < self.profile.max_loss_count);
         let Some(node_id) = target_node else { return };
         self.loss_count += 1;
+        self.damaged_nodes.insert(node_id);
         let kinds = [
             Loss::Replacement,
             Loss::Zombie,

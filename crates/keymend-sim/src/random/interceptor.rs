@@ -60,7 +60,7 @@ impl FrameKind {
                 _ => Self::Vote,
             },
             Message::Reconcile(ReconcileMessage::View(_)) => Self::View,
-            Message::Reconcile(_) | Message::Erasure(_) => Self::Inventory,
+            Message::Reconcile(_) | Message::Erasure(_) | Message::Catalog(_) => Self::Inventory,
             Message::Repair(_) => Self::Repair,
         }
     }

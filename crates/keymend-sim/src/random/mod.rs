@@ -2,6 +2,7 @@
 
 mod abandonment;
 mod byzantine;
+mod catalog;
 mod disk_loss;
 mod fault;
 mod import;
@@ -114,6 +115,8 @@ struct Simulation {
     has_imports: bool,
     loss_count: usize,
     backups: BTreeMap<NodeId, Disk>,
+    /// The nodes that have ever lost a disk or a record.
+    damaged_nodes: NodeSet,
     /// The nodes that never return.
     dead_nodes: NodeSet,
     /// The creations and refreshes so far.
@@ -161,6 +164,7 @@ impl Simulation {
             has_imports: false,
             loss_count: 0,
             backups: BTreeMap::new(),
+            damaged_nodes: NodeSet::default(),
             dead_nodes: NodeSet::default(),
             dealing_requests: Vec::new(),
             listing: None,

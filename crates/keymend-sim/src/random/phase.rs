@@ -26,7 +26,9 @@ impl Simulation {
         self.check_degraded_cluster()?;
         self.check_healed_cluster()?;
         self.checker
-            .check_transcript(self.cluster.get_transcript(), self.cluster.get_vole_secrets())
+            .check_transcript(self.cluster.get_transcript(), self.cluster.get_vole_secrets())?;
+        self.check_rows_genuine()?;
+        self.check_restored_minority()
     }
 
     /// Sends the creations at once. Only a tiny limit may refuse one, which must then succeed alone.
@@ -126,7 +128,7 @@ impl Simulation {
     }
 
     /// Returns the last result of the convergence check, unless another check fails first.
-    fn wait_for_convergence(&mut self) -> CheckResult<CheckResult> {
+    pub(super) fn wait_for_convergence(&mut self) -> CheckResult<CheckResult> {
         let needs_cleanup = self.profile.needs_cleanup;
         // A frame that is still delayed is a fault that has not ended: it can open a session.
         let timeout = self.cluster.get_remaining_frame_delay() + CONVERGENCE_TIMEOUT;
@@ -225,7 +227,7 @@ impl Simulation {
     }
 
     /// Runs until `check` passes, and returns its violation after `timeout`.
-    fn wait_until(
+    pub(super) fn wait_until(
         &mut self,
         timeout: Duration,
         check: impl FnMut(&mut Self) -> CheckResult,

@@ -31,26 +31,15 @@ impl Simulation {
         self.retire_layouts_without(&BTreeSet::new());
     }
 
-    /// T8: gives up the disk of `dead_node`, but only if the 4 other holders of a possible key have
-    /// been replaced, and none of their disks has a complete inventory. No other disk can know that key.
-    /// A node that has repaired a share without hearing `dead_node` counts like such a replacement.
+    /// T8: gives up the disk of `dead_node`, but only if the simulator has replaced, restored or
+    /// damaged the disks of the 4 other holders of a possible key. No report of a node affects this.
     pub(super) fn accept_unknown_keys(&mut self, dead_node: NodeId) {
         let state = self.cluster.get_cluster_state();
-        let running_ids = self.cluster.list_running_nodes();
         let has_lost_inventory = |member: &&Member| {
             let incarnation = state.get_current_incarnation(member.node_id);
-            let disk = self.cluster.get_disk(member.node_id);
-            let has_outdated_store = || {
-                let status = self.cluster.get_node(member.node_id).get_status();
-                status.has_lost_store
-                    && status.recovery.repaired > 0
-                    && status.recovery.unheard_peers.contains(&dead_node)
-            };
             member.node_id == dead_node
-                || (running_ids.contains(&member.node_id) && has_outdated_store())
-                || ((disk.has_lost_store
-                    || incarnation.is_some_and(|(incarnation, _)| incarnation.number > 1))
-                    && !disk.has_complete_inventory)
+                || self.damaged_nodes.contains(member.node_id)
+                || incarnation.is_some_and(|(incarnation, _)| incarnation.number > 1)
         };
         let may_have_unknown_keys = (state.get_active_layouts().skip(1))
             .filter_map(|layout| layout.find_cell(dead_node))

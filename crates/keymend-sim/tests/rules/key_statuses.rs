@@ -664,9 +664,16 @@ fn start_with_outdated_holders(
         keys.iter().filter(|key| key.holders.iter().filter(|id| holders.contains(id)).count() <= 2);
     let missing_ids = Vec::from_iter(repairable.map(|key| key.key_id).chain([hidden_id]));
     holders.iter().for_each(|holder| cluster.crash_node(*holder));
+    // Without rows, as in the first seconds of a key, only the inventories protect it.
+    for node_id in cluster.list_running_nodes() {
+        let disk =
+            keymend_sim::Disk { catalog: Default::default(), ..cluster.snapshot_disk(node_id) };
+        cluster.restore_disk(node_id, &disk);
+    }
     for node_id in restored {
         let mut backup = cluster.snapshot_disk(*node_id);
         backup.entries.retain(|key_id, _| !missing_ids.contains(key_id));
+        backup.catalog.clear();
         cluster.restore_disk(*node_id, &backup);
     }
     cluster.run_for(30 * SECOND);
@@ -718,6 +725,7 @@ fn withdrawn_claims_of_a_complete_inventory_deny_no_key() {
     for node_id in &restored {
         let mut backup = cluster.snapshot_disk(*node_id);
         backup.entries.retain(|key_id, _| ![hidden_id, lost.key_id].contains(key_id));
+        backup.catalog.clear();
         cluster.restore_disk(*node_id, &backup);
     }
     drop_messages(&mut cluster, move |sender, _, message| {

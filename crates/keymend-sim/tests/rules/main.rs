@@ -3,6 +3,7 @@
 
 mod audit_log;
 mod backups;
+mod catalog;
 mod commitment_round;
 mod completion;
 mod conditions;

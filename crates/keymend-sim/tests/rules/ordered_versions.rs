@@ -25,7 +25,8 @@ fn create_plan(
     time_ms: u64,
 ) -> Arc<Plan> {
     let (layout, parent, dealers) = (parent.record.layout, parent.clone(), Quorum::ALL[0]);
-    let resharing = Resharing { parent, dealers, highest, known_refreshes: Vec::new(), reason };
+    let resharing =
+        Resharing { parent, dealers, highest, row_number: 0, known_refreshes: Vec::new(), reason };
     Arc::new(Plan { attempt: [0; 16], layout, time_ms, purpose: Purpose::Reshare(resharing) })
 }
 
@@ -63,6 +64,18 @@ fn plan_with_a_wrong_time_is_refused() {
             "offset_ms {offset_ms}"
         );
     }
+}
+
+/// K6
+#[test]
+fn plan_cannot_cite_a_row_that_the_recipients_lack() {
+    let (mut cluster, key, key_id, holders) = start_with_key(6);
+    let reason = Reason::Refresh(cluster.create_request(Operation::RefreshKey(key_id)).into());
+    let mut plan = create_plan(&key, None, reason, cluster.get_unix_ms());
+    if let Purpose::Reshare(resharing) = &mut Arc::make_mut(&mut plan).purpose {
+        resharing.row_number = u64::MAX;
+    }
+    assert_eq!(count_participants(&mut cluster, &holders, &plan), 0);
 }
 
 #[test]
@@ -287,31 +300,23 @@ fn backups_undo_a_refresh_of_an_earlier_release_until_the_next_refresh() {
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    /// All clocks were 50 s ahead during the earlier refresh.
-    #[test]
-    #[should_panic(expected = "known issue: backups undo a refresh that a wrong clock has dated")]
-    fn refresh_with_a_wrong_time_outlasts_settled_backups() {
-        let (mut cluster, key, key_id, holders) = start_with_key(12);
-        cluster.wait_until_settled(&key);
-        let set_clocks = |cluster: &mut Cluster, skew_ms| {
-            cluster.list_nodes().into_iter().for_each(|id| cluster.set_clock_skew(id, skew_ms));
-            cluster.run_for(3 * SECOND);
-        };
-        let older = take_backups(&cluster, &holders);
-        set_clocks(&mut cluster, 50_000);
-        let outdated = refresh_and_settle(&mut cluster, key_id);
-        let backups = take_backups(&cluster, &holders[..3]);
-        set_clocks(&mut cluster, 0);
-        restore_disks(&mut cluster, &older);
-        cluster.wait_until_ready();
-        refresh_and_settle(&mut cluster, key_id);
-        restore_disks(&mut cluster, &backups);
-        assert!(
-            is_replaced(&mut cluster, &outdated),
-            "known issue: backups undo a refresh that a wrong clock has dated"
-        );
-    }
+/// All clocks were 50 s ahead during the earlier refresh.
+#[test]
+fn refresh_with_a_wrong_time_outlasts_settled_backups() {
+    let (mut cluster, key, key_id, holders) = start_with_key(12);
+    cluster.wait_until_settled(&key);
+    let set_clocks = |cluster: &mut Cluster, skew_ms| {
+        cluster.list_nodes().into_iter().for_each(|id| cluster.set_clock_skew(id, skew_ms));
+        cluster.run_for(3 * SECOND);
+    };
+    let older = take_backups(&cluster, &holders);
+    set_clocks(&mut cluster, 50_000);
+    let outdated = refresh_and_settle(&mut cluster, key_id);
+    let backups = take_backups(&cluster, &holders[..3]);
+    set_clocks(&mut cluster, 0);
+    restore_disks(&mut cluster, &older);
+    cluster.wait_until_ready();
+    refresh_and_settle(&mut cluster, key_id);
+    restore_disks(&mut cluster, &backups);
+    assert!(is_replaced(&mut cluster, &outdated));
 }

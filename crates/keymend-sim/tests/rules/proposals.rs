@@ -24,6 +24,7 @@ fn approve_spare_host(
         identity,
         changes: cluster.list_changes(),
         entries: Default::default(),
+        catalog: Default::default(),
         has_complete_inventory: false,
         has_lost_store: false,
     };

@@ -156,7 +156,8 @@ fn share_is_reported_only_after_its_fsync() {
 fn recovery_is_incomplete_while_a_key_could_be_undiscovered() {
     let (mut cluster, _, _, [node, silent @ ..]) = start_with_key(7);
     drop_messages(&mut cluster, move |sender, _, message| {
-        silent.contains(&sender) && matches!(message, Message::Reconcile(_) | Message::Repair(_))
+        silent.contains(&sender)
+            && matches!(message, Message::Reconcile(_) | Message::Repair(_) | Message::Catalog(_))
     });
     cluster.replace_node(node);
     cluster.run_for(3 * SECOND);

@@ -68,6 +68,7 @@ impl CorruptHolder {
                 parent,
                 dealers,
                 highest,
+                row_number: 0,
                 known_refreshes: Vec::new(),
                 reason,
             }),

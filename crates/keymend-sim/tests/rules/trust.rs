@@ -198,6 +198,7 @@ fn dealers_refuse_a_coordinator_without_authorization() {
             parent: key.clone(),
             dealers: Quorum::ALL[9],
             highest: None,
+            row_number: 0,
             known_refreshes: Vec::new(),
             reason,
         })

@@ -325,6 +325,9 @@ pub struct RecoveryStatus {
     /// unrecoverable keys. Unlike `is_complete`, this does not wait for holders that are down.
     #[serde(default)]
     pub has_settled_shares: bool,
+    /// Whether the node has yet to look all its keys up in the catalog of its cell (K3).
+    #[serde(default)]
+    pub is_catalog_unchecked: bool,
     /// Keys that were repaired and are `recovered`: their shares are verified and durable.
     pub repaired: usize,
     /// Keys that are `pending`.

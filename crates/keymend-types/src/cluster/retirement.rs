@@ -97,7 +97,8 @@ impl ClusterState {
                 !unheard.is_empty() && unheard.iter().all(|peer| lost_nodes.contains(peer));
             let is_current = status.stored_state_digest == self.get_digest()
                 && status.state == NodeState::Serving
-                && (status.recovery.is_complete || awaits_only_lost_nodes);
+                && ((status.recovery.is_complete && !status.recovery.is_catalog_unchecked)
+                    || awaits_only_lost_nodes);
             status.keys.awaiting_move.filter(|count| *count > 0 || is_current)
         };
         let list_cell_blockers = |cell: &Cell| {

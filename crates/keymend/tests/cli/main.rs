@@ -6,6 +6,7 @@ mod approval;
 mod arithmetic;
 mod audit_faults;
 mod backup;
+mod catalog;
 mod cluster_file_faults;
 mod commits;
 mod control;

@@ -126,37 +126,19 @@ fn damaged_header_after_the_free_end_of_another_page_is_retained() {
     assert_eq!(erase_superseded_damage(&mut store), [Content::Unidentified]);
 }
 
-mod known_issues {
-    use super::*;
+/// D1: none of these shows what it replaces, so the cluster's status warns of it.
+#[test]
+fn torn_long_record_and_torn_record_of_a_new_key_are_retained() {
+    let retained = list_damage_of_new_and_long_records();
+    assert!(retained.contains(&Content::Unidentified));
+    assert!(retained.iter().any(|item| matches!(item, Content::Record(_))));
+}
 
-    #[test]
-    #[should_panic(expected = "known issue: the tail of a torn long record is retained")]
-    fn torn_long_record_leaves_no_damage() {
-        assert!(
-            !list_damage_of_new_and_long_records().contains(&Content::Unidentified),
-            "known issue: the tail of a torn long record is retained"
-        );
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: the torn record of a new key is retained")]
-    fn torn_record_of_a_new_key_leaves_no_damage() {
-        assert!(
-            !list_damage_of_new_and_long_records()
-                .iter()
-                .any(|item| matches!(item, Content::Record(_))),
-            "known issue: the torn record of a new key is retained"
-        );
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: a destroyed page is retained")]
-    fn erasure_that_destroys_its_page_leaves_no_damage() {
-        let ([mut bytes, _], expected_values) = erase_one_page();
-        bytes[8 * BLOCK_SIZE..16 * BLOCK_SIZE].fill(0xa5);
-        let (mut store, values, _) = open_store(&FaultyFile::from_bytes(bytes));
-        assert_eq!(values, expected_values);
-        let retained = erase_superseded_damage(&mut store);
-        assert!(retained.is_empty(), "known issue: a destroyed page is retained");
-    }
+#[test]
+fn page_that_its_erasure_destroys_is_retained_and_loses_no_value() {
+    let ([mut bytes, _], expected_values) = erase_one_page();
+    bytes[8 * BLOCK_SIZE..16 * BLOCK_SIZE].fill(0xa5);
+    let (mut store, values, _) = open_store(&FaultyFile::from_bytes(bytes));
+    assert_eq!(values, expected_values);
+    assert_eq!(erase_superseded_damage(&mut store), [Content::Unidentified]);
 }

@@ -13,7 +13,7 @@ use keymend_client::Client;
 use keymend_crypto::HOLDER_COUNT;
 use keymend_node::AUDIT_WARNING_DAYS;
 use keymend_protocol::api::{NodeStatus, RecoveryStatus};
-use keymend_protocol::cluster::{ClusterState, FreezeTarget};
+use keymend_protocol::cluster::{ClusterState, FreezeTarget, count_placeable};
 use keymend_protocol::{ClusterId, NodeId};
 use serde::Serialize;
 
@@ -136,6 +136,7 @@ impl ClusterReport {
             .collect();
         let is_node_converged = |status: &NodeStatus| {
             status.is_ready_with_all_peers()
+                && !status.recovery.is_catalog_unchecked
                 && status.stored_state_digest == state.get_digest()
                 && status.omitted_changes.is_empty()
                 && status.peers.iter().all(|peer| peer.is_responsive)
@@ -149,6 +150,10 @@ impl ClusterReport {
             status.alarm_age_ms.is_some_and(|age_ms| age_ms < RECENT_ALARM_MS)
                 || status.peers.iter().any(|peer| peer.is_renewal_overdue)
         };
+        // D1: every key with a row has its 5 shares, so damage matters only if it can hide a whole key.
+        let damaged_zones = (statuses().filter(|status| status.retained_damage > 0))
+            .filter_map(|status| Some(state.get_nodes().get(&status.node_id)?.zone.as_str()));
+        let can_damage_hide_key = count_placeable(damaged_zones) >= HOLDER_COUNT;
         let mut versions = BTreeMap::new();
         for version in statuses().map(|status| status.version.as_ref()) {
             *versions.entry(version.map_or("0.1".into(), ToString::to_string)).or_default() += 1;
@@ -157,7 +162,8 @@ impl ClusterReport {
             cluster_id: state.get_cluster_id(),
             is_healthy: has_converged
                 && state.find_freeze(FreezeTarget::Cluster).is_none()
-                && !statuses().any(|status| has_alert(status) || status.retained_damage > 0),
+                && !can_damage_hide_key
+                && !statuses().any(has_alert),
             has_converged,
             node_count,
             ready_count,
@@ -220,6 +226,9 @@ fn find_problems(
     for (node_id, status) in &cluster_status.statuses {
         if let Some(reason) = status.describe_unreadiness() {
             add_problem(*node_id, format!("not ready: {reason}"));
+        }
+        if status.is_ready && status.recovery.is_catalog_unchecked {
+            add_problem(*node_id, "has yet to compare its catalog with a majority".into());
         }
         let unprepared = status.peers.iter().filter(|peer| peer.is_responsive && !peer.can_sign);
         let unprepared: Vec<_> = unprepared.map(|peer| peer.node_id).collect();

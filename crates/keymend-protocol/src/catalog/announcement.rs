@@ -1,0 +1,65 @@
+//! K1: how a new row spreads. Its holders announce it, and each node of the cell counts them.
+
+use std::collections::BTreeMap;
+
+use keymend_crypto::THRESHOLD;
+
+use super::{CatalogMessage, MAX_MESSAGE_ROWS, Row};
+use crate::{Context, NodeId};
+
+/// Reports are kept for between one and two times this many ticks.
+const GENERATION_TICKS: u32 = 2;
+/// S6: bounds the reports of all peers in one generation. A pass finds the rows that are dropped.
+const MAX_REPORT_COUNT: usize = 1 << 17;
+
+#[derive(Default)]
+pub(super) struct Announcements {
+    unsent: Vec<Row>,
+    /// The current generation and the previous one. Each row has a bit per holder that announced it.
+    reports: [BTreeMap<Row, u8>; 2],
+    /// The reports in the current generation, by sender.
+    report_counts: BTreeMap<NodeId, usize>,
+    tick_count: u32,
+}
+
+impl Announcements {
+    /// Announces `row` at the next tick. This node must be a holder of its version.
+    pub(super) fn queue_row(&mut self, row: Row) {
+        self.unsent.push(row);
+    }
+
+    /// One frame per peer and tick keeps the cost independent of the rate of creations.
+    pub(super) fn handle_tick(&mut self, context: &mut Context) {
+        for rows in std::mem::take(&mut self.unsent).chunks(MAX_MESSAGE_ROWS) {
+            for peer in context.links.get_cell_peers().clone() {
+                if context.is_responsive(peer) {
+                    context.send_message(peer, CatalogMessage::Announcement(rows.into()));
+                }
+            }
+        }
+        self.tick_count += 1;
+        if self.tick_count.is_multiple_of(GENERATION_TICKS) {
+            self.reports = [BTreeMap::new(), std::mem::take(&mut self.reports[0])];
+            self.report_counts.clear();
+        }
+    }
+
+    /// Returns whether `sender` is the third holder of the version that has announced `row`.
+    pub(super) fn count_report(&mut self, context: &Context, sender: NodeId, row: Row) -> bool {
+        let Some(placement) = context.cluster.get_layout(row.rank.0) else { return false };
+        let holders = placement.select_holders(row.key_id.get_seed());
+        let Some(offset) = holders.iter().position(|holder| *holder == sender) else {
+            return false;
+        };
+        let report_count = self.report_counts.entry(sender).or_default();
+        if *report_count * context.links.get_cell_peers().len() >= MAX_REPORT_COUNT {
+            return false;
+        }
+        *report_count += 1;
+        let [current, previous] = &mut self.reports;
+        let mask = current.entry(row).or_insert_with(|| previous.remove(&row).unwrap_or(0));
+        let is_new = *mask >> offset & 1 == 0;
+        *mask |= 1 << offset;
+        is_new && mask.count_ones() as usize == THRESHOLD
+    }
+}

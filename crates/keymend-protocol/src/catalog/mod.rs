@@ -1,0 +1,496 @@
+//! The catalog: every node stores a [`Row`] for each settled key of its cells.
+//!
+//! A row outlives the disks of its key's holders. It only withholds a conclusion or raises a version
+//! number, and never installs or erases a share. New rows spread by [`announcement`]. A [`pass`]
+//! finds the others. The first pass of a process follows a [`scan`], and is its [`round`].
+
+mod announcement;
+mod decide;
+mod pass;
+mod round;
+mod row;
+mod scan;
+mod table;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use keymend_crypto::THRESHOLD;
+use serde::{Deserialize, Serialize};
+
+use self::announcement::Announcements;
+use self::decide::{PageDecision, Voters, decide_page};
+use self::pass::{Pass, StepOutcome};
+pub(crate) use self::round::CatalogRound;
+use self::row::compute_page_digest;
+pub use self::row::{CHILD_COUNT, Page, PageDigest, Prefix, Row, Summary, VersionRank};
+use self::scan::{OwnKeys, ScannedSlice};
+use self::table::start_table_job;
+pub use self::table::{CatalogItems, CatalogJob, CatalogStore, CatalogTable};
+use crate::api::NodeState;
+use crate::cluster::LayoutId;
+use crate::event::Event;
+use crate::key::{KeyEntry, KeyRecord};
+use crate::reconcile::{Reconciler, has_earlier_layout};
+use crate::schedule::{Timer, TimerId};
+use crate::{Context, Instant, KeyId, NodeId};
+
+/// S6: no message has more rows. It is twice the default page, whose rows can grow during a step.
+const MAX_MESSAGE_ROWS: usize = 1024;
+/// S6: exceeds [`MAX_MESSAGE_ROWS`] rows of at most 104 bytes.
+pub(crate) const MAX_MESSAGE_BYTES: usize = 128 * 1024;
+/// Bounds the rows that wait for a stalled disk. A pass finds those that are dropped.
+const MAX_UNWRITTEN_ROWS: usize = 1 << 16;
+/// Bounds [`CatalogRound::undetermined`]. Beyond it, the round's pass starts again.
+const MAX_UNDETERMINED_KEYS: usize = 1 << 16;
+/// R9: the pause between the steps of an urgent pass.
+const URGENT_STEP_DELAY: Duration = Duration::from_millis(2);
+/// Creations make the catalogs differ all the time, so any other pass is slow.
+const BACKGROUND_STEP_DELAY: Duration = Duration::from_secs(1);
+/// The pause between two passes.
+const PASS_INTERVAL: Duration = Duration::from_secs(10);
+/// How often a comparison that cannot continue checks its conditions again.
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// A page with this many new rows shows more than a delayed announcement, so the pass hurries.
+const MIN_URGENT_ROW_COUNT: usize = 8;
+
+/// A message of the catalog.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum CatalogMessage {
+    /// The versions that have just settled on the sender, which is one of their holders.
+    Announcement(Vec<Row>),
+    /// The query of the step with this ID.
+    Request(u64, CatalogQuery),
+    /// Answers the `Request` with this ID.
+    Response(u64, CatalogAnswer),
+}
+
+/// What a step asks for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CatalogQuery {
+    /// The summary of each child.
+    Summaries(Prefix),
+    /// The rows of a page, unless they have one of these digests.
+    Rows(Page, Vec<PageDigest>),
+}
+
+/// A node's answer to a [`CatalogQuery`].
+#[derive(Debug, Serialize, Deserialize)]
+pub enum CatalogAnswer {
+    /// By the index of the child.
+    Summaries(Box<[Summary; CHILD_COUNT]>),
+    /// In ascending order of key ID.
+    Rows(Vec<Row>),
+    /// The rows have the query's digest at this index.
+    KnownRows(usize),
+    /// The store has failed, or the page has too many rows.
+    Unavailable,
+}
+
+pub(crate) enum CatalogTimer {
+    Advance,
+    EndStep(u64),
+}
+
+impl From<CatalogTimer> for Timer {
+    fn from(timer: CatalogTimer) -> Self {
+        Self::Catalog(timer)
+    }
+}
+
+pub(crate) enum CatalogResult {
+    Written,
+    Answer(NodeId, u64, CatalogAnswer),
+    /// With the ID of its job.
+    Scanned(u64, Option<ScannedSlice>),
+    /// With the ID of its job, and the number of stored rows. The decision has only this node's keys.
+    Decided(u64, Page, PageDecision, usize),
+}
+
+#[derive(Default)]
+pub(crate) struct Catalog {
+    announcements: Announcements,
+    unwritten: Vec<Row>,
+    is_writing: bool,
+    /// S6: the nodes whose request a job answers, and the latest request that each has sent since.
+    served_nodes: BTreeMap<NodeId, Option<(u64, CatalogQuery)>>,
+    /// Whether a scan has begun. Before, it covers every entry, so a rebuild writes no row.
+    has_scanned: bool,
+    /// Where the unfinished scan continues.
+    scan_start: Option<KeyId>,
+    pass: Option<Pass>,
+    /// The layouts whose majority the round needs. While there are any, `pass` is the round's.
+    unchecked_layouts: Vec<LayoutId>,
+    /// The job on which the scan or the pass waits.
+    awaited_job: Option<u64>,
+    /// The layouts that were active when the latest scan began.
+    layouts: Vec<LayoutId>,
+    /// Whether the next step follows at once, and whether all steps of this pass do.
+    is_behind: bool,
+    has_missed_announcements: bool,
+    /// When each peer that has connected within the last [`PASS_INTERVAL`] did so.
+    connection_times: BTreeMap<NodeId, Instant>,
+    timer: Option<(Instant, TimerId)>,
+    id_count: u64,
+}
+
+/// The inputs.
+impl Catalog {
+    pub(crate) fn handle_tick(&mut self, context: &mut Context, reconciler: &Reconciler) {
+        self.announcements.handle_tick(context);
+        self.write_rows(context);
+        if self.timer.is_none() {
+            self.advance_comparison(context, reconciler);
+        }
+    }
+
+    pub(crate) fn handle_timer(
+        &mut self,
+        context: &mut Context,
+        reconciler: &Reconciler,
+        timer: CatalogTimer,
+    ) {
+        match timer {
+            CatalogTimer::Advance => {
+                self.timer = None;
+                self.advance_comparison(context, reconciler);
+            }
+            CatalogTimer::EndStep(step_id) if self.is_open_step(step_id) => self.end_step(context),
+            CatalogTimer::EndStep(_) => {}
+        }
+    }
+
+    pub(crate) fn handle_message(
+        &mut self,
+        context: &mut Context,
+        sender: NodeId,
+        message: CatalogMessage,
+    ) {
+        if sender != context.id && !context.links.get_cell_peers().contains(&sender) {
+            return;
+        }
+        match message {
+            CatalogMessage::Announcement(mut rows) => {
+                rows.truncate(MAX_MESSAGE_ROWS);
+                rows.retain(|row| self.announcements.count_report(context, sender, *row));
+                rows.iter().for_each(|row| self.queue_row(*row));
+                // The scan finds the others, and a rebuild needs no task for them.
+                if self.has_scanned {
+                    report_rows(context, rows);
+                }
+            }
+            CatalogMessage::Request(step_id, query) => {
+                self.answer_query(context, sender, step_id, query)
+            }
+            CatalogMessage::Response(step_id, answer) if self.is_open_step(step_id) => {
+                self.record_answer(context, sender, Some(answer))
+            }
+            CatalogMessage::Response(..) => {}
+        }
+    }
+
+    pub(crate) fn handle_result(&mut self, context: &mut Context, result: CatalogResult) {
+        match result {
+            CatalogResult::Written => self.is_writing = false,
+            CatalogResult::Answer(node_id, step_id, answer) => {
+                context.send_message(node_id, CatalogMessage::Response(step_id, answer));
+                if let Some(Some((step_id, query))) = self.served_nodes.remove(&node_id) {
+                    self.answer_query(context, node_id, step_id, query);
+                }
+            }
+            CatalogResult::Scanned(job_id, _) | CatalogResult::Decided(job_id, ..)
+                if self.awaited_job.take_if(|awaited| *awaited == job_id).is_none() => {}
+            CatalogResult::Scanned(_, None) => {
+                self.schedule_advance(context, BACKGROUND_STEP_DELAY)
+            }
+            CatalogResult::Scanned(_, Some(ScannedSlice { rows, next })) => {
+                report_rows(context, rows);
+                self.scan_start = next;
+                match next.is_some() || self.is_round_pass() {
+                    true => self.schedule_advance(context, Duration::ZERO),
+                    false => self.finish_pass(context),
+                }
+            }
+            CatalogResult::Decided(_, page, decision, stored_count) => {
+                self.is_behind = stored_count >= MIN_URGENT_ROW_COUNT;
+                report_rows(context, decision.accepted);
+                self.finish_page(context, page, decision.undetermined);
+            }
+        }
+    }
+
+    /// Stores and announces the row of a version that has settled on this holder.
+    pub(crate) fn announce_version(&mut self, record: &KeyRecord) {
+        let row = Row::from_record(record);
+        self.announcements.queue_row(row);
+        self.queue_row(row);
+    }
+
+    /// Stores the row of a record whose settle certificate this node has verified.
+    pub(crate) fn record_version(&mut self, record: &KeyRecord) {
+        self.queue_row(Row::from_record(record));
+    }
+
+    pub(crate) fn record_entry_change(&mut self, previous: Option<&KeyEntry>, entry: &KeyEntry) {
+        if self.has_scanned && entry.get_floor() > previous.and_then(KeyEntry::get_floor) {
+            Row::from_entry(entry).into_iter().for_each(|row| self.queue_row(row));
+        }
+    }
+
+    /// K3: the rows that concern this node depend on the layouts, and a new one can have other voters.
+    pub(crate) fn review_layouts(&mut self, context: &mut Context) {
+        let layouts = list_layouts(context);
+        if !self.has_scanned || layouts == self.layouts {
+            return;
+        }
+        let added: BTreeSet<_> =
+            layouts.iter().filter(|id| !self.layouts.contains(id)).copied().collect();
+        // The rows of a retired layout pass to the holders in the others. A layout from after the
+        // start has no key that this process missed, and its nodes may never start, so it revokes
+        // nothing. Only clocks show its age, so it gets a round too.
+        if self.layouts.iter().any(|id| !layouts.contains(id))
+            || has_earlier_layout(context, &added)
+        {
+            set_round_finished(context, false);
+        }
+        if !added.is_empty() {
+            context.catalog.awaited_since = Some(context.get_now());
+        }
+        self.start_round(context);
+    }
+
+    /// A peer can bring rows. Fewer than 3 new links cannot have lost all announcements of a row.
+    pub(crate) fn handle_peer_connected(&mut self, context: &mut Context, peer: NodeId) {
+        let now = context.get_now();
+        self.connection_times.retain(|_, time| now - *time < PASS_INTERVAL);
+        self.connection_times.insert(peer, now);
+        self.has_missed_announcements |= self.connection_times.len() >= THRESHOLD;
+        if self.has_scanned {
+            let delay = if self.is_round_pass() { Duration::ZERO } else { BACKGROUND_STEP_DELAY };
+            self.schedule_advance(context, delay);
+        }
+    }
+
+    pub(crate) fn handle_peer_disconnected(&mut self, context: &mut Context, peer: NodeId) {
+        self.record_answer(context, peer, None);
+    }
+}
+
+/// The table.
+impl Catalog {
+    fn queue_row(&mut self, row: Row) {
+        if self.unwritten.len() < MAX_UNWRITTEN_ROWS {
+            self.unwritten.push(row);
+        }
+    }
+
+    fn write_rows(&mut self, context: &mut Context) {
+        if !self.unwritten.is_empty() && !std::mem::replace(&mut self.is_writing, true) {
+            let rows = std::mem::take(&mut self.unwritten);
+            start_table_job(context, move |mut table| {
+                // A pass finds the rows again.
+                let _ = table.raise_rows(rows);
+                CatalogResult::Written
+            });
+        }
+    }
+
+    fn answer_query(
+        &mut self,
+        context: &mut Context,
+        sender: NodeId,
+        step_id: u64,
+        query: CatalogQuery,
+    ) {
+        let (CatalogQuery::Summaries(parent) | CatalogQuery::Rows(Page { parent, .. }, _)) = query;
+        if !parent.has_children() {
+            return context.report_misbehavior(sender, "a catalog query has an invalid prefix");
+        }
+        if let Some(next) = self.served_nodes.get_mut(&sender) {
+            *next = Some((step_id, query));
+            return;
+        }
+        self.served_nodes.insert(sender, None);
+        // A row counts from its announcement, not from the next tick.
+        self.write_rows(context);
+        start_table_job(context, move |mut table| {
+            let answer = match query {
+                CatalogQuery::Summaries(parent) => {
+                    table.read_summaries(parent).map(Box::new).map(CatalogAnswer::Summaries)
+                }
+                CatalogQuery::Rows(page, known) => {
+                    table.read_page(page, MAX_MESSAGE_ROWS).map(|rows| {
+                        let digest = compute_page_digest(&rows);
+                        let index = known.iter().position(|other| *other == digest);
+                        index.map_or(CatalogAnswer::Rows(rows), CatalogAnswer::KnownRows)
+                    })
+                }
+            };
+            CatalogResult::Answer(sender, step_id, answer.unwrap_or(CatalogAnswer::Unavailable))
+        });
+    }
+}
+
+/// The scan and the passes.
+impl Catalog {
+    fn start_round(&mut self, context: &mut Context) {
+        let previous = std::mem::replace(&mut self.layouts, list_layouts(context));
+        let is_unchecked =
+            |id: &&LayoutId| self.unchecked_layouts.contains(id) || !previous.contains(id);
+        self.unchecked_layouts = self.layouts.iter().filter(is_unchecked).copied().collect();
+        (self.has_scanned, self.scan_start, self.awaited_job) = (true, Some(KeyId::MIN), None);
+        self.pass = None;
+        self.schedule_advance(context, Duration::ZERO);
+    }
+
+    fn is_round_pass(&self) -> bool {
+        !self.unchecked_layouts.is_empty()
+    }
+
+    /// Does the next piece of the scan or of a pass, unless one is unfinished.
+    fn advance_comparison(&mut self, context: &mut Context, reconciler: &Reconciler) {
+        if context.state != NodeState::Serving || self.awaited_job.is_some() {
+            return;
+        }
+        if !self.has_scanned {
+            let now = context.get_now();
+            context.catalog.awaited_since.get_or_insert(now);
+        }
+        // R9: a rebuild keeps the whole link and disk.
+        if reconciler.is_rebuilding() && !context.links.get_cell_peers().is_empty() {
+            let is_awaited = reconciler.is_awaiting_catalog(context);
+            let delay = if is_awaited { URGENT_STEP_DELAY } else { RETRY_DELAY };
+            return self.schedule_advance(context, delay);
+        }
+        if !self.has_scanned {
+            return self.start_round(context);
+        }
+        let id = self.create_id(context);
+        if let Some(start) = self.scan_start {
+            let (keys, limit) = (OwnKeys::take_snapshot(context), context.limits.catalog_page_rows);
+            let rows = std::mem::take(&mut self.unwritten);
+            self.awaited_job = Some(id);
+            return start_table_job(context, move |mut table| {
+                let _ = table.raise_rows(rows);
+                CatalogResult::Scanned(id, keys.scan_slice(&mut table, start, 8 * limit))
+            });
+        }
+        let layouts = if self.is_round_pass() { &self.unchecked_layouts } else { &self.layouts };
+        let voters = Voters::new(&context.cluster, context.id, layouts);
+        if voters.has_majority(|node_id| context.is_responsive(*node_id)) {
+            return self.pass.get_or_insert_with(Pass::new).start_step(context, id, voters);
+        }
+        // A new link or the next tick tries again.
+        context.catalog.awaited_since.take_if(|_| context.catalog.is_finished);
+    }
+
+    fn is_open_step(&self, step_id: u64) -> bool {
+        self.pass.as_ref().and_then(Pass::get_step_id) == Some(step_id)
+    }
+
+    fn record_answer(
+        &mut self,
+        context: &mut Context,
+        sender: NodeId,
+        answer: Option<CatalogAnswer>,
+    ) {
+        if self.pass.as_mut().is_some_and(|pass| pass.record_answer(context, sender, answer)) {
+            self.end_step(context);
+        }
+    }
+
+    fn end_step(&mut self, context: &mut Context) {
+        match self.pass.as_mut().and_then(|pass| pass.end_step(context)) {
+            None => {}
+            Some(StepOutcome::Failed) => {
+                let delay = if self.is_round_pass() { RETRY_DELAY } else { BACKGROUND_STEP_DELAY };
+                self.schedule_advance(context, delay)
+            }
+            Some(StepOutcome::Fetched) => self.schedule_advance(context, Duration::ZERO),
+            Some(StepOutcome::Finished(page)) => self.finish_page(context, page, Vec::new()),
+            Some(StepOutcome::Voted(page, voters, reports)) => {
+                let (job_id, own_id) = (self.create_id(context), context.id);
+                let keys = OwnKeys::take_snapshot(context);
+                self.awaited_job = Some(job_id);
+                start_table_job(context, move |mut table| {
+                    let mut decision = decide_page(&voters, own_id, &reports);
+                    // The decision holds for this process even if the disk is full.
+                    let stored_count = table.raise_rows(decision.accepted.clone()).unwrap_or(0);
+                    decision.accepted.retain(|row| keys.may_lack_version(row));
+                    decision.undetermined.retain(|key_id| keys.is_placed_here(key_id));
+                    CatalogResult::Decided(job_id, page, decision, stored_count)
+                });
+            }
+        }
+    }
+
+    /// Notes that every key of `page` is decided, except those in the sorted list `undetermined`.
+    fn finish_page(&mut self, context: &mut Context, page: Page, undetermined: Vec<KeyId>) {
+        let known: &mut BTreeSet<_> = &mut context.catalog.undetermined;
+        for child in page.list_children() {
+            let is_decided = |key_id: &KeyId| undetermined.binary_search(key_id).is_err();
+            known.extract_if(child.get_key_range(), is_decided).for_each(drop);
+        }
+        // A later doubt cannot concern this process, which takes part in each dealing of its keys.
+        if self.is_round_pass() {
+            if known.len() + undetermined.len() > MAX_UNDETERMINED_KEYS {
+                self.pass = None;
+                return self.schedule_advance(context, PASS_INTERVAL);
+            }
+            known.extend(undetermined);
+        }
+        if self.pass.as_ref().is_some_and(Pass::is_finished) {
+            return self.finish_pass(context);
+        }
+        let is_urgent = self.is_round_pass() || self.is_behind || self.has_missed_announcements;
+        let delay = if is_urgent { URGENT_STEP_DELAY } else { BACKGROUND_STEP_DELAY };
+        self.schedule_advance(context, delay);
+    }
+
+    fn finish_pass(&mut self, context: &mut Context) {
+        self.pass = None;
+        self.unchecked_layouts.clear();
+        (self.is_behind, self.has_missed_announcements) = (false, false);
+        context.catalog.awaited_since = None;
+        set_round_finished(context, true);
+        // A peer that has just connected can have missed this pass.
+        let now = context.get_now();
+        let has_new_peer =
+            self.connection_times.values().any(|time| now - *time < BACKGROUND_STEP_DELAY);
+        let is_due = has_new_peer || !context.catalog.undetermined.is_empty();
+        self.schedule_advance(context, if is_due { BACKGROUND_STEP_DELAY } else { PASS_INTERVAL });
+    }
+
+    /// Calls [`Self::advance_comparison`] after `delay` at the latest.
+    fn schedule_advance(&mut self, context: &mut Context, delay: Duration) {
+        let due_at = context.get_now() + delay;
+        if self.timer.is_none_or(|(scheduled_at, _)| due_at < scheduled_at) {
+            let timer = context.start_timer(delay, CatalogTimer::Advance);
+            if let Some((_, replaced)) = self.timer.replace((due_at, timer)) {
+                context.cancel_timer(replaced);
+            }
+        }
+    }
+
+    /// Returns an ID that no answer to an earlier process has.
+    fn create_id(&mut self, context: &Context) -> u64 {
+        self.id_count += 1;
+        (u128::from_le_bytes(context.boot_id.0) as u64).wrapping_add(self.id_count)
+    }
+}
+
+fn set_round_finished(context: &mut Context, is_finished: bool) {
+    if std::mem::replace(&mut context.catalog.is_finished, is_finished) != is_finished {
+        context.emit_event(Event::CatalogRoundChanged);
+    }
+}
+
+fn list_layouts(context: &Context) -> Vec<LayoutId> {
+    context.cluster.get_active_layouts().map(|placement| placement.get_id()).collect()
+}
+
+fn report_rows(context: &mut Context, rows: Vec<Row>) {
+    if !rows.is_empty() {
+        context.emit_event(Event::RowsFound(rows));
+    }
+}

@@ -1,0 +1,263 @@
+//! A pass: the comparison of this node's catalog with those of its cells, one step at a time.
+//!
+//! K3: a step sends one request at one instant, on existing links only, and decides from its answers
+//! alone. So nodes that are restored in turn never add up to a majority.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::decide::{ChildStep, PageReport, Voters, decide_child_step};
+use super::row::{CHILD_COUNT, Page, Prefix, Row, Summary, compute_page_digest};
+use super::{CatalogAnswer, CatalogMessage, CatalogQuery, CatalogTimer};
+use crate::schedule::TimerId;
+use crate::{Context, Instant, NodeId};
+
+/// The timeout of a step. It doubles with each consecutive failure, for slow links.
+const STEP_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_TIMEOUT_DOUBLINGS: u32 = 4;
+/// Once a majority has answered, the others get this long, or as long again as the majority took.
+const GRACE_PERIOD: Duration = Duration::from_millis(50);
+
+/// R11: pages start with this many rows, and double while their steps take less than this long.
+const MIN_PAGE_ROWS: usize = 32;
+const FAST_STEP_DURATION: Duration = Duration::from_millis(250);
+
+pub(super) struct Pass {
+    /// The steps that have not started. The last is the next.
+    backlog: Vec<Work>,
+    step: Option<Step>,
+    /// The peers that have missed a step. Their answers count, but no step waits for them or fetches from them.
+    late_peers: BTreeSet<NodeId>,
+    failure_count: u32,
+    page_rows: usize,
+}
+
+enum Work {
+    Summarize(Prefix),
+    /// Gets this node's rows and those of one of these peers, so that most peers only send a digest.
+    Fetch(Page, Vec<NodeId>),
+    /// Gets every node's rows. Those of the reports are known.
+    Vote(Page, Vec<PageReport>),
+}
+
+struct Step {
+    step_id: u64,
+    voters: Voters,
+    work: Work,
+    awaited: BTreeSet<NodeId>,
+    answers: BTreeMap<NodeId, CatalogAnswer>,
+    started_at: Instant,
+    timer: TimerId,
+    has_quorum: bool,
+}
+
+/// How a step has ended.
+pub(super) enum StepOutcome {
+    /// Too few nodes have answered. The step is in the backlog again.
+    Failed,
+    /// The rows of a page are fetched, and its vote should follow at once.
+    Fetched,
+    /// These children of a prefix have no row that this node lacks.
+    Finished(Page),
+    /// A majority has shown its rows of this page.
+    Voted(Page, Voters, Vec<PageReport>),
+}
+
+impl Work {
+    fn get_prefix(&self) -> Prefix {
+        match self {
+            Self::Summarize(prefix) => *prefix,
+            Self::Fetch(page, _) | Self::Vote(page, _) => page.parent,
+        }
+    }
+}
+
+impl Pass {
+    pub(super) fn new() -> Self {
+        Self {
+            backlog: vec![Work::Summarize(Prefix::default())],
+            step: None,
+            late_peers: BTreeSet::new(),
+            failure_count: 0,
+            page_rows: MIN_PAGE_ROWS,
+        }
+    }
+
+    pub(super) fn is_finished(&self) -> bool {
+        self.backlog.is_empty() && self.step.is_none()
+    }
+
+    pub(super) fn get_step_id(&self) -> Option<u64> {
+        self.step.as_ref().map(|step| step.step_id)
+    }
+
+    /// Starts the next step, unless one is open.
+    pub(super) fn start_step(&mut self, context: &mut Context, step_id: u64, voters: Voters) {
+        if self.step.is_some() {
+            return;
+        }
+        let Some(work) = self.backlog.pop() else { return };
+        let mut awaited = context.links.get_cell_peers().clone();
+        let query = match &work {
+            Work::Summarize(prefix) => CatalogQuery::Summaries(*prefix),
+            Work::Fetch(page, sources) => {
+                let sources =
+                    Vec::from_iter(sources.iter().filter(|id| !self.late_peers.contains(id)));
+                let source = sources.get(step_id as usize % sources.len().max(1));
+                awaited.retain(|peer| Some(&peer) == source);
+                CatalogQuery::Rows(*page, Vec::new())
+            }
+            Work::Vote(page, known) => {
+                let digests = known.iter().map(|report| compute_page_digest(&report.rows));
+                CatalogQuery::Rows(*page, digests.collect())
+            }
+        };
+        awaited.retain(|peer| context.is_responsive(*peer));
+        awaited.insert(context.id);
+        for node_id in &awaited {
+            context.send_message(*node_id, CatalogMessage::Request(step_id, query.clone()));
+        }
+        let timeout = STEP_TIMEOUT * (1 << self.failure_count.min(MAX_TIMEOUT_DOUBLINGS));
+        self.step = Some(Step {
+            step_id,
+            voters,
+            work,
+            awaited,
+            answers: BTreeMap::new(),
+            started_at: context.get_now(),
+            timer: context.start_timer(timeout, CatalogTimer::EndStep(step_id)),
+            has_quorum: false,
+        });
+    }
+
+    /// Records that `sender` has given `answer`, or will give none. Returns whether the step can end.
+    pub(super) fn record_answer(
+        &mut self,
+        context: &mut Context,
+        sender: NodeId,
+        answer: Option<CatalogAnswer>,
+    ) -> bool {
+        let Some(step) = &mut self.step else { return false };
+        if !step.awaited.remove(&sender) {
+            return false;
+        }
+        let is_valid = |answer: &CatalogAnswer| match (&step.work, answer) {
+            (Work::Summarize(_), CatalogAnswer::Summaries(_)) => true,
+            (Work::Vote(_, known), CatalogAnswer::KnownRows(index)) => *index < known.len(),
+            (Work::Fetch(page, _) | Work::Vote(page, _), CatalogAnswer::Rows(rows)) => {
+                are_rows_valid(page, rows)
+            }
+            _ => false,
+        };
+        step.answers.extend(answer.filter(is_valid).map(|answer| (sender, answer)));
+        let has_answered = |node_id: &NodeId| step.answers.contains_key(node_id);
+        if !step.has_quorum && has_answered(&context.id) && step.voters.has_majority(has_answered) {
+            step.has_quorum = true;
+            context.cancel_timer(step.timer);
+            let delay = GRACE_PERIOD.max(context.get_now() - step.started_at);
+            step.timer = context.start_timer(delay, CatalogTimer::EndStep(step.step_id));
+        }
+        step.awaited.is_empty() || (step.has_quorum && step.awaited.is_subset(&self.late_peers))
+    }
+
+    pub(super) fn end_step(&mut self, context: &mut Context) -> Option<StepOutcome> {
+        let Step { voters, work, awaited, answers, started_at, timer, has_quorum, .. } =
+            self.step.take()?;
+        context.cancel_timer(timer);
+        let (prefix, is_fetch) = (work.get_prefix(), matches!(work, Work::Fetch(..)));
+        if context.get_now() - started_at >= FAST_STEP_DURATION {
+            self.page_rows = MIN_PAGE_ROWS.max(self.page_rows / 2);
+        } else if is_fetch {
+            self.page_rows = self.page_rows.saturating_mul(2).min(context.limits.catalog_page_rows);
+        }
+        let outcome = match work {
+            // Without a source, every peer sends its rows. So another one is tried first.
+            Work::Fetch(page, _) if awaited.is_empty() => {
+                let mut known = group_reports(Vec::new(), answers);
+                known.iter_mut().for_each(|report| report.node_ids.clear());
+                self.backlog.push(Work::Vote(page, known));
+                return Some(StepOutcome::Fetched);
+            }
+            Work::Summarize(_) if has_quorum => {
+                StepOutcome::Finished(self.plan_children(context, &voters, prefix, &answers))
+            }
+            Work::Vote(page, known) if has_quorum => {
+                self.failure_count = 0;
+                StepOutcome::Voted(page, voters, group_reports(known, answers))
+            }
+            _ => {
+                // The rows can have outgrown the page, so its size is determined again.
+                self.backlog.retain(|work| !prefix.contains_prefix(work.get_prefix()));
+                self.backlog.push(Work::Summarize(prefix));
+                self.failure_count += 1;
+                self.late_peers.extend(awaited.into_iter().filter(|_| is_fetch));
+                return Some(StepOutcome::Failed);
+            }
+        };
+        self.late_peers.extend(awaited);
+        Some(outcome)
+    }
+
+    /// Adds the steps for the children of `parent` that differ, and returns the others.
+    fn plan_children(
+        &mut self,
+        context: &Context,
+        voters: &Voters,
+        parent: Prefix,
+        answers: &BTreeMap<NodeId, CatalogAnswer>,
+    ) -> Page {
+        let mut finished = Page { parent, child_mask: 0 };
+        let (mut pages, mut page_row_count) = (Vec::new(), 0_u64);
+        for index in 0..CHILD_COUNT {
+            let get_summary = |(node_id, answer): (&NodeId, &CatalogAnswer)| match answer {
+                CatalogAnswer::Summaries(summaries) => Some((*node_id, summaries[index])),
+                _ => None,
+            };
+            let summaries: BTreeMap<_, Summary> = answers.iter().filter_map(get_summary).collect();
+            let child = parent.get_child(index);
+            let page_rows = self.page_rows.min(context.limits.catalog_page_rows);
+            let page = Page { parent, child_mask: 1 << index };
+            match decide_child_step(voters, context.id, &summaries, page_rows as u64) {
+                ChildStep::Finish => finished.child_mask |= page.child_mask,
+                ChildStep::Split if child.has_children() => {
+                    self.backlog.push(Work::Summarize(child))
+                }
+                ChildStep::Split => self.backlog.push(Work::Fetch(page, Vec::new())),
+                ChildStep::Compare { row_count, max_row_count, sources } => {
+                    page_row_count += row_count;
+                    match pages.last_mut() {
+                        Some(Work::Fetch(last, _)) if page_row_count <= max_row_count => {
+                            last.child_mask |= page.child_mask
+                        }
+                        _ => {
+                            page_row_count = row_count;
+                            pages.push(Work::Fetch(page, sources));
+                        }
+                    }
+                }
+            }
+        }
+        self.backlog.extend(pages);
+        finished
+    }
+}
+
+fn are_rows_valid(page: &Page, rows: &[Row]) -> bool {
+    rows.is_sorted_by(|left, right| left.key_id < right.key_id)
+        && rows.iter().all(|row| page.contains_key(&row.key_id))
+}
+
+/// Adds each of the valid `answers` to the report with its rows. `reports` has the known ones.
+fn group_reports(
+    mut reports: Vec<PageReport>,
+    answers: BTreeMap<NodeId, CatalogAnswer>,
+) -> Vec<PageReport> {
+    for (node_id, answer) in answers {
+        match answer {
+            CatalogAnswer::KnownRows(index) => reports[index].node_ids.push(node_id),
+            CatalogAnswer::Rows(rows) => reports.push(PageReport { node_ids: vec![node_id], rows }),
+            CatalogAnswer::Summaries(_) | CatalogAnswer::Unavailable => {}
+        }
+    }
+    reports
+}

@@ -1,0 +1,80 @@
+//! K3: what the other subsystems may conclude from the lack of a row.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::Row;
+use crate::cluster::{Holders, has_quorum};
+use crate::deal::get_key_range;
+use crate::{Context, Instant, KeyId, Seed};
+
+/// R8: a round delays the report of a complete recovery by at most this long.
+const MAX_RECOVERY_DELAY: Duration = Duration::from_secs(3);
+
+/// The result of this process's round.
+#[derive(Default)]
+pub(crate) struct CatalogRound {
+    /// Whether each row of this node's keys is undetermined, or has its share or a task.
+    pub(super) is_finished: bool,
+    /// This node's keys whose row some nodes report, and no majority lacks.
+    pub(super) undetermined: BTreeSet<KeyId>,
+    /// When the unfinished round began, or began to wait for a rebuild.
+    pub(super) awaited_since: Option<Instant>,
+}
+
+impl Context {
+    /// Returns whether this node has compared its catalog with a majority of each of its cells.
+    pub(crate) fn has_checked_catalog(&self) -> bool {
+        self.catalog.is_finished
+    }
+
+    /// Returns whether the catalog can have a row with `seed` for which this node has no task.
+    pub(crate) fn may_overlook_row(&self, seed: Seed) -> bool {
+        self.list_unchecked_holders(seed).next().is_some() || self.has_undetermined_row(seed)
+    }
+
+    /// Like [`Self::may_overlook_row`], for any seed.
+    pub(crate) fn may_overlook_rows(&self) -> bool {
+        !self.catalog.is_finished || !self.catalog.undetermined.is_empty()
+    }
+
+    /// L2: returns whether a creation with `seed` is refused by some honest holder if it has a row.
+    pub(crate) fn can_vouch_for_seed(&self, seed: Seed) -> bool {
+        let has_checked = |holder: &_| {
+            self.find_condition(*holder).is_some_and(|condition| condition.has_checked_catalog)
+        };
+        !self.has_undetermined_row(seed)
+            && self.list_unchecked_holders(seed).all(|holders| has_quorum(&holders, has_checked))
+    }
+
+    /// R8: returns whether the recovery should wait for the round, which can show an outdated store.
+    pub(crate) fn is_awaiting_catalog(&self) -> bool {
+        self.catalog.awaited_since.is_some_and(|time| self.get_now() - time < MAX_RECOVERY_DELAY)
+    }
+
+    /// Returns whether this node should have a share of the version of `row`, or of a higher one.
+    ///
+    /// After the retirement of its layout, that applies to the holders in the active ones.
+    pub(crate) fn is_responsible_for_row(&self, row: &Row) -> bool {
+        let (layout_id, seed) = (row.rank.0, row.key_id.get_seed());
+        match self.cluster.get_active_layouts().find(|layout| layout.get_id() == layout_id) {
+            Some(layout) => layout.select_holders(seed).contains(&self.id),
+            // T6: nobody holds the versions of an omitted layout for certain.
+            None => {
+                self.cluster.get_layout(layout_id).is_some() && self.is_placed_here(&row.key_id)
+            }
+        }
+    }
+
+    /// Returns the holders of `seed` in each layout that has this node among them, until its round ends.
+    fn list_unchecked_holders(&self, seed: Seed) -> impl Iterator<Item = Holders> {
+        (self.cluster.get_active_layouts())
+            .filter(|_| !self.catalog.is_finished)
+            .map(move |layout| layout.select_holders(seed))
+            .filter(|holders| holders.contains(&self.id))
+    }
+
+    fn has_undetermined_row(&self, seed: Seed) -> bool {
+        self.catalog.undetermined.range(get_key_range(seed)).next().is_some()
+    }
+}

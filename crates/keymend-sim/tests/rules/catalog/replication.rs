@@ -1,0 +1,328 @@
+//! K1 to K3: how rows spread, what corrupt nodes cannot do with them, and what never waits for them.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use keymend_protocol::catalog::{CatalogAnswer, CatalogMessage, CatalogQuery};
+use keymend_protocol::{Limits, Seed};
+use keymend_sim::Verdict;
+
+use super::*;
+
+fn count_rows(cluster: &Cluster) -> Vec<usize> {
+    let node_ids = cluster.list_running_nodes().into_iter();
+    node_ids.map(|node_id| cluster.get_disk(node_id).list_rows().len()).collect()
+}
+
+fn is_checked(cluster: &Cluster, node_id: NodeId) -> bool {
+    !get_recovery(cluster, node_id).is_catalog_unchecked
+}
+
+/// Returns the row of a key that does not exist, with the seed of the tests' name.
+fn invent_row(cluster: &mut Cluster) -> Row {
+    let request = cluster.create_request(build_creation(Scheme::Ed25519));
+    let layout = cluster.get_cluster_state().get_newest_layout().unwrap().get_id();
+    let key_id = KeyId::new(request.get_placement_seed().unwrap(), [7; 24]);
+    Row { key_id, rank: (layout, u64::MAX), namespace: "default".parse().unwrap() }
+}
+
+/// Restarts `node_id` with `rows` in its catalog, which it then reports like any other.
+fn plant_rows(cluster: &mut Cluster, node_id: NodeId, rows: &[Row]) {
+    let mut disk = cluster.snapshot_disk(node_id);
+    CatalogTable(&mut disk.catalog).raise_rows(rows.iter().copied());
+    cluster.restore_disk(node_id, &disk);
+}
+
+#[test]
+fn announcements_spread_a_row_and_passes_find_a_missed_one() {
+    for drops_announcements in [false, true] {
+        let mut cluster = Cluster::with_node_count(12);
+        drop_messages(&mut cluster, move |_, _, message| match message {
+            Message::Catalog(CatalogMessage::Announcement(_)) => drops_announcements,
+            Message::Catalog(_) => !drops_announcements,
+            _ => false,
+        });
+        let key_id = cluster.create_key(Scheme::Ed25519).record.key_id;
+        let row = Row::from_record(&refresh_and_settle(&mut cluster, key_id).record);
+        cluster.run_for(if drops_announcements { 15 * SECOND } else { 5 * SECOND / 2 });
+        for node_id in cluster.list_nodes() {
+            assert_eq!(cluster.get_disk(node_id).list_rows(), [row], "node_id {node_id}");
+        }
+    }
+}
+
+#[test]
+fn row_needs_equal_announcements_of_three_of_its_holders() {
+    let mut cluster = Cluster::with_node_count(12);
+    let row = invent_row(&mut cluster);
+    let holders = cluster.get_holders(row.key_id);
+    let mut others = cluster.list_nodes();
+    others.retain(|node_id| !holders.contains(node_id));
+    let recipient = others.remove(0);
+    let mut announce_row = |senders: &[NodeId], row: Row| {
+        for sender in senders {
+            let message = CatalogMessage::Announcement(vec![row; 3]);
+            assert!(cluster.inject_message(*sender, recipient, message));
+        }
+        cluster.run_for(SECOND / 4);
+        cluster.run_for(if senders.len() == 1 { SECOND } else { SECOND / 100 });
+        cluster.find_row(recipient, row.key_id)
+    };
+    assert_eq!(announce_row(&[&others, &holders[..2]].concat(), row), None);
+    assert_eq!(
+        announce_row(&holders[2..3], Row { namespace: "other".parse().unwrap(), ..row }),
+        None
+    );
+    assert_eq!(announce_row(&holders[3..4], row), Some(row));
+}
+
+/// Of 5 nodes, 2 are replaced, or 1 is replaced and 1 is down, while a corrupt one invents a row.
+#[test]
+fn one_reporter_creates_no_row_and_blocks_nothing() {
+    for is_second_down in [false, true] {
+        let (mut cluster, _, key_id, [corrupt, replaced, second, honest, _]) = start_with_key(5);
+        let row = invent_row(&mut cluster);
+        plant_rows(&mut cluster, corrupt, &[row]);
+        cluster.wait_until_ready();
+        cluster.destroy_node(second);
+        cluster.replace_node(replaced);
+        if !is_second_down {
+            cluster.replace_node(second);
+        }
+        drop_messages(&mut cluster, move |sender, _, message| {
+            sender == corrupt && matches!(message, Message::Reconcile(ReconcileMessage::Changed(_)))
+        });
+        cluster.run_for(30 * SECOND);
+        for node_id in cluster.list_running_nodes().into_iter().filter(|id| *id != corrupt) {
+            let recovery = get_recovery(&cluster, node_id);
+            assert!(recovery.is_complete && !recovery.is_catalog_unchecked, "{recovery:?}");
+            let rows = cluster.get_disk(node_id).list_rows();
+            assert_eq!(Vec::from_iter(rows.iter().map(|row| row.key_id)), [key_id]);
+        }
+        let code = get_error_code(cluster.get_key(honest, row.key_id));
+        assert_eq!(code, Some(ErrorCode::KeyNotFound));
+    }
+}
+
+#[test]
+fn one_corrupt_zone_neither_creates_a_row_nor_prolongs_a_round() {
+    let (mut cluster, ..) = start_with_key(12);
+    let row = invent_row(&mut cluster);
+    let rows: Vec<_> = (0..3000_u128)
+        .map(|index| KeyId::new(Seed((index * (u128::MAX / 3000)).to_be_bytes()), [7; 24]))
+        .map(|key_id| Row { key_id, ..row })
+        .collect();
+    [3, 6, 9, 12].into_iter().for_each(|id| plant_rows(&mut cluster, NodeId(id), &rows));
+    cluster.run_for(SPREAD_TIME);
+    cluster.replace_node(NodeId(1));
+    assert!(cluster.run_until(SECOND, |cluster| is_checked(cluster, NodeId(1))));
+    cluster.run_for(15 * SECOND);
+    assert_eq!(count_rows(&cluster), [1, 1, 3001].repeat(4));
+}
+
+/// With 5 of 12 nodes down, only one running node has the row.
+#[test]
+fn undetermined_row_withholds_only_its_own_denial_until_a_majority_lacks_it() {
+    let mut cluster = Cluster::with_node_count(12);
+    let row = invent_row(&mut cluster);
+    let holders = cluster.get_holders(row.key_id);
+    let mut others = cluster.list_nodes();
+    others.retain(|node_id| !holders.contains(node_id));
+    plant_rows(&mut cluster, others[0], &[row]);
+    others[2..].iter().for_each(|node_id| cluster.crash_node(*node_id));
+    holders.iter().for_each(|node_id| cluster.restart_node(*node_id));
+    cluster.run_for(SPREAD_TIME);
+    let mut neighbor_id = row.key_id;
+    let neighbor_ids = std::iter::repeat_with(|| {
+        neighbor_id.0[14..16].copy_from_slice(&rand::RngExt::random::<[u8; 2]>(cluster.get_rng()));
+        (neighbor_id, cluster.get_holders(neighbor_id))
+    });
+    let (neighbor_id, _) = { neighbor_ids }.find(|(_, other)| *other == holders).unwrap();
+    let mut read_code = |key_id| get_error_code(cluster.get_key(holders[0], key_id)).unwrap();
+    assert_eq!(read_code(neighbor_id), ErrorCode::KeyNotFound);
+    assert_eq!(read_code(row.key_id), ErrorCode::Unavailable);
+    assert_eq!(create_name(&mut cluster, holders[0]), Err(ErrorCode::Unavailable));
+    assert_eq!(cluster.find_row(holders[0], row.key_id), None);
+    cluster.restart_node(others[2]);
+    cluster.run_for(SPREAD_TIME);
+    assert!(create_name(&mut cluster, holders[0]).is_ok());
+}
+
+/// Each node lacks the row only while it answers, and at most 5 of 12 lack it at one instant.
+#[test]
+fn nodes_that_are_restored_in_turn_are_no_majority() {
+    let (mut cluster, key, backups) = start_with_spread_key();
+    let current = take_backups(&cluster, &cluster.list_nodes());
+    let (requester, answering) = (key.holders[0], Rc::new(Cell::new(NodeId(0))));
+    let sender_id = answering.clone();
+    drop_messages(&mut cluster, move |sender, recipient, message| match message {
+        Message::Catalog(CatalogMessage::Response(..)) if recipient == requester => {
+            sender != sender_id.get()
+        }
+        message => matches!(message, Message::Catalog(CatalogMessage::Response(..))),
+    });
+    restore_nodes(&mut cluster, &backups, &[requester]);
+    for node_id in cluster.list_nodes().into_iter().filter(|id| *id != requester) {
+        restore_nodes(&mut cluster, &backups, &[node_id]);
+        answering.set(node_id);
+        assert!(!cluster.run_until(17 * SECOND, |cluster| is_checked(cluster, requester)));
+        restore_nodes(&mut cluster, &current, &[node_id]);
+    }
+}
+
+/// The round begins while its peers restart one after another.
+#[test]
+fn round_ends_after_a_rolling_restart_with_a_member_down() {
+    let (mut cluster, _, _, [node_id, peers @ .., dead]) = start_with_key(5);
+    cluster.destroy_node(dead);
+    drop_messages(&mut cluster, |_, _, message| matches!(message, Message::Catalog(_)));
+    cluster.restart_node(node_id);
+    for peer in peers {
+        cluster.run_for(SECOND / 4);
+        cluster.restart_node(peer);
+    }
+    assert!(!is_checked(&cluster, node_id));
+    cluster.clear_frame_hook();
+    assert!(cluster.run_until(2 * SECOND, |cluster| is_checked(cluster, node_id)));
+}
+
+#[test]
+fn replacement_rebuilds_and_signs_without_the_catalog() {
+    let (mut cluster, key, _, [replaced, ..]) = start_with_key(12);
+    cluster.run_for(SPREAD_TIME);
+    drop_messages(&mut cluster, |_, _, message| matches!(message, Message::Catalog(_)));
+    cluster.replace_node(replaced);
+    let is_ready =
+        |cluster: &Cluster| cluster.get_node(replaced).get_status().is_ready_with_all_peers();
+    assert!(cluster.run_until(SECOND, is_ready) && !is_checked(&cluster, replaced));
+    cluster.sign_with_key(replaced, &key).unwrap();
+    cluster.run_for(SECOND);
+    // The other holders vouch for a name.
+    for index in 0..10 {
+        let (namespace, name) = ("default".parse().unwrap(), format!("a{index}").parse().unwrap());
+        let operation = Operation::CreateNamedKey { namespace, scheme: Scheme::Ed25519, name };
+        execute_operation(&mut cluster, replaced, operation).unwrap();
+    }
+}
+
+#[test]
+fn continuous_creations_leave_no_row_undetermined_and_every_recovery_complete() {
+    let mut cluster = Cluster::with_node_count(9);
+    for index in 0..1000 {
+        let request = cluster.create_key_request(Scheme::Ed25519);
+        cluster.send_request(NodeId(2), request);
+        cluster.run_for(SECOND / 200);
+        if index == 400 {
+            cluster.restart_node(NodeId(1));
+        }
+        for node_id in cluster.list_nodes().into_iter().skip(usize::from(index < 600)) {
+            assert!(is_checked(&cluster, node_id), "index {index}, node_id {node_id}");
+        }
+        assert!(get_recovery(&cluster, NodeId(2)).is_complete, "index {index}");
+    }
+}
+
+/// An earlier release leaves no catalog. Nodes are killed at random times while they build it.
+#[test]
+fn directories_without_a_catalog_convert_with_a_zone_down_and_across_kills() {
+    let limits = Limits { catalog_page_rows: 4, ..Limits::default() };
+    let mut cluster =
+        Cluster::start(ClusterOptions { node_count: 12, limits, ..Default::default() });
+    (0..100).for_each(|_| drop(cluster.create_key(Scheme::Ed25519)));
+    let row = invent_row(&mut cluster);
+    cluster.run_for(SECOND);
+    let mut backups = take_backups(&cluster, &cluster.list_nodes());
+    backups.iter_mut().for_each(|(_, disk)| disk.catalog.clear());
+    CatalogTable(&mut backups[0].1.catalog).raise_rows([row]);
+    cluster.list_nodes().into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    let (zone, running): (Vec<_>, Vec<_>) =
+        cluster.list_nodes().iter().partition(|id| id.0 % 3 == 0);
+    restore_nodes(&mut cluster, &backups, &running);
+    for (delay_ms, node_id) in (0..).step_by(40).zip(running.repeat(2)) {
+        cluster.run_for(SECOND * delay_ms / 1000);
+        cluster.restart_node(node_id);
+    }
+    cluster.run_for(15 * SECOND);
+    assert_eq!(count_rows(&cluster), [&[101][..], &[100; 7]].concat());
+    restore_nodes(&mut cluster, &backups, &zone);
+    cluster.run_for(SPREAD_TIME);
+    assert_eq!(count_rows(&cluster), [&[101][..], &[100; 11]].concat());
+}
+
+/// The copy receives each row about once, and a restart receives none.
+#[test]
+fn replacement_copies_each_row_once_and_a_restart_none() {
+    let mut cluster = Cluster::with_node_count(12);
+    (0..600).for_each(|_| drop(cluster.create_key(Scheme::Ed25519)));
+    cluster.run_for(SPREAD_TIME);
+    let row_counts = record_messages(&mut cluster, |_, recipient, message| match message {
+        Message::Catalog(CatalogMessage::Response(_, CatalogAnswer::Rows(rows))) => {
+            (recipient == NodeId(1)).then_some(rows.len())
+        }
+        _ => None,
+    });
+    cluster.replace_node(NodeId(1));
+    cluster.run_for(SPREAD_TIME);
+    assert_eq!(count_rows(&cluster), [600; 12]);
+    assert!(row_counts.take().iter().sum::<usize>() <= 2 * 600);
+    cluster.restart_node(NodeId(1));
+    cluster.run_for(SPREAD_TIME);
+    assert!(is_checked(&cluster, NodeId(1)) && row_counts.take().is_empty());
+}
+
+/// The first source of each page omits its rows, and 2 peers never answer a query for rows.
+#[test]
+fn lying_source_hides_no_row_from_a_copy() {
+    let mut cluster = Cluster::with_node_count(12);
+    (0..40).for_each(|_| drop(cluster.create_key(Scheme::Ed25519)));
+    cluster.run_for(SPREAD_TIME);
+    let mut fetch_ids = Vec::new();
+    cluster.set_frame_hook(move |sender, _, frame| {
+        match &mut frame.message {
+            Message::Catalog(CatalogMessage::Request(id, CatalogQuery::Rows(_, known))) => {
+                fetch_ids.extend(known.is_empty().then_some(*id))
+            }
+            Message::Catalog(CatalogMessage::Response(_, answer))
+                if sender.0 > 10 && !matches!(answer, CatalogAnswer::Summaries(_)) =>
+            {
+                return Verdict::Drop;
+            }
+            Message::Catalog(CatalogMessage::Response(id, CatalogAnswer::Rows(rows)))
+                if fetch_ids.contains(id) =>
+            {
+                rows.clear()
+            }
+            _ => {}
+        }
+        Verdict::Deliver
+    });
+    cluster.replace_node(NodeId(1));
+    cluster.wait_until("the round has finished", |cluster| is_checked(cluster, NodeId(1)));
+    assert_eq!(count_rows(&cluster), [40; 12]);
+}
+
+/// The node then answers for no row that it has not stored, and still finds the key that it lacks.
+#[test]
+fn round_finishes_on_a_full_disk() {
+    let (mut cluster, key, backups) = start_with_spread_key();
+    restore_nodes(&mut cluster, &backups, &key.holders);
+    cluster.set_disk_full(key.holders[0], true);
+    cluster.run_for(SPREAD_TIME);
+    assert_eq!(cluster.find_row(key.holders[0], key.key_id), None);
+    assert_eq!(get_recovery(&cluster, key.holders[0]).unrecoverable, 1);
+    cluster.set_disk_full(key.holders[0], false);
+    cluster.run_for(15 * SECOND);
+    assert_eq!(count_rows(&cluster), [2; 12]);
+}
+
+/// The 6 added nodes are one zone, so listings need none of them, and half of the new cell.
+#[test]
+fn layout_whose_nodes_never_start_revokes_no_round() {
+    let (mut cluster, _, key_id, _) = start_with_key(6);
+    let added = [(); 6].map(|()| cluster.add_node());
+    added.iter().for_each(|node_id| cluster.destroy_node(*node_id));
+    cluster.change_layout(&added, &[]);
+    let is_unchecked = |cluster: &Cluster| (1..=6).any(|id| !is_checked(cluster, NodeId(id)));
+    assert!(!cluster.run_until(10 * SECOND, is_unchecked));
+    assert!(cluster.get_key(NodeId(1), key_id).is_ok());
+}

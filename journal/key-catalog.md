@@ -1,0 +1,69 @@
+# The catalog of keys
+
+## Problem
+
+A key's existence and its latest version were recorded only beside its shares. On 12 real nodes, with the 5 holders of a key
+restored to an earlier backup, the key "did not exist", its name got a second key, a confirmed refresh was undone, and
+`cluster status --check` passed, although 7 nodes had current disks. Thirteen known issues had this cause.
+
+## Design
+
+Every node stores one **row** per settled key of its cells: key ID, namespace, layout and version number. A higher
+(layout, number) replaces a lower one. Rows are unsigned, because a certificate would give every node every chain code.
+
+**A row only withholds a conclusion or raises a number.** It never installs, erases or releases a share. Every earlier rule
+(R6, R8, S7, V1, V3, the markers) stays, so P7 does not depend on the catalog.
+
+A node stores a row from three sources:
+
+1. A settle certificate that it has verified itself.
+2. Announcements of 3 holders of that version, which agree on every field. Holders announce once a second.
+3. A comparison in which the nodes that report exactly this row could be 3 holders of one key (3 nodes, at most 2 per zone).
+
+A **pass** compares the catalog with those of all cell peers, along a tree of key ID prefixes with 16 children per node.
+Each **step** is one request, sent at one instant on the existing links, with a random ID. It counts only if a majority of
+each of the node's cells, in every active layout, has answered that request.
+
+- A summary step gets a count and a sum of row hashes per child. A child is finished if a majority has this node's summary, and
+  the peers with another summary and at least as many rows could not be 3 holders.
+- A page step first fetches the rows of the other children from one peer. All peers then answer with the collision-resistant hash
+  of their rows, and send the rows only if that hash is neither this node's nor the fetched one. Sums only select pages: no row is
+  accepted because of a sum.
+- Per key: 3 possible holders agree: store. Otherwise, a majority lacks it: absent. Otherwise: undetermined. An undetermined row is never stored or relayed.
+
+The first pass of a process is its **round**. It follows a scan of the node's own rows and entries, and is repeated when the node
+learns of a layout. The same pass is the copy of a replacement, the conversion of an earlier release's directory, and the background comparison.
+
+A row whose version the node should hold, and lacks, opens a recovery task. The existing rules for tasks then refuse denials and
+scans, and report the key `blocked` or `unrecoverable`. If only lower versions have 3 shares, the holders deal again, above the row's number.
+Until its round has finished, a node denies no key, and counts as uninformed in a listing and a retirement. A named creation needs the
+round of the holder itself, or of 3 holders, one of which is honest and refuses for all.
+
+## Argument
+
+**No invented row.** Sources 2 and 3 need nodes that could be 3 holders of one key, so one is honest. It had the row from source 1 or,
+by induction, from 2 or 3. One or two reporters, or one zone, never create a row.
+
+**No forgotten row.** Let a node finish its round without a row or a doubt for key K. Then one step had a majority whose answers lacked K. The
+request went to processes that were linked at one instant, and a process never removes a row. So at that instant a majority of the cell was corrupt or
+lacked the row. Nodes that are restored in turn therefore do not add up. The result lasts for the process: it takes part in every later dealing of its keys.
+A denial needs 3 holders, a listing 1 informed holder of each key, and a name all 5.
+
+So **a key or refresh is forgotten only if a majority of its cell lacks its row at one instant**, through restores, lost disks or lies, *and* the earlier rules fail too.
+A row spreads within about a second of the settlement. Until then, and in a cell of 5 or 6 where 3 or 4 holders are a majority, only the earlier rules apply.
+
+**No delay of the main job.** Signing and repair read no row. A blank node starts its pass after its rebuild, and its `is_complete` does not wait.
+A restarted node's `is_complete` waits for its round, for at most 3 s. Undetermined rows open no task. A step without a majority is repeated, with the processes that are linked then.
+
+**No new way to lose a share.** The only new write of shares is the dealing that replaces a version below the row. It is an ordinary resharing: V1 erases its parent only after the
+new version has settled. Each dealer checks its own row, so a corrupt coordinator cannot cause it.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| A flag `is_complete` per catalog, with only complete catalogs denying | It needs a conversion state, a rule for joining nodes, a wait in retirements, and a rule for cells without a complete majority. One corrupt node keeps a replacement in a cell of 5 incomplete for good. It gains only the case of a majority with blank disks beside silent survivors, which the inventory markers already cover |
+| A round that asks only for the rows that are placed on the node | Each of 47 peers scans its whole catalog at each start. Stored sums answer a restart with one request |
+| Rows written before the client's answer | A round trip and a sync more per creation, and no creation without two thirds of the cell |
+| Rows in memory | 800 MB and 22 s to load at 10 million rows |
+| Storing a row that one node reports once all have answered | A corrupt node's invention would then have 3 reporters, and reserve a name for good |
