@@ -39,14 +39,35 @@ impl Session {
         keys: &[impl OperatorKey],
     ) -> Result<()> {
         self.prepare_voters().await?;
-        let (mut committer, mut state) = (Committer::new(changes), self.build_commit_state());
+        let mut committer = Committer::new(changes);
+        let result = self.run_committer(&mut committer, origin, keys).await;
+        if committer.may_commit_later()
+            && !matches!(result, Ok(()) | Err(Error::NotCommitted { .. }))
+        {
+            self.report_warning("nodes may have locked an earlier attempt, which the next command commits if it then passes its checks");
+        }
+        result
+    }
+
+    async fn run_committer(
+        &mut self,
+        committer: &mut Committer,
+        origin: Origin,
+        keys: &[impl OperatorKey],
+    ) -> Result<()> {
+        let mut state = self.build_commit_state();
         let mut step = committer.start_attempt(&state, get_unix_time_ms());
         loop {
             step = match step {
                 CommitStep::Sign { mut entry, round, changes, is_own } => {
                     sign_submission(select_submitter(keys, &state)?, &mut entry, round)?;
                     // T8: a prompt takes any time, so every check follows the last one.
-                    *self = self.renew_status().await?;
+                    if changes
+                        .iter()
+                        .any(|signed| !state.is_omission_known(&signed.compute_digest()))
+                    {
+                        *self = self.renew_status().await?;
+                    }
                     match is_own {
                         true => self.check_own_entry(&state, &entry, &changes, origin).await?,
                         false => self.check_locked_entry(&entry, &changes).await?,
@@ -61,7 +82,7 @@ impl Session {
                         self.get_cluster_status()
                             .is_some_and(|status| status.statuses.contains_key(node_id))
                     });
-                    self.client.collect_votes(&mut committer, &state, &voters, &request).await
+                    self.client.collect_votes(committer, &state, &voters, &request).await
                 }
                 CommitStep::Deliver(items) => {
                     self.client
@@ -114,11 +135,14 @@ impl Session {
         self.update_voters().await
     }
 
-    /// Delivers the merged state, unless a quorum of the voters has it.
+    /// Delivers the merged state, unless a quorum of the voters has its log.
     async fn update_voters(&mut self) -> Result<()> {
         let state = self.get_state();
         let is_current = |status: &NodeStatus| {
-            status.stored_state_digest == state.get_digest() && is_serving(status)
+            // A request for votes carries the uncommitted restrictions, but not the history of entry 0.
+            let has_heads =
+                !status.log_heads.is_empty() && status.log_heads.iter().eq(state.get_log_heads());
+            is_serving(status) && (has_heads || status.stored_state_digest == state.get_digest())
         };
         if check_quorum(&state, self.get_cluster_status(), is_current).is_err() {
             self.deliver_state(None).await;

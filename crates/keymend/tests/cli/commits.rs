@@ -138,7 +138,7 @@ async fn drain_without_a_quorum_takes_effect_only_from_the_hosts_files() {
     for node_id in 4..=6 {
         restart_node(&workspace, &cluster, node_id).await;
     }
-    workspace.run_command("cluster status --wait 5m");
+    assert_eq!(workspace.run_json("cluster status --wait 5m")["uncommitted_count"], 1);
     assert!(workspace.run_command("cluster history").contains("(uncommitted)"));
     assert_eq!(workspace.run_json(SYNC)["is_committed"], true);
 }

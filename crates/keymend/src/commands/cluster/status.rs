@@ -60,6 +60,8 @@ struct ClusterReport {
     versions: BTreeMap<String, usize>,
     /// Whether the upgrade still needs its rotation of the operators (T10).
     needs_rotation: bool,
+    /// The changes that no entry of the log lists yet (T11).
+    uncommitted_count: usize,
     /// The most freezes that any reachable node has in force (T9).
     freeze_count: usize,
     active_layouts: Vec<u32>,
@@ -169,6 +171,7 @@ impl ClusterReport {
             ready_count,
             versions,
             needs_rotation: state.accepts_old_proposals(),
+            uncommitted_count: state.list_uncommitted_changes().count(),
             freeze_count: statuses().map(|status| status.freeze_count).max().unwrap_or(0),
             active_layouts: state
                 .get_active_layouts()
@@ -321,6 +324,13 @@ impl fmt::Display for ClusterReport {
                 formatter,
                 "\nFREEZES in force: {}; see `keymend freeze list`.",
                 self.freeze_count
+            )?;
+        }
+        if self.uncommitted_count > 0 {
+            writeln!(
+                formatter,
+                "\nUncommitted changes: {}; `keymend cluster sync --operator-key FILE` commits them.",
+                self.uncommitted_count
             )?;
         }
         if self.needs_rotation {
