@@ -28,6 +28,12 @@ define_rare_states!(
     FiveHolderAttemptAborted,
     /// A listing of several pages had every key.
     KeysListedInPages,
+    /// A submitter finished the locked entry of another.
+    LockFinished,
+    /// The nodes' votes committed a rotation.
+    RotationCommitted,
+    /// Faulty voters certified two entries for one index.
+    LogForked,
     /// A client received an imported key.
     KeyImported,
     /// A client received a key that was created under a name.

@@ -18,7 +18,7 @@ pub use campaign::{CampaignReport, run_campaign};
 pub use check::Violation;
 pub use cluster::{
     AuditTiming, Cluster, ClusterOptions, Disk, FrameFaults, FrameHook, KeySource, MachineId,
-    OutboundFaults, Reply, Verdict, create_sign_arguments,
+    OutboundFaults, Reply, Submitter, Verdict, create_sign_arguments,
 };
 pub use contributions::{edit_contributions, list_contribution_targets};
 pub use coverage::{Coverage, RareState};

@@ -6,7 +6,8 @@ const SEED_COUNT: u64 = 300;
 const MAX_SEED_COUNT: u64 = 4 * SEED_COUNT;
 
 /// Each of these occurs in at most about 2% of the seeds, so only `keymend-sim run` requires them.
-const RAREST_STATES: [RareState; 10] = [
+const RAREST_STATES: [RareState; 11] = [
+    RareState::LogForked,
     RareState::CreationConflicted,
     RareState::CancellationMissed,
     RareState::CreationDealtAgain,

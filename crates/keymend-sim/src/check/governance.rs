@@ -18,6 +18,10 @@ const MAX_ANSWER_AGE: Duration = Duration::from_secs(5);
 pub(crate) struct Mistakes {
     cancellations: BTreeMap<KeyId, Cancellations>,
     has_rotation: bool,
+    /// T11: whether there are enough faulty voters for a fork of the log.
+    pub(crate) may_fork: bool,
+    /// Whether a submitter may commit a rotation. The end of the seed checks what that omits.
+    may_omit_changes: bool,
     /// What the rotation carries that the operators' state still lacks.
     carried_changes: Option<BTreeSet<ChangeDigest>>,
 }
@@ -55,6 +59,10 @@ impl Mistakes {
         (self.has_rotation, self.carried_changes) = (true, Some(digests.copied().collect()));
     }
 
+    pub(crate) fn allow_omitted_changes(&mut self) {
+        self.may_omit_changes = true;
+    }
+
     pub(crate) fn finish_rotation(&mut self) {
         self.carried_changes = None;
     }
@@ -65,7 +73,7 @@ impl Mistakes {
             Some(carried) => carried.contains(digest),
             None => cluster.get_cluster_state().get_changes().contains_key(digest),
         };
-        self.has_rotation && !is_valid
+        self.may_omit_changes || (self.has_rotation && !is_valid)
     }
 
     /// Notes the key statuses of the node on `machine_id`, which has handled an input.

@@ -210,6 +210,7 @@ impl Checker {
                         self.coverage.mark(RareState::ChangeOmitted);
                         return Ok(());
                     }
+                    Alarm::LogFork { .. } if self.mistakes.may_fork => return Ok(()),
                     Alarm::DuplicateIncarnation { node_id }
                         if self.duplicated.contains(*node_id) =>
                     {

@@ -1,7 +1,7 @@
 //! Operator actions whose proposals can wait while other changes pass them (T6, T7).
 
 use keymend_crypto::identity::SigningKey;
-use keymend_protocol::cluster::{KeyStatus, Record, SignedChange};
+use keymend_protocol::cluster::{CommitError, KeyStatus, Record, SignedChange};
 use keymend_protocol::{KeyId, Node};
 
 use super::Cluster;
@@ -11,7 +11,8 @@ use super::operator::{APPROVAL_COUNT, create_operator_set};
 pub struct RotationProposal {
     /// The rotation.
     pub change: SignedChange,
-    keys: [SigningKey; 3],
+    /// The new operators.
+    pub keys: [SigningKey; 3],
 }
 
 impl Cluster {
@@ -27,6 +28,7 @@ impl Cluster {
     pub fn publish_proposal(&mut self, change: &SignedChange) -> bool {
         let outcome = self.operators.state.merge_submission(std::slice::from_ref(change));
         if outcome.refused.is_empty() {
+            self.certify_changes();
             self.publish_state();
         }
         outcome.refused.is_empty()
@@ -37,10 +39,11 @@ impl Cluster {
         for node_id in self.list_running_nodes() {
             let state = self.get_node(node_id).get_cluster_state();
             if state.get_digest() != self.operators.state.get_digest() {
-                let changes: Vec<_> = state.get_changes().values().cloned().collect();
+                let changes = state.list_portable_changes();
                 self.operators.state.merge_changes(&changes);
             }
         }
+        self.certify_changes();
     }
 
     /// Publishes the lifting of each omitted change that a running node with the operators' state reports.
@@ -95,6 +98,23 @@ impl Cluster {
     pub fn publish_rotation(&mut self, proposal: RotationProposal) {
         assert!(self.publish_proposal(&proposal.change), "another rotation has passed this one");
         self.operators.keys = proposal.keys;
+    }
+
+    /// Commits `proposal` with `adoptions` through the nodes' votes. Its operators then sign all
+    /// later changes.
+    pub fn commit_rotation(
+        &mut self,
+        proposal: &RotationProposal,
+        adoptions: Vec<SignedChange>,
+    ) -> Result<(), CommitError> {
+        self.commit_changes([vec![proposal.change.clone()], adoptions].concat())?;
+        self.set_operator_keys(proposal);
+        Ok(())
+    }
+
+    /// Lets the operators of `proposal` sign all later changes.
+    pub fn set_operator_keys(&mut self, proposal: &RotationProposal) {
+        self.operators.keys.clone_from(&proposal.keys);
     }
 
     /// Publishes the adoption of each change that a rotation has omitted.

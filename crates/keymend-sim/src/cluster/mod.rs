@@ -13,6 +13,7 @@ mod network;
 mod observation;
 mod operator;
 mod queue;
+mod submitter;
 mod transfer;
 
 use std::collections::BTreeMap;
@@ -34,6 +35,7 @@ pub(crate) use governance::RotationProposal;
 pub use machine::MachineId;
 pub use network::{FrameFaults, FrameHook, OutboundFaults, Verdict};
 pub(crate) use observation::Observation;
+pub use submitter::Submitter;
 pub use transfer::KeySource;
 
 use machine::{Machine, Process};
@@ -72,6 +74,9 @@ pub struct ClusterOptions {
     pub ecdsa_mode: EcdsaMode,
     /// Whether an earlier release created the cluster, so that changes need no header (T10).
     pub has_old_genesis: bool,
+    /// Whether the bootstrap commits entry 0, so that nodes require commits (T12). See
+    /// [`Cluster::set_automatic_commits`].
+    pub has_log: bool,
 }
 
 impl Default for ClusterOptions {
@@ -91,6 +96,7 @@ impl Default for ClusterOptions {
             limits: Limits::default(),
             ecdsa_mode: EcdsaMode::default(),
             has_old_genesis: false,
+            has_log: false,
         }
     }
 }

@@ -2,8 +2,8 @@
 
 use keymend_crypto::identity::SigningKey;
 use keymend_protocol::cluster::{
-    Cell, Change, ClusterState, Grant, Layout, Member, NodeRecord, OperatorSet, Permission, Record,
-    SignedChange,
+    Cell, Change, ClusterState, Grant, Layout, LogEntry, Member, NodeRecord, OperatorSet,
+    Permission, Record, SignedChange, VotePhase, Voters,
 };
 use keymend_protocol::{ClusterId, NodeId};
 use rand::{CryptoRng, RngExt};
@@ -17,6 +17,10 @@ pub(super) struct Operators {
     pub(super) keys: [SigningKey; 3],
     /// Contains every change that they have signed.
     pub(super) state: ClusterState,
+    /// Whether the simulator certifies an entry for each change of `state`.
+    commits_automatically: bool,
+    /// Those of the state after the newest entry.
+    voters: Option<Voters>,
 }
 
 impl Operators {
@@ -30,7 +34,7 @@ impl Operators {
             state = ClusterState::from_changes(ClusterId(genesis.compute_digest().0), &[genesis])
                 .expect("a genesis authenticates itself");
         }
-        Self { keys, state }
+        Self { keys, state, commits_automatically: false, voters: None }
     }
 }
 
@@ -51,7 +55,39 @@ impl Cluster {
         let change = self.approve_records(records);
         let refused = self.operators.state.merge_changes(std::slice::from_ref(&change)).refused;
         assert!(refused.is_empty(), "the change is invalid: {refused:?}");
+        self.certify_changes();
         change
+    }
+
+    /// While this is on, each change of the operators' state gets an entry at once, which the
+    /// simulator signs with the voters' keys. Otherwise only a [`super::Submitter`] commits.
+    pub fn set_automatic_commits(&mut self, is_enabled: bool) {
+        self.operators.commits_automatically = is_enabled;
+        self.operators.voters = self.operators.state.get_voters();
+    }
+
+    /// Appends an entry with the uncommitted changes to the operators' state, if commits are automatic.
+    pub(super) fn certify_changes(&mut self) {
+        let Operators { keys, state, commits_automatically: true, voters: Some(voters) } =
+            &self.operators
+        else {
+            return;
+        };
+        let changes: Vec<_> = state.list_uncommitted_changes().map(|(digest, _)| digest).collect();
+        if changes.is_empty() {
+            return;
+        }
+        let (index, parents) = (state.get_next_log_index(), state.get_log_heads().clone());
+        let mut entry = LogEntry { index, parents, layout: voters.layout, changes }.encode_entry();
+        entry.add_submission(&keys[0], self.get_unix_ms());
+        for node_id in voters.node_ids.iter().take(voters.quorum) {
+            let first = self.machines.iter().find(|machine| machine.node_id == *node_id);
+            let key = &first.expect("each voter has had a machine").disk.identity;
+            entry.approvals.push(entry.sign_vote(VotePhase::Commit, key));
+        }
+        let refused = self.operators.state.merge_changes(&[entry]).refused;
+        assert!(refused.is_empty(), "the entry is invalid: {refused:?}");
+        self.operators.voters = self.operators.state.get_voters();
     }
 
     /// Submits `changes` to `node_id`, if it is running. Gossip spreads them.
@@ -76,9 +112,9 @@ impl Cluster {
         }
     }
 
-    /// Returns every change that the operators have signed.
+    /// Returns every valid change that the operators have signed, and the log.
     pub fn list_changes(&self) -> Vec<SignedChange> {
-        self.operators.state.get_changes().values().cloned().collect()
+        self.operators.state.list_portable_changes()
     }
 
     /// Returns the record that approves the incarnation key on the disk of `node_id`.
@@ -169,6 +205,8 @@ impl Cluster {
         let client = self.get_client_key().get_public_key();
         records.push(self.operators.state.propose_client(client, "client".into(), grants.into()));
         self.sign_records(records);
+        self.set_automatic_commits(self.options.has_log);
+        self.certify_changes();
         for node_id in node_ids {
             self.get_machine_mut(node_id).disk.changes = self.list_changes();
             self.start_process(self.get_machine_id(node_id));

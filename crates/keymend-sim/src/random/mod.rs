@@ -3,6 +3,7 @@
 mod abandonment;
 mod byzantine;
 mod catalog;
+mod commit;
 mod disk_loss;
 mod fault;
 mod import;
@@ -123,13 +124,16 @@ struct Simulation {
     dealing_requests: Vec<Request>,
     listing: Option<listing::Listing>,
     proposals: mistake::Proposals,
+    commits: commit::Commits,
     statuses: retirement::Statuses,
 }
 
 impl Simulation {
     fn new(seed: u64, level: TraceLevel) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let simulation = Self::from_profile(profile::Profile::generate(&mut rng), rng, level);
+        let mut profile = profile::Profile::generate(&mut rng);
+        profile.options.has_log = !(profile.options.seed >> 16).is_multiple_of(4);
+        let simulation = Self::from_profile(profile, rng, level);
         Self { has_imports: seed >= FIRST_IMPORT_SEED, ..simulation }
     }
 
@@ -169,6 +173,7 @@ impl Simulation {
             dealing_requests: Vec::new(),
             listing: None,
             proposals: mistake::Proposals::default(),
+            commits: commit::Commits::default(),
             statuses: retirement::Statuses::new(),
         }
     }

@@ -67,6 +67,7 @@ impl Simulation {
         note!(self, "Byzantine nodes: {:?}", self.checker.byzantine);
         self.cluster.set_frame_faults(self.profile.frame_faults);
         self.take_backups(NodeSet::ALL);
+        self.start_commits();
         if self.profile.retires_eagerly {
             self.poll_retirement();
         }
@@ -118,6 +119,7 @@ impl Simulation {
                 self.cluster.restart_node(node_id);
             }
         }
+        self.finish_commits()?;
         self.schedule(RESUMPTION_TIMEOUT, Self::replace_dead_nodes);
         self.schedule(RESUMPTION_TIMEOUT, Self::destroy_erased_keys);
         if let Err(violation) = self.wait_for_convergence()? {
@@ -183,6 +185,9 @@ impl Simulation {
 
     /// Unless a live node has the operators' state, submits it to one. The others must get it by gossip.
     fn spread_changes(&mut self) {
+        if self.commits.is_active {
+            self.cluster.sync_operators();
+        }
         if self.profile.makes_mistakes {
             self.cluster.sync_operators();
             self.cluster.lift_reported_omissions();

@@ -5,6 +5,7 @@ mod audit_log;
 mod backups;
 mod catalog;
 mod commitment_round;
+mod commits;
 mod completion;
 mod conditions;
 mod corrupt_peers;

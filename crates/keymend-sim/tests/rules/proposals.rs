@@ -228,7 +228,7 @@ fn serving_node_takes_no_expired_submission_except_a_restriction() {
     assert_eq!(are_stored, [false, true, true]);
 }
 
-fn sign_expired_submission(cluster: &Cluster) -> SignedChange {
+pub fn sign_expired_submission(cluster: &Cluster) -> SignedChange {
     let state = cluster.get_cluster_state();
     let change = state.propose_records(vec![state.propose_move_rate(1)]);
     state.sign_change(&change, cluster.get_operator_keys(), 0)
@@ -260,39 +260,4 @@ fn starting_node_takes_expired_history_from_the_peers_that_it_approves() {
     cluster.run_for(5 * SECOND);
     let digest = cluster.get_node(node_id).get_cluster_state().get_digest();
     assert_eq!(digest, cluster.get_cluster_state().get_digest());
-}
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "known issue: a corrupt node spreads an expired submission")]
-    fn corrupt_node_spreads_no_expired_submission() {
-        let mut cluster = Cluster::with_node_count(5);
-        let changes = vec![sign_expired_submission(&cluster)];
-        let message = Message::Link(LinkMessage::Changes { page: None, changes });
-        assert!(cluster.inject_message(NodeId(1), NodeId(2), message));
-        cluster.run_for(SECOND);
-        let rate = cluster.get_node(NodeId(2)).get_cluster_state().get_move_rate();
-        assert_eq!(rate.sequence, 0, "known issue: a corrupt node spreads an expired submission");
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: an isolated node obeys retired operators")]
-    fn node_that_missed_the_rotation_takes_no_approval_of_retired_operators() {
-        let (mut cluster, node_id) = (Cluster::with_node_count(5), NodeId(1));
-        let host_key = SigningKey::generate(cluster.get_rng());
-        let state = cluster.get_cluster_state();
-        let record = state.propose_incarnation(NodeId(2), host_key.get_public_key(), 0);
-        let approval = cluster.approve_records(vec![record]);
-        cluster.crash_node(node_id);
-        let rotation = cluster.propose_rotation();
-        cluster.publish_rotation(rotation);
-        cluster.partition_nodes(&[node_id]);
-        cluster.restart_node(node_id);
-        cluster.submit_changes(node_id, std::slice::from_ref(&approval));
-        let stored = cluster.get_node(node_id).get_cluster_state().get_changes();
-        let is_stored = stored.contains_key(&approval.compute_digest());
-        assert!(!is_stored, "known issue: an isolated node obeys retired operators");
-    }
 }

@@ -386,9 +386,10 @@ fn two_layouts_with_one_number_yield_one_key() {
 /// The corrupt holder shows its share once its cell has layout 3, and still lacks the retirement.
 ///
 /// Returns whether only the retry's key settles. If `is_concurrent`, layout 3 is proposed without the retirement.
-/// With `is_draining`, it lacks the other cell and one of the original holders.
+/// With `is_draining`, it lacks the other cell and one of the original holders, and the cluster has a log.
 fn has_one_key_after_reordered_changes(is_concurrent: bool, is_draining: bool) -> bool {
-    let mut cluster = start_two_cells(0);
+    let options = ClusterOptions { node_count: 12, cell_count: 2, ..Default::default() };
+    let mut cluster = Cluster::start(ClusterOptions { has_log: is_draining, ..options });
     let placement = cluster.get_cluster_state().get_newest_layout().unwrap().clone();
     let (request, holders) = create_request(&mut cluster);
     let key_id = strand_creation(&mut cluster, &request, holders[0], &holders[3..]);
@@ -403,8 +404,8 @@ fn has_one_key_after_reordered_changes(is_concurrent: bool, is_draining: bool) -
     cluster.partition_nodes(&old_cell);
     let new_holder = cluster.get_holders(key_id)[0];
     let earlier_state = cluster.get_cluster_state().clone();
-    let retirement = cluster.sign_records(cluster.get_cluster_state().propose_retirement());
-    cluster.submit_changes(new_holder, &[retirement]);
+    cluster.sign_records(cluster.get_cluster_state().propose_retirement());
+    cluster.submit_changes(new_holder, &cluster.list_changes());
     cluster.run_for(SECOND);
     let key = cluster.execute_key_request(new_holder, request).unwrap();
 
@@ -418,9 +419,11 @@ fn has_one_key_after_reordered_changes(is_concurrent: bool, is_draining: bool) -
     let change = cluster.sign_records(state.attach_retirements(layout));
     let mut disk = cluster.snapshot_disk(holders[0]);
     disk.entries = hidden_entries;
-    disk.changes.push(change);
+    disk.changes.extend((!is_draining).then(|| change.clone()));
     cluster.restore_disk(holders[0], &disk);
     cluster.partition_nodes(&old_cell);
+    let entry = cluster.get_cluster_state().list_log_changes().last().cloned();
+    cluster.submit_changes(holders[0], &Vec::from_iter(entry.into_iter().chain([change])));
     cluster.run_for(40 * SECOND);
     cluster.heal_partitions();
     cluster.run_for(40 * SECOND);
@@ -442,6 +445,12 @@ fn layout_that_is_concurrent_with_a_retirement_yields_no_second_key() {
     );
 }
 
+/// T12: a node applies no entry without its parents.
+#[test]
+fn drain_that_is_concurrent_with_a_retirement_yields_no_second_key() {
+    assert!(has_one_key_after_reordered_changes(true, true));
+}
+
 /// V4: each such creation would occupy the dealing window until its timeout.
 #[test]
 fn creation_is_refused_at_once_while_a_former_holder_cannot_vote() {
@@ -456,17 +465,4 @@ fn creation_is_refused_at_once_while_a_former_holder_cannot_vote() {
     assert_eq!(error.code, ErrorCode::Unavailable);
     cluster.retire_old_layouts();
     cluster.execute_key_request(coordinator, request).unwrap();
-}
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "known issue: a drain beside a retirement yields a second key")]
-    fn drain_that_is_concurrent_with_a_retirement_yields_no_second_key() {
-        assert!(
-            has_one_key_after_reordered_changes(true, true),
-            "known issue: a drain beside a retirement yields a second key"
-        );
-    }
 }

@@ -23,10 +23,19 @@ struct RankedRecord {
     /// The record's change, and the original of an adoption.
     changes: [ChangeDigest; 2],
     sequence: u64,
-    is_restriction: bool,
+    effect: Effect,
 }
 
-/// The grants, revocations, enablings and disablings of the valid changes.
+/// At one position, restrictions come first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Effect {
+    Restriction,
+    Permit,
+    /// A schedule or a destruction. An outdated disabling must not cancel it (T7).
+    Destruction,
+}
+
+/// The records of clients and key statuses in the valid changes.
 #[derive(Clone, Debug, Default)]
 pub(super) struct RestrictionTable {
     histories: BTreeMap<Subject, Vec<RankedRecord>>,
@@ -38,9 +47,7 @@ pub(super) struct RestrictionTable {
 fn find_subject(record: &Record) -> Option<(Subject, u64)> {
     match record {
         Record::Client(client) => Some((Subject::Client(client.public_key), client.sequence)),
-        Record::KeyStatus(key) if key.status <= KeyStatus::Disabled => {
-            Some((Subject::Key(key.key_id), key.sequence))
-        }
+        Record::KeyStatus(key) => Some((Subject::Key(key.key_id), key.sequence)),
         _ => None,
     }
 }
@@ -48,8 +55,12 @@ fn find_subject(record: &Record) -> Option<(Subject, u64)> {
 impl RestrictionTable {
     pub(super) fn insert_record(&mut self, changes: [ChangeDigest; 2], record: &Record) {
         if let Some((subject, sequence)) = find_subject(record) {
-            let ranked =
-                RankedRecord { changes, sequence, is_restriction: record.is_restriction() };
+            let effect = match record {
+                _ if record.is_restriction() => Effect::Restriction,
+                Record::KeyStatus(key) if key.status != KeyStatus::Enabled => Effect::Destruction,
+                _ => Effect::Permit,
+            };
+            let ranked = RankedRecord { changes, sequence, effect };
             self.histories.entry(subject).or_default().push(ranked);
             self.changed_subjects.insert(subject);
         }
@@ -70,13 +81,18 @@ fn compute_raised_sequence(history: &[RankedRecord], log: &Log) -> Option<u64> {
         positions.min().unwrap_or(UNCOMMITTED)
     };
     let mut records: Vec<_> = history.iter().map(|record| (get_position(record), record)).collect();
-    records.sort_by_key(|(position, record)| (*position, !record.is_restriction));
-    let (mut highest_permit, mut raised) = (0, None);
-    for (_, record) in records {
-        if !record.is_restriction {
-            highest_permit = record.sequence.max(highest_permit);
-        } else if record.sequence < highest_permit {
-            raised = Some(highest_permit.saturating_add(RESTRICTION_STEP));
+    records.sort_by_key(|(position, record)| (*position, record.effect));
+    let (mut highest_permit, mut highest_destruction, mut raised) = (0, 0, None);
+    for (_, RankedRecord { sequence, effect, .. }) in records {
+        match effect {
+            Effect::Permit => highest_permit = highest_permit.max(*sequence),
+            Effect::Destruction => highest_destruction = highest_destruction.max(*sequence),
+            Effect::Restriction
+                if *sequence < highest_permit && highest_destruction <= highest_permit =>
+            {
+                raised = Some(highest_permit.saturating_add(RESTRICTION_STEP));
+            }
+            Effect::Restriction => {}
         }
     }
     raised

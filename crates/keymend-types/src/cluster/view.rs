@@ -30,6 +30,8 @@ pub(super) struct RecordView {
     approval_times: BTreeMap<(NodeId, u64), u64>,
     pub(super) layouts: BTreeMap<LayoutId, Arc<Placement>>,
     pub(super) retired_layouts: BTreeSet<LayoutId>,
+    /// The changes that retire each of those.
+    pub(super) retirements: BTreeMap<LayoutId, Vec<ChangeDigest>>,
     /// The highest layout of each change that retires layouts.
     pub(super) retirement_bounds: BTreeSet<LayoutId>,
     /// Empty for the retirements of releases up to 0.2.0-alpha.2.
@@ -137,6 +139,9 @@ impl RecordView {
             }
         }
         self.retirement_bounds.extend(retired_layouts.last());
+        for layout_id in &retired_layouts {
+            self.retirements.entry(*layout_id).or_default().push(digest);
+        }
         self.retired_layouts.extend(retired_layouts);
         let mut node_ids: BTreeSet<_> = approvals.keys().copied().collect();
         for node in nodes {

@@ -5,6 +5,7 @@
 mod conformance;
 mod control;
 mod history;
+mod log;
 mod meaning;
 mod order;
 mod proposals;

@@ -29,9 +29,10 @@ impl Change {
     /// only restricts signing, confirms a process, or replaces or moves nodes.
     pub fn is_pending_kind(&self) -> bool {
         let is_pending = |record: &Record| match record {
+            Record::Client(_) | Record::KeyStatus(_) | Record::Freeze(_) => record.is_restriction(),
             Record::Policy(policy) => policy.replaces.is_empty(),
             Record::CarriedRestriction(_) | Record::ConfirmState(_) => true,
-            record => record.is_restriction() || record.is_part_of_replacement(),
+            record => record.is_part_of_replacement(),
         };
         matches!(self, Self::Records { records, .. } if records.iter().all(is_pending))
     }
@@ -223,6 +224,9 @@ impl ClusterState {
         if entry.index != next_index {
             return Err(ChangeError::InvalidEntry("its index does not follow its parents"));
         }
+        if self.is_retired_before(entry) {
+            return Err(ChangeError::InvalidEntry("an ancestor has retired its layout"));
+        }
         self.apply_listed_changes(entry, signed, bodies, accepted)?;
         for digest in &entry.changes {
             let listed = self.changes.get(digest).or_else(|| self.omitted.get(digest));
@@ -242,6 +246,16 @@ impl ClusterState {
             self.rebuild_records();
         }
         Ok(())
+    }
+
+    /// T11: returns whether an ancestor of `entry` has retired the layout whose members vote on it.
+    fn is_retired_before(&self, entry: &LogEntry) -> bool {
+        let ancestor_count = self.log.count_known_items(&Vec::from_iter(entry.parents.clone()));
+        let mut changes = self.records.retirements.get(&entry.layout).into_iter().flatten();
+        self.get_newest_layout().is_some_and(|newest| newest.get_id() != entry.layout)
+            && changes.any(|digest| {
+                self.log.get_offset(digest).is_some_and(|offset| offset < ancestor_count)
+            })
     }
 
     /// Verifies and applies the new changes that `entry` lists, or none of them.
