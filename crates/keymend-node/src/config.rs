@@ -8,7 +8,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 pub use keymend_protocol::StallPolicy;
-use keymend_protocol::{EcdsaMode, Limits, NodeId, redact_secrets};
+use keymend_protocol::{EcdsaMode, Limits, NodeId, StartQuorum, redact_secrets};
 use keymend_store::audit::{AUDIT_DIRECTORY_NAME, AuditOptions};
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +52,9 @@ pub struct Config {
     /// The ECDSA protocols that the node takes part in.
     #[serde(default)]
     pub ecdsa_mode: EcdsaMode,
+    /// Whose cluster state the node merges before it serves.
+    #[serde(default, skip_serializing_if = "StartQuorum::is_default")]
+    pub start_quorum: StartQuorum,
     /// The milliseconds within which a signature should reach its caller. It times hedges and queues.
     pub latency_target_ms: Option<u32>,
     /// The hours for which this node has a recovery set before it exports. The default is 72.
@@ -193,6 +196,7 @@ impl Config {
             api_thread: false,
             arithmetic: Arithmetic::default(),
             ecdsa_mode: EcdsaMode::default(),
+            start_quorum: StartQuorum::default(),
             latency_target_ms: None,
             min_backup_waiting_period_h: None,
             max_repair_rate: None,

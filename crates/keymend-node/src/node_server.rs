@@ -131,6 +131,7 @@ impl NodeServer {
             limits,
             ecdsa_mode: config.ecdsa_mode,
             stall_policy: config.audit.on_stall.unwrap_or_default(),
+            start_quorum: config.start_quorum,
         };
         let time = clock.get_time(Instant::now());
         for change in file_changes {

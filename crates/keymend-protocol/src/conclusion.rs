@@ -21,9 +21,7 @@ impl Context {
     pub(crate) fn get_conclusive_tag(&self, conclusion: Conclusion) -> Option<u64> {
         let has_omission = match conclusion {
             Conclusion::NoOtherVersion => {
-                self.cluster.has_omitted_layout()
-                    || self.has_unconfirmed_layout()
-                    || self.has_uncommitted_peer_layout()
+                self.cluster.has_omitted_layout() || self.has_uncommitted_peer_layout()
             }
             Conclusion::NoCancellation => self.cluster.has_omitted_cancellation(),
         };

@@ -42,6 +42,7 @@ pub(crate) struct Context {
     pub(crate) limits: Limits,
     /// The ECDSA protocols that this node takes part in.
     pub(crate) ecdsa_mode: crate::EcdsaMode,
+    pub(crate) start_quorum: crate::StartQuorum,
     pub(crate) time: Time,
     pub(crate) started_at: Instant,
     /// The offset from the peers' clocks, as of the last tick.
@@ -98,6 +99,7 @@ impl Context {
             condition: Condition::default(),
             limits: config.limits,
             ecdsa_mode: config.ecdsa_mode,
+            start_quorum: config.start_quorum,
             time,
             started_at: time.monotonic,
             is_audit_available: true,

@@ -199,7 +199,7 @@ impl Context {
         let content =
             WriteContent::ClusterState(self.cluster.get_digest(), self.get_vote_version());
         let write_id = self.register_write(content, owner);
-        let changes = self.get_durable_state().list_stored_changes();
+        let changes = self.cluster.list_stored_changes();
         self.actions.push_back(Action::PersistCluster { write_id, changes });
     }
 

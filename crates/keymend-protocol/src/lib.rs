@@ -66,6 +66,7 @@ pub use keymend_types::{
 };
 pub use limits::Limits;
 pub use link::LinkInfo;
+pub use link::StartQuorum;
 pub use node::{Node, NodeConfig};
 pub use releases::{AUDIT_STALL_TIMEOUT, AUDIT_WAIT_TIMEOUT, AuditProgress, StallPolicy};
 pub use time::{Instant, Time};

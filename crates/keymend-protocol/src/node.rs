@@ -55,6 +55,8 @@ pub struct NodeConfig {
     pub ecdsa_mode: crate::EcdsaMode,
     /// What the node does while its audit volume is stalled.
     pub stall_policy: StallPolicy,
+    /// Whose cluster state the node merges before it serves.
+    pub start_quorum: crate::StartQuorum,
 }
 
 /// The whole logic of one node.
@@ -754,7 +756,7 @@ impl Node {
 
     /// Returns a verifier for the present clients. It shares this node's cache of valid signatures.
     pub fn create_client_verifier(&self) -> crate::ClientVerifier {
-        let mut verifier = crate::ClientVerifier::from_state(&self.context.get_durable_state());
+        let mut verifier = crate::ClientVerifier::from_state(&self.context.cluster);
         verifier.signatures = self.context.verifiers.signatures.clone();
         verifier
     }

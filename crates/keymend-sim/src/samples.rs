@@ -13,7 +13,6 @@ use keymend_crypto::derivation::Tweak;
 use keymend_protocol::api::{ErrorCode, InspectFilter, Operation, RequestError, SignArguments};
 use keymend_protocol::deal::DealMessage;
 use keymend_protocol::key::CertifiedRecord;
-use keymend_protocol::link::LinkMessage;
 use keymend_protocol::message::{Frame, Message};
 use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_protocol::settle::{SettleMessage, Step};
@@ -193,12 +192,6 @@ fn derive_rare_messages(message: &Message) -> Vec<Message> {
                 .into(),
             ReconcileMessage::Changed(key_id).into(),
         ],
-        Message::Link(LinkMessage::Changes { ref changes, .. }) => {
-            let digests = changes.iter().map(|change| change.compute_digest()).collect();
-            [LinkMessage::OmissionRequest(digests), LinkMessage::Omissions(changes.clone())]
-                .map(Message::Link)
-                .into()
-        }
         _ => Vec::new(),
     }
 }

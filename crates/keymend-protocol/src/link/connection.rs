@@ -11,7 +11,6 @@ use super::dial::{
 use super::erasure::ErasureAnswer;
 use super::gossip::{compare_cluster_state, deliver_when_merged};
 use super::input::LinkTimer;
-use super::omissions;
 use super::process::Challenge;
 use super::pull::answer_page_request;
 use super::verification::{ReceivedChanges, receive_changes};
@@ -98,8 +97,7 @@ pub(crate) fn receive_frame(
     }
     match message {
         Message::Link(LinkMessage::Heartbeat(heartbeat)) => {
-            handle_heartbeat(context, link_id, &heartbeat);
-            omissions::handle_announcement(context, link_id, state_tag, &heartbeat)
+            handle_heartbeat(context, link_id, &heartbeat)
         }
         Message::Link(LinkMessage::SyncRequest(request)) => {
             answer_page_request(context, link_id, &request)
@@ -111,16 +109,9 @@ pub(crate) fn receive_frame(
                 ReceivedChanges { link_id, received_at, state_tag, page, changes },
             )
         }
-        Message::Link(LinkMessage::OmissionRequest(digests)) => {
-            omissions::answer_request(context, link_id, &digests)
-        }
-        Message::Link(LinkMessage::Omissions(changes)) => {
-            omissions::handle_changes(context, link_id, changes)
-        }
         message => return deliver_when_merged(context, link_id, state_tag, message),
     }
     compare_cluster_state(context, link_id, state_tag);
-    omissions::request_announced_changes(context, link_id);
     None
 }
 
@@ -139,8 +130,6 @@ pub(super) fn maintain_links(context: &mut Context) {
     context.flush_audit_summaries(Some(context.get_now()));
     dial_permanent_peers(context);
     dial_replacement_links(context);
-    omissions::dial_witnesses(context);
-    omissions::review_provisional_changes(context);
     retry_deferred_replacements(context);
     update_overdue_renewals(context);
     context.gossip.staging.expire_pages(&context.cluster, context.time.monotonic);
@@ -177,7 +166,6 @@ pub(crate) fn broadcast_heartbeat(context: &mut Context) {
 }
 
 pub(super) fn send_heartbeat(context: &mut Context, link_id: LinkId) {
-    let omissions = omissions::take_announcement(context, link_id);
     let Some(link) = context.links.links.get(&link_id) else { return };
     let now = context.get_now();
     let echo_us = link
@@ -192,8 +180,6 @@ pub(super) fn send_heartbeat(context: &mut Context, link_id: LinkId) {
         condition: context.condition.clone(),
         erasure_tag: context.get_conclusive_tag(Conclusion::NoCancellation),
         operator_link: context.cluster.get_operator_link(),
-        omissions,
-        omission_count: context.gossip.announced_omissions.len(),
     };
     context.send_on_link(link_id, Message::Link(LinkMessage::Heartbeat(heartbeat)));
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::input::LinkTimer;
-use super::startup::list_required_cells;
+use super::startup::{find_required_voters, list_required_cells};
 use crate::api::NodeState;
 use crate::event::Event;
 use crate::message::Message;
@@ -86,7 +86,9 @@ pub(super) fn select_permanent_peers(context: &mut Context) -> bool {
     if context.state == NodeState::Merging {
         let cells = list_required_cells(&context.cluster, context.id);
         let members = cells.iter().flat_map(|(_, cell)| &cell.members);
-        let node_ids = members.map(|member| member.node_id);
+        let voters = find_required_voters(context).into_iter().flat_map(|voters| voters.node_ids);
+        let node_ids =
+            members.map(|member| member.node_id).chain(voters.filter(|id| *id != context.id));
         gossip_peers.extend(node_ids.filter(|node_id| !cell_peers.contains(node_id)));
     }
     cell_peers.remove(&context.id);

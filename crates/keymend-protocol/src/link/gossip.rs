@@ -5,11 +5,10 @@ use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 
-use super::connection::{broadcast_heartbeat, review_link};
+use super::connection::review_link;
 use super::dial::{dial_permanent_peers, select_permanent_peers};
 use super::erasure::ErasureAnswer;
 use super::input::LinkTimer;
-use super::omissions::{PeerOmissions, is_change_expected, is_omission_missing};
 use super::pull::Transfer;
 use super::pull::request_changes;
 use super::staging::Staging;
@@ -39,10 +38,11 @@ const HOLD_LIMITS: (usize, usize) = (2048, 8 << 20);
 const UNAUTHENTICATED_HOLD_LIMITS: (usize, usize) = (16, 64 * 1024);
 /// The sender of a message that is held for longer has given up on it.
 const HOLD_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long the start of a whole cell waits for the other cells to dial it.
+const OTHER_CELL_TIMEOUT: Duration = Duration::from_millis(500);
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Gossip {
-    pub(super) unconfirmed_omissions: super::omissions::UnconfirmedOmissions,
     /// When this process first had the majorities of T3.
     majority_at: Option<Instant>,
     is_start_timer_running: bool,
@@ -68,10 +68,6 @@ pub(crate) struct Gossip {
     confirmed_tags: BTreeSet<u64>,
     /// T6: the omitted changes for which this process has raised an alarm.
     reported_omissions: BTreeSet<ChangeDigest>,
-    /// Those of them that it enforces without their witnesses.
-    pub(super) provisional_omissions: BTreeSet<ChangeDigest>,
-    /// The others, which its heartbeats announce.
-    pub(super) announced_omissions: BTreeSet<ChangeDigest>,
 }
 
 impl Gossip {
@@ -91,10 +87,7 @@ impl Gossip {
             staging: Staging::default(),
             is_verifying: false,
             confirmed_tags: BTreeSet::new(),
-            unconfirmed_omissions: Default::default(),
             reported_omissions: BTreeSet::new(),
-            provisional_omissions: BTreeSet::new(),
-            announced_omissions: BTreeSet::new(),
         }
     }
 
@@ -124,9 +117,6 @@ pub(super) struct LinkSync {
     pub(super) has_deferred_replacement: bool,
     /// The valid changes with a layout that the latest pull offered without an entry.
     pub(super) uncommitted_layouts: Vec<ChangeDigest>,
-    pub(super) omissions: PeerOmissions,
-    /// Where in this node's omitted changes the next heartbeat continues.
-    pub(super) announcement_index: usize,
     /// The tag of the latest answer to a request.
     pub(super) merged_tag: Option<u64>,
     /// Everything that the other end knew at this local time is merged.
@@ -261,8 +251,6 @@ pub(crate) fn apply_cluster_state(context: &mut Context) {
     let omissions: BTreeSet<_> =
         context.cluster.list_omitted_changes().map(|(digest, _)| digest).collect();
     let reported = std::mem::replace(&mut context.gossip.reported_omissions, omissions.clone());
-    context.gossip.provisional_omissions.retain(|digest| omissions.contains(digest));
-    context.gossip.announced_omissions = &omissions - &context.gossip.provisional_omissions;
     for &change in omissions.difference(&reported) {
         context.raise_alarm(Alarm::ChangeOmitted { change });
     }
@@ -303,9 +291,6 @@ pub(crate) fn apply_cluster_state(context: &mut Context) {
     }
     if context.state == NodeState::Fenced {
         return context.emit_event(Event::Fenced);
-    }
-    if !omissions.is_subset(&reported) {
-        broadcast_heartbeat(context);
     }
     dial_permanent_peers(context);
     try_start_serving(context);
@@ -407,63 +392,27 @@ pub(super) fn repeat_sync_request(context: &mut Context, link_id: LinkId, interv
 
 /// Returns what the node waits for, while it is merging.
 pub(crate) fn get_startup_status(context: &Context) -> Option<StartupStatus> {
-    (context.state == NodeState::Merging).then(|| StartupStatus {
-        boot_id: context.boot_id,
-        cells: count_merges(context, PeerOmissions::are_merged),
-    })
+    (context.state == NodeState::Merging)
+        .then(|| StartupStatus { boot_id: context.boot_id, cells: count_merges(context) })
 }
 
 /// T3: only an authenticated link counts, and only once all of its state is merged.
-fn list_merged_nodes(
-    context: &Context,
-    is_merged: impl Fn(&PeerOmissions, &Context) -> bool,
-) -> BTreeSet<NodeId> {
-    let links = context.links.links.values().filter(|Link { sync, .. }| {
-        sync.is_current(&context.gossip) && is_merged(&sync.omissions, context)
-    });
-    links.filter_map(Link::get_sender).chain([context.id]).collect()
+fn count_merges(context: &Context) -> Vec<CellMerge> {
+    let links = context.links.links.values().filter(|link| link.sync.is_current(&context.gossip));
+    startup::count_start_merges(context, &links.filter_map(Link::get_sender).collect())
 }
 
-fn count_merges(
-    context: &Context,
-    is_merged: impl Fn(&PeerOmissions, &Context) -> bool,
-) -> Vec<CellMerge> {
-    startup::count_merges(&context.cluster, context.id, &list_merged_nodes(context, is_merged))
-}
-
-/// T3: returns whether this node and the merged peers that meet `is_counted` are a majority of each cell.
-fn has_majorities_of(
-    context: &Context,
-    is_counted: impl Fn(&PeerOmissions, &Context) -> bool,
-) -> bool {
-    startup::has_majorities(&count_merges(context, is_counted))
-}
-
-/// T6: like [`has_majorities_of`], but counts no replaced node.
-pub(super) fn has_unreplaced_majorities_of(
-    context: &Context,
-    is_counted: impl Fn(&PeerOmissions, &Context) -> bool,
-) -> bool {
-    let node_ids = list_merged_nodes(context, is_counted);
-    startup::has_unreplaced_majorities(&context.cluster, context.id, &node_ids)
-}
-
-/// T6: returns whether this node starts, and has its majorities only together with replaced nodes.
-pub(super) fn needs_replaced_nodes(context: &Context) -> bool {
-    context.state == NodeState::Merging
-        && has_majorities_of(context, PeerOmissions::are_merged)
-        && !has_unreplaced_majorities_of(context, PeerOmissions::are_merged)
-}
-
-/// T3: returns the peers of the cells whose majority lacks only the omitted restrictions of its members.
-pub(super) fn list_needed_peers(context: &Context) -> BTreeSet<NodeId> {
-    if context.state != NodeState::Merging
-        || !has_majorities_of(context, PeerOmissions::are_fetched)
-    {
-        return BTreeSet::new();
-    }
-    let cells = count_merges(context, PeerOmissions::are_merged).into_iter();
-    cells.filter(|cell| cell.missing_count > 0).flat_map(|cell| cell.unmerged_nodes).collect()
+/// T3: returns whether a peer outside the majority, as in another cell, may be about to supply a change.
+fn is_change_expected(context: &Context, majority_at: Instant) -> bool {
+    let mut links = context.links.links.values().filter(|link| link.is_authenticated);
+    let is_serving = |peer: &NodeId| {
+        context.links.find_link(*peer).is_some_and(|link| link.report.condition.is_serving)
+    };
+    let (cell_peers, gossip_peers) = (&context.links.cell_peers, &context.links.gossip_peers);
+    let has_other_cell = !cell_peers.is_empty() && !gossip_peers.is_subset(cell_peers);
+    let is_recent = context.get_now() - majority_at < OTHER_CELL_TIMEOUT;
+    (has_other_cell && is_recent && !cell_peers.iter().any(is_serving))
+        || links.any(|link| !link.sync.is_current(&context.gossip))
 }
 
 /// T3: a whole cell can have missed a change, so a node with a majority still waits for the changes
@@ -490,9 +439,7 @@ pub(super) fn retry_start(context: &mut Context) {
 fn try_start_serving(context: &mut Context) -> bool {
     let can_start = context.state == NodeState::Merging
         && (!context.gossip.confirmed_tags.is_disjoint(&context.gossip.past_tags)
-            || (has_majorities_of(context, PeerOmissions::are_merged)
-                && !is_omission_missing(context)
-                && !delay_start(context)));
+            || (startup::has_majorities(&count_merges(context)) && !delay_start(context)));
     if can_start {
         context.state = NodeState::Serving;
         select_permanent_peers(context);

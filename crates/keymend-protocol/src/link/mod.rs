@@ -11,7 +11,6 @@ mod dial;
 mod erasure;
 mod gossip;
 mod input;
-mod omissions;
 mod page;
 mod process;
 mod pull;
@@ -36,6 +35,7 @@ pub(crate) use process::ProcessKey;
 pub use process::ProcessProof;
 pub use pull::{PageHeader, PageRequest};
 pub(crate) use staging::{clone_upload_chain, list_staged_changes, stage_changes};
+pub use startup::StartQuorum;
 pub(crate) use verification::{ReceivedChanges, finish_verification};
 pub use voting::PendingVote;
 pub(crate) use voting::{VoteVersion, record_vote, release_vote};
@@ -76,21 +76,13 @@ pub enum LinkMessage {
         #[serde(deserialize_with = "page::deserialize_changes")]
         changes: Vec<SignedChange>,
     },
-    /// T6: asks for omitted changes that a heartbeat has announced.
-    OmissionRequest(Vec<ChangeDigest>),
-    /// T6: answers [`Self::OmissionRequest`].
-    Omissions(#[serde(deserialize_with = "page::deserialize_changes")] Vec<SignedChange>),
 }
 
 impl LinkMessage {
     /// R9: bulk cluster state never queues ahead of signing.
     pub(crate) fn get_priority(&self) -> Priority {
         match self {
-            Self::Changes { changes, .. } | Self::Omissions(changes)
-                if !gossip::is_small(changes) =>
-            {
-                Priority::Background
-            }
+            Self::Changes { changes, .. } if !gossip::is_small(changes) => Priority::Background,
             _ => Priority::Signing,
         }
     }
@@ -124,10 +116,6 @@ pub struct Heartbeat {
     pub erasure_tag: Option<u64>,
     /// T12: the change that named the sender's operators.
     pub operator_link: ChangeDigest,
-    /// T6: some of the sender's omitted changes that await a decision.
-    pub omissions: Vec<ChangeDigest>,
-    /// The number of all those changes.
-    pub omission_count: usize,
 }
 
 #[derive(Default)]

@@ -2,12 +2,34 @@
 
 use std::collections::BTreeSet;
 
+use serde::{Deserialize, Serialize};
+
 use crate::api::CellMerge;
-use crate::cluster::{Cell, Change, ClusterState, LayoutId, Record, SignedChange};
+use crate::cluster::{Cell, Change, ClusterState, LayoutId, Record, SignedChange, Voters};
 use crate::message::Message;
 use crate::reconcile::ReconcileMessage;
 use crate::repair::RepairMessage;
-use crate::{BootId, NodeId, StateDigest};
+use crate::{BootId, Context, NodeId, StateDigest};
+
+/// Whose cluster state a starting node merges before it serves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StartQuorum {
+    /// That of a majority of its cell.
+    #[default]
+    Cell,
+    /// Also that of a majority of the voters, so a cell that returns in a partition misses no
+    /// committed revocation. It is off by default, because no cell then starts while half of the
+    /// cluster is down. Choose it if revocations matter more. See `journal/certified-log.md`.
+    Cluster,
+}
+
+impl StartQuorum {
+    /// Returns whether this is the default, which a configuration file omits.
+    pub fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}
 
 /// Returns the cells of which `node_id` needs a majority: its own in every active layout.
 ///
@@ -35,44 +57,51 @@ pub(super) fn count_merges(
 ) -> Vec<CellMerge> {
     let count_cell = |(layout_id, cell): (LayoutId, &Cell)| {
         let members = cell.members.iter().map(|member| member.node_id);
-        let (merged, unmerged_nodes): (Vec<_>, Vec<_>) = members
-            .filter(|member| !cluster.is_removed(*member))
-            .partition(|member| *member == node_id || merged_peers.contains(member));
-        let majority = (merged.len() + unmerged_nodes.len()) / 2 + 1;
-        CellMerge {
-            layout_number: layout_id.number,
-            cell_id: cell.cell_id,
-            missing_count: majority.saturating_sub(merged.len()),
-            unmerged_nodes,
-        }
+        let is_merged = |member: &NodeId| *member == node_id || merged_peers.contains(member);
+        count_majority(cluster, (layout_id, cell.cell_id), members, is_merged)
     };
     list_required_cells(cluster, node_id).into_iter().map(count_cell).collect()
+}
+
+/// Returns the voters, if this node needs a majority of them.
+pub(super) fn find_required_voters(context: &Context) -> Option<Voters> {
+    (context.start_quorum == StartQuorum::Cluster).then(|| context.cluster.get_voters())?
+}
+
+/// Like [`count_merges`] for this node, and also for the voters that it requires.
+pub(super) fn count_start_merges(
+    context: &Context,
+    merged_peers: &BTreeSet<NodeId>,
+) -> Vec<CellMerge> {
+    let mut merges = count_merges(&context.cluster, context.id, merged_peers);
+    merges.extend(find_required_voters(context).map(|Voters { layout, node_ids, .. }| {
+        let is_merged = |member: &NodeId| *member == context.id || merged_peers.contains(member);
+        count_majority(
+            &context.cluster,
+            (layout, CellMerge::VOTERS_ID),
+            node_ids.into_iter(),
+            is_merged,
+        )
+    }));
+    merges
+}
+
+fn count_majority(
+    cluster: &ClusterState,
+    (layout_id, cell_id): (LayoutId, u32),
+    members: impl Iterator<Item = NodeId>,
+    is_merged: impl Fn(&NodeId) -> bool,
+) -> CellMerge {
+    let (merged, unmerged_nodes): (Vec<_>, Vec<_>) =
+        members.filter(|member| !cluster.is_removed(*member)).partition(is_merged);
+    let majority = (merged.len() + unmerged_nodes.len()) / 2 + 1;
+    let missing_count = majority.saturating_sub(merged.len());
+    CellMerge { layout_number: layout_id.number, cell_id, missing_count, unmerged_nodes }
 }
 
 /// A state without a layout can be older than every key, so it has no majority.
 pub(super) fn has_majorities(cells: &[CellMerge]) -> bool {
     !cells.is_empty() && cells.iter().all(|cell| cell.missing_count == 0)
-}
-
-/// Returns whether the nodes among `node_ids` that have never been replaced are a majority of each
-/// cell that `node_id` requires. A predecessor can have stored what a replacement lacks.
-pub(super) fn has_unreplaced_majorities(
-    cluster: &ClusterState,
-    node_id: NodeId,
-    node_ids: &BTreeSet<NodeId>,
-) -> bool {
-    let is_counted = |member: &NodeId| {
-        node_ids.contains(member)
-            && (cluster.get_current_incarnation(*member))
-                .is_some_and(|(incarnation, _)| incarnation.number == 1)
-    };
-    let cells = list_required_cells(cluster, node_id);
-    !cells.is_empty()
-        && cells.iter().all(|(_, cell)| {
-            let members = (cell.members.iter().map(|member| member.node_id))
-                .filter(|member| !cluster.is_removed(*member));
-            2 * members.clone().filter(is_counted).count() > members.count()
-        })
 }
 
 /// Returns the states that the current operators confirm in `signed` for one process.

@@ -26,9 +26,11 @@ impl Cluster {
     /// Merges the proposal `change` into the operators' state, and submits that to every running
     /// node. Returns false, and submits nothing, if the CLI's own merge would refuse it.
     pub fn publish_proposal(&mut self, change: &SignedChange) -> bool {
-        let outcome = self.operators.state.merge_submission(std::slice::from_ref(change));
+        let changes = std::slice::from_ref(change);
+        let outcome = self.operators.state.clone().merge_submission(changes);
         if outcome.refused.is_empty() {
-            self.certify_changes();
+            self.certify_changes(Some(change));
+            self.operators.state.merge_submission(changes);
             self.publish_state();
         }
         outcome.refused.is_empty()
@@ -43,7 +45,7 @@ impl Cluster {
                 self.operators.state.merge_changes(&changes);
             }
         }
-        self.certify_changes();
+        self.certify_changes(None);
     }
 
     /// Publishes the lifting of each omitted change that a running node with the operators' state reports.

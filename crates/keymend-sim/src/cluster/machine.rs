@@ -125,6 +125,7 @@ impl Cluster {
                 max_repair_rate: self.options.max_repair_rate,
                 limits: self.options.limits,
                 stall_policy: self.options.stall_policy,
+                start_quorum: self.options.start_quorum,
                 ecdsa_mode: *self
                     .ecdsa_modes
                     .get(&machine.node_id)

@@ -23,7 +23,7 @@ use std::time::Duration;
 use keymend_crypto::identity::SigningKey;
 use keymend_protocol::cluster::{ClusterState, Holders};
 use keymend_protocol::key::KeyEntry;
-use keymend_protocol::{Alarm, AuditEvent, EcdsaMode, KeyId, Limits, Node, NodeId, StallPolicy};
+use keymend_protocol::{Alarm, AuditEvent, EcdsaMode, KeyId, Limits, Node, NodeId, StallPolicy, StartQuorum};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -72,6 +72,8 @@ pub struct ClusterOptions {
     pub limits: Limits,
     /// The mode of every node, unless [`Cluster::set_ecdsa_mode`] overrides it.
     pub ecdsa_mode: EcdsaMode,
+    /// As in [`keymend_protocol::NodeConfig`].
+    pub start_quorum: StartQuorum,
     /// Whether an earlier release created the cluster, so that changes need no header (T10).
     pub has_old_genesis: bool,
     /// Whether the bootstrap commits entry 0, so that nodes require commits (T12). See
@@ -95,6 +97,7 @@ impl Default for ClusterOptions {
             max_repair_rate: None,
             limits: Limits::default(),
             ecdsa_mode: EcdsaMode::default(),
+            start_quorum: StartQuorum::default(),
             has_old_genesis: false,
             has_log: false,
         }

@@ -55,7 +55,7 @@ impl Cluster {
         let change = self.approve_records(records);
         let refused = self.operators.state.merge_changes(std::slice::from_ref(&change)).refused;
         assert!(refused.is_empty(), "the change is invalid: {refused:?}");
-        self.certify_changes();
+        self.certify_changes(None);
         change
     }
 
@@ -66,14 +66,18 @@ impl Cluster {
         self.operators.voters = self.operators.state.get_voters();
     }
 
-    /// Appends an entry with the uncommitted changes to the operators' state, if commits are automatic.
-    pub(super) fn certify_changes(&mut self) {
+    /// Appends an entry with the uncommitted changes and `new_change` to the operators' state, if
+    /// commits are automatic.
+    pub(super) fn certify_changes(&mut self, new_change: Option<&SignedChange>) {
         let Operators { keys, state, commits_automatically: true, voters: Some(voters) } =
             &self.operators
         else {
             return;
         };
-        let changes: Vec<_> = state.list_uncommitted_changes().map(|(digest, _)| digest).collect();
+        let mut changes: Vec<_> =
+            state.list_uncommitted_changes().map(|(digest, _)| digest).collect();
+        let new_digest = new_change.map(SignedChange::compute_digest);
+        changes.extend(new_digest.filter(|digest| !state.get_changes().contains_key(digest)));
         if changes.is_empty() {
             return;
         }
@@ -85,7 +89,11 @@ impl Cluster {
             let key = &first.expect("each voter has had a machine").disk.identity;
             entry.approvals.push(entry.sign_vote(VotePhase::Commit, key));
         }
-        let refused = self.operators.state.merge_changes(&[entry]).refused;
+        let refused = self
+            .operators
+            .state
+            .merge_changes(&Vec::from_iter(new_change.cloned().into_iter().chain([entry])))
+            .refused;
         assert!(refused.is_empty(), "the entry is invalid: {refused:?}");
         self.operators.voters = self.operators.state.get_voters();
     }
@@ -206,7 +214,7 @@ impl Cluster {
         records.push(self.operators.state.propose_client(client, "client".into(), grants.into()));
         self.sign_records(records);
         self.set_automatic_commits(self.options.has_log);
-        self.certify_changes();
+        self.certify_changes(None);
         for node_id in node_ids {
             self.get_machine_mut(node_id).disk.changes = self.list_changes();
             self.start_process(self.get_machine_id(node_id));

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keymend_crypto::identity::{PublicKey, SigningKey};
-use keymend_protocol::ChangeDigest;
 use keymend_protocol::cluster::{
-    Change, CommitStep, Freeze, FreezeTarget, Grant, Permission, SignedChange,
+    Change, CommitError, CommitStep, Freeze, FreezeTarget, Grant, Permission, SignedChange,
 };
+use keymend_protocol::{ChangeDigest, NodeId};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -160,10 +160,50 @@ impl Simulation {
         }
     }
 
+    /// T12: gives the operators' cluster file to each node that knows fewer than 2 of its honest,
+    /// running cell peers. Every other node must take the uncommitted replacements without it.
+    pub(super) fn install_cluster_files(&mut self) {
+        let running = self.list_running_nodes();
+        for node_id in running.iter() {
+            let Some(node) = self.cluster.find_node(node_id) else { continue };
+            let state = node.get_cluster_state();
+            let cell = state.get_newest_layout().and_then(|layout| layout.find_cell(node_id));
+            let peers =
+                cell.into_iter().flat_map(|cell| &cell.members).map(|member| member.node_id);
+            let is_known = |peer: &NodeId| {
+                let public_key = self.cluster.get_incarnation_key(*peer).get_public_key();
+                (running - self.checker.byzantine - node_id.into()).contains(*peer)
+                    && (state.get_current_incarnation(*peer))
+                        .is_some_and(|(current, _)| current.public_key == public_key)
+            };
+            if peers.filter(is_known).count() < 2 {
+                let changes = self.cluster.list_changes();
+                self.cluster.with_node(node_id, |node| node.force_changes(&changes));
+            }
+        }
+    }
+
     /// Returns whether as many voters are corrupt or have lost a disk as two quorums share.
     fn may_fork(&self) -> bool {
         let voters = self.cluster.get_cluster_state().get_voters().expect("a layout exists");
         self.checker.byzantine.len() + self.loss_count + voters.node_ids.len() >= 2 * voters.quorum
+    }
+
+    /// Commits a change that has no effect. The outer error is a violation.
+    fn commit_move_rate(&mut self) -> CheckResult<Result<(), CommitError>> {
+        self.spread_changes();
+        let state = self.cluster.get_cluster_state();
+        let record = state.propose_move_rate(state.get_move_rate().keys_per_second);
+        let mut submitter =
+            self.cluster.create_submitter(vec![self.cluster.approve_records(vec![record])]);
+        loop {
+            let result = submitter.advance(&mut self.cluster);
+            self.record_step(&submitter);
+            self.run_for(Duration::from_millis(1))?;
+            if let Some(result) = result {
+                return Ok(result);
+            }
+        }
     }
 
     /// With every node up, one more commit succeeds. Then each index has one entry, and each
@@ -173,21 +213,12 @@ impl Simulation {
             return Ok(());
         }
         self.checker.mistakes.may_fork = self.may_fork();
-        self.wait_until(COMMIT_TIMEOUT, |simulation| {
-            let rate = simulation.cluster.get_cluster_state().get_move_rate().keys_per_second;
-            let record = simulation.cluster.get_cluster_state().propose_move_rate(rate);
-            let change = simulation.cluster.approve_records(vec![record]);
-            let mut submitter = simulation.cluster.create_submitter(vec![change]);
-            loop {
-                let result = submitter.advance(&mut simulation.cluster);
-                simulation.record_step(&submitter);
-                simulation.run_for(Duration::from_millis(1))?;
-                if let Some(result) = result {
-                    require!(result.is_ok(), "T11", "a healed cluster commits nothing: {result:?}");
-                    return Ok(());
-                }
-            }
-        })?;
+        let deadline = self.cluster.get_time() + COMMIT_TIMEOUT;
+        while let Err(error) = self.commit_move_rate()? {
+            let is_overdue = self.cluster.get_time() >= deadline;
+            require!(!is_overdue, "T11", "a healed cluster commits nothing: {error}");
+            self.run_for(Duration::from_millis(500))?;
+        }
         self.cluster.sync_operators();
         self.cluster.set_automatic_commits(true);
         if self.may_fork() {

@@ -184,9 +184,10 @@ impl Simulation {
     }
 
     /// Unless a live node has the operators' state, submits it to one. The others must get it by gossip.
-    fn spread_changes(&mut self) {
+    pub(super) fn spread_changes(&mut self) {
         if self.commits.is_active {
             self.cluster.sync_operators();
+            self.install_cluster_files();
         }
         if self.profile.makes_mistakes {
             self.cluster.sync_operators();
@@ -232,7 +233,7 @@ impl Simulation {
     }
 
     /// Runs until `check` passes, and returns its violation after `timeout`.
-    pub(super) fn wait_until(
+    fn wait_until(
         &mut self,
         timeout: Duration,
         check: impl FnMut(&mut Self) -> CheckResult,

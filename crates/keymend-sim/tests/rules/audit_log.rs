@@ -144,12 +144,12 @@ fn alarms_of_any_kind_cannot_flood_the_audit_log_or_hide_another_alarm() {
 /// T6
 #[test]
 fn omitted_change_from_a_peer_is_logged_once() {
-    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let (mut cluster, _, key_id, holders) = start_with_log();
     let rotation = cluster.propose_rotation();
     cluster.crash_node(holders[0]);
     let status = keymend_protocol::cluster::KeyStatus::Disabled;
     let record = cluster.get_cluster_state().propose_key_status(key_id, status);
-    let change = cluster.approve_records(vec![record]);
+    let change = cluster.sign_records(vec![record]);
     let expected = AuditEvent::from_change(&change);
     cluster.submit_changes(holders[1], &[change]);
     cluster.run_for(5 * SECOND);

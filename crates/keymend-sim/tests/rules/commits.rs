@@ -43,7 +43,7 @@ fn approve_enrollment(cluster: &Cluster, byte: u8) -> SignedChange {
     approve_client(cluster, PublicKey([byte; 32]), true)
 }
 
-fn approve_revocation(cluster: &Cluster) -> SignedChange {
+pub fn approve_revocation(cluster: &Cluster) -> SignedChange {
     approve_client(cluster, cluster.get_client_key().get_public_key(), false)
 }
 
@@ -718,6 +718,33 @@ fn restrictions_that_a_rotation_overtakes_stay_in_force_and_spread_through_an_en
         assert_eq!(cluster.get_node(node_id).get_status().freeze_count, 1);
         assert_eq!(list_shares(&cluster, node_id, key_id).len(), 1);
     }
+}
+
+/// T6: an earlier release has left that layout omitted on a quorum.
+#[test]
+fn entry_spreads_an_omitted_layout_that_a_quorum_of_voters_has() {
+    let (mut cluster, ..) = start_with_key(6);
+    cluster.crash_node(NodeId(1));
+    let rotation = cluster.propose_rotation();
+    cluster.change_layout(&[], &[NodeId(6)]);
+    cluster.publish_rotation(rotation);
+    cluster.commit_changes(Vec::new()).unwrap();
+    cluster.restart_node(NodeId(1));
+    assert_converged(&mut cluster);
+    assert_eq!(list_omission_counts(&cluster), [1; 6]);
+}
+
+/// T11: the second submitter has never seen that freeze.
+#[test]
+fn next_submitter_finishes_a_lock_with_an_omitted_freeze() {
+    let (mut cluster, _) = start_nodes(5);
+    let (freeze, rotation) = (sign_freezes(&cluster, 0, 1).remove(0), cluster.propose_rotation());
+    cluster.commit_rotation(&rotation, Vec::new()).unwrap();
+    let mut submitter = cluster.create_submitter(Vec::new());
+    submitter.state.add_omissions([&freeze]);
+    cluster.run_submitter(&mut submitter, |step| matches!(step, CommitStep::Deliver(_)));
+    cluster.commit_changes(vec![approve_enrollment(&cluster, 1)]).unwrap();
+    assert_eq!(list_omission_counts(&cluster), [1; 5]);
 }
 
 /// T14: one current operator and retired keys must not fence a node.

@@ -359,6 +359,7 @@ fn oversized_forwarded_request_is_refused_before_it_queues() {
 /// Returns a copy of node 1 whose link 1 has a key that no change approves.
 fn open_unapproved_link(cluster: &Cluster) -> Node {
     let config = NodeConfig {
+        start_quorum: Default::default(),
         node_id: NodeId(1),
         max_repair_rate: None,
         limits: Limits::default(),

@@ -4,7 +4,8 @@ use keymend_crypto::Scheme;
 use keymend_crypto::identity::SigningKey;
 use keymend_protocol::api::{ErrorCode, KeyPresence, KeyState, NodeState, Wait, WaitReason};
 use keymend_protocol::cluster::{
-    Cell, Change, ChangeError, ClusterState, KeyStatus, Layout, OperatorSet, Record, SignedChange,
+    Cell, Change, ChangeError, ClusterState, KeyStatus, Layout, LogEntry, OperatorSet, Record,
+    SignedChange, VotePhase,
 };
 use keymend_protocol::deal::DealMessage;
 use keymend_protocol::link::LinkMessage;
@@ -264,7 +265,7 @@ fn outdated_rotation_does_not_undo_a_revocation() {
 /// T6
 #[test]
 fn omitted_revocation_reaches_a_node_that_was_down_and_every_replacement() {
-    let (mut cluster, key, _, holders) = start_with_key(5);
+    let (mut cluster, key, _, holders) = start_with_log();
     let rotation = cluster.propose_rotation();
     cluster.crash_node(holders[0]);
     let revocation = revoke_client(&mut cluster);
@@ -292,16 +293,23 @@ fn two_corrupt_nodes_spread_no_change_that_retired_keys_signed() {
     let (mut cluster, key, key_id, holders) = start_with_key(5);
     let record = cluster.get_cluster_state().propose_key_status(key_id, KeyStatus::Disabled);
     let forged = cluster.approve_records(vec![record]);
+    let retired_key = cluster.get_operator_keys()[0].clone();
     let rotation = cluster.propose_rotation();
     cluster.publish_rotation(rotation);
+    let (state, changes) = (cluster.get_cluster_state(), vec![forged.compute_digest()]);
+    let layout = state.get_voters().unwrap().layout;
+    let mut entry = LogEntry { index: 0, parents: [].into(), layout, changes }.encode_entry();
+    entry.add_submission(&retired_key, 1);
+    let sign_vote =
+        |node_id: &_| entry.sign_vote(VotePhase::Commit, cluster.get_incarnation_key(*node_id));
+    entry.approvals = holders[..2].iter().map(sign_vote).collect();
     let push_count = std::cell::Cell::new(0);
     let pushes = record_messages(&mut cluster, move |sender, _, message| {
-        let Message::Link(LinkMessage::Heartbeat(heartbeat)) = message else { return None };
+        let Message::Link(LinkMessage::Heartbeat(_)) = message else { return None };
         holders[..2].contains(&sender).then_some(())?;
-        heartbeat.omissions = vec![forged.compute_digest()];
-        // An odd period lets every link carry both the announcement and the change.
+        let changes = vec![forged.clone(), entry.clone()];
         (push_count.replace(push_count.get() + 1) % 3 == 0)
-            .then(|| *message = Message::Link(LinkMessage::Omissions(vec![forged.clone()])))
+            .then(|| *message = Message::Link(LinkMessage::Changes { page: None, changes }))
     });
     cluster.run_for(10 * SECOND);
     assert!(pushes.borrow().len() >= 8);

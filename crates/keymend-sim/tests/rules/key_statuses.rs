@@ -566,7 +566,7 @@ fn replacement_becomes_ready_while_a_key_status_is_omitted() {
         (&[scheduled], KeyStatus::Destroyed),
         (&[scheduled], KeyStatus::Enabled),
     ] {
-        let (mut cluster, _, key_id, [replaced, ..]) = start_with_key(5);
+        let (mut cluster, _, key_id, [replaced, ..]) = start_with_log();
         let destroyed_id = cluster.create_key(Scheme::Ed25519).record.key_id;
         valid.iter().for_each(|status| cluster.set_key_status(key_id, *status));
         let rotation = cluster.propose_rotation();

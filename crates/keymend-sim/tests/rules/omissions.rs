@@ -259,7 +259,8 @@ fn omitted_disabling_stops_no_creation_refresh_or_lookup_of_other_keys() {
 /// S7: the key is in the other cell, and neither the entry node nor its cell has applied that layout.
 #[test]
 fn key_of_an_omitted_layout_is_not_denied_by_restored_holders() {
-    let options = ClusterOptions { node_count: 12, cell_count: 2, ..Default::default() };
+    let options =
+        ClusterOptions { node_count: 12, cell_count: 2, has_log: true, ..Default::default() };
     let mut cluster = Cluster::start(options);
     let request = cluster.create_key_request(Scheme::Ed25519);
     let old_holders = cluster.get_holders(KeyId::new(request.derive_seed(), [0; 24]));

@@ -21,6 +21,15 @@ pub fn start_with_key(node_count: u32) -> (Cluster, CertifiedRecord, KeyId, [Nod
     (cluster, key, key_id, holders)
 }
 
+/// Like [`start_with_key`] for 5 nodes, which require commits. The simulator certifies each change.
+pub fn start_with_log() -> (Cluster, CertifiedRecord, KeyId, [NodeId; 5]) {
+    let mut cluster =
+        Cluster::start(keymend_sim::ClusterOptions { has_log: true, ..Default::default() });
+    let key = cluster.create_key(Scheme::Ed25519);
+    let (key_id, holders) = (key.record.key_id, key.record.holders);
+    (cluster, key, key_id, holders)
+}
+
 /// Refreshes the key, and waits until all holders have erased the old version.
 pub fn refresh_and_settle(cluster: &mut Cluster, key_id: KeyId) -> CertifiedRecord {
     let key = cluster.refresh_key(cluster.get_holders(key_id)[0], key_id).unwrap();

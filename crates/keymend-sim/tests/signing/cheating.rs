@@ -256,6 +256,7 @@ fn substitute_share(fixture: &mut Fixture, node_id: NodeId, other: HeldVersion) 
     (entry.versions[0].share, entry.versions[0].record) = (other.share, other.record);
     let node = Node::new(
         NodeConfig {
+            start_quorum: Default::default(),
             node_id,
             max_repair_rate: None,
             limits: Limits::default(),

@@ -271,12 +271,17 @@ pub struct StartupStatus {
 pub struct CellMerge {
     /// The cell's layout.
     pub layout_number: u32,
-    /// The cell.
+    /// The cell, or 4294967295 for the voters of the log.
     pub cell_id: u32,
     /// How many of `unmerged_nodes` the node still needs.
     pub missing_count: usize,
     /// The members whose cluster state it has not merged.
     pub unmerged_nodes: Vec<NodeId>,
+}
+
+impl CellMerge {
+    /// The `cell_id` of the voters, which a node with `start_quorum = "cluster"` needs too.
+    pub const VOTERS_ID: u32 = u32::MAX;
 }
 
 impl fmt::Display for StartupStatus {
@@ -285,13 +290,16 @@ impl fmt::Display for StartupStatus {
             return write!(formatter, "waits for a cluster state that has a layout");
         };
         let node_ids: Vec<_> = cell.unmerged_nodes.iter().map(NodeId::to_string).collect();
+        let group = match cell.cell_id {
+            CellMerge::VOTERS_ID => "the voters".to_owned(),
+            cell_id => format!("cell {cell_id}"),
+        };
         write!(
             formatter,
-            "waits for {} of the nodes {} (a majority of cell {} in layout {}); start them \
+            "waits for {} of the nodes {} (a majority of {group} in layout {}); start them \
              with this node's release or, if that is impossible, run `keymend node confirm`",
             cell.missing_count,
             node_ids.join(", "),
-            cell.cell_id,
             cell.layout_number
         )
     }

@@ -20,7 +20,6 @@ mod state;
 mod subject;
 mod submission;
 mod view;
-mod witnesses;
 
 pub use annotation::Annotation;
 pub use body::{ChangeHeader, MinVersions};
@@ -47,4 +46,3 @@ pub use record::{
     OperatorName, Permission, Record, RetirementTarget, StateConfirmation,
 };
 pub use state::{ClusterState, MergeOutcome};
-pub use witnesses::Witnesses;

@@ -156,7 +156,9 @@ impl Committer {
         }
         let remove_submission = |signed: &SignedChange| {
             let digest = signed.compute_digest();
-            let is_known = state.get_changes().contains_key(&digest)
+            // A lock's changes have been sent with their signatures.
+            let is_known = self.lock.is_some()
+                || state.get_changes().contains_key(&digest)
                 || state.get_omitted_change(&digest).is_some();
             SignedChange { submission: signed.submission.filter(|_| is_known), ..signed.clone() }
         };
@@ -184,9 +186,8 @@ impl Committer {
             Ok(Change::Rotation { carried, .. }) => Some(carried),
             _ => None,
         });
-        let omitted = state.list_omitted_changes().filter(|(digest, signed)| {
-            !state.is_committed(digest) && state.is_signing_restriction(signed)
-        });
+        let omitted =
+            state.list_omitted_changes().filter(|(digest, _)| !state.is_committed(digest));
         let (mut listed, mut changes) = (Vec::new(), Vec::new());
         for (digest, signed) in omitted.chain(state.list_uncommitted_changes()) {
             if own_digests.contains(&digest) || self.refused_changes.contains(&digest) {

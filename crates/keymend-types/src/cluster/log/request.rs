@@ -179,8 +179,11 @@ impl ClusterState {
                 Ok(()) => {
                     overridden.extend(change.get_records().iter().filter_map(get_overridden_entry))
                 }
-                // T6: the submitting operator could freeze as much.
-                Err(_) if chain.was_authorized(parsed) && self.is_signing_restriction(signed) => {}
+                // T6: this node enforces it already, or the submitting operator could freeze as much.
+                Err(_)
+                    if chain.was_authorized(parsed)
+                        && (self.omitted.contains_key(digest)
+                            || self.is_signing_restriction(signed)) => {}
                 Err(error) => return Err(refuse_change(*digest, error)),
             }
         }
@@ -256,6 +259,24 @@ impl ClusterState {
             Some((digest, _)) => Err(refuse_change(rotation, ChangeError::Omission(*digest))),
             None => Ok(()),
         }
+    }
+
+    /// Returns whether the omitted change `signed` can only restrict the use of keys, until a lift.
+    pub fn is_signing_restriction(&self, signed: &SignedChange) -> bool {
+        // The omitted records of the other types grant nothing and affect at most signing, export and erasure.
+        let affects_nodes = |record: &Record| {
+            matches!(
+                record,
+                Record::Node(_) | Record::Incarnation(_) | Record::Layout(_) | Record::MoveRate(_)
+            )
+        };
+        let exceeds_limit = signed.parse_freeze().is_some_and(|freeze| {
+            let (digest, node_count) = (signed.compute_digest(), self.get_nodes().len());
+            self.records.freezes.exceeds_limit(digest, freeze.operator, node_count)
+        });
+        !exceeds_limit
+            && signed.get_min_versions().find_node_upgrade().is_none()
+            && signed.parse_body().is_ok_and(|body| !body.get_records().iter().any(affects_nodes))
     }
 
     fn check_new_change(
